@@ -1,0 +1,24 @@
+# Builds every .cc file below the current directory, except main.cc, as the static library
+# ridgeway_<name>. The remaining arguments are its public dependencies.
+function(ridgeway_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(sources)
+    add_library(ridgeway_${name} STATIC ${sources})
+    target_link_libraries(ridgeway_${name} PUBLIC ${ARGN})
+  else()
+    add_library(ridgeway_${name} INTERFACE)
+    target_link_libraries(ridgeway_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+# Builds every *_test.cc file below the current directory as the GoogleTest program <name>_test.
+# The remaining arguments are its dependencies.
+function(ridgeway_add_test name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

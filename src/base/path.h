@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ridgeway/status.h"
+
+// A canonical path is "/" or a sequence of "/name". Every function but NormalizePath and
+// IsCanonicalPath requires canonical arguments.
+namespace ridgeway {
+
+// Removes repeated and trailing slashes and "." components. Fails with invalid_argument (relative
+// path, "..", NUL) or name_too_long.
+Result<std::string> NormalizePath(std::string_view path);
+
+// Checks the form of `path` and the length of each name, but not the total length.
+bool IsCanonicalPath(std::string_view path);
+
+inline bool IsRootPath(std::string_view path) { return path.size() == 1; }
+
+// The parent of "/" is "/".
+inline std::string_view GetParentPath(std::string_view path) {
+  const size_t separator = path.rfind('/');
+  return path.substr(0, separator == 0 ? 1 : separator);
+}
+
+// The base name of "/" is empty.
+inline std::string_view GetBaseName(std::string_view path) {
+  return path.substr(path.rfind('/') + 1);
+}
+
+// Returns true if `path` equals `prefix` or is below it.
+inline bool HasPathPrefix(std::string_view path, std::string_view prefix) {
+  return path.starts_with(prefix) &&
+         (path.size() == prefix.size() || IsRootPath(prefix) || path[prefix.size()] == '/');
+}
+
+// Returns the components of `path` below `prefix`, with no leading slash. Requires HasPathPrefix.
+inline std::string_view GetRelativePath(std::string_view path, std::string_view prefix) {
+  if (path.size() == prefix.size()) return {};
+  return path.substr(IsRootPath(prefix) ? 1 : prefix.size() + 1);
+}
+
+inline std::string_view GetFirstComponent(std::string_view relative_path) {
+  return relative_path.substr(0, relative_path.find('/'));
+}
+
+// The inverse of GetRelativePath.
+std::string JoinPath(std::string_view prefix, std::string_view relative_path);
+
+// Returns `text` in double quotes, with control characters and invalid UTF-8 escaped, for error
+// messages and logs.
+std::string QuoteText(std::string_view text);
+
+}  // namespace ridgeway

@@ -1,0 +1,1 @@
+ridgeway_add_library(cli ridgeway_client)

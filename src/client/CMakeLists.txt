@@ -1,0 +1,1 @@
+ridgeway_add_library(client ridgeway_routing ridgeway_runtime)

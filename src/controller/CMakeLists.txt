@@ -1,0 +1,1 @@
+ridgeway_add_library(controller ridgeway_raft ridgeway_routing)

@@ -1,0 +1,1 @@
+ridgeway_add_library(namespace ridgeway_storage)

@@ -1,0 +1,1 @@
+ridgeway_add_library(node ridgeway_controller ridgeway_shard)

@@ -1,0 +1,226 @@
+#include "protocol/frame.h"
+
+#include "base/path.h"
+#include "protocol/cursor_coding.h"
+
+namespace ridgeway {
+namespace {
+
+enum AttributeFlag : uint8_t { kHasSize = 1, kHasMtime = 2, kHasIfVersion = 4, kHasLocations = 8 };
+enum ReplyFlag : uint8_t {
+  kBusy = 1,
+  kHasRetryAfter = 2,
+  kHasEntry = 4,
+  kHasRoutes = 8,
+  kHasPayload = 16,
+};
+
+constexpr size_t kMaxLocationBytes = 5 + kMaxVarintBytes;
+
+char* EncodeLocations(const std::vector<Location>& locations, char* output) {
+  output = EncodeVarint(locations.size(), output);
+  for (const Location& location : locations) {
+    output = EncodeVarint(location.object, EncodeVarint(location.server, output));
+  }
+  return output;
+}
+
+// Lets `encode` write up to `max_bytes` at the end of `output`, with one capacity check.
+template <typename Encoder>
+void AppendEncoded(size_t max_bytes, std::string& output, Encoder encode) {
+  const size_t offset = output.size();
+  output.resize(offset + max_bytes);
+  output.resize(encode(output.data() + offset) - output.data());
+}
+
+void DecodeLocations(ByteReader& reader, std::vector<Location>& locations) {
+  locations.resize(reader.ReadBoundedVarint(kMaxLocationCount));
+  for (Location& location : locations) {
+    location.server = static_cast<uint32_t>(reader.ReadBoundedVarint(UINT32_MAX));
+    location.object = reader.ReadVarint();
+  }
+}
+
+void AppendAttributes(const Request& request, std::string& frame) {
+  frame.push_back(static_cast<char>(
+      (request.size ? kHasSize : 0) | (request.mtime_ns ? kHasMtime : 0) |
+      (request.if_version ? kHasIfVersion : 0) | (request.has_locations ? kHasLocations : 0)));
+  if (request.size) AppendVarint(*request.size, frame);
+  if (request.mtime_ns) AppendFixed(*request.mtime_ns, frame);
+  if (request.if_version) AppendVarint(*request.if_version, frame);
+  if (request.has_locations) {
+    AppendEncoded(kMaxVarintBytes + request.locations.size() * kMaxLocationBytes, frame,
+                  [&](char* output) { return EncodeLocations(request.locations, output); });
+  }
+}
+
+void DecodeAttributes(ByteReader& reader, Request& request) {
+  const auto flags = reader.ReadFixed<uint8_t>();
+  request.size = (flags & kHasSize) ? std::optional(reader.ReadVarint()) : std::nullopt;
+  request.mtime_ns =
+      (flags & kHasMtime) ? std::optional(reader.ReadFixed<int64_t>()) : std::nullopt;
+  request.if_version = (flags & kHasIfVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
+  request.has_locations = (flags & kHasLocations) != 0;
+  request.locations.clear();
+  if (request.has_locations) DecodeLocations(reader, request.locations);
+}
+
+void AppendWriteId(const WriteId& id, std::string& frame) {
+  AppendFixed(id.client, frame);
+  AppendVarint(id.sequence, frame);
+  AppendVarint(id.sequence - id.lowest_sequence, frame);
+  AppendFixed(id.issued_at_us, frame);
+}
+
+void DecodeWriteId(ByteReader& reader, WriteId& id) {
+  id.client = {reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
+  id.sequence = reader.ReadVarint();
+  id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
+  id.issued_at_us = reader.ReadFixed<int64_t>();
+}
+
+uint32_t ReadVarint32(ByteReader& reader) {
+  return static_cast<uint32_t>(reader.ReadBoundedVarint(UINT32_MAX));
+}
+
+}  // namespace
+
+void AppendRequest(const Request& request, std::string& frame) {
+  AppendEncoded(1 + 4 * kMaxVarintBytes + sizeof(NameHash), frame, [&](char* output) {
+    *output++ = static_cast<char>(request.operation);
+    output = EncodeVarint(request.timeout_ms, EncodeVarint(request.request_id, output));
+    output = EncodeVarint(request.route.version, EncodeVarint(request.route.directory_id, output));
+    std::memcpy(output, &request.route.hash, sizeof(NameHash));
+    return output + sizeof(NameHash);
+  });
+  AppendBytes(request.path, frame);
+  if (IsWrite(request.operation)) AppendWriteId(request.write_id, frame);
+  switch (request.operation) {
+    case Operation::kCreate:
+    case Operation::kMkdir:
+    case Operation::kUpdate:
+      return AppendAttributes(request, frame);
+    case Operation::kRename:
+      AppendBytes(request.destination, frame);
+      return AppendVarint(request.replace ? 1 : 0, frame);
+    case Operation::kList:
+    case Operation::kWalk:
+      AppendCursor(request.cursor, frame);
+      AppendVarint(request.max_entry_count, frame);
+      AppendFixed(request.filter, frame);
+      return AppendVarint(request.server, frame);
+    case Operation::kControl:
+      return AppendBytes(request.payload, frame);
+    default:
+      return;
+  }
+}
+
+bool DecodeRequest(ByteReader& reader, Request& request) {
+  request.operation = reader.ReadFixed<Operation>();
+  request.request_id = reader.ReadVarint();
+  request.timeout_ms = ReadVarint32(reader);
+  request.route.directory_id = reader.ReadVarint();
+  request.route.version = reader.ReadVarint();
+  request.route.hash = reader.ReadFixed<NameHash>();
+  request.path = reader.ReadBytes();
+  if (IsWrite(request.operation)) DecodeWriteId(reader, request.write_id);
+  switch (request.operation) {
+    case Operation::kLookup:
+    case Operation::kDelete:
+    case Operation::kRmdir:
+    case Operation::kRemoveTree:
+      return reader.ok();
+    case Operation::kCreate:
+    case Operation::kMkdir:
+    case Operation::kUpdate:
+      DecodeAttributes(reader, request);
+      return reader.ok();
+    case Operation::kRename:
+      request.destination = reader.ReadBytes();
+      request.replace = reader.ReadBoundedVarint(1) != 0;
+      return reader.ok();
+    case Operation::kList:
+    case Operation::kWalk:
+      request.cursor = DecodeCursor(reader);
+      request.max_entry_count = ReadVarint32(reader);
+      request.filter = reader.ReadFixed<WalkFilter>();
+      request.server = ReadVarint32(reader);
+      return reader.ok() && request.filter <= WalkFilter::kTotalsOnly;
+    case Operation::kControl:
+      request.payload = reader.ReadBytes();
+      return reader.ok();
+  }
+  return false;
+}
+
+void AppendReply(const Reply& reply, std::string& frame) {
+  char header[kMaxVarintBytes + 3];
+  char* end = EncodeVarint(reply.request_id, header);
+  *end++ = static_cast<char>(reply.disposition);
+  *end++ = static_cast<char>(reply.error);
+  *end++ = static_cast<char>(
+      (reply.busy ? kBusy : 0) | (reply.retry_after_us != 0 ? kHasRetryAfter : 0) |
+      (reply.entry.empty() ? 0 : kHasEntry) | (reply.routes.empty() ? 0 : kHasRoutes) |
+      (reply.payload.empty() ? 0 : kHasPayload));
+  frame.append(header, end - header);
+  if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
+  for (const std::string_view field : {reply.entry, reply.routes, reply.payload}) {
+    if (!field.empty()) AppendBytes(field, frame);
+  }
+}
+
+bool DecodeReply(ByteReader& reader, Reply& reply) {
+  reply.request_id = reader.ReadVarint();
+  reply.disposition = reader.ReadFixed<Disposition>();
+  reply.error = reader.ReadFixed<ErrorCode>();
+  const auto flags = reader.ReadFixed<uint8_t>();
+  reply.busy = (flags & kBusy) != 0;
+  reply.retry_after_us = (flags & kHasRetryAfter) ? ReadVarint32(reader) : 0;
+  reply.entry = (flags & kHasEntry) ? reader.ReadBytes() : std::string_view();
+  reply.routes = (flags & kHasRoutes) ? reader.ReadBytes() : std::string_view();
+  reply.payload = (flags & kHasPayload) ? reader.ReadBytes() : std::string_view();
+  return reader.ok() && reply.disposition <= Disposition::kOverloaded &&
+         reply.error <= ErrorCode::kCorruption;
+}
+
+void AppendEntry(const Entry& entry, std::string& output) {
+  const size_t max_bytes = 5 * kMaxVarintBytes + entry.locations.size() * kMaxLocationBytes;
+  AppendEncoded(max_bytes, output, [&](char* end) {
+    *end++ = static_cast<char>(entry.type);
+    std::memcpy(end, &entry.mtime_ns, sizeof(entry.mtime_ns));
+    end = EncodeVarint(entry.id, end + sizeof(entry.mtime_ns));
+    end = EncodeVarint(entry.version, EncodeVarint(entry.size, end));
+    return EncodeLocations(entry.locations, end);
+  });
+}
+
+bool DecodeEntry(ByteReader& reader, Entry& entry) {
+  entry.type = reader.ReadFixed<EntryType>();
+  entry.mtime_ns = reader.ReadFixed<int64_t>();
+  entry.id = reader.ReadVarint();
+  entry.size = reader.ReadVarint();
+  entry.version = reader.ReadVarint();
+  DecodeLocations(reader, entry.locations);
+  return reader.ok() && entry.type <= EntryType::kDirectory;
+}
+
+RouteKey GetEntryRouteKey(uint64_t hash_seed, std::string_view path) {
+  if (IsRootPath(path)) return {path, 0};
+  return {GetParentPath(path), HashName(hash_seed, GetBaseName(path))};
+}
+
+RouteKey GetRouteKey(uint64_t hash_seed, const Request& request) {
+  switch (request.operation) {
+    case Operation::kLookup:
+    case Operation::kMkdir:
+      return {request.path, 0};
+    case Operation::kList:
+    case Operation::kWalk:
+      return {request.path, request.cursor.hash};
+    default:
+      return GetEntryRouteKey(hash_seed, request.path);
+  }
+}
+
+}  // namespace ridgeway

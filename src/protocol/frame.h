@@ -1,0 +1,173 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/coding.h"
+#include "base/ids.h"
+#include "base/name_hash.h"
+#include "ridgeway/entry.h"
+#include "ridgeway/status.h"
+
+// Frames between clients and nodes. The transport's envelope holds the format version and the
+// destination. A request frame is a concatenation of requests: all reads, all writes, or one
+// control request. A reply frame is a concatenation of replies. Requests are independent: their
+// replies may come in any order and in any number of frames.
+namespace ridgeway {
+
+// The largest frame that fits one 1,400-byte datagram together with its envelope.
+inline constexpr size_t kMaxDatagramFrameBytes = 1280;
+inline constexpr size_t kMaxRequestFrameBytes = 64 << 10;
+inline constexpr size_t kMaxReplyFrameBytes = 64 << 10;
+inline constexpr size_t kMaxStreamFrameBytes = 64 << 20;
+
+// A directory rename can make paths longer than kMaxPathBytes. kList and kWalk still reach them.
+inline constexpr size_t kMaxScanPathBytes = 16 << 10;
+
+enum class Operation : uint8_t {
+  kLookup = 1,
+  kList = 2,  // One page of a directory's children.
+  kWalk = 3,  // One page of the entries below a directory, as far as one partition holds them.
+  kCreate = 16,
+  kMkdir = 17,
+  kUpdate = 18,
+  kDelete = 19,
+  kRmdir = 20,
+  kRename = 21,
+  kRemoveTree = 22,
+  kControl = 32,  // To kNodeService. The payloads are pb::ControlRequest and pb::ControlReply.
+};
+
+constexpr bool IsWrite(Operation operation) {
+  return operation >= Operation::kCreate && operation <= Operation::kRemoveTree;
+}
+
+// Random. Each client instance, in a forked child too, draws a new one.
+struct ClientId {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  auto operator<=>(const ClientId&) const = default;
+};
+
+// Identifies a write in one shard's retry table. Every attempt carries the same `client`,
+// `sequence` and `issued_at_us`, and goes to the same shard until a reply is final.
+struct WriteId {
+  ClientId client;
+  uint64_t sequence = 0;         // Counted for each shard.
+  uint64_t lowest_sequence = 0;  // The lowest that the client still waits for on this shard.
+  // Wall time as the nodes report it. It is also the age in lock conflicts, so a write that was
+  // refused keeps it for some seconds under its new sequence.
+  int64_t issued_at_us = 0;
+};
+
+// The cached route that chose the shard. It never affects an answer: it selects the forwarding
+// record, and tells the shard whether to attach a correction.
+struct RouteHint {
+  EntryId directory_id = kRootId;
+  NameHash hash = 0;  // The hash that selected the fragment.
+  uint64_t version = 0;
+};
+
+// The remaining part of a directory: the children after (hash, name), up to `last_hash`.
+struct ScanCursor {
+  EntryId directory_id = 0;  // If not 0 and the path names another directory: not_found.
+  NameHash hash = 0;
+  std::string_view name;  // Empty at the start of `hash`.
+  NameHash last_hash = kMaxNameHash;
+};
+
+enum class WalkFilter : uint8_t {
+  kAllEntries = 0,
+  kFilesOnServer = 1,  // Only files with a location on Request::server.
+  kTotalsOnly = 2,
+};
+
+// Views point into the frame, or into the caller's strings.
+struct Request {
+  Operation operation = Operation::kLookup;
+  uint64_t request_id = 0;  // Echoed in the reply. Never reused for another read.
+  uint32_t timeout_ms = 0;  // Counted from arrival. The node drops the request after it.
+  RouteHint route;
+  std::string_view path;  // Canonical.
+
+  WriteId write_id;
+
+  // kCreate and kUpdate; kMkdir takes only `mtime_ns`. An update keeps an absent size or absent
+  // locations. An absent `mtime_ns` is the leader's wall time.
+  std::optional<uint64_t> size;
+  std::optional<int64_t> mtime_ns;
+  std::optional<uint64_t> if_version;
+  bool has_locations = false;
+  std::vector<Location> locations;
+
+  // kRename.
+  std::string_view destination;
+  bool replace = false;
+
+  // kList and kWalk.
+  ScanCursor cursor;
+  uint32_t max_entry_count = 0;  // 0: as many as one page holds.
+  WalkFilter filter = WalkFilter::kAllEntries;
+  uint32_t server = 0;
+
+  std::string_view payload;  // kControl.
+};
+
+enum class Disposition : uint8_t {
+  // Final. Reply::error is the result.
+  kAnswered = 0,
+  // Final and not applied. Reply::routes holds the corrections that the node knows, if any.
+  kNotOwner = 1,
+  // Final and not applied: a lock conflict or an aborted transaction. Retry after a backoff.
+  kRefused = 2,
+  // The shard no longer remembers whether the write was applied. Reply::routes holds the time.
+  kExpired = 3,
+  // Not final. The node is not the leader or has no replica. Reply::routes locates the shard.
+  kNotLeader = 4,
+  // Not final. Retry after Reply::retry_after_us.
+  kOverloaded = 5,
+};
+
+// An answer has an entry after: kLookup, kMkdir and kUpdate; kMkdir that fails with exists (the
+// existing entry); kCreate (without the locations, which the client knows); kDelete (the deleted
+// entry); and kRename that replaced an entry (that entry).
+struct Reply {
+  uint64_t request_id = 0;
+  Disposition disposition = Disposition::kAnswered;
+  ErrorCode error = ErrorCode::kOk;
+  bool busy = false;  // The replica asks the client to spread its reads over all replicas.
+  uint32_t retry_after_us = 0;
+  std::string_view entry;    // See DecodeEntry. Empty if absent.
+  std::string_view routes;   // A pb::RouteUpdate. Any reply may have one.
+  std::string_view payload;  // A page (protocol/page.h), a control reply, or an error message.
+};
+
+void AppendRequest(const Request& request, std::string& frame);
+void AppendReply(const Reply& reply, std::string& frame);
+void AppendEntry(const Entry& entry, std::string& output);
+
+// Each overwrites the fields that its input has, reuses the capacity of its output, and returns
+// false on malformed input. DecodeRequest does not validate paths.
+bool DecodeRequest(ByteReader& reader, Request& request);
+bool DecodeReply(ByteReader& reader, Reply& reply);
+bool DecodeEntry(ByteReader& reader, Entry& entry);
+
+// Selects a partition: the one with the longest prefix of `directory` whose range holds the hash of
+// the next component, or holds `hash` if the prefix is all of `directory`.
+struct RouteKey {
+  std::string_view directory;
+  NameHash hash = 0;
+};
+
+// The key of the partition that stores the entry `path` among its parent's children.
+RouteKey GetEntryRouteKey(uint64_t hash_seed, std::string_view path);
+
+// The key of the partition that serves `request`. A boundary directory's lookup and mkdir go to its
+// own fragment with hash 0, so that they do not load the parent's shard.
+RouteKey GetRouteKey(uint64_t hash_seed, const Request& request);
+
+}  // namespace ridgeway

@@ -1,0 +1,52 @@
+#include "protocol/page.h"
+
+#include "protocol/cursor_coding.h"
+
+namespace ridgeway {
+
+void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page) {
+  page.push_back(static_cast<char>(PageItem::Kind::kEntry));
+  AppendBytes(name, page);
+  AppendEntry(entry, page);
+}
+
+void AppendPageDirectory(std::string_view relative_path, std::string& page) {
+  AppendFixed(PageItem::Kind::kDirectory, page);
+  AppendBytes(relative_path, page);
+}
+
+void AppendPageContinuation(std::string_view relative_path, const ScanCursor& cursor,
+                            std::string& page) {
+  AppendFixed(PageItem::Kind::kContinuation, page);
+  AppendBytes(relative_path, page);
+  AppendCursor(cursor, page);
+}
+
+void AppendPageTotals(const WalkTotals& totals, std::string& page) {
+  AppendFixed(PageItem::Kind::kTotals, page);
+  AppendVarint(totals.file_count, page);
+  AppendVarint(totals.directory_count, page);
+  AppendVarint(totals.size_bytes, page);
+}
+
+bool DecodePageItem(ByteReader& reader, PageItem& item) {
+  item.kind = reader.ReadFixed<PageItem::Kind>();
+  switch (item.kind) {
+    case PageItem::Kind::kEntry:
+      item.text = reader.ReadBytes();
+      return DecodeEntry(reader, item.entry);
+    case PageItem::Kind::kDirectory:
+      item.text = reader.ReadBytes();
+      return reader.ok();
+    case PageItem::Kind::kContinuation:
+      item.text = reader.ReadBytes();
+      item.cursor = DecodeCursor(reader);
+      return reader.ok();
+    case PageItem::Kind::kTotals:
+      item.totals = {reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()};
+      return reader.ok();
+  }
+  return false;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "protocol/frame.h"
+
+// The payload of a kList or kWalk reply: a sequence of items. The page covers the request's cursor
+// range except for its continuations, each of which is the subject of a further request. A list
+// page has entries and at most one continuation. A page may have a continuation and no entries.
+namespace ridgeway {
+
+struct WalkTotals {
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+struct PageItem {
+  enum class Kind : uint8_t {
+    kEntry = 0,         // `text` is the name of a child of the current directory.
+    kDirectory = 1,     // `text` becomes the current directory.
+    kContinuation = 2,  // The directory `text` remains to be scanned from `cursor`.
+    kTotals = 3,        // Counts all entries that a walk page visited, whatever its filter.
+  };
+
+  Kind kind = Kind::kEntry;
+  // A directory is relative to the request's path. The first current directory is "".
+  std::string_view text;
+  Entry entry;
+  ScanCursor cursor;
+  WalkTotals totals;
+};
+
+void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page);
+void AppendPageDirectory(std::string_view relative_path, std::string& page);
+void AppendPageContinuation(std::string_view relative_path, const ScanCursor& cursor,
+                            std::string& page);
+void AppendPageTotals(const WalkTotals& totals, std::string& page);
+
+// Returns false on malformed input.
+bool DecodePageItem(ByteReader& reader, PageItem& item);
+
+}  // namespace ridgeway

@@ -1,0 +1,1 @@
+ridgeway_add_library(raft ridgeway_storage)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "raft/state_machine.h"
+
+namespace ridgeway::raft {
+
+inline constexpr size_t kMaxCommandBytes = 16 << 20;
+
+struct Membership {
+  std::vector<NodeId> voters;  // Sorted.
+  std::vector<NodeId> learners;
+
+  bool operator==(const Membership&) const = default;
+};
+
+// One local replica of a Raft group, as its state machine and the node see it.
+class Group {
+ public:
+  virtual ~Group() = default;
+
+  // True between OnLeadershipStarted and OnLeadershipEnded.
+  virtual bool IsLeader() const = 0;
+
+  // The last known leader, or kNoNode.
+  virtual NodeId GetLeader() const = 0;
+
+  virtual uint64_t GetTerm() const = 0;
+  virtual LogIndex GetAppliedIndex() const = 0;
+  virtual const Membership& GetMembership() const = 0;
+
+  // Appends `command` to the log. Returns false, and appends nothing, unless IsLeader. An accepted
+  // command is applied in proposal order, unless OnLeadershipEnded comes first. A command that is
+  // proposed during a leader transfer is accepted and may be dropped in that way.
+  virtual bool Propose(std::string_view command) = 0;
+
+  // The bytes that were proposed and are not applied yet, for admission control.
+  virtual size_t GetUnappliedBytes() const = 0;
+
+  // Returns the ticket of a confirmation round that starts after this call. Works on leaders and
+  // followers, and takes constant time. Each ticket is eventually confirmed or failed.
+  virtual ReadTicket RequestRead() = 0;
+
+  // Makes the leader move one single-server step toward `voters`: add a learner, promote it once it
+  // has caught up, hand over leadership, or remove a member. Adds before it removes. The caller
+  // repeats the call until GetMembership matches.
+  virtual void StepTowardVoters(const std::vector<NodeId>& voters) = 0;
+
+  // Starts a handover to `target`, or to the most current voter if `target` is kNoNode.
+  virtual void TransferLeadership(NodeId target) = 0;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "ridgeway/status.h"
+#include "runtime/peer_network.h"
+
+namespace ridgeway::raft {
+
+// Carries the reply to a call. The view is valid during the callback.
+using CallCallback = absl::AnyInvocable<void(Result<std::string_view>)>;
+
+// Calls from a node to the leader of any group, local groups included.
+class GroupCaller {
+ public:
+  virtual ~GroupCaller() = default;
+
+  // Finds the leader, and sends `request` again after a leader change, a disconnection or silence,
+  // so the handler must be idempotent. Runs `done` exactly once, never inside this call: with a
+  // reply that a handler produced for this call, or with unavailable after `timeout`.
+  virtual void Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
+                    CallCallback done) = 0;
+};
+
+// The receiving side of GroupCaller.
+class CallHandler {
+ public:
+  virtual ~CallHandler() = default;
+
+  // Called on the leader only. The handler runs `respond` at most once, now or later. An error
+  // makes the caller look for the leader again.
+  virtual void HandleCall(std::string_view request, CallCallback respond) = 0;
+};
+
+}  // namespace ridgeway::raft

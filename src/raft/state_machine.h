@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "ridgeway/status.h"
+
+namespace ridgeway::raft {
+
+// Numbers a group's read confirmation rounds on one replica, in increasing order from 1.
+using ReadTicket = uint64_t;
+
+// An immutable view of a state machine. Used on a background thread; destroyed on the event loop.
+class SnapshotSource {
+ public:
+  virtual ~SnapshotSource() = default;
+
+  // Replaces `block` with the next block, of about 1 MiB. Returns false after the last one.
+  virtual bool ReadBlock(std::string& block) = 0;
+};
+
+// Builds a state beside the live one, from the blocks of a SnapshotSource in their order.
+class SnapshotLoader {
+ public:
+  virtual ~SnapshotLoader() = default;
+
+  // Runs on any one thread at a time. Fails with corruption on a malformed block.
+  virtual Status AddBlock(std::string_view block) = 0;
+
+  // Runs on the event loop and replaces the live state.
+  virtual Status Install() = 0;
+};
+
+// The replicated state of one group. Its initial state must be the same on every replica. All calls
+// come from the event loop, never from inside a Group method, and may call Group methods.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command. Deterministic; never waits. Raft's own entries leave gaps in
+  // `index`.
+  virtual void Apply(LogIndex index, std::string_view command) = 0;
+
+  // Captures the state after the last Apply, in time that does not grow with the state.
+  virtual std::unique_ptr<SnapshotSource> PinSnapshot() = 0;
+
+  virtual std::unique_ptr<SnapshotLoader> CreateLoader() = 0;
+
+  // This replica leads, and has applied every entry of earlier terms.
+  virtual void OnLeadershipStarted() = 0;
+
+  // Ends each OnLeadershipStarted. Proposals that were not applied yet may still commit.
+  virtual void OnLeadershipEnded() = 0;
+
+  // The applied state now serves linearizable reads for every ticket up to `ticket` that has not
+  // failed.
+  virtual void OnReadsConfirmed(ReadTicket ticket) = 0;
+
+  // Every unconfirmed ticket up to `ticket` has failed: the leader changed or is unreachable.
+  virtual void OnReadsFailed(ReadTicket ticket) = 0;
+};
+
+}  // namespace ridgeway::raft

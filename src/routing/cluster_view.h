@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/frame.h"
+#include "protocol/route.pb.h"
+#include "runtime/principal.h"
+
+namespace ridgeway {
+
+// What a replica may ask of its node's copy of the route table and of the replica placement. The
+// copy may be stale or empty.
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual std::optional<pb::Route> FindRoute(const RouteKey& key) const = 0;
+
+  // Adds to `update.table_routes` what a client needs for `key`, as far as `principal` may see it.
+  virtual void AddRoutes(const RouteKey& key, const Principal& principal,
+                         pb::RouteUpdate& update) const = 0;
+
+  // Adds the location of `shard`, and of each shard that a route in `update` names, and sets the
+  // hash seed and the wall time.
+  virtual void AddLocations(ShardId shard, pb::RouteUpdate& update) const = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "runtime/principal.h"
+
+namespace ridgeway {
+
+// All that a node needs to answer a frame, at any later time. Trivially copyable.
+struct ClientOrigin {
+  Address address;
+  uint64_t connection_id = 0;            // 0 for a datagram.
+  const Principal* principal = nullptr;  // Lives as long as the ClientPort.
+  std::array<uint8_t, 64> session{};     // Private to the ClientPort.
+
+  bool operator==(const ClientOrigin&) const = default;
+};
+
+// A node's endpoint for client frames, over datagrams and over TCP. Only authenticated frames reach
+// the handler. Frames may be lost, duplicated and reordered.
+class ClientPort {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `frame` is valid during the call. `arrival` is when the kernel queued it.
+    virtual void OnClientFrame(GroupId destination, const ClientOrigin& origin,
+                               std::string_view frame, TimePoint arrival) = 0;
+  };
+
+  virtual ~ClientPort() = default;
+
+  virtual void SetHandler(Handler* handler) = 0;
+
+  // Gives `destination` its own kernel receive queue. One loop iteration delivers a bounded batch
+  // from each queue, so a flood for one shard neither delays nor displaces another's datagrams.
+  // Destinations without a queue share one.
+  virtual void OpenQueue(GroupId destination) = 0;
+  virtual void CloseQueue(GroupId destination) = 0;
+
+  // Queues `frame` for the flush that ends this loop iteration. A frame that exceeds one datagram
+  // travels as a train of datagrams, up to kMaxReplyFrameBytes. Over TCP the limit is
+  // kMaxStreamFrameBytes.
+  virtual void Send(const ClientOrigin& origin, std::string_view frame) = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "ridgeway/status.h"
+
+namespace ridgeway {
+
+// One client's endpoint: its datagram socket, its ticket, and TCP connections on demand. It obtains
+// and renews the ticket by itself, and holds a bounded number of frames until it has one. Frames
+// may be lost, duplicated and reordered.
+class ClientTransport {
+ public:
+  enum class Delivery : uint8_t {
+    kDatagram,  // TCP instead if the frame exceeds kMaxDatagramFrameBytes or UDP is blocked.
+    kStream,    // Always TCP.
+  };
+
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `frame` is a complete reply frame, valid during the call.
+    virtual void OnFrame(const Address& node, std::string_view frame) = 0;
+
+    // `node` refused a datagram or a connection. Only a hint: it is not authenticated.
+    virtual void OnUnreachable(const Address& node) = 0;
+
+    // The cluster rejected the credentials, or is not the cluster that issued them.
+    virtual void OnAuthenticationFailure(const Status& error) = 0;
+  };
+
+  virtual ~ClientTransport() = default;
+
+  virtual void SetHandler(Handler* handler) = 0;
+
+  // Never calls the handler.
+  virtual void Send(const Address& node, GroupId destination, std::string_view frame,
+                    Delivery delivery) = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+using Task = absl::AnyInvocable<void()>;
+
+// Work in one lane runs in submission order. A lane never waits for another.
+enum class BackgroundLane : uint8_t {
+  kLog,   // Log writes and syncs: latency-critical.
+  kBulk,  // Snapshot files and other long work, at low CPU priority.
+  kScan,  // Walks of pinned trees for migration and sizing.
+};
+
+// The clock, the randomness and the scheduler of one single-threaded process. Protocol code uses no
+// other source of time, randomness or concurrency, so one seed reproduces a simulated run.
+//
+// One iteration polls the network, runs the handlers, due timers and yielded tasks, runs the
+// deferred tasks, and then flushes all queued network output.
+class EventLoop {
+ public:
+  using TimerId = uint64_t;  // Never 0.
+
+  virtual ~EventLoop() = default;
+
+  // Monotonic time. May be cached from the start of the running handler.
+  virtual TimePoint Now() const = 0;
+
+  // Nanoseconds since the Unix epoch. May jump in either direction.
+  virtual int64_t GetWallTimeNs() const = 0;
+
+  // Uniform and, outside the simulator, seeded by the operating system. Not for keys.
+  virtual uint64_t DrawRandom() = 0;
+
+  virtual TimerId StartTimer(Duration delay, Task task) = 0;
+
+  // Does nothing if `timer` has already run.
+  virtual void CancelTimer(TimerId timer) = 0;
+
+  // Runs `task` later in this iteration, before the output is flushed.
+  virtual void Defer(Task task) = 0;
+
+  // Runs `task` in the next iteration, which does not sleep. Slices of long work use this.
+  virtual void Yield(Task task) = 0;
+
+  // Runs `work` on the thread of `lane`, then `done` on the loop. Both are destroyed on the loop.
+  virtual void RunInBackground(BackgroundLane lane, Task work, Task done) = 0;
+
+  // Returns a uniform duration in [0, limit].
+  Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }
+};
+
+// A restartable timer that its destructor cancels.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Cancel(); }
+
+  bool IsRunning() const { return id_ != 0; }
+
+  // Replaces the pending task, if any.
+  void Start(Duration delay, Task task) {
+    Cancel();
+    id_ = loop_.StartTimer(delay, [this, task = std::move(task)]() mutable {
+      id_ = 0;
+      task();
+    });
+  }
+
+  void Cancel() {
+    if (id_ != 0) loop_.CancelTimer(std::exchange(id_, 0));
+  }
+
+ private:
+  EventLoop& loop_;
+  EventLoop::TimerId id_ = 0;
+};
+
+// Makes callbacks safe to run after their owner is gone: a callback from Wrap does nothing once the
+// guard is destroyed.
+class CallbackGuard {
+ public:
+  CallbackGuard() = default;
+  CallbackGuard(const CallbackGuard&) = delete;
+  CallbackGuard& operator=(const CallbackGuard&) = delete;
+
+  template <typename Callback>
+  auto Wrap(Callback callback) const {
+    return [token = std::weak_ptr<char>(token_),
+            callback = std::move(callback)](auto&&... arguments) mutable {
+      if (!token.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<char> token_ = std::make_shared<char>();
+};
+
+}  // namespace ridgeway

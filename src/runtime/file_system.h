@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ridgeway/status.h"
+
+// Blocking file access. After start-up it is called only from EventLoop::RunInBackground. A full
+// disk is no_space, a missing file not_found, and any other failure io_error.
+namespace ridgeway {
+
+// Differs between a file and any copy of it.
+struct FileIdentity {
+  uint64_t inode = 0;
+  int64_t birth_time_ns = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `byte_count` bytes only at the end of the file.
+  virtual Result<std::string> Read(uint64_t offset, size_t byte_count) = 0;
+
+  // Writes all of `data`. Until Sync, a power loss may keep any subset of the written blocks.
+  virtual Status Write(uint64_t offset, std::string_view data) = 0;
+
+  virtual Status Sync() = 0;
+  virtual Status Truncate(uint64_t size_bytes) = 0;
+  virtual Result<uint64_t> GetSize() = 0;
+  virtual Result<FileIdentity> GetIdentity() = 0;
+};
+
+// One flat directory: a node's data directory. Creation, renaming and removal are durable only
+// after SyncDirectory. Thread-safe.
+class FileSystem {
+ public:
+  enum class OpenMode : uint8_t { kExisting, kCreateOrTruncate };
+
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> Open(const std::string& name, OpenMode mode) = 0;
+
+  // Atomically replaces `new_name`.
+  virtual Status Rename(const std::string& old_name, const std::string& new_name) = 0;
+
+  virtual Status Remove(const std::string& name) = 0;
+
+  // Returns the names in sorted order.
+  virtual Result<std::vector<std::string>> ListFiles() = 0;
+
+  virtual Status SyncDirectory() = 0;
+  virtual Result<uint64_t> GetFreeBytes() = 0;
+};
+
+}  // namespace ridgeway

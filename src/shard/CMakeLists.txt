@@ -1,0 +1,1 @@
+ridgeway_add_library(shard ridgeway_namespace ridgeway_raft ridgeway_routing)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "protocol/route.pb.h"
+#include "protocol/shard_admin.pb.h"
+#include "raft/group.h"
+#include "raft/group_caller.h"
+#include "raft/state_machine.h"
+#include "shard/replica_context.h"
+
+namespace ridgeway {
+
+// One replica of a shard. Its calls are pb::ShardRequest and pb::ShardReply. It schedules its own
+// bounded turns on the event loop, and may be destroyed between any two events.
+class Replica final : public raft::StateMachine, public raft::CallHandler {
+ public:
+  // `context` and `group` outlive the replica. The constructor does not call `group`.
+  Replica(ShardId shard, const ReplicaContext& context, raft::Group& group);
+  ~Replica() override;
+
+  // Accepts any bytes. A follower serves reads, and answers writes with kNotLeader.
+  void HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+
+  void HandleCall(std::string_view request, raft::CallCallback respond) override;
+
+  // From the applied state, without a read confirmation.
+  pb::ShardSummary GetSummary() const;
+  std::vector<pb::Route> GetRoutes() const;
+
+  const ReplicaMetrics& metrics() const;
+
+  void Apply(LogIndex index, std::string_view command) override;
+  std::unique_ptr<raft::SnapshotSource> PinSnapshot() override;
+  std::unique_ptr<raft::SnapshotLoader> CreateLoader() override;
+  void OnLeadershipStarted() override;
+  void OnLeadershipEnded() override;
+  void OnReadsConfirmed(raft::ReadTicket ticket) override;
+  void OnReadsFailed(raft::ReadTicket ticket) override;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace ridgeway

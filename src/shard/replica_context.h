@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "raft/group_caller.h"
+#include "routing/cluster_view.h"
+#include "runtime/client_port.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// What a node provides to each of its replicas.
+struct ReplicaContext {
+  EventLoop& loop;
+  ClientPort& client_port;
+  raft::GroupCaller& caller;
+  const ClusterView& cluster;
+  uint64_t hash_seed = 0;
+
+  // True while the node is short of memory or disk. A leader then refuses creates and imports with
+  // no_space. Called for each batch of writes.
+  std::function<bool()> is_space_exhausted;
+
+  // Called when the result of Replica::GetRoutes has changed.
+  std::function<void(ShardId)> on_routes_changed;
+};
+
+// Counted since the replica object was created.
+struct ReplicaMetrics {
+  uint64_t lookup_count = 0;
+  uint64_t page_count = 0;
+  uint64_t write_count = 0;          // Received as the leader.
+  uint64_t applied_write_count = 0;  // On leaders and followers.
+  uint64_t redirect_count = 0;
+  uint64_t shed_count = 0;
+  uint64_t malformed_count = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,41 @@
+#include "base/path.h"
+
+#include <gtest/gtest.h>
+
+#include "base/name_hash.h"
+
+namespace ridgeway {
+namespace {
+
+TEST(PathTest, NormalizeIgnoresRedundantComponents) {
+  EXPECT_EQ(*NormalizePath("//a/./b//"), "/a/b");
+  EXPECT_EQ(*NormalizePath("/."), "/");
+  EXPECT_EQ(*NormalizePath("/.../\xff"), "/.../\xff");
+}
+
+TEST(PathTest, NormalizeRefusesMalformedPaths) {
+  EXPECT_EQ(NormalizePath("").code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(NormalizePath("a/b").code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(NormalizePath("/a/../b").code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(NormalizePath(std::string_view("/a\0b", 4)).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(NormalizePath("/" + std::string(256, 'n')).code(), ErrorCode::kNameTooLong);
+  EXPECT_EQ(NormalizePath(std::string(4097, '/')).code(), ErrorCode::kNameTooLong);
+}
+
+TEST(PathTest, PrefixMatchesWholeComponents) {
+  EXPECT_TRUE(HasPathPrefix("/a/b", "/a"));
+  EXPECT_TRUE(HasPathPrefix("/a", "/"));
+  EXPECT_FALSE(HasPathPrefix("/ab", "/a"));
+  EXPECT_EQ(JoinPath("/", GetRelativePath("/a/b", "/")), "/a/b");
+}
+
+TEST(PathTest, QuoteEscapesControlCharacters) { EXPECT_EQ(QuoteText("a\n\x1b"), R"("a\n\x1b")"); }
+
+TEST(NameHashTest, IgnoresOneTemporarySuffix) {
+  EXPECT_EQ(HashName(7, "model.pt.tmp"), HashName(7, "model.pt"));
+  EXPECT_NE(HashName(7, "model.pt.tmp.tmp"), HashName(7, "model.pt"));
+  EXPECT_NE(HashName(7, "model.pt"), HashName(8, "model.pt"));
+}
+
+}  // namespace
+}  // namespace ridgeway
