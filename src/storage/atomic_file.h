@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "ridgeway/status.h"
+#include "runtime/file_system.h"
+
+// Small checksummed files that are replaced as a whole. All functions block.
+namespace ridgeway {
+
+inline constexpr size_t kMaxAtomicFileBytes = 64 << 20;
+
+// Durably replaces the file `name`, through `name` + ".tmp". A crash leaves the old or the new
+// contents.
+Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                       std::string_view contents);
+
+// Fails with not_found, with corruption, or with version_mismatch if the file has a format version
+// other than `format_version`.
+Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
+                                   uint32_t format_version);
+
+// Syncs `file`, renames it from `temporary_name` to `name`, and syncs the directory.
+Status PublishFile(FileSystem& file_system, File& file, const std::string& temporary_name,
+                   const std::string& name);
+
+}  // namespace ridgeway

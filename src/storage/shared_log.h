@@ -1,0 +1,160 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "ridgeway/status.h"
+#include "runtime/event_loop.h"
+#include "runtime/file_system.h"
+
+namespace ridgeway {
+
+inline constexpr size_t kMaxLogEntryBytes = 32 << 20;
+inline constexpr size_t kMaxLogMetadataBytes = 1 << 20;
+
+// Numbers the writes to one open SharedLog, in increasing order from 1. Not persistent.
+using LogSequence = uint64_t;
+
+struct LogEntry {
+  LogIndex index = 0;
+  uint64_t term = 0;
+  uint8_t type = 0;  // Opaque to the log.
+  std::string data;
+
+  bool operator==(const LogEntry&) const = default;
+};
+
+struct LogHardState {
+  uint64_t term = 0;
+  NodeId vote = kNoNode;
+  LogIndex commit_index = 0;
+
+  bool operator==(const LogHardState&) const = default;
+};
+
+struct RecoveredGroup {
+  LogHardState hard_state;
+  std::string metadata;
+  LogIndex base_index = 0;  // From the last Compact or Reset.
+  uint64_t base_term = 0;
+  std::vector<LogEntry> entries;  // Consecutive, from base_index + 1.
+
+  bool operator==(const RecoveredGroup&) const = default;
+};
+
+// What SharedLog::Open found. All of it is durable.
+struct RecoveredLog {
+  bool is_new = false;           // The directory had no log.
+  bool has_same_files = false;   // False for a new log, and on the first boot from a copy.
+  uint64_t boot_count = 0;       // Counts the calls of Open, this one included.
+  uint64_t synced_position = 0;  // Before this boot: at least every position reported earlier.
+  std::string node_metadata;
+  std::map<GroupId, RecoveredGroup> groups;
+};
+
+struct SharedLogOptions {
+  size_t block_bytes = 4096;  // The write alignment of a new log: a power of two, 128 to 65536.
+  uint64_t segment_bytes = 32 << 20;          // Segments start small and double up to this size.
+  uint64_t max_retained_bytes = 1ULL << 30;   // See GetPinningGroups.
+  size_t max_group_commit_bytes = 256 << 10;  // For each group; one larger record goes alone.
+  uint64_t reserve_bytes = 64 << 20;          // See IsNearlyFull.
+};
+
+// The write-ahead log of one node, shared by all its Raft groups.
+//
+// Writes are buffered, and committed in batches on BackgroundLane::kLog. The writes of one group
+// become durable in order, so a crash keeps a prefix of them. There is no order between groups. A
+// group exists from its first write until RemoveGroup. Callers bound the buffered bytes with
+// GetUnsyncedBytes.
+//
+// All calls come from the event loop. No method calls the handler or a callback before it returns.
+// Destroying the log drops its buffered writes and pending callbacks; the loop and the file system
+// must outlive its background work.
+class SharedLog {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // The writes of `group` up to `sequence` are durable. Node metadata counts as the group
+    // kNodeService. May write to the log, but must not destroy it.
+    virtual void OnLogDurable(GroupId group, LogSequence sequence) = 0;
+
+    // A write or a sync failed. No later write becomes durable: the process must exit.
+    virtual void OnLogFailure(const Status& error) = 0;
+  };
+
+  using ReadCallback = absl::AnyInvocable<void(Result<std::vector<LogEntry>>)>;
+
+  // Recovers the log into `recovered`, or creates it. Blocks. Cuts a torn tail. Fails with
+  // corruption, and changes nothing, if synced data is damaged or missing.
+  static Result<std::unique_ptr<SharedLog>> Open(EventLoop& loop, FileSystem& file_system,
+                                                 const SharedLogOptions& options,
+                                                 RecoveredLog& recovered);
+
+  virtual ~SharedLog() = default;
+
+  // Required before the first write.
+  virtual void SetHandler(Handler* handler) = 0;
+
+  // Requires base index < `index` <= last index + 1. Discards the entries from `index` on.
+  virtual LogSequence Append(GroupId group, LogIndex index, uint64_t term, uint8_t type,
+                             std::string_view data) = 0;
+
+  virtual LogSequence SetHardState(GroupId group, const LogHardState& hard_state) = 0;
+
+  // Discards the entries up to `index`, which becomes the base, and keeps any later ones. Does
+  // nothing if `index` is below the base. The snapshot that covers them must already be durable.
+  virtual LogSequence Compact(GroupId group, LogIndex index, uint64_t term) = 0;
+
+  // Discards every entry and makes `index` the base. Keeps the hard state and the metadata.
+  virtual LogSequence Reset(GroupId group, LogIndex index, uint64_t term) = 0;
+
+  // Discards all state of `group`. A later write starts it anew.
+  virtual LogSequence RemoveGroup(GroupId group) = 0;
+
+  // Each replaces the previous value.
+  virtual LogSequence SetGroupMetadata(GroupId group, std::string_view metadata) = 0;
+  virtual LogSequence SetNodeMetadata(std::string_view metadata) = 0;
+
+  // Reads, on BackgroundLane::kBulk, consecutive entries from `first_index` to at most
+  // `last_index`, as they are durable at the time of the call. Returns at least one entry, and
+  // stops after about `max_bytes`. Fails with not_found if `first_index` is compacted or not
+  // durable, and with corruption if the data is damaged.
+  virtual void ReadEntries(GroupId group, LogIndex first_index, LogIndex last_index,
+                           size_t max_bytes, ReadCallback callback) = 0;
+
+  // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
+  // Empty unless the segments in use exceed max_retained_bytes or the disk is nearly full.
+  virtual std::vector<GroupId> GetPinningGroups() const = 0;
+
+  // The bytes that `group` has written and that are not durable yet.
+  virtual size_t GetUnsyncedBytes(GroupId group) const = 0;
+
+  // The size of the segments in use.
+  virtual uint64_t GetRetainedBytes() const = 0;
+
+  // Counts the durable commits, across restarts. Only a rollback of the disk lowers it.
+  virtual uint64_t GetSyncedPosition() const = 0;
+
+  // Differs between this log and any copy of it.
+  virtual FileIdentity GetIdentity() const = 0;
+
+  // The age of the oldest write that is not durable, or zero if there is none.
+  virtual Duration GetUnsyncedAge() const = 0;
+
+  // True while the disk has less than reserve_bytes free. The log still accepts writes; callers
+  // must refuse those that grow the state. On a disk with no space at all, commits are retried and
+  // GetUnsyncedAge grows.
+  virtual bool IsNearlyFull() const = 0;
+};
+
+}  // namespace ridgeway

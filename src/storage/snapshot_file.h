@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "ridgeway/status.h"
+#include "runtime/file_system.h"
+
+// A snapshot file is an opaque header and a sequence of opaque blocks, each with a checksum. All
+// methods block, so after start-up they run in the background, on one thread at a time. Destructors
+// only close the file.
+namespace ridgeway {
+
+inline constexpr size_t kMaxSnapshotBlockBytes = 256 << 20;
+
+class SnapshotWriter {
+ public:
+  // Creates or truncates the temporary file `name` + ".tmp". Two concurrent writers need different
+  // names.
+  static Result<std::unique_ptr<SnapshotWriter>> Create(FileSystem& file_system, std::string name,
+                                                        std::string_view header);
+
+  // Syncs every few MiB, so that no large flush stalls the log's syncs on the same disk. After a
+  // failure, only Abandon is valid.
+  Status AppendBlock(std::string_view block);
+
+  // Durably and atomically replaces the file `name` that was given to Create, or the file
+  // `final_name`.
+  Status Publish() { return PublishAs(name_); }
+  Status PublishAs(const std::string& final_name);
+
+  // Removes the temporary file.
+  Status Abandon();
+
+  uint64_t GetSizeBytes() const { return offset_; }
+
+ private:
+  SnapshotWriter(FileSystem& file_system, std::string name, std::unique_ptr<File> file);
+
+  Status WriteFrame(uint32_t length_field, std::string_view payload);
+
+  FileSystem& file_system_;
+  std::string name_;
+  std::unique_ptr<File> file_;
+  uint64_t offset_ = 0;
+  uint64_t synced_offset_ = 0;
+  uint64_t previous_checksum_ = 0;
+};
+
+// An open reader keeps reading the same snapshot after its file is replaced or removed.
+class SnapshotReader {
+ public:
+  // Fails with not_found, corruption or version_mismatch.
+  static Result<std::unique_ptr<SnapshotReader>> Open(FileSystem& file_system,
+                                                      const std::string& name);
+
+  const std::string& GetHeader() const { return header_; }
+  uint64_t GetSizeBytes() const { return size_bytes_; }
+
+  // Replaces `block` with the next block. Returns false after the last one. Fails with corruption
+  // if the file is damaged or truncated.
+  Result<bool> ReadBlock(std::string& block);
+
+ private:
+  SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes);
+
+  Status MakeCorruptionError(std::string_view cause) const;
+
+  std::string name_;
+  std::unique_ptr<File> file_;
+  uint64_t size_bytes_;
+  std::string header_;
+  uint64_t offset_ = 0;
+  uint64_t previous_checksum_ = 0;
+};
+
+// Removes the temporary files that a crash left behind. For start-up.
+Status RemoveTemporaryFiles(FileSystem& file_system);
+
+}  // namespace ridgeway

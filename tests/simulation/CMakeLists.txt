@@ -1,0 +1,5 @@
+file(GLOB simulation_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(simulation_list ${simulation_lists})
+  cmake_path(GET simulation_list PARENT_PATH simulation_directory)
+  add_subdirectory(${simulation_directory})
+endforeach()
