@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ridgeway/status.h"
+
+// The configuration file of ridgewayd. Its command line:
+//
+//   ridgewayd --config FILE
+//       Runs the node until SIGTERM or SIGINT, and logs to standard error. With an empty or missing
+//       data directory it joins through `seeds` under a new id; it never starts a cluster.
+//
+//   ridgewayd --config FILE --bootstrap [--initial-nodes N] [--replicas 3|5]
+//       Writes the identity of a new cluster and of its first node into the empty data directory,
+//       and exits. The first shards are created once N nodes (default 1) have joined.
+//
+// The exit status is 0 after a graceful stop, 1 after a failure and 2 after a usage error.
+namespace ridgeway {
+
+// Each member is the TOML key of the same name. Addresses are "HOST:PORT", where HOST is a name or
+// an IP address. Relative paths start at the directory of the configuration file.
+struct NodeConfig {
+  std::string data_directory;  // Required. Created if it is missing.
+
+  // One port for clients (UDP and TCP) and peers (TCP).
+  std::string listen_address = "127.0.0.1:7000";
+
+  // How others reach this node. Default: `listen_address`; required if that is a wildcard.
+  std::string advertise_address;
+
+  // Serves /metrics and /health over HTTP. Default: a free port on 127.0.0.1.
+  std::string metrics_address = "127.0.0.1:0";
+
+  // Some nodes of the cluster. The list may include this node, so all nodes can share one list.
+  std::vector<std::string> seeds;
+
+  std::string failure_domain;  // Default: the host name.
+
+  // Default: 80% of the host's or the cgroup's memory, divided by `nodes_per_host`.
+  uint64_t memory_limit_mib = 0;
+  uint32_t nodes_per_host = 1;
+
+  std::string log_level = "info";  // "debug", "info", "warning" or "error".
+
+  // The table [credentials]: PEM files with the node role. All three are required.
+  struct Credentials {
+    std::string ca_file;
+    std::string certificate_file;
+    std::string key_file;
+  } credentials;
+};
+
+// Fails with invalid_argument and a message that names the key, for an unknown key too.
+Result<NodeConfig> ParseNodeConfig(std::string_view toml_text, const std::string& base_directory);
+
+Result<NodeConfig> LoadNodeConfig(const std::string& file_path);
+
+}  // namespace ridgeway
