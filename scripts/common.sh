@@ -1,0 +1,50 @@
+# shellcheck shell=bash
+# Functions that the scripts share. Sourcing this file changes to the repository root.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit 1
+
+# Prints the memory that this process may use, in MiB, honouring a cgroup limit.
+get_memory_limit_mib() {
+  local limit_mib limit_file limit_bytes
+  limit_mib=$(awk '/^MemAvailable:/ { print int($2 / 1024) }' /proc/meminfo)
+  for limit_file in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
+    [[ -r $limit_file ]] || continue
+    limit_bytes=$(<"$limit_file")
+    if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes / 1048576 < limit_mib)); then
+      limit_mib=$((limit_bytes / 1048576))
+    fi
+  done
+  echo "$limit_mib"
+}
+
+# Prints RIDGEWAY_JOBS if it is set, and otherwise one job for each core that has 1.5 GiB of memory.
+get_job_count() {
+  local core_count memory_job_count
+  core_count=$(nproc)
+  memory_job_count=$(($(get_memory_limit_mib) / 1536))
+  ((memory_job_count > 0)) || memory_job_count=1
+  echo "${RIDGEWAY_JOBS:-$((memory_job_count < core_count ? memory_job_count : core_count))}"
+}
+
+# Usage: build_preset PRESET [CMAKE_OPTION...]
+build_preset() {
+  local python_executable
+  python_executable=$(python3 -c 'import sys; print(sys.executable)')
+  cmake --preset "$@" --log-level=WARNING \
+    -DPython_EXECUTABLE="$python_executable" -DPython3_EXECUTABLE="$python_executable"
+  cmake --build --preset "$1" --parallel "$(get_job_count)"
+}
+
+# Usage: run_ctest PRESET [CTEST_OPTION...]
+run_ctest() {
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --progress --timeout 900 \
+    --parallel "$(get_job_count)" "${@:2}"
+}
+
+# Runs the python3 on PATH, which the extension module is built for. If it is not Debian's and lacks
+# pytest or fsspec, it borrows Debian's, which are pure Python.
+run_python() {
+  local module_path=$PWD/build/release/python
+  python3 -c 'import fsspec, pytest' 2>/dev/null || module_path+=:/usr/lib/python3/dist-packages
+  PYTHONPATH=$module_path${PYTHONPATH:+:$PYTHONPATH} python3 "$@"
+}
