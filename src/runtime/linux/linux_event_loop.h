@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "ridgeway/status.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// The EventLoop of a real process, on epoll. Only Post and Stop are thread-safe. The loop may move
+// between threads while it is not running. It must outlive everything that was created on it, and
+// it starts the thread of a background lane on first use.
+//
+// A forked child must not run an inherited loop or send on its transports. It may leak or destroy
+// them, and neither affects the parent. If another thread was using them during the fork, leak.
+class LinuxEventLoop : public EventLoop {
+ public:
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+
+    // `events` is a level-triggered mask of EPOLLIN, EPOLLOUT, EPOLLERR and EPOLLHUP.
+    virtual void OnReady(uint32_t events) = 0;
+  };
+
+  class Flusher {
+   public:
+    virtual ~Flusher() = default;
+    virtual void Flush() = 0;
+  };
+
+  static Result<std::unique_ptr<LinuxEventLoop>> Create();
+
+  // Runs iterations until Stop is called. The loop can run again afterwards.
+  void Run();
+
+  // Runs iterations until `is_done` returns true, and returns false if `timeout` passes first.
+  bool RunUntil(absl::FunctionRef<bool()> is_done, Duration timeout = Duration::max());
+
+  // Runs one iteration, which sleeps for at most `max_wait`. A signal handler ends the sleep. Tasks
+  // deferred and output queued since the last iteration are run and flushed without sleeping.
+  virtual void RunOnce(Duration max_wait) = 0;
+
+  // Makes the current or the next Run return. Thread-safe.
+  void Stop();
+
+  // Runs `task` on the loop, in submission order. Thread-safe.
+  virtual void Post(Task task) = 0;
+
+  // Runs `handler` on the loop, with the signal number, for each of `signals`. Blocks them in the
+  // calling thread, so call it once, before any thread that the runtime does not own is started.
+  virtual Status HandleSignals(const std::vector<int>& signals,
+                               absl::AnyInvocable<void(int)> handler) = 0;
+
+  // True in a forked child of the process that created the loop.
+  virtual bool IsInherited() const = 0;
+
+  // Starts or changes the watch of `descriptor`. Call Unwatch before closing the descriptor; the
+  // watcher gets no event after that.
+  virtual Status Watch(int descriptor, uint32_t events, Watcher* watcher) = 0;
+  virtual void Unwatch(int descriptor) = 0;
+
+  // Calls `flusher` once, at the end of this iteration.
+  virtual void RequestFlush(Flusher* flusher) = 0;
+  virtual void CancelFlush(Flusher* flusher) = 0;
+
+ private:
+  bool stop_requested_ = false;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "ridgeway/status.h"
+#include "runtime/file_system.h"
+
+namespace ridgeway {
+
+// Creates `directory` if it is missing, and locks it until the result is destroyed or the process
+// ends. Fails with unavailable if it is already locked. The lock needs no file in the directory.
+Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory);
+
+}  // namespace ridgeway
