@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ridgeway/client_config.h"
+#include "ridgeway/client_context.h"
+#include "ridgeway/entry.h"
+#include "ridgeway/operations.h"
+#include "ridgeway/status.h"
+
+namespace ridgeway {
+
+class ClientCore;
+
+template <typename T>
+using ResultCallback = std::function<void(Result<T>)>;
+using StatusCallback = std::function<void(Status)>;
+using BatchCallback = std::function<void(std::vector<Result<Entry>>)>;
+
+// A list or walk in progress. It fetches a bounded number of pages ahead, in parallel, so the order
+// of entries is unspecified. It is not a snapshot: an entry that exists under one path throughout
+// the scan is returned exactly once. Destroy it before its client, on the loop thread, at any time.
+class AsyncScan {
+ public:
+  virtual ~AsyncScan() = default;
+
+  // Delivers the next entries, or an empty page at the end. An error ends the scan. At most one
+  // call may be pending.
+  virtual void ReadPage(ResultCallback<EntryPage> done) = 0;
+};
+
+// One independent client: it has its own identity, socket, route cache and retry state, and is
+// small enough for thousands of instances on one context. Create, use and destroy it on the
+// context's loop thread.
+//
+// Each callback runs exactly once, on the loop thread, and never inside the call that received it.
+// It may start operations, but must not destroy the client. Destroying the client drops the pending
+// callbacks; their writes may still be applied. Concurrent operations have no order among them.
+//
+// An operation is retried until ClientConfig::timeout. It then fails with unavailable (certainly
+// not applied) or outcome_unknown. A write is never applied twice.
+class AsyncClient {
+ public:
+  // Reads the credentials and resolves the seeds, but sends nothing.
+  static Result<std::unique_ptr<AsyncClient>> Open(ClientContext& context,
+                                                   const ClientConfig& config);
+
+  // For a client over another runtime, such as the simulator's.
+  explicit AsyncClient(std::unique_ptr<ClientCore> core);
+  ~AsyncClient();
+
+  // Linearizable, unless `options` allows staleness.
+  void Lookup(std::string_view path, const LookupOptions& options, ResultCallback<Entry> done);
+
+  // Creates a file. Fails if the name exists or the parent does not.
+  void Create(std::string_view path, CreateOptions options, ResultCallback<Entry> done);
+
+  void Mkdir(std::string_view path, const MkdirOptions& options, ResultCallback<Entry> done);
+
+  // Changes a file's attributes, raises its version, and delivers the new entry.
+  void Update(std::string_view path, UpdateOptions options, ResultCallback<Entry> done);
+
+  // Moves a file or directory atomically, and delivers the entry that it replaced, if any.
+  void Rename(std::string_view source, std::string_view destination, const RenameOptions& options,
+              ResultCallback<std::optional<Entry>> done);
+
+  // Deletes a file, and delivers its last entry so that its data can be freed.
+  void Delete(std::string_view path, ResultCallback<Entry> done);
+
+  void Rmdir(std::string_view path, StatusCallback done);
+
+  // Removes a directory with everything below it, atomically.
+  void RemoveTree(std::string_view path, StatusCallback done);
+
+  // A batch is many independent operations, with one result each, in the order of the input.
+  void LookupMany(std::vector<std::string> paths, const LookupOptions& options, BatchCallback done);
+  void CreateMany(std::vector<NewFile> files, BatchCallback done);
+  void DeleteMany(std::vector<std::string> paths, BatchCallback done);
+
+  // The children of a directory. Nothing is sent before the first ReadPage.
+  std::unique_ptr<AsyncScan> List(std::string_view path, const ListOptions& options = {});
+
+  // Everything below a directory. The shards evaluate the filter in `options`.
+  std::unique_ptr<AsyncScan> Walk(std::string_view path, const WalkOptions& options = {});
+
+  // Counted on the shards, in parallel.
+  void GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done);
+
+  const ClientStatistics& GetStatistics() const;
+
+  ClientCore& core() { return *core_; }
+
+ private:
+  std::unique_ptr<ClientCore> core_;
+};
+
+}  // namespace ridgeway

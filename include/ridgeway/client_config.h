@@ -1,0 +1,37 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "ridgeway/status.h"
+
+namespace ridgeway {
+
+// The contents of client.toml:
+//
+//   seeds = ["10.0.0.1:7000", "meta2.example.com:7000"]
+//   credentials = "admin.pem"    # Relative to the directory of client.toml.
+//   timeout_s = 10.0             # Optional, like the keys below.
+//   max_cached_routes = 65536
+//   max_cached_entries = 65536
+struct ClientConfig {
+  // Nodes to contact first, as "host:port". One reachable node is sufficient.
+  std::vector<std::string> seeds;
+
+  // Empty only for a cluster that runs without authentication.
+  std::string credential_path;
+
+  // Bounds each operation with all its retries; for a batch each item, for a scan each page.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(10);
+
+  size_t max_cached_routes = 65536;
+  size_t max_cached_entries = 65536;  // For lookups with max_staleness.
+};
+
+// Fails with invalid_argument and a message that names the file and the key, or with not_found or
+// io_error if the file cannot be read. The returned credential path is absolute.
+Result<ClientConfig> LoadClientConfig(const std::string& path);
+
+}  // namespace ridgeway

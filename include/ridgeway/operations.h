@@ -1,0 +1,86 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ridgeway/entry.h"
+
+// The parameters and results of the operations of Client and AsyncClient.
+namespace ridgeway {
+
+struct LookupOptions {
+  // If positive, the result, not_found included, may come from the client's cache, and was current
+  // at most this long ago. It always reflects this client's completed writes.
+  std::chrono::nanoseconds max_staleness{0};
+};
+
+struct CreateOptions {
+  uint64_t size = 0;
+  std::vector<Location> locations;
+  std::optional<int64_t> mtime_ns;  // Default: the cluster's wall time.
+};
+
+struct MkdirOptions {
+  bool parents = false;             // Create missing ancestors.
+  bool exist_ok = false;            // Return an existing directory. An existing file is an error.
+  std::optional<int64_t> mtime_ns;  // Not applied to ancestors.
+};
+
+// An absent size or absent locations keep their value.
+struct UpdateOptions {
+  std::optional<uint64_t> size;
+  std::optional<std::vector<Location>> locations;
+  std::optional<int64_t> mtime_ns;     // Default: the cluster's wall time.
+  std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
+};
+
+struct RenameOptions {
+  bool replace = false;  // Replace an existing file or empty directory instead of failing.
+};
+
+struct ListOptions {
+  uint64_t limit = 0;  // The maximum number of entries. 0: no limit.
+};
+
+struct WalkOptions {
+  std::optional<uint32_t> server;  // Only files that have a location on this storage server.
+};
+
+// One item of CreateMany.
+struct NewFile {
+  std::string path;
+  CreateOptions options;
+};
+
+struct NamedEntry {
+  std::string name;  // From List, the base name. From Walk, the absolute path.
+  Entry entry;
+};
+
+using EntryPage = std::vector<NamedEntry>;
+
+// Counts everything below a directory, without the directory itself.
+struct DiskUsage {
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t size_bytes = 0;
+
+  bool operator==(const DiskUsage&) const = default;
+};
+
+// Counted since the client was created.
+struct ClientStatistics {
+  uint64_t request_count = 0;      // One for each path or page that needed a shard's answer.
+  uint64_t attempt_count = 0;      // Transmissions of those requests, first ones included.
+  uint64_t timeout_count = 0;      // Attempts without a reply in the retransmission timeout.
+  uint64_t redirect_count = 0;     // Replies from a shard that does not own the path.
+  uint64_t not_leader_count = 0;   // Replies from a node that does not lead the shard.
+  uint64_t overloaded_count = 0;   // Replies that asked for a later retry.
+  uint64_t route_query_count = 0;  // Transmissions of route queries.
+  uint64_t cache_hit_count = 0;    // Lookups that were answered under max_staleness.
+};
+
+}  // namespace ridgeway

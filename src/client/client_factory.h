@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "ridgeway/async_client.h"
+#include "runtime/client_transport.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// Creates a client that uses no clock, randomness or network but `loop` and `transport`, so that
+// the simulator runs the production client. `seeds` must not be empty; the seeds and the credential
+// path in `config` are ignored. `loop` must outlive the client.
+std::unique_ptr<AsyncClient> CreateAsyncClient(EventLoop& loop,
+                                               std::unique_ptr<ClientTransport> transport,
+                                               const std::vector<Address>& seeds,
+                                               const ClientConfig& config);
+
+}  // namespace ridgeway
