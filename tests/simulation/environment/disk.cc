@@ -1,0 +1,197 @@
+#include "simulation/environment/disk.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+Status MakeNotFoundError(const std::string& name) {
+  return Status(ErrorCode::kNotFound, "no file " + name);
+}
+
+Status MakeSyncError() { return Status(ErrorCode::kIoError, "simulated sync failure"); }
+
+}  // namespace
+
+class Disk::OpenFile final : public File {
+ public:
+  OpenFile(Disk& disk, uint64_t inode_number) : disk_(disk), inode_number_(inode_number) {
+    ++disk_.open_counts_[inode_number_];
+  }
+
+  ~OpenFile() override {
+    if (--disk_.open_counts_[inode_number_] > 0) return;
+    disk_.open_counts_.erase(inode_number_);
+    if (!disk_.image_.IsLinked(inode_number_)) disk_.image_.inodes.erase(inode_number_);
+  }
+
+  Result<std::string> Read(uint64_t offset, size_t byte_count) override {
+    const std::string& contents = GetInode().GetContents();
+    return contents.substr(std::min<uint64_t>(offset, contents.size()), byte_count);
+  }
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    RIDGEWAY_RETURN_IF_ERROR(CheckSpace(offset + data.size()));
+    disk_.CountMutation();
+    GetInode().Write(offset, data);
+    return {};
+  }
+
+  Status Sync() override {
+    if (disk_.conditions_.fails_syncs) return MakeSyncError();
+    disk_.CountMutation();
+    GetInode().Sync();
+    return {};
+  }
+
+  Status Truncate(uint64_t size_bytes) override {
+    RIDGEWAY_RETURN_IF_ERROR(CheckSpace(size_bytes));
+    disk_.CountMutation();
+    GetInode().Truncate(size_bytes);
+    return {};
+  }
+
+  Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
+  Result<FileIdentity> GetIdentity() override { return FileIdentity{inode_number_, 1}; }
+
+ private:
+  Inode& GetInode() { return disk_.image_.inodes.at(inode_number_); }
+
+  Status CheckSpace(uint64_t end_offset) {
+    const uint64_t size_bytes = GetInode().GetContents().size();
+    if (end_offset <= size_bytes || end_offset - size_bytes <= *disk_.GetFreeBytes()) return {};
+    return Status(ErrorCode::kNoSpace, "the simulated disk is full");
+  }
+
+  Disk& disk_;
+  const uint64_t inode_number_;
+};
+
+Result<std::unique_ptr<File>> Disk::Open(const std::string& name, OpenMode mode) {
+  const bool exists = image_.directory.contains(name);
+  if (mode == OpenMode::kExisting && !exists) return MakeNotFoundError(name);
+  if (mode == OpenMode::kCreateOrTruncate) {
+    CountMutation();
+    if (!exists) image_.ChangeDirectory({{}, name, random_.Draw()});
+    Inode& inode = image_.inodes[image_.directory.at(name)];
+    if (exists) inode.Truncate(0);
+  }
+  return std::unique_ptr<File>(std::make_unique<OpenFile>(*this, image_.directory.at(name)));
+}
+
+Status Disk::Rename(const std::string& old_name, const std::string& new_name) {
+  if (!image_.directory.contains(old_name)) return MakeNotFoundError(old_name);
+  CountMutation();
+  image_.ChangeDirectory({old_name, new_name, image_.directory.at(old_name)});
+  return {};
+}
+
+Status Disk::Remove(const std::string& name) {
+  if (!image_.directory.contains(name)) return MakeNotFoundError(name);
+  CountMutation();
+  image_.ChangeDirectory({name, {}, 0});
+  return {};
+}
+
+Result<std::vector<std::string>> Disk::ListFiles() {
+  std::vector<std::string> names;
+  names.reserve(image_.directory.size());
+  for (const auto& [name, inode_number] : image_.directory) names.push_back(name);
+  return names;
+}
+
+Status Disk::SyncDirectory() {
+  if (conditions_.fails_syncs) return MakeSyncError();
+  CountMutation();
+  image_.SyncDirectory();
+  FreeUnusedInodes();
+  return {};
+}
+
+Result<uint64_t> Disk::GetFreeBytes() {
+  return conditions_.capacity_bytes - std::min(conditions_.capacity_bytes, GetUsedBytes());
+}
+
+uint64_t Disk::GetUsedBytes() const {
+  uint64_t used_bytes = 0;
+  for (const auto& [name, inode_number] : image_.directory) {
+    used_bytes += image_.inodes.at(inode_number).GetContents().size();
+  }
+  return used_bytes;
+}
+
+void Disk::SetCrashPoint(uint64_t mutation_count) {
+  mutations_until_crash_ = mutation_count;
+  crash_image_.reset();
+}
+
+void Disk::CrashProcess() {
+  if (crash_image_) image_ = std::move(*crash_image_);
+  crash_image_.reset();
+  mutations_until_crash_.reset();
+}
+
+void Disk::LosePower() {
+  CrashProcess();
+  image_.LosePower(random_, conditions_.block_bytes);
+  FreeUnusedInodes();
+}
+
+DiskImage Disk::CopyImage() {
+  DiskImage copy = image_;
+  copy.LosePower(random_, conditions_.block_bytes);
+  return copy;
+}
+
+void Disk::RestoreCopy(const DiskImage& image) {
+  DiskImage copy;
+  for (const auto& [name, old_inode_number] : image.directory) {
+    const uint64_t inode_number = random_.Draw();
+    copy.directory[name] = inode_number;
+    copy.inodes[inode_number] = image.inodes.at(old_inode_number);
+  }
+  copy.SyncDirectory();
+  RollBack(copy);
+}
+
+void Disk::RollBack(const DiskImage& image) {
+  CrashProcess();
+  image_ = image;
+}
+
+void Disk::FlipBit(const std::string& name, uint64_t offset) {
+  Inode& inode = image_.inodes.at(image_.directory.at(name));
+  RIDGEWAY_CHECK(offset < inode.GetContents().size());
+  inode.FlipBit(offset, static_cast<int>(random_.DrawBelow(8)));
+}
+
+bool Disk::FlipRandomBit(std::string_view name_prefix) {
+  std::vector<std::pair<std::string, uint64_t>> candidates;
+  for (const auto& [name, inode_number] : image_.directory) {
+    const uint64_t size_bytes = image_.inodes.at(inode_number).GetContents().size();
+    if (size_bytes > 0 && name.starts_with(name_prefix)) candidates.emplace_back(name, size_bytes);
+  }
+  if (candidates.empty()) return false;
+  const auto& [name, size_bytes] = candidates[random_.DrawBelow(candidates.size())];
+  FlipBit(name, random_.DrawBelow(size_bytes));
+  return true;
+}
+
+void Disk::CountMutation() {
+  if (!mutations_until_crash_ || crash_image_) return;
+  if (*mutations_until_crash_ == 0) {
+    crash_image_ = image_;
+  } else {
+    --*mutations_until_crash_;
+  }
+}
+
+void Disk::FreeUnusedInodes() {
+  std::erase_if(image_.inodes, [&](const auto& inode) {
+    return !open_counts_.contains(inode.first) && !image_.IsLinked(inode.first);
+  });
+}
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,127 @@
+#include "simulation/environment/endpoints.h"
+
+#include <cstring>
+
+#include "base/check.h"
+#include "protocol/frame.h"
+#include "simulation/environment/simulator.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+// Schedules `deliver` for each copy of `message` that arrives.
+template <typename Callback>
+void Transmit(Process& sender, const Message& message, TimePoint* connection_time,
+              const Callback& deliver) {
+  if (sender.GetLoop().IsStopped()) return;
+  Simulator& simulator = sender.GetSimulator();
+  for (const Duration delay : simulator.GetNetwork().Transmit(message, connection_time)) {
+    simulator.Schedule(delay, [deliver, bytes = std::string(message.bytes)]() mutable {
+      deliver(std::move(bytes));
+    });
+  }
+}
+
+// Returns true if the kernel of `machine` answers `sender` with a refusal.
+bool RefusesConnection(Simulator& simulator, const Address& machine, const Address& sender) {
+  const Machine* destination = simulator.FindMachine(machine);
+  return destination != nullptr && destination->HasPower() &&
+         !simulator.GetNetwork().IsBlocked(machine, sender);
+}
+
+void DeliverRequest(ClientEndpoint& client, const Address& node, GroupId destination,
+                    bool is_stream, std::string frame) {
+  Process& sender = *client.process;
+  Simulator& simulator = sender.GetSimulator();
+  if (Process* receiver = simulator.FindProcess(node)) {
+    ClientOrigin origin{sender.GetAddress(), is_stream ? client.id + 1 : 0, &client.principal};
+    origin.address.port = static_cast<uint16_t>(client.id);
+    std::memcpy(origin.session.data(), &client.id, sizeof(client.id));
+    receiver->GetClientPort().Receive(destination, origin, std::move(frame));
+  } else if (RefusesConnection(simulator, node, sender.GetAddress())) {
+    sender.GetLoop().StartTimer(simulator.GetNetwork().DrawLatency(), [&client, node] {
+      if (client.handler != nullptr) client.handler->OnUnreachable(node);
+    });
+  }
+}
+
+}  // namespace
+
+void SimulatedPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view header,
+                                std::string_view body) {
+  RIDGEWAY_CHECK(header.size() + body.size() <= kMaxPeerMessageBytes);
+  std::string bytes;
+  bytes.reserve(header.size() + body.size());
+  bytes.append(header).append(body);
+  const auto kind = lane == PeerLane::kUrgent ? MessageKind::kUrgentPeer : MessageKind::kBulkPeer;
+  Transmit(process_, {kind, process_.GetAddress(), peer, bytes},
+           &last_arrivals_[peer].at(static_cast<size_t>(lane)),
+           [this, peer](std::string message) { Deliver(peer, std::move(message)); });
+}
+
+void SimulatedPeerNetwork::ResetConnections() {
+  Simulator& simulator = process_.GetSimulator();
+  for (const auto& [peer, arrivals] : last_arrivals_) {
+    Process* process = simulator.FindProcess(peer);
+    if (process != nullptr && RefusesConnection(simulator, process_.GetAddress(), peer)) {
+      process->GetPeerNetwork().ScheduleDisconnection(process_.GetAddress());
+    }
+  }
+}
+
+void SimulatedPeerNetwork::Deliver(const Address& peer, std::string message) {
+  Simulator& simulator = process_.GetSimulator();
+  const Address& sender = process_.GetAddress();
+  Process* receiver = simulator.FindProcess(peer);
+  if (receiver == nullptr) {
+    if (RefusesConnection(simulator, peer, sender)) ScheduleDisconnection(peer);
+    return;
+  }
+  SimulatedPeerNetwork& endpoint = receiver->GetPeerNetwork();
+  endpoint.last_arrivals_.try_emplace(sender);
+  receiver->GetLoop().Dispatch([&endpoint, &sender, message = std::move(message)] {
+    if (endpoint.handler_ != nullptr) endpoint.handler_->OnPeerMessage(sender, message);
+  });
+}
+
+void SimulatedPeerNetwork::ScheduleDisconnection(const Address& peer) {
+  process_.GetLoop().StartTimer(process_.GetSimulator().GetNetwork().DrawLatency(), [this, peer] {
+    if (handler_ != nullptr) handler_->OnPeerDisconnected(peer);
+  });
+}
+
+void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view frame) {
+  RIDGEWAY_CHECK(frame.size() <=
+                 (origin.connection_id == 0 ? kMaxReplyFrameBytes : kMaxStreamFrameBytes));
+  uint64_t client_id = 0;
+  std::memcpy(&client_id, origin.session.data(), sizeof(client_id));
+  ClientEndpoint& client = process_.GetSimulator().GetClientEndpoint(client_id);
+  const Address& node = process_.GetAddress();
+  Transmit(process_, {MessageKind::kClientReply, node, client.process->GetAddress(), frame},
+           nullptr, [&client, &node](std::string bytes) {
+             client.process->GetLoop().Dispatch([&client, &node, bytes = std::move(bytes)] {
+               if (client.handler != nullptr) client.handler->OnFrame(node, bytes);
+             });
+           });
+}
+
+void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origin,
+                                  std::string frame) {
+  SimulatedLoop& loop = process_.GetLoop();
+  loop.Dispatch([this, destination, origin, frame = std::move(frame), arrival = loop.Now()] {
+    if (handler_ != nullptr) handler_->OnClientFrame(destination, origin, frame, arrival);
+  });
+}
+
+void SimulatedClientTransport::Send(const Address& node, GroupId destination,
+                                    std::string_view frame, Delivery delivery) {
+  RIDGEWAY_CHECK(frame.size() <= kMaxStreamFrameBytes);
+  const bool is_stream = delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes;
+  Process& process = *endpoint_.process;
+  Transmit(process, {MessageKind::kClientRequest, process.GetAddress(), node, frame, destination},
+           nullptr, [&client = endpoint_, node, destination, is_stream](std::string bytes) {
+             DeliverRequest(client, node, destination, is_stream, std::move(bytes));
+           });
+}
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/client_port.h"
+#include "runtime/client_transport.h"
+#include "runtime/peer_network.h"
+
+// The network interfaces of a simulated process. A message goes to whichever process runs on the
+// destination machine when it arrives.
+namespace ridgeway::simulation {
+
+class Process;
+
+class SimulatedPeerNetwork final : public PeerNetwork {
+ public:
+  explicit SimulatedPeerNetwork(Process& process) : process_(process) {}
+
+  void SetHandler(Handler* handler) override { handler_ = handler; }
+  void Send(const Address& peer, PeerLane lane, std::string_view header,
+            std::string_view body) override;
+
+  // Tells every connected peer that this process is gone, as the kernel does after a kill.
+  void ResetConnections();
+
+ private:
+  void Deliver(const Address& peer, std::string message);
+  void ScheduleDisconnection(const Address& peer);
+
+  Process& process_;
+  Handler* handler_ = nullptr;
+  std::map<Address, std::array<TimePoint, 2>> last_arrivals_;  // For each peer and lane.
+};
+
+// What remains of a ClientTransport for the frames in flight after its destruction.
+struct ClientEndpoint {
+  Process* process = nullptr;
+  uint64_t id = 0;
+  Principal principal;
+  ClientTransport::Handler* handler = nullptr;
+};
+
+// Has no kernel queues: a simulated handler takes no time, so no frame waits behind another.
+class SimulatedClientPort final : public ClientPort {
+ public:
+  explicit SimulatedClientPort(Process& process) : process_(process) {}
+
+  void SetHandler(Handler* handler) override { handler_ = handler; }
+  void OpenQueue(GroupId /*destination*/) override {}
+  void CloseQueue(GroupId /*destination*/) override {}
+  void Send(const ClientOrigin& origin, std::string_view frame) override;
+
+  void Receive(GroupId destination, const ClientOrigin& origin, std::string frame);
+
+ private:
+  Process& process_;
+  Handler* handler_ = nullptr;
+};
+
+class SimulatedClientTransport final : public ClientTransport {
+ public:
+  explicit SimulatedClientTransport(ClientEndpoint& endpoint) : endpoint_(endpoint) {}
+  ~SimulatedClientTransport() override { endpoint_.handler = nullptr; }
+
+  void SetHandler(Handler* handler) override { endpoint_.handler = handler; }
+  void Send(const Address& node, GroupId destination, std::string_view frame,
+            Delivery delivery) override;
+
+ private:
+  ClientEndpoint& endpoint_;
+};
+
+}  // namespace ridgeway::simulation

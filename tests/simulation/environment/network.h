@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/any_invocable.h>
+
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "simulation/environment/scheduler.h"
+
+namespace ridgeway::simulation {
+
+// May be changed at any time. The probabilities apply to each message.
+struct NetworkConditions {
+  Duration min_latency = 50us;
+  Duration max_latency = 300us;
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  double reorder_probability = 0;     // Held for up to 10 x max_latency, while later ones pass.
+  double long_delay_probability = 0;  // Held for up to max_long_delay, while later ones pass.
+  Duration max_long_delay = 5s;
+};
+
+enum class MessageKind : uint8_t { kUrgentPeer, kBulkPeer, kClientRequest, kClientReply };
+
+struct Message {
+  MessageKind kind = MessageKind::kUrgentPeer;
+  Address source;  // Machine addresses, for clients too.
+  Address destination;
+  std::string_view bytes;
+  GroupId group = kNodeService;  // The destination of a kClientRequest.
+};
+
+// Decides whether and when each message arrives.
+class Network {
+ public:
+  // Sees every message when it is sent. Returns false to drop it. Must not crash a machine, but may
+  // schedule that.
+  using Filter = absl::AnyInvocable<bool(const Message&)>;
+  using Delays = absl::InlinedVector<Duration, 2>;
+
+  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  NetworkConditions& GetConditions() { return conditions_; }
+
+  // Replaces the filter. nullptr removes it.
+  void SetFilter(Filter filter) { filter_ = std::move(filter); }
+
+  // These faults add up until Heal. They drop messages at the time of sending.
+  void BlockOneWay(const Address& source, const Address& destination);
+  void Partition(std::span<const Address> side, std::span<const Address> other_side);
+  void Isolate(const Address& machine) { isolated_machines_.insert(machine); }
+  void Heal();
+
+  bool IsBlocked(const Address& source, const Address& destination) const;
+
+  uint64_t GetMessageCount() const { return message_count_; }
+
+  // Returns the delay of each copy of `message` that arrives. `connection_time` keeps the messages
+  // of one connection in order, and is null for a datagram.
+  Delays Transmit(const Message& message, TimePoint* connection_time);
+
+  Duration DrawLatency();
+
+ private:
+  Duration DrawDelay(TimePoint* connection_time);
+
+  Scheduler& scheduler_;
+  NetworkConditions conditions_;
+  Filter filter_;
+  absl::flat_hash_set<std::pair<Address, Address>> blocked_links_;
+  absl::flat_hash_set<Address> isolated_machines_;
+  uint64_t message_count_ = 0;
+};
+
+}  // namespace ridgeway::simulation

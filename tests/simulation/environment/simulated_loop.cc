@@ -1,0 +1,92 @@
+#include "simulation/environment/simulated_loop.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr Duration kWallTimeAtStart = 1'800'000'000s;
+constexpr Duration kIterationDuration = 20us;
+constexpr Duration kStallPollInterval = 10ms;
+constexpr Duration kMaxScanLatency = 1ms;
+
+// Enough to reach past the last step of an atomic file replacement.
+constexpr uint64_t kMaxMutationsBeforeCrash = 6;
+
+}  // namespace
+
+int64_t SimulatedLoop::GetWallTimeNs() const {
+  return (kWallTimeAtStart + Now().time_since_epoch() + wall_clock_offset_).count();
+}
+
+EventLoop::TimerId SimulatedLoop::StartTimer(Duration delay, Task task) {
+  const TimerId timer = scheduler_.Schedule(delay, std::move(task), &events_);
+  if (is_stopped_) scheduler_.Cancel(timer);
+  return timer;
+}
+
+void SimulatedLoop::Defer(Task task) {
+  if (is_stopped_) return;
+  deferred_tasks_.push_back(std::move(task));
+  // The events that are already due at this instant form the rest of the iteration.
+  if (!std::exchange(is_deferral_scheduled_, true)) {
+    StartTimer(Duration::zero(), [this] { RunDeferredTasks(); });
+  }
+}
+
+void SimulatedLoop::Yield(Task task) { StartTimer(kIterationDuration, std::move(task)); }
+
+void SimulatedLoop::RunInBackground(BackgroundLane lane, Task work, Task done) {
+  if (is_stopped_) return;
+  GetJobs(lane).push_back({std::move(work), std::move(done)});
+  if (GetJobs(lane).size() == 1) StartJob(lane);
+}
+
+void SimulatedLoop::InterruptDiskWork() {
+  if (disk_.HasCrashPoint()) return;
+  Random& random = scheduler_.GetRandom();
+  disk_.SetCrashPoint(random.DrawBelow(random.DrawBetween(2, kMaxMutationsBeforeCrash + 1)));
+  std::array lanes = {BackgroundLane::kLog, BackgroundLane::kBulk};
+  if (random.DrawBool(0.5)) std::swap(lanes[0], lanes[1]);
+  for (const BackgroundLane lane : lanes) {
+    if (!GetJobs(lane).empty()) GetJobs(lane).front().work();
+  }
+}
+
+void SimulatedLoop::Stop() {
+  is_stopped_ = true;
+  scheduler_.CancelGroup(&events_);
+  deferred_tasks_.clear();
+  for (auto& jobs : jobs_) jobs.clear();
+}
+
+void SimulatedLoop::RunDeferredTasks() {
+  while (!deferred_tasks_.empty()) {
+    Task task = std::move(deferred_tasks_.front());
+    deferred_tasks_.pop_front();
+    task();
+  }
+  is_deferral_scheduled_ = false;
+}
+
+void SimulatedLoop::StartJob(BackgroundLane lane) {
+  const DiskConditions& conditions = disk_.GetConditions();
+  Random& random = scheduler_.GetRandom();
+  const Duration latency =
+      lane == BackgroundLane::kScan
+          ? random.DrawDuration(kIterationDuration, kMaxScanLatency)
+          : random.DrawDuration(conditions.min_latency, conditions.max_latency);
+  StartTimer(latency, [this, lane] { FinishJob(lane); });
+}
+
+void SimulatedLoop::FinishJob(BackgroundLane lane) {
+  if (lane != BackgroundLane::kScan && disk_.GetConditions().is_stalled) {
+    StartTimer(kStallPollInterval, [this, lane] { FinishJob(lane); });
+    return;
+  }
+  BackgroundJob job = std::move(GetJobs(lane).front());
+  GetJobs(lane).pop_front();
+  if (!GetJobs(lane).empty()) StartJob(lane);
+  job.work();
+  if (job.done) job.done();
+}
+
+}  // namespace ridgeway::simulation
