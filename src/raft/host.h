@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "raft/group.h"
+#include "raft/options.h"
+#include "raft/state_machine.h"
+#include "raft/transport.h"
+#include "ridgeway/status.h"
+#include "runtime/event_loop.h"
+#include "runtime/file_system.h"
+#include "storage/shared_log.h"
+
+namespace ridgeway::raft {
+
+enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+struct GroupStatus {
+  GroupId group = 0;
+  Role role = Role::kFollower;
+  uint64_t term = 0;
+  NodeId leader = kNoNode;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  LogIndex applied_index = 0;
+  LogIndex snapshot_index = 0;
+
+  // The replica is new or may have lost state, and neither votes nor confirms reads yet.
+  bool is_recovering = false;
+
+  // Counted since the replica object was created.
+  uint64_t election_count = 0;  // Campaigns that raised the term.
+  uint64_t snapshot_count = 0;  // Snapshots written or received.
+  uint64_t read_round_count = 0;
+};
+
+struct HostOptions {
+  NodeId node = kNoNode;  // The local node.
+  Options raft;
+  SharedLogOptions log;
+};
+
+// All Raft replicas of one node. Owns the shared log and the files "snapshot-*" of the data
+// directory. All calls come from the event loop.
+class Host {
+ public:
+  // No method is called from inside a method of Group. Each may call any method of Host and Group,
+  // except where it says otherwise; none may destroy the host.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // Returns the state machine of a new or recovered replica, in its initial state. The handler
+    // owns it, and keeps it until OnReplicaRemoved or until the host is destroyed. `group` is valid
+    // for as long; its methods may be called only after this call has returned.
+    virtual StateMachine& CreateStateMachine(GroupId id, Group& group) = 0;
+
+    // The replica has left its group. The handler destroys the state machine during this call.
+    virtual void OnReplicaRemoved(GroupId id) = 0;
+
+    // The result of Group::GetLeader or Group::GetMembership has changed.
+    virtual void OnGroupChanged(GroupId id) = 0;
+
+    // A write or a sync failed, so the process must exit without serving anything further.
+    virtual void OnFatalError(const Status& error) = 0;
+  };
+
+  // Opens or creates the log. Blocks. Does not call `handler` or `transport`. The references must
+  // outlive the host, and `loop` and `file_system` its background work too.
+  //
+  // Fails with corruption, and changes nothing, if synced log data is damaged. The node must then
+  // set the directory aside and join under a new id, which rebuilds its replicas from their peers.
+  // A damaged snapshot is no error: the replica is rebuilt in place.
+  static Result<std::unique_ptr<Host>> Open(EventLoop& loop, FileSystem& file_system,
+                                            Transport& transport, Handler& handler,
+                                            const HostOptions& options);
+
+  // Calls neither the handler nor a state machine. Destroy the state machines first if their
+  // destructors use their Group.
+  virtual ~Host() = default;
+
+  // Creates the replicas that are on disk, and starts the timers. Their snapshots load in the
+  // background, and reads fail until then. Required once, before any other method.
+  virtual void Start() = 0;
+
+  // Creates the local replica of a new group. Every caller must pass the same `voters`, which
+  // include the local node; the first of them campaigns first. Does nothing if this node hosts the
+  // group or has ever hosted it. A majority of `voters` must make this call; the leader creates the
+  // other replicas, as it does for every member that is added later.
+  virtual void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) = 0;
+
+  // Accepts any bytes, from either lane.
+  virtual void HandleMessage(NodeId sender, std::string_view message) = 0;
+
+  // The connection to `peer` was reset or refused. Its followers campaign at once.
+  virtual void HandlePeerDisconnected(NodeId peer) = 0;
+
+  // Returns nullptr if this node has no replica of the group.
+  virtual Group* FindGroup(GroupId id) = 0;
+
+  // Sorted by group.
+  virtual std::vector<GroupStatus> GetGroupStatuses() const = 0;
+
+  // While true, writes that grow the state must be refused.
+  virtual bool IsDiskNearlyFull() const = 0;
+
+  virtual uint64_t GetRetainedLogBytes() const = 0;
+
+  // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
+  // inside this call, once this node leads no group that has another voter, or after `timeout`.
+  virtual void HandOverLeadership(Duration timeout, Task done) = 0;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace ridgeway::raft {
+
+// Tunes every group of a host. No option but use_leader_leases affects safety.
+struct Options {
+  // The period of heartbeats and of all timeout checks.
+  Duration tick_interval = 40ms;
+
+  // A follower campaigns after this much silence from its leader, and a leader steps down after
+  // twice this much silence from a majority.
+  Duration election_timeout = 240ms;
+
+  // The delay between the campaigns of consecutive voters, which avoids split votes.
+  Duration campaign_stagger = 20ms;
+
+  // A leader hands over when a write to its log has been unsynced for this long.
+  Duration disk_stall_timeout = 240ms;
+
+  // A read that is still unconfirmed after this long fails.
+  Duration read_timeout = 400ms;
+
+  // The least delay after which a read round is repeated to every voter.
+  Duration min_read_retry_delay = 1ms;
+
+  // Serves reads on the leader without a confirmation round, for half an election timeout after
+  // the start of each confirmed round. It saves one round trip and two messages for each batch of
+  // reads. It is off because it gives stale answers if a clock stands still during a pause, and
+  // because failover must then wait for the election timeout even when the leader's process is
+  // known to be gone. Turn it on, on all nodes, only where monotonic clocks keep running while a
+  // machine is suspended. See journal/read-confirmation.md.
+  bool use_leader_leases = false;
+
+  size_t max_append_bytes = 256 << 10;  // For each message; one larger entry goes alone.
+  size_t max_inflight_bytes = 4 << 20;  // For each follower.
+
+  // Entries that are applied, durable and on every follower leave memory at once. This bounds the
+  // entries that a group keeps in memory for lagging followers.
+  size_t max_cached_bytes = 8 << 20;
+
+  // A group takes a snapshot once its log exceeds both min_snapshot_log_bytes and its last
+  // snapshot's size times snapshot_log_ratio, times a random factor from 1 to 1.5.
+  uint64_t min_snapshot_log_bytes = 16 << 20;
+  double snapshot_log_ratio = 0.25;
+
+  // Paces each snapshot that is sent to a follower.
+  uint64_t snapshot_bytes_per_second = 200 << 20;
+
+  // The entries and bytes that one group applies before it yields to the others.
+  size_t max_apply_turn_entries = 32;
+  size_t max_apply_turn_bytes = 8 << 10;
+};
+
+}  // namespace ridgeway::raft
