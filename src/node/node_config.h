@@ -23,7 +23,8 @@ namespace ridgeway {
 // Each member is the TOML key of the same name. Addresses are "HOST:PORT", where HOST is a name or
 // an IP address. Relative paths start at the directory of the configuration file.
 struct NodeConfig {
-  std::string data_directory;  // Required. Created if it is missing.
+  std::string data_directory;    // Required. Created if it is missing.
+  std::string credentials_file;  // Required. A PEM file with the node role.
 
   // One port for clients (UDP and TCP) and peers (TCP).
   std::string listen_address = "127.0.0.1:7000";
@@ -45,12 +46,8 @@ struct NodeConfig {
 
   std::string log_level = "info";  // "debug", "info", "warning" or "error".
 
-  // The table [credentials]: PEM files with the node role. All three are required.
-  struct Credentials {
-    std::string ca_file;
-    std::string certificate_file;
-    std::string key_file;
-  } credentials;
+  // How long a node stays down before the controller replaces its replicas.
+  uint32_t replace_after_seconds = 20;
 };
 
 // Fails with invalid_argument and a message that names the key, for an unknown key too.
