@@ -1,44 +1,19 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 
-#include "base/name_hash.h"
-#include "ridgeway/entry.h"
 #include "ridgeway/status.h"
+#include "storage/stored_entry.h"
+#include "storage/tree/page_tree.h"
 
 namespace ridgeway {
 
-// Identifies the children of one directory in the tree. It has the form of an EntryId, and equals
-// the directory's id until a rename copies the directory to another partition.
-using DirectoryKey = uint64_t;
-
-// Ordered by (directory, hash, name). An empty name sorts before every entry with that hash.
-struct EntryKey {
-  DirectoryKey directory = 0;
-  NameHash hash = 0;
-  std::string_view name;
-
-  auto operator<=>(const EntryKey&) const = default;
-};
-
-struct StoredEntry {
-  Entry attributes;
-  DirectoryKey children_key = 0;  // Directories only.
-  bool delegated = false;         // Directories only: the children belong to other partitions.
-
-  bool operator==(const StoredEntry&) const = default;
-};
-
-// The arguments are valid during the call. Returning false ends the scan.
-using EntryVisitor = absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)>;
-
-// An ordered map of entries, packed in the copy-on-write pages of a B+tree.
+// An ordered map of entries, packed in the copy-on-write pages of a B+tree. The page format is
+// described in tree/leaf.h.
 //
 // A copy takes constant time and is an independent snapshot. Different copies may be used and
 // destroyed on different threads; one copy is used by one thread at a time.
@@ -51,7 +26,8 @@ class EntryTree {
 
   uint64_t entry_count() const;
 
-  // The memory of the pages that this copy refers to. Takes constant time.
+  // The memory of the pages that this copy refers to. Takes constant time. It depends on the
+  // history of the tree, so replicas with equal entries may report different values.
   uint64_t GetMemoryBytes() const;
 
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
@@ -60,7 +36,7 @@ class EntryTree {
   // Loads into the CPU cache what Find needs for each of `keys`, overlapping the cache misses.
   void Prefetch(std::span<const EntryKey> keys) const;
 
-  // Inserts or replaces.
+  // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount.
   void Put(const EntryKey& key, const StoredEntry& entry);
 
   // Returns false if `key` does not exist.
@@ -79,6 +55,8 @@ class EntryTree {
  private:
   friend class EntryTreeWriter;
   friend class EntryTreeLoader;
+
+  tree::PageTree pages_;
 };
 
 // Serializes a copy of a tree as blocks of pages.
@@ -89,6 +67,10 @@ class EntryTreeWriter {
 
   // Appends about `target_bytes` to `block`. Returns false, and appends nothing, at the end.
   bool AppendBlock(size_t target_bytes, std::string& block);
+
+ private:
+  tree::PageTree pages_;
+  tree::Cursor cursor_;
 };
 
 // Rebuilds a tree from the blocks of an EntryTreeWriter, in their order.
@@ -101,6 +83,9 @@ class EntryTreeLoader {
   Status AddBlock(std::string_view block);
 
   EntryTree Finish();
+
+ private:
+  EntryTree tree_;
 };
 
 // Packs entries in the page encoding, for migration and for directories that a rename carries.
@@ -117,6 +102,12 @@ class EntryBatchBuilder {
 
   // Returns the batch and resets the builder. A batch without entries is empty.
   std::string Finish();
+
+ private:
+  void FlushLeaf();
+
+  std::unique_ptr<tree::LeafBuilder> leaf_;  // The entries that are not yet in `batch_`.
+  std::string batch_;
 };
 
 // Visits the entries of `batch` in the order of Add. Fails with corruption on malformed input.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/name_hash.h"
+#include "ridgeway/entry.h"
+
+namespace ridgeway {
+
+// Identifies the children of one directory in the tree. It has the form of an EntryId, and equals
+// the directory's id until a rename copies the directory to another partition.
+using DirectoryKey = uint64_t;
+
+// Ordered by (directory, hash, name). An empty name sorts before every entry with that hash.
+struct EntryKey {
+  DirectoryKey directory = 0;
+  NameHash hash = 0;
+  std::string_view name;
+
+  auto operator<=>(const EntryKey&) const = default;
+};
+
+struct StoredEntry {
+  Entry attributes;
+  DirectoryKey children_key = 0;  // Directories only.
+  bool delegated = false;         // Directories only: the children belong to other partitions.
+
+  bool operator==(const StoredEntry&) const = default;
+};
+
+// The arguments are valid during the call. Returning false ends the scan.
+using EntryVisitor = absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)>;
+
+}  // namespace ridgeway

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
+
+namespace ridgeway::tree {
+
+inline constexpr size_t kCacheLineBytes = 64;
+
+// Allocates the variable-sized pages of one tree and its copies. Thread-safe.
+//
+// Pages come from 2 MiB arenas that the kernel backs with huge pages. The allocator is best-fit and
+// coalescing, because leaves grow in step and would strand memory in slabs of fixed size classes.
+// An arena is unmapped when it becomes empty. The first 2 MiB come from malloc, so that a small
+// tree maps no arena; under AddressSanitizer, everything does.
+class PageHeap {
+ public:
+  // The size of the allocator's header, which precedes each page in its first cache line.
+  static constexpr size_t kHeaderBytes = 8;
+
+  PageHeap() = default;
+  PageHeap(const PageHeap&) = delete;
+  PageHeap& operator=(const PageHeap&) = delete;
+
+  // Requires that every page has been freed.
+  ~PageHeap();
+
+  // Returns the memory that a page of `page_bytes` occupies. A page may grow or shrink in place as
+  // long as this value stays the same.
+  static constexpr size_t GetBlockBytes(size_t page_bytes) {
+    return (kHeaderBytes + page_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
+  }
+
+  // The result is aligned to 8 bytes. Throws std::bad_alloc if memory is exhausted.
+  void* Allocate(size_t page_bytes);
+  void Free(void* page);
+
+  size_t GetArenaCount() const;
+
+ private:
+  struct Block;
+
+  // List N holds the free blocks of N cache lines. The last list also holds all larger ones.
+  static constexpr size_t kFreeListCount = 64;
+
+  Block* AllocateFromArena(size_t line_count);
+  void FreeToArena(Block* block);
+  void LinkFreeBlock(void* address, size_t line_count);
+  void UnlinkFreeBlock(Block* block);
+
+  mutable std::mutex mutex_;
+  uint64_t nonempty_list_mask_ = 0;
+  std::array<Block*, kFreeListCount> free_lists_{};
+  size_t malloc_bytes_ = 0;
+  size_t arena_count_ = 0;
+  void* spare_arena_ = nullptr;  // Avoids repeated mapping when usage oscillates at a boundary.
+};
+
+}  // namespace ridgeway::tree

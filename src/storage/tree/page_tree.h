@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "storage/stored_entry.h"
+
+namespace ridgeway::tree {
+
+class LeafBuilder;
+class PageHeap;
+struct InnerPage;
+struct Leaf;
+struct Page;
+
+// The path from the root to one leaf. Any modification of the tree invalidates it.
+struct Cursor {
+  // A page splits only after 16 splits of its children, so no tree reaches this height.
+  static constexpr size_t kMaxHeight = 16;
+
+  struct Step {
+    InnerPage* page;
+    size_t slot;
+  };
+
+  // Moves to the next leaf and returns true, or sets `leaf` to null and returns false.
+  bool AdvanceLeaf();
+
+  // Starts to load the next leaf, if it has the same parent and may hold keys of `last_directory`
+  // or an earlier directory.
+  void PrefetchNextLeaf(DirectoryKey last_directory = UINT64_MAX) const;
+
+  Leaf* leaf = nullptr;  // Null if the tree is empty.
+  size_t height = 0;
+  std::array<Step, kMaxHeight> steps;  // Step 0 is in the root.
+};
+
+// The structure of a copy-on-write B+tree: reference-counted inner pages above nonempty leaves. It
+// finds, replaces, splits and merges leaves; EntryTree decides their contents. Copies share pages.
+class PageTree {
+ public:
+  PageTree();
+  PageTree(const PageTree& other);
+  PageTree& operator=(const PageTree& other);
+  ~PageTree();
+
+  uint64_t entry_count() const { return entry_count_; }
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+  // Returns the path to the only leaf that may contain `key`, without reading that leaf.
+  Cursor Seek(const EntryKey& key) const;
+  Cursor SeekFirst() const;
+
+  // Descends for all `keys` one level at a time, so that the cache misses of a level overlap.
+  void Prefetch(std::span<const EntryKey> keys) const;
+
+  // Replaces the leaf at `cursor`, or creates the first leaf. An empty `builder` removes the leaf.
+  // A leaf that shrinks may be merged with a sibling.
+  void ReplaceLeaf(Cursor& cursor, const LeafBuilder& builder);
+
+  // Requires a leaf of at least two entries.
+  void SplitLeaf(Cursor& cursor);
+
+  // Copies `leaf` to the end. Returns false unless its keys sort after every key of the tree.
+  bool AppendLeaf(const Leaf& leaf);
+
+ private:
+  Leaf* CreateLeaf(const LeafBuilder& builder);
+  InnerPage* CreateInnerPage();
+  void* AllocatePage(size_t size_bytes);
+
+  // Removes `page`, which is `height` levels above the leaves, from this copy and its accounting.
+  void DetachPage(Page* page, size_t height);
+  void ReleasePage(Page* page, size_t height);
+
+  // Returns the pointer to the page at `depth` of `cursor`.
+  Page*& GetLink(const Cursor& cursor, size_t depth);
+  InnerPage* UnshareInnerPage(Page*& link, size_t height);
+  void UnsharePath(Cursor& cursor);
+  void RewriteLeaf(Page*& link, const LeafBuilder& builder);
+
+  // These require an unshared path.
+  void InsertLeafAfter(const Cursor& cursor, const EntryKey& first_key, Leaf* leaf);
+  bool MergeLeaves(InnerPage& parent, size_t left_slot);
+  bool MergeInnerPages(InnerPage& parent, size_t left_slot, size_t height);
+  void Rebalance(const Cursor& cursor);
+
+  std::shared_ptr<PageHeap> heap_;
+  Page* root_ = nullptr;
+  size_t height_ = 0;  // The number of levels of inner pages.
+  uint64_t entry_count_ = 0;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace ridgeway::tree

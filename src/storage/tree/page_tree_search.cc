@@ -1,0 +1,108 @@
+// The members of PageTree and Cursor that do not modify the tree.
+
+#include "storage/tree/inner_page.h"
+#include "storage/tree/leaf.h"
+#include "storage/tree/page_tree.h"
+
+namespace ridgeway::tree {
+namespace {
+
+// Enough keys to cover the memory latency, and few enough that their pages stay in the L1 cache.
+constexpr size_t kPrefetchGroupSize = 32;
+
+// `height` is the number of levels between `page` and the leaves.
+void PrefetchPage(const Page* page, size_t height) {
+  if (height == 0) {
+    static_cast<const Leaf*>(page)->PrefetchIndex();
+  } else if (height <= 2) {  // Higher levels are small enough to stay cached.
+    PrefetchBytes(page, sizeof(InnerPage));
+  }
+}
+
+bool IsBeforeSubtree(const EntryKey& key, const Page* page, size_t height) {
+  for (; height > 0; --height) page = static_cast<const InnerPage*>(page)->children[0];
+  NameBuffer buffer;
+  return key < static_cast<const Leaf*>(page)->DecodeFirstKey(buffer);
+}
+
+// Fills `cursor` from `depth` down with the path to the first leaf below `page`.
+void DescendToFirstLeaf(Page* page, size_t depth, Cursor& cursor) {
+  for (; depth < cursor.height; ++depth) {
+    cursor.steps[depth] = {static_cast<InnerPage*>(page), 0};
+    page = cursor.steps[depth].page->children[0];
+  }
+  cursor.leaf = static_cast<Leaf*>(page);
+}
+
+}  // namespace
+
+bool Cursor::AdvanceLeaf() {
+  for (size_t depth = height; depth > 0; --depth) {
+    Step& step = steps[depth - 1];
+    if (++step.slot < step.page->slot_count) {
+      DescendToFirstLeaf(step.page->children[step.slot], depth, *this);
+      return true;
+    }
+  }
+  leaf = nullptr;
+  return false;
+}
+
+void Cursor::PrefetchNextLeaf(DirectoryKey last_directory) const {
+  if (height == 0) return;
+  const auto [parent, slot] = steps[height - 1];
+  if (slot + 1 < parent->slot_count && parent->directories[slot + 1] <= last_directory) {
+    static_cast<const Leaf*>(parent->children[slot + 1])->PrefetchContents();
+  }
+}
+
+Cursor PageTree::Seek(const EntryKey& key) const {
+  const KeyPrefix prefix = GetKeyPrefix(key);
+  Cursor cursor;
+  cursor.height = height_;
+  Page* page = root_;
+  for (size_t depth = 0; depth < height_; ++depth) {
+    auto* inner = static_cast<InnerPage*>(page);
+    const size_t child_height = height_ - depth - 1;
+    size_t slot = inner->FindSlot(prefix);
+    // A separator that equals the prefix is ambiguous: the first key to its right decides.
+    while (inner->GetSeparator(slot) == prefix && slot > 0 &&
+           IsBeforeSubtree(key, inner->children[slot], child_height)) {
+      --slot;
+    }
+    cursor.steps[depth] = {inner, slot};
+    page = inner->children[slot];
+    PrefetchPage(page, child_height);
+  }
+  cursor.leaf = static_cast<Leaf*>(page);
+  return cursor;
+}
+
+Cursor PageTree::SeekFirst() const {
+  Cursor cursor;
+  cursor.height = height_;
+  DescendToFirstLeaf(root_, 0, cursor);
+  return cursor;
+}
+
+void PageTree::Prefetch(std::span<const EntryKey> keys) const {
+  if (height_ == 0) return;
+  std::array<const Page*, kPrefetchGroupSize> pages;
+  while (!keys.empty()) {
+    const size_t count = std::min(keys.size(), kPrefetchGroupSize);
+    std::fill_n(pages.begin(), count, root_);
+    for (size_t height = height_; height > 0; --height) {
+      for (size_t index = 0; index < count; ++index) {
+        const auto* inner = static_cast<const InnerPage*>(pages[index]);
+        pages[index] = inner->children[inner->FindSlot(GetKeyPrefix(keys[index]))];
+        PrefetchPage(pages[index], height - 1);
+      }
+    }
+    for (size_t index = 0; index < count; ++index) {
+      static_cast<const Leaf*>(pages[index])->PrefetchRecord(keys[index].hash);
+    }
+    keys = keys.subspan(count);
+  }
+}
+
+}  // namespace ridgeway::tree

@@ -1,0 +1,1 @@
+ridgeway_add_test(entry_tree ridgeway_storage)
