@@ -1,1 +1,5 @@
 ridgeway_add_test(entry_tree ridgeway_storage)
+
+add_executable(entry_tree_benchmark entry_tree_benchmark.cc)
+target_include_directories(entry_tree_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(entry_tree_benchmark PRIVATE ridgeway_storage benchmark::benchmark_main)
