@@ -103,9 +103,8 @@ struct Leaf : Page {
   // the slot for which `visitor` returned false, or `end`.
   size_t VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor) const;
 
-  // These do not read the leaf, so they do not wait for it. The index is assumed to be full, and
-  // the leaf to be of average size.
-  void PrefetchIndex() const { PrefetchBytes(this, GetIndexBytes(kMaxLeafSlotCount) - 32); }
+  // These do not read the leaf, so they do not wait for it. They assume a typical size.
+  void PrefetchIndex() const { PrefetchBytes(this, GetIndexBytes(kMaxLeafSlotCount * 7 / 8)); }
   void PrefetchContents() const { PrefetchBytes(this, kLeafSplitBytes * 3 / 4); }
 
   // Reads the index, and starts to load the slots that Find needs for `hash`.

@@ -186,7 +186,7 @@ void PageTree::InsertLeafAfter(const Cursor& cursor, const EntryKey& first_key, 
     }
     InnerPage* right = CreateInnerPage();
     right->AppendSlots(*page, kFanout / 2);
-    page->slot_count = kFanout / 2;
+    page->Truncate(kFanout / 2);
     (slot < kFanout / 2 ? page : right)->InsertSlot(slot % (kFanout / 2) + 1, separator, child);
     separator = right->GetSeparator(0);
     child = right;
@@ -223,7 +223,7 @@ bool PageTree::MergeInnerPages(InnerPage& parent, size_t left_slot, size_t heigh
   InnerPage* right = UnshareInnerPage(right_link, height);
   right->SetSlot(0, parent.GetSeparator(left_slot + 1), right->children[0]);
   left->AppendSlots(*right, 0);
-  right->slot_count = 0;
+  right->Truncate(0);
   DetachPage(right, height);
   parent.RemoveSlot(left_slot + 1);
   return true;

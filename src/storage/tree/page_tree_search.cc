@@ -8,13 +8,13 @@ namespace ridgeway::tree {
 namespace {
 
 // Enough keys to cover the memory latency, and few enough that their pages stay in the L1 cache.
-constexpr size_t kPrefetchGroupSize = 32;
+constexpr size_t kPrefetchGroupSize = 16;
 
 // `height` is the number of levels between `page` and the leaves.
 void PrefetchPage(const Page* page, size_t height) {
   if (height == 0) {
     static_cast<const Leaf*>(page)->PrefetchIndex();
-  } else if (height <= 2) {  // Higher levels are small enough to stay cached.
+  } else {
     PrefetchBytes(page, sizeof(InnerPage));
   }
 }
