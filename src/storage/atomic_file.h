@@ -11,6 +11,7 @@
 namespace ridgeway {
 
 inline constexpr size_t kMaxAtomicFileBytes = 64 << 20;
+inline constexpr const char* kTemporaryFileSuffix = ".tmp";
 
 // Durably replaces the file `name`, through `name` + ".tmp". A crash leaves the old or the new
 // contents.
@@ -25,5 +26,9 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
 // Syncs `file`, renames it from `temporary_name` to `name`, and syncs the directory.
 Status PublishFile(FileSystem& file_system, File& file, const std::string& temporary_name,
                    const std::string& name);
+
+// Fails with version_mismatch, naming the file `name`, unless the versions are equal.
+Status CheckFormatVersion(const std::string& name, uint32_t stored_version,
+                          uint32_t expected_version);
 
 }  // namespace ridgeway

@@ -66,6 +66,7 @@ class SnapshotReader {
  private:
   SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes);
 
+  Status ReadPreamble();
   Status MakeCorruptionError(std::string_view cause) const;
 
   std::string name_;

@@ -1,0 +1,76 @@
+#include "storage/atomic_file.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "base/check.h"
+#include "base/coding.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr std::string_view kMagic = "RWAF";
+constexpr size_t kPrefixBytes = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
+
+uint64_t ComputeChecksum(uint32_t format_version, std::string_view contents) {
+  return XXH3_64bits_withSeed(contents.data(), contents.size(), format_version);
+}
+
+}  // namespace
+
+Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                       std::string_view contents) {
+  if (contents.size() > kMaxAtomicFileBytes) {
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("{}: {} bytes exceed the limit of {}", name, contents.size(),
+                              kMaxAtomicFileBytes));
+  }
+  std::string bytes(kMagic);
+  AppendFixed(format_version, bytes);
+  AppendFixed(ComputeChecksum(format_version, contents), bytes);
+  bytes.append(contents);
+
+  const std::string temporary_name = name + kTemporaryFileSuffix;
+  auto file = file_system.Open(temporary_name, FileSystem::OpenMode::kCreateOrTruncate);
+  if (!file.ok()) return file.status();
+  RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, bytes));
+  return PublishFile(file_system, **file, temporary_name, name);
+}
+
+Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
+                                   uint32_t format_version) {
+  auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
+  if (!file.ok()) return file.status();
+  const auto size_bytes = (*file)->GetSize();
+  if (!size_bytes.ok()) return size_bytes.status();
+  const auto bytes =
+      (*file)->Read(0, std::min<uint64_t>(*size_bytes, kPrefixBytes + kMaxAtomicFileBytes));
+  if (!bytes.ok()) return bytes.status();
+
+  ByteReader reader(*bytes);
+  const std::string_view magic = reader.ReadRaw(kMagic.size());
+  const auto stored_version = reader.ReadFixed<uint32_t>();
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (!reader.ok() || magic != kMagic ||
+      checksum != ComputeChecksum(stored_version, reader.remaining())) {
+    return Status(ErrorCode::kCorruption, name + ": checksum mismatch");
+  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckFormatVersion(name, stored_version, format_version));
+  return std::string(reader.remaining());
+}
+
+Status PublishFile(FileSystem& file_system, File& file, const std::string& temporary_name,
+                   const std::string& name) {
+  RIDGEWAY_RETURN_IF_ERROR(file.Sync());
+  RIDGEWAY_RETURN_IF_ERROR(file_system.Rename(temporary_name, name));
+  return file_system.SyncDirectory();
+}
+
+Status CheckFormatVersion(const std::string& name, uint32_t stored_version,
+                          uint32_t expected_version) {
+  if (stored_version == expected_version) return {};
+  return Status(ErrorCode::kVersionMismatch, fmt::format("{}: format version is {}, expected {}",
+                                                         name, stored_version, expected_version));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,162 @@
+#include "storage/log/format.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <array>
+#include <bit>
+#include <charconv>
+#include <limits>
+
+#include "base/check.h"
+#include "storage/atomic_file.h"
+
+namespace ridgeway::wal {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kSegmentPrefix = "log-";
+
+// Far below the range of the types, so that no increment overflows.
+constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+
+uint64_t ComputeHeaderChecksum(const Manifest& manifest, BatchLocation location,
+                               const BatchHeader& header) {
+  const std::array<uint64_t, 6> fields = {location.generation,     location.offset,
+                                          header.position,         header.oldest_generation,
+                                          header.payload_checksum, header.payload_bytes};
+  return XXH3_64bits_withSeed(fields.data(), sizeof(fields), manifest.salt);
+}
+
+void AppendIdentity(const FileIdentity& identity, std::string& output) {
+  AppendFixed(identity.inode, output);
+  AppendFixed(identity.birth_time_ns, output);
+}
+
+FileIdentity ReadIdentity(ByteReader& reader) {
+  return {reader.ReadFixed<uint64_t>(), reader.ReadFixed<int64_t>()};
+}
+
+}  // namespace
+
+std::string GetSegmentName(Generation generation) {
+  return fmt::format("{}{:016x}", kSegmentPrefix, generation);
+}
+
+std::optional<Generation> ParseSegmentName(std::string_view name) {
+  if (!name.starts_with(kSegmentPrefix)) return std::nullopt;
+  Generation generation = 0;
+  std::from_chars(name.data() + kSegmentPrefix.size(), name.data() + name.size(), generation, 16);
+  if (generation > kMaxCounter || name != GetSegmentName(generation)) return std::nullopt;
+  return generation;
+}
+
+bool IsValidBlockSize(size_t block_bytes) {
+  return std::has_single_bit(block_bytes) && block_bytes >= 128 && block_bytes <= 65536;
+}
+
+Status WriteManifest(FileSystem& file_system, const Manifest& manifest) {
+  std::string contents;
+  AppendFixed(manifest.salt, contents);
+  AppendFixed(manifest.block_bytes, contents);
+  AppendFixed(manifest.started_generation, contents);
+  return WriteAtomicFile(file_system, kManifestName, kFormatVersion, contents);
+}
+
+Result<Manifest> ReadManifest(FileSystem& file_system) {
+  const auto contents = ReadAtomicFile(file_system, kManifestName, kFormatVersion);
+  if (!contents.ok()) return contents.status();
+  ByteReader reader(*contents);
+  const Manifest manifest{reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint32_t>(),
+                          reader.ReadFixed<Generation>()};
+  if (!reader.ok() || !IsValidBlockSize(manifest.block_bytes)) {
+    return Status(ErrorCode::kCorruption, fmt::format("{}: malformed contents", kManifestName));
+  }
+  return manifest;
+}
+
+uint64_t GetBatchBytes(const Manifest& manifest, size_t payload_bytes) {
+  const uint64_t mask = manifest.block_bytes - 1;
+  return (kBatchHeaderBytes + payload_bytes + mask) & ~mask;
+}
+
+void FinishBatch(const Manifest& manifest, BatchLocation location, BatchHeader header,
+                 std::string& batch) {
+  const size_t payload_bytes = batch.size() - kBatchHeaderBytes;
+  RIDGEWAY_CHECK(payload_bytes <= std::numeric_limits<uint32_t>::max());
+  header.payload_bytes = payload_bytes;
+  header.payload_checksum = XXH3_64bits(batch.data() + kBatchHeaderBytes, payload_bytes);
+  const std::array<uint64_t, 5> fields = {ComputeHeaderChecksum(manifest, location, header),
+                                          location.offset, header.position,
+                                          header.oldest_generation, header.payload_checksum};
+  static_assert(sizeof(fields) + sizeof(header.payload_bytes) == kBatchHeaderBytes);
+  std::memcpy(batch.data(), fields.data(), sizeof(fields));
+  std::memcpy(batch.data() + sizeof(fields), &header.payload_bytes, sizeof(header.payload_bytes));
+  batch.resize(GetBatchBytes(manifest, payload_bytes));
+}
+
+std::optional<BatchHeader> DecodeBatchHeader(const Manifest& manifest, BatchLocation location,
+                                             std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (reader.ReadFixed<uint64_t>() != location.offset) return std::nullopt;
+  const BatchHeader header{reader.ReadFixed<uint64_t>(), reader.ReadFixed<Generation>(),
+                           reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint32_t>()};
+  if (!reader.ok() || checksum != ComputeHeaderChecksum(manifest, location, header)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+std::optional<std::string_view> GetBatchPayload(const BatchHeader& header, std::string_view bytes) {
+  if (bytes.size() < kBatchHeaderBytes + header.payload_bytes) return std::nullopt;
+  const std::string_view payload = bytes.substr(kBatchHeaderBytes, header.payload_bytes);
+  if (XXH3_64bits(payload.data(), payload.size()) != header.payload_checksum) return std::nullopt;
+  return payload;
+}
+
+Status MakeCorruptionError(BatchLocation location, std::string_view cause) {
+  return Status(ErrorCode::kCorruption,
+                fmt::format("{} at offset {}: {}", GetSegmentName(location.generation),
+                            location.offset, cause));
+}
+
+void AppendRecord(const Record& record, std::string& payload) {
+  std::array<char, 6 * kMaxVarintBytes> prefix;
+  char* end = prefix.data();
+  for (const uint64_t field :
+       {static_cast<uint64_t>(record.kind), uint64_t{record.group}, record.index, record.term,
+        uint64_t{record.tag}, uint64_t{record.data.size()}}) {
+    end = EncodeVarint(field, end);
+  }
+  payload.append(prefix.data(), end - prefix.data()).append(record.data);
+}
+
+bool DecodeRecord(ByteReader& reader, Record& record) {
+  const uint64_t kind = reader.ReadBoundedVarint(static_cast<uint64_t>(RecordKind::kCheckpoint));
+  record.kind = static_cast<RecordKind>(kind);
+  record.group = reader.ReadBoundedVarint(std::numeric_limits<GroupId>::max());
+  record.index = reader.ReadBoundedVarint(kMaxCounter);
+  record.term = reader.ReadVarint();
+  record.tag = reader.ReadBoundedVarint(std::numeric_limits<uint32_t>::max());
+  record.data = reader.ReadBytes();
+  return reader.ok() && kind != 0;
+}
+
+void AppendCheckpoint(const Checkpoint& checkpoint, std::string& payload) {
+  std::string data;
+  AppendVarint(checkpoint.boot_count, data);
+  AppendIdentity(checkpoint.log_identity, data);
+  AppendIdentity(checkpoint.segment_identity, data);
+  AppendVarint(checkpoint.prewritten_bytes, data);
+  AppendRecord({.kind = RecordKind::kCheckpoint, .data = data}, payload);
+}
+
+bool DecodeCheckpoint(std::string_view data, Checkpoint& checkpoint) {
+  ByteReader reader(data);
+  checkpoint = {reader.ReadVarint(), ReadIdentity(reader), ReadIdentity(reader),
+                reader.ReadVarint()};
+  return reader.ok();
+}
+
+}  // namespace ridgeway::wal

@@ -1,0 +1,229 @@
+#include "storage/log/recovery.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "storage/log/reader.h"
+
+namespace ridgeway::wal {
+namespace {
+
+class Recovery {
+ public:
+  Recovery(FileSystem& file_system, RecoveredLog& recovered)
+      : file_system_(file_system), recovered_(recovered) {}
+
+  Result<LogState> Run(const Manifest& new_manifest) {
+    recovered_ = {};
+    RIDGEWAY_RETURN_IF_ERROR(OpenSegments());
+    const auto manifest = ReadManifest(file_system_);
+    if (!manifest.ok() && manifest.code() != ErrorCode::kNotFound) return manifest.status();
+    state_.manifest = manifest.ok() ? *manifest : new_manifest;
+    RIDGEWAY_RETURN_IF_ERROR(manifest.ok() ? Reopen() : Create());
+    const Segment& current = segments_.back();
+    for (Segment& segment : segments_) {
+      if (&segment != &current) segment.file.reset();
+    }
+    return std::move(state_);
+  }
+
+ private:
+  Status OpenSegments() {
+    const auto names = file_system_.ListFiles();
+    if (!names.ok()) return names.status();
+    for (const std::string& name : *names) {
+      const auto generation = ParseSegmentName(name);
+      if (!generation) continue;
+      auto segment = OpenSegment(file_system_, *generation);
+      if (!segment.ok()) return segment.status();
+      segments_.push_back(std::move(*segment));
+    }
+    return {};
+  }
+
+  // The manifest comes last, so an interrupted creation leaves at most the one-block boot batch.
+  Status Create() {
+    for (const Segment& segment : segments_) {
+      if (segment.generation != kFirstGeneration ||
+          segment.size_bytes > state_.manifest.block_bytes) {
+        return Status(ErrorCode::kCorruption, fmt::format("{} is missing", kManifestName));
+      }
+    }
+    auto segment =
+        OpenSegment(file_system_, kFirstGeneration, FileSystem::OpenMode::kCreateOrTruncate);
+    if (!segment.ok()) return segment.status();
+    segments_ = {std::move(*segment)};
+    recovered_.is_new = true;
+    RIDGEWAY_RETURN_IF_ERROR(WriteBootBatch());
+    RIDGEWAY_RETURN_IF_ERROR(file_system_.SyncDirectory());
+    return WriteManifest(file_system_, state_.manifest);
+  }
+
+  Status Reopen() {
+    RIDGEWAY_RETURN_IF_ERROR(SeparateSpares());
+    RIDGEWAY_RETURN_IF_ERROR(SeparateObsoleteSegments());
+    for (const Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
+    RIDGEWAY_RETURN_IF_ERROR(LoadGroups());
+    // After a process crash, what was just read may exist only in the page cache.
+    RIDGEWAY_RETURN_IF_ERROR(segments_.back().file->Sync());
+    for (const Segment& spare : state_.files.spares) RIDGEWAY_RETURN_IF_ERROR(spare.file->Sync());
+    RIDGEWAY_RETURN_IF_ERROR(file_system_.SyncDirectory());
+    return WriteBootBatch();
+  }
+
+  // A spare has no batch of its own generation.
+  Status SeparateSpares() {
+    std::deque<Segment>& spares = state_.files.spares;
+    while (!segments_.empty()) {
+      const Segment& segment = segments_.back();
+      const auto header = ReadBatchHeader(state_.manifest, *segment.file, {segment.generation, 0});
+      if (!header.ok()) return header.status();
+      if (header->has_value()) break;
+      spares.push_front(segment);
+      segments_.pop_back();
+    }
+    // The first one may instead be the newest segment, with a damaged first header.
+    if (!spares.empty()) RIDGEWAY_RETURN_IF_ERROR(FindOldestGeneration(spares.front()).status());
+    const Generation started_generation = state_.manifest.started_generation;
+    if (segments_.empty() || segments_.back().generation < started_generation) {
+      return MakeCorruptionError({started_generation, 0}, "the segment is missing or damaged");
+    }
+    return {};
+  }
+
+  // Returns the oldest generation that the last batch of `segment` needs, or 0 if it has no batch.
+  Result<Generation> FindOldestGeneration(const Segment& segment) const {
+    Generation oldest_generation = 0;
+    const auto record_generation = [&](BatchLocation, const BatchHeader& header, std::string_view) {
+      oldest_generation = header.oldest_generation;
+      return Status();
+    };
+    RIDGEWAY_RETURN_IF_ERROR(ScanSegment(state_.manifest, segment, record_generation).status());
+    return oldest_generation;
+  }
+
+  Status SeparateObsoleteSegments() {
+    auto oldest = FindOldestGeneration(segments_.back());
+    if (oldest.ok() && *oldest == 0) {
+      // The first batch of the newest segment is incomplete.
+      const Generation newest = segments_.back().generation;
+      if (segments_.size() == 1 || newest == state_.manifest.started_generation) {
+        return MakeCorruptionError({newest, 0}, "the first batch is damaged");
+      }
+      oldest = FindOldestGeneration(segments_[segments_.size() - 2]);
+    }
+    if (!oldest.ok()) return oldest.status();
+    while (segments_.size() > 1 && segments_.front().generation < *oldest) {
+      state_.files.obsolete.push_back({segments_.front().generation, segments_.front().size_bytes});
+      segments_.pop_front();
+    }
+    if (segments_.front().generation == *oldest) return {};
+    return MakeCorruptionError({*oldest, 0}, "the oldest segment in use is missing");
+  }
+
+  Status ReplaySegment(const Segment& segment) {
+    const auto end_offset = ScanSegment(
+        state_.manifest, segment,
+        [&](BatchLocation location, const BatchHeader& header, std::string_view payload) {
+          if (state_.position != 0 && header.position != state_.position + 1) {
+            return MakeCorruptionError(location, fmt::format("position is {}, expected {}",
+                                                             header.position, state_.position + 1));
+          }
+          state_.position = header.position;
+          if (state_.index.ApplyBatch(location, payload)) return Status();
+          return MakeCorruptionError(location, "malformed record");
+        });
+    if (!end_offset.ok()) return end_offset.status();
+    state_.write_offset = *end_offset;
+    if (*end_offset == 0) return CheckEmptySegment(segment);
+    const Checkpoint& checkpoint = state_.index.GetCheckpoint();
+    if (segment.size_bytes < checkpoint.prewritten_bytes) {
+      return MakeCorruptionError({segment.generation, segment.size_bytes}, "the file is truncated");
+    }
+    recovered_.has_same_files = checkpoint.segment_identity == segment.identity;
+    return {};
+  }
+
+  // Only the newest segment can lack a complete batch, and its first header must follow the others.
+  Status CheckEmptySegment(const Segment& segment) const {
+    const BatchLocation location{segment.generation, 0};
+    const auto header = ReadBatchHeader(state_.manifest, *segment.file, location);
+    if (!header.ok()) return header.status();
+    if (&segment == &segments_.back() &&
+        header->value_or(BatchHeader()).position == state_.position + 1) {
+      return {};
+    }
+    return MakeCorruptionError(location, "a synced batch is missing or damaged");
+  }
+
+  // A second pass, so that entries which were discarded later never take memory.
+  Status LoadGroups() {
+    recovered_.node_metadata = state_.index.GetNodeMetadata();
+    for (const auto& [id, group] : state_.index.GetGroups()) {
+      RecoveredGroup& output = recovered_.groups[id];
+      output = {group.hard_state, group.metadata, group.base_index, group.base_term};
+      if (group.extents.empty()) continue;
+      if (group.extents.front().first_index != group.base_index + 1) {
+        return MakeCorruptionError(
+            group.extents.front().location,
+            fmt::format("entry {} of group {} is missing", group.base_index + 1, id));
+      }
+      output.entries.resize(group.extents.back().GetEndIndex() - group.base_index - 1);
+    }
+    const auto copy_entries = [&](BatchLocation, const BatchHeader&, std::string_view payload) {
+      CopyEntries(payload, [&](const Record& record) { return FindEntry(record); });
+      return Status();
+    };
+    for (const Segment& segment : segments_) {
+      RIDGEWAY_RETURN_IF_ERROR(ScanSegment(state_.manifest, segment, copy_entries).status());
+    }
+    return {};
+  }
+
+  LogEntry* FindEntry(const Record& record) {
+    const auto found = recovered_.groups.find(record.group);
+    if (found == recovered_.groups.end()) return nullptr;
+    RecoveredGroup& group = found->second;
+    const uint64_t slot = record.index - group.base_index - 1;
+    return slot < group.entries.size() ? &group.entries[slot] : nullptr;
+  }
+
+  // Overwrites the header of a torn batch, if there is one, so that batch can never reappear.
+  Status WriteBootBatch() {
+    Segment& segment = segments_.back();
+    const Checkpoint& previous = state_.index.GetCheckpoint();
+    const BatchLocation location{segment.generation, state_.write_offset};
+    recovered_.boot_count = previous.boot_count + 1;
+    recovered_.synced_position = state_.position;
+
+    std::string payload;
+    AppendCheckpoint({recovered_.boot_count,
+                      recovered_.has_same_files ? previous.log_identity : segment.identity,
+                      segment.identity, segment.size_bytes},
+                     payload);
+    if (location.offset == 0) state_.index.AppendState(payload);
+    std::string batch = std::string(kBatchHeaderBytes, '\0') + payload;
+    FinishBatch(state_.manifest, location, {++state_.position, segments_.front().generation},
+                batch);
+    RIDGEWAY_RETURN_IF_ERROR(segment.file->Write(location.offset, batch));
+    RIDGEWAY_RETURN_IF_ERROR(segment.file->Sync());
+    RIDGEWAY_CHECK(state_.index.ApplyBatch(location, payload));
+    state_.write_offset += batch.size();
+    segment.size_bytes = std::max(segment.size_bytes, state_.write_offset);
+    return {};
+  }
+
+  FileSystem& file_system_;
+  RecoveredLog& recovered_;
+  LogState state_;
+  std::deque<Segment>& segments_ = state_.files.in_use;
+};
+
+}  // namespace
+
+Result<LogState> RecoverLog(FileSystem& file_system, const Manifest& new_manifest,
+                            RecoveredLog& recovered) {
+  return Recovery(file_system, recovered).Run(new_manifest);
+}
+
+}  // namespace ridgeway::wal

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "storage/log/index.h"
+#include "storage/log/segment_pool.h"
+
+namespace ridgeway::wal {
+
+// An open log after its boot batch.
+struct LogState {
+  Manifest manifest;
+  SegmentFiles files;
+  Index index;
+  uint64_t write_offset = 0;  // In the last segment in use.
+  uint64_t position = 0;
+};
+
+// Implements the blocking part of SharedLog::Open. `new_manifest` is for a directory with no log.
+Result<LogState> RecoverLog(FileSystem& file_system, const Manifest& new_manifest,
+                            RecoveredLog& recovered);
+
+}  // namespace ridgeway::wal

@@ -1,0 +1,261 @@
+#include "storage/shared_log.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "storage/log/reader.h"
+#include "storage/log/recovery.h"
+#include "storage/log/write_buffer.h"
+
+namespace ridgeway {
+namespace {
+
+using wal::RecordKind;
+
+constexpr Duration kSealDelay = 100ms;
+constexpr Duration kFullDiskRetryDelay = 100ms;
+constexpr Duration kFreeSpacePollInterval = 1s;
+constexpr size_t kMaxReusedBatchBytes = 4 << 20;
+
+// The one batch in flight. The log lane owns it from submission to completion.
+struct Commit {
+  void Run() {
+    if (!std::exchange(is_encoded, true)) FinishBatch(manifest, location, header, batch);
+    status = file->Write(location.offset, batch);
+    // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
+    is_retryable = status.code() == ErrorCode::kNoSpace;
+    if (status.ok() && !IsBugInjected("log_skips_sync")) status = file->Sync();
+  }
+
+  wal::Manifest manifest;
+  std::shared_ptr<File> file;
+  wal::BatchLocation location;
+  wal::BatchHeader header;
+  std::string batch;
+  bool is_encoded = false;
+  bool is_retryable = false;
+  Status status;
+};
+
+class SegmentedLog final : public SharedLog {
+ public:
+  SegmentedLog(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
+               wal::LogState state, uint64_t free_bytes)
+      : loop_(loop),
+        file_system_(file_system),
+        max_retained_bytes_(options.max_retained_bytes),
+        manifest_(state.manifest),
+        index_(std::move(state.index)),
+        buffer_(index_, options.max_group_commit_bytes),
+        segments_(loop, file_system, options, manifest_, std::move(state.files),
+                  state.write_offset),
+        synced_position_(state.position) {
+    commit_->manifest = manifest_;
+    OnFreeBytes(free_bytes);
+  }
+
+  void SetHandler(Handler* handler) override { handler_ = handler; }
+
+  LogSequence Append(GroupId group, LogIndex index, uint64_t term, uint8_t type,
+                     std::string_view data) override {
+    RIDGEWAY_CHECK(data.size() <= kMaxLogEntryBytes);
+    return Write({RecordKind::kEntry, group, index, term, type, data});
+  }
+
+  LogSequence SetHardState(GroupId group, const LogHardState& state) override {
+    return Write({RecordKind::kHardState, group, state.commit_index, state.term, state.vote});
+  }
+
+  LogSequence Compact(GroupId group, LogIndex index, uint64_t term) override {
+    return Write({RecordKind::kCompact, group, index, term});
+  }
+
+  LogSequence Reset(GroupId group, LogIndex index, uint64_t term) override {
+    return Write({RecordKind::kReset, group, index, term});
+  }
+
+  LogSequence RemoveGroup(GroupId group) override {
+    return Write({RecordKind::kRemoveGroup, group});
+  }
+
+  LogSequence SetGroupMetadata(GroupId group, std::string_view metadata) override {
+    RIDGEWAY_CHECK(metadata.size() <= kMaxLogMetadataBytes);
+    return Write({.kind = RecordKind::kGroupMetadata, .group = group, .data = metadata});
+  }
+
+  LogSequence SetNodeMetadata(std::string_view metadata) override {
+    RIDGEWAY_CHECK(metadata.size() <= kMaxLogMetadataBytes);
+    return Write({.kind = RecordKind::kNodeMetadata, .data = metadata});
+  }
+
+  void ReadEntries(GroupId group, LogIndex first_index, LogIndex last_index, size_t max_bytes,
+                   ReadCallback callback) override {
+    auto result = std::make_shared<Result<std::vector<LogEntry>>>(Status(
+        ErrorCode::kNotFound, fmt::format("group {} has no durable entry {}", group, first_index)));
+    // Segments are recycled on the same lane, and therefore only after this read.
+    loop_.RunInBackground(
+        BackgroundLane::kBulk,
+        [result, &file_system = file_system_, manifest = manifest_, group, max_bytes,
+         extents = index_.FindExtents(group, first_index, last_index, max_bytes)] {
+          if (extents.empty()) return;
+          *result = ReadExtents(file_system, manifest, group, extents, max_bytes);
+        },
+        guard_.Wrap(
+            [result, callback = std::move(callback)]() mutable { callback(std::move(*result)); }));
+  }
+
+  std::vector<GroupId> GetPinningGroups() const override {
+    if (GetRetainedBytes() <= max_retained_bytes_ && !IsNearlyFull()) return {};
+    const wal::Generation oldest = segments_.GetOldestGeneration();
+    if (oldest == segments_.GetCurrentSegment().generation) return {};
+    return index_.GetGroupsWithEntriesUpTo(oldest);
+  }
+
+  size_t GetUnsyncedBytes(GroupId group) const override { return buffer_.GetBytes(group); }
+  uint64_t GetRetainedBytes() const override { return segments_.GetRetainedBytes(); }
+  uint64_t GetSyncedPosition() const override { return synced_position_; }
+  FileIdentity GetIdentity() const override { return index_.GetCheckpoint().log_identity; }
+  bool IsNearlyFull() const override { return segments_.IsNearlyFull(); }
+
+  Duration GetUnsyncedAge() const override {
+    const TimePoint now = loop_.Now();
+    return now - buffer_.GetOldestWriteTime().value_or(now);
+  }
+
+ private:
+  LogSequence Write(const wal::Record& record) {
+    RIDGEWAY_CHECK(handler_ != nullptr);
+    // Deferred, so that one commit takes all writes of this loop iteration.
+    if (!std::exchange(is_committing_, true)) loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
+    return buffer_.Add(record, loop_.Now());
+  }
+
+  void StartCommit() {
+    is_committing_ = true;
+    std::string& batch = commit_->batch;
+    batch.assign(wal::kBatchHeaderBytes, '\0');
+    buffer_.StartCommit(batch);
+    if (segments_.RotateIfFull(GetBatchBytes(manifest_, batch.size() - wal::kBatchHeaderBytes))) {
+      batch.insert(wal::kBatchHeaderBytes, EncodeSegmentStart());
+    }
+    payload_bytes_ = batch.size() - wal::kBatchHeaderBytes;
+    commit_->file = segments_.GetCurrentSegment().file;
+    commit_->location = segments_.Allocate(GetBatchBytes(manifest_, payload_bytes_));
+    commit_->header = {synced_position_ + 1,
+                       index_.GetOldestGeneration(commit_->location.generation)};
+    commit_->is_encoded = false;
+    SubmitCommit();
+  }
+
+  // Makes the new segment independent of the earlier ones, except for their entries.
+  std::string EncodeSegmentStart() const {
+    wal::Checkpoint checkpoint = index_.GetCheckpoint();
+    checkpoint.segment_identity = segments_.GetCurrentSegment().identity;
+    checkpoint.prewritten_bytes = segments_.GetCurrentSegment().size_bytes;
+    std::string records;
+    AppendCheckpoint(checkpoint, records);
+    index_.AppendState(records);
+    return records;
+  }
+
+  void SubmitCommit() {
+    loop_.RunInBackground(
+        BackgroundLane::kLog, [commit = commit_] { commit->Run(); },
+        guard_.Wrap([this] { OnCommitDone(); }));
+  }
+
+  void OnCommitDone() {
+    if (commit_->is_retryable) {
+      RIDGEWAY_COVER("log.commit_waits_for_space");
+      segments_.SetFreeBytes(0);
+      retry_timer_.Start(kFullDiskRetryDelay, [this] { SubmitCommit(); });
+      return;
+    }
+    if (!commit_->status.ok()) return handler_->OnLogFailure(commit_->status);
+
+    std::string& batch = commit_->batch;
+    RIDGEWAY_CHECK(index_.ApplyBatch(
+        commit_->location, std::string_view(batch).substr(wal::kBatchHeaderBytes, payload_bytes_)));
+    if (batch.capacity() > kMaxReusedBatchBytes) std::string().swap(batch);
+    synced_position_ = commit_->header.position;
+    segments_.OnBatchSynced(commit_->header.oldest_generation);
+    buffer_.FinishCommit(durable_writes_);
+    is_committing_ = false;
+    // The disk starts on the next batch before the handler's work.
+    if (!buffer_.IsEmpty()) {
+      StartCommit();
+    } else if (payload_bytes_ > 0 && !seal_timer_.IsRunning()) {
+      ScheduleSeal();
+    }
+    for (const auto& [group, sequence] : durable_writes_) handler_->OnLogDurable(group, sequence);
+  }
+
+  // Damage to the last batch looks like a torn write. An empty batch after it proves that it was
+  // synced, and also frees the segments that it made obsolete.
+  void ScheduleSeal() {
+    seal_timer_.Start(kSealDelay, [this, position = synced_position_] {
+      if (is_committing_) return;
+      if (position != synced_position_) return ScheduleSeal();
+      StartCommit();
+    });
+  }
+
+  void OnFreeBytes(uint64_t free_bytes) {
+    segments_.SetFreeBytes(free_bytes);
+    free_space_timer_.Start(kFreeSpacePollInterval, [this] { PollFreeBytes(); });
+  }
+
+  // Not on the bulk lane, which may be busy filling the disk with a snapshot.
+  void PollFreeBytes() {
+    auto free_bytes = std::make_shared<uint64_t>(0);
+    loop_.RunInBackground(
+        BackgroundLane::kLog,
+        [free_bytes, &file_system = file_system_] {
+          if (const auto result = file_system.GetFreeBytes(); result.ok()) *free_bytes = *result;
+        },
+        guard_.Wrap([this, free_bytes] { OnFreeBytes(*free_bytes); }));
+  }
+
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const uint64_t max_retained_bytes_;
+  const wal::Manifest manifest_;
+  Handler* handler_ = nullptr;
+  wal::Index index_;
+  wal::WriteBuffer buffer_;
+  wal::SegmentPool segments_;
+  uint64_t synced_position_;
+
+  bool is_committing_ = false;  // Stays true after a failure.
+  std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
+  size_t payload_bytes_ = 0;
+  std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
+
+  Timer seal_timer_{loop_};
+  Timer retry_timer_{loop_};
+  Timer free_space_timer_{loop_};
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SharedLog>> SharedLog::Open(EventLoop& loop, FileSystem& file_system,
+                                                   const SharedLogOptions& options,
+                                                   RecoveredLog& recovered) {
+  if (!wal::IsValidBlockSize(options.block_bytes)) {
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("block_bytes is {}, expected a power of two from 128 to 65536",
+                              options.block_bytes));
+  }
+  const auto free_bytes = file_system.GetFreeBytes();
+  if (!free_bytes.ok()) return free_bytes.status();
+  const wal::Manifest new_manifest{loop.DrawRandom(), static_cast<uint32_t>(options.block_bytes)};
+  auto state = RecoverLog(file_system, new_manifest, recovered);
+  if (!state.ok()) return state.status();
+  return std::unique_ptr<SharedLog>(
+      std::make_unique<SegmentedLog>(loop, file_system, options, std::move(*state), *free_bytes));
+}
+
+}  // namespace ridgeway
