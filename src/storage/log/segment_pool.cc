@@ -73,8 +73,6 @@ SegmentPool::SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedL
       manifest_(manifest),
       files_(std::move(files)),
       write_offset_(write_offset),
-      next_generation_((files_.spares.empty() ? files_.in_use : files_.spares).back().generation +
-                       1),
       synced_generation_(GetCurrentSegment().generation),
       retry_timer_(loop) {}
 
@@ -158,9 +156,12 @@ void SegmentPool::RunStep(absl::AnyInvocable<Status()> step, Task on_success) {
 }
 
 void SegmentPool::AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepare) {
+  // A failed attempt's generation is reused, so its file never ends up among the segments in use.
+  const Generation generation =
+      (files_.spares.empty() ? files_.in_use : files_.spares).back().generation + 1;
   auto spare = std::make_shared<Segment>();
   RunStep(
-      [spare, prepare = std::move(prepare), generation = next_generation_++]() mutable {
+      [spare, prepare = std::move(prepare), generation]() mutable {
         auto segment = prepare(generation);
         if (segment.ok()) *spare = std::move(*segment);
         return segment.status();

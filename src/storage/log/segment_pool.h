@@ -67,7 +67,6 @@ class SegmentPool {
   Manifest manifest_;
   SegmentFiles files_;
   uint64_t write_offset_;
-  Generation next_generation_;
   Generation synced_generation_;
   uint64_t free_bytes_ = 0;
   bool is_busy_ = false;
