@@ -145,7 +145,9 @@ class SharedLog {
   // Counts the durable commits, across restarts. Only a rollback of the disk lowers it.
   virtual uint64_t GetSyncedPosition() const = 0;
 
-  // Differs between this log and any copy of it.
+  // Differs between this log and any copy of it, and is stable across restarts. A crash can follow
+  // the one boot on which has_same_files is false, so a caller that must not miss a copy stores
+  // this value in its metadata and compares it at each boot.
   virtual FileIdentity GetIdentity() const = 0;
 
   // The age of the oldest write that is not durable, or zero if there is none.

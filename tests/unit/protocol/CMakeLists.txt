@@ -1,0 +1,1 @@
+ridgeway_add_test(protocol ridgeway_protocol)

@@ -1,0 +1,1 @@
+ridgeway_add_test(storage ridgeway_storage ridgeway_simulation)

@@ -1,0 +1,152 @@
+#include <gtest/gtest.h>
+
+#include "storage/log/format.h"
+#include "unit/storage/log_harness.h"
+
+namespace ridgeway {
+namespace {
+
+using wal::GetSegmentName;
+
+constexpr uint64_t kBlockBytes = 128;
+
+// In the first segment, block 0 is the boot batch and block N holds entry N.
+class LogDamageTest : public testing::Test, public LogHarness {
+ protected:
+  void SetUp() override { ASSERT_TRUE(Restart().ok()); }
+
+  // Returns the generation of the newest segment with a batch.
+  wal::Generation FillSegments() {
+    for (LogIndex index = 1; index <= 70; ++index) {
+      CommitEntries(1, index, index);
+      simulator.RunFor(5ms);
+    }
+    simulator.RunFor(1s);
+    return wal::ReadManifest(disk)->started_generation;
+  }
+
+  std::unique_ptr<File> OpenSegment(wal::Generation generation) {
+    return *disk.Open(GetSegmentName(generation), FileSystem::OpenMode::kExisting);
+  }
+
+  void ZeroBlock(wal::Generation generation, uint64_t block_index) {
+    ASSERT_TRUE(OpenSegment(generation)
+                    ->Write(block_index * kBlockBytes, std::string(kBlockBytes, '\0'))
+                    .ok());
+  }
+
+  void ExpectEntryCount(size_t entry_count) {
+    const Status status = Restart();
+    ASSERT_TRUE(status.ok()) << status.ToString();
+    EXPECT_EQ(recovered.groups[1].entries.size(), entry_count);
+  }
+
+  // Twice, since a failed recovery must not cut the evidence.
+  void ExpectCorruption() {
+    EXPECT_EQ(Restart().code(), ErrorCode::kCorruption);
+    EXPECT_EQ(Restart().code(), ErrorCode::kCorruption);
+  }
+};
+
+TEST_F(LogDamageTest, TornPayloadOfLastBatchIsCut) {
+  CommitEntries(1, 1, 3);
+  disk.FlipBit(GetSegmentName(1), 3 * kBlockBytes + wal::kBatchHeaderBytes);
+  ExpectEntryCount(2);
+}
+
+TEST_F(LogDamageTest, LastBatchWithoutItsFirstBlockIsCut) {
+  CommitEntries(1, 1, 1);
+  ASSERT_TRUE(WaitUntilDurable(1, log->Append(1, 2, 1, 0, std::string(400, 'x'))));
+  ZeroBlock(1, 2);
+  ExpectEntryCount(1);
+}
+
+TEST_F(LogDamageTest, CutBatchDoesNotReappearWhenItsMissingBlockDoes) {
+  ASSERT_TRUE(WaitUntilDurable(1, log->Append(1, 1, 1, 0, std::string(400, 'x'))));
+  ZeroBlock(1, 3);
+  ExpectEntryCount(0);
+  ASSERT_TRUE(OpenSegment(1)->Write(3 * kBlockBytes, std::string(kBlockBytes, 'x')).ok());
+  ExpectEntryCount(0);
+}
+
+TEST_F(LogDamageTest, DamagedPayloadBelowSyncedOffsetIsCorruption) {
+  CommitEntries(1, 1, 3);
+  disk.FlipBit(GetSegmentName(1), 2 * kBlockBytes + wal::kBatchHeaderBytes);
+  EXPECT_EQ(ReadEntries(1, 1, 3).code(), ErrorCode::kCorruption);
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, ZeroedHeaderBelowSyncedOffsetIsCorruption) {
+  CommitEntries(1, 1, 3);
+  ZeroBlock(1, 2);
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, DamagedLastBatchOfIdleLogIsCorruption) {
+  CommitEntries(1, 1, 3);
+  simulator.RunFor(1s);
+  ZeroBlock(1, 3);
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, MisdirectedWriteIsCorruption) {
+  CommitEntries(1, 1, 3);
+  const auto file = OpenSegment(1);
+  ASSERT_TRUE(file->Write(2 * kBlockBytes, *file->Read(kBlockBytes, kBlockBytes)).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, DamagedLastBatchOfOlderSegmentIsCorruption) {
+  FillSegments();
+  ZeroBlock(1, *OpenSegment(1)->GetSize() / kBlockBytes - 1);
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, DamagedFirstHeaderOfNewestSegmentIsCorruption) {
+  ZeroBlock(FillSegments(), 0);
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, TruncatedNewestSegmentIsCorruption) {
+  ASSERT_TRUE(OpenSegment(FillSegments())->Truncate(2 * kBlockBytes).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, MissingOldestSegmentIsCorruption) {
+  FillSegments();
+  ASSERT_TRUE(disk.Remove(GetSegmentName(1)).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, MissingMiddleSegmentIsCorruption) {
+  ASSERT_GT(FillSegments(), 2);
+  ASSERT_TRUE(disk.Remove(GetSegmentName(2)).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, MissingNewestSegmentIsCorruption) {
+  ASSERT_TRUE(disk.Remove(GetSegmentName(FillSegments())).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, MissingManifestIsCorruption) {
+  CommitEntries(1, 1, 1);
+  ASSERT_TRUE(disk.Remove(wal::kManifestName).ok());
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, DamagedManifestIsCorruption) {
+  ASSERT_TRUE(disk.FlipRandomBit(wal::kManifestName));
+  ExpectCorruption();
+}
+
+TEST_F(LogDamageTest, BatchesOfEarlierGenerationAreIgnored) {
+  CommitEntries(1, 1, 3);
+  machine.Kill();
+  const auto spare = *disk.Open(GetSegmentName(2), FileSystem::OpenMode::kCreateOrTruncate);
+  ASSERT_TRUE(spare->Write(0, *OpenSegment(1)->Read(0, 4 * kBlockBytes)).ok());
+  ExpectEntryCount(3);
+}
+
+}  // namespace
+}  // namespace ridgeway

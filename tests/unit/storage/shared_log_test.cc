@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/storage/log_harness.h"
+
+namespace ridgeway {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SharedLogTest : public testing::Test, public LogHarness {
+  void SetUp() override { ASSERT_TRUE(Restart().ok()); }
+};
+
+TEST_F(SharedLogTest, CountsBootsAndKeepsPosition) {
+  EXPECT_TRUE(recovered.is_new);
+  ASSERT_TRUE(WaitUntilDurable(kNodeService, log->SetNodeMetadata("node")));
+  CommitEntries(1, 1, 50);
+  const uint64_t position = log->GetSyncedPosition();
+  const FileIdentity identity = log->GetIdentity();
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.is_new);
+  EXPECT_TRUE(recovered.has_same_files);
+  EXPECT_EQ(recovered.boot_count, 2);
+  EXPECT_EQ(recovered.synced_position, position);
+  EXPECT_EQ(recovered.node_metadata, "node");
+  EXPECT_EQ(log->GetIdentity(), identity);
+}
+
+TEST_F(SharedLogTest, DetectsRestoredCopy) {
+  const FileIdentity identity = log->GetIdentity();
+  machine.Kill();
+  disk.RestoreCopy(disk.CopyImage());
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.has_same_files);
+  EXPECT_NE(log->GetIdentity(), identity);
+}
+
+TEST_F(SharedLogTest, BacklogOfOneGroupDoesNotDelayAnother) {
+  for (LogIndex index = 1; index <= 100; ++index)
+    log->Append(1, index, 1, 0, std::string(200, 'x'));
+  const uint64_t position = log->GetSyncedPosition();
+  ASSERT_TRUE(WaitUntilDurable(2, log->Append(2, 1, 1, 0, "small")));
+  EXPECT_EQ(log->GetSyncedPosition(), position + 1);
+  EXPECT_GT(log->GetUnsyncedBytes(1), 98 * 200);
+}
+
+TEST_F(SharedLogTest, ReadHonoursRangeAndByteLimit) {
+  CommitEntries(1, 1, 60);
+  ASSERT_TRUE(WaitUntilDurable(1, log->Compact(1, 10, 1)));
+  EXPECT_EQ(ReadEntries(1, 11, 100)->size(), 50);
+  EXPECT_EQ(ReadEntries(1, 11, 100, 8)->size(), 2);
+  EXPECT_THAT(*ReadEntries(1, 20, 20), ElementsAre(LogEntry{20, 1, 0, "data"}));
+  EXPECT_EQ(ReadEntries(1, 10, 20).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(ReadEntries(1, 61, 61).code(), ErrorCode::kNotFound);
+}
+
+TEST_F(SharedLogTest, CompactingPinningGroupsBoundsDiskUse) {
+  CommitEntries(2, 1, 1);
+  EXPECT_THAT(log->GetPinningGroups(), IsEmpty());
+  for (LogIndex index = 1; index <= 2000; ++index) {
+    CommitEntries(1, index, index);
+    for (const GroupId group : log->GetPinningGroups())
+      log->Compact(group, group == 1 ? index : 1, 1);
+  }
+  EXPECT_LT(disk.GetUsedBytes(), 3 * options.max_retained_bytes);
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_EQ(recovered.groups[2].base_index, 1);
+}
+
+TEST_F(SharedLogTest, ReportsAgeOfStalledWrite) {
+  disk.GetConditions().is_stalled = true;
+  const LogSequence sequence = log->SetHardState(1, {1, 2, 0});
+  simulator.RunFor(3s);
+  EXPECT_EQ(log->GetUnsyncedAge(), 3s);
+  disk.GetConditions().is_stalled = false;
+  ASSERT_TRUE(WaitUntilDurable(1, sequence));
+  EXPECT_EQ(log->GetUnsyncedAge(), 0s);
+}
+
+TEST_F(SharedLogTest, FailedSyncIsFatal) {
+  disk.GetConditions().fails_syncs = true;
+  EXPECT_FALSE(WaitUntilDurable(1, log->Append(1, 1, 1, 0, "a")));
+  EXPECT_EQ(failure.code(), ErrorCode::kIoError);
+  disk.GetConditions().fails_syncs = false;
+  EXPECT_FALSE(WaitUntilDurable(1, log->Append(1, 2, 1, 0, "b")));
+}
+
+TEST_F(SharedLogTest, NearlyFullDiskStillCommits) {
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes() + options.reserve_bytes - 1;
+  ASSERT_TRUE(simulator.RunUntil([&] { return log->IsNearlyFull(); }, 5s));
+  for (LogIndex index = 1; index <= 200; ++index) {
+    log->Append(1, index, 1, 0, "delete");
+    ASSERT_TRUE(WaitUntilDurable(1, log->Compact(1, index, 1)));
+    simulator.RunFor(5ms);
+  }
+}
+
+TEST_F(SharedLogTest, CommitOnFullDiskResumesWhenSpaceReturns) {
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+  const LogSequence sequence = log->Append(1, 1, 1, 0, "a");
+  EXPECT_FALSE(WaitUntilDurable(1, sequence));
+  EXPECT_TRUE(log->IsNearlyFull());
+  EXPECT_TRUE(failure.ok());
+  disk.GetConditions().capacity_bytes = 1 << 20;
+  EXPECT_TRUE(WaitUntilDurable(1, sequence));
+}
+
+}  // namespace
+}  // namespace ridgeway
