@@ -20,6 +20,7 @@ struct EntryKey {
   NameHash hash = 0;
   std::string_view name;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const EntryKey&) const = default;
 };
 

@@ -130,6 +130,20 @@ void MeasureChurn(benchmark::State& state) {
 }
 BENCHMARK(MeasureChurn)->Iterations(2)->Unit(benchmark::kSecond);
 
+// Replaces entries while a copy pins the pages, and reports memory after the copy is destroyed.
+void MeasurePutWithSnapshot(benchmark::State& state) {
+  Dataset& dataset = GetDataset();
+  {
+    const EntryTree snapshot = dataset.tree;
+    for (size_t index = 0; state.KeepRunning(); ++index) {
+      dataset.tree.Put(dataset.keys[index], dataset.entries[index]);
+    }
+  }
+  dataset.ReportMemory(state);
+}
+BENCHMARK(MeasurePutWithSnapshot)->Iterations(10'000);
+BENCHMARK(MeasurePutWithSnapshot)->Iterations(100'000);
+
 // The argument is 1 to load each block after writing it.
 void MeasureSerialize(benchmark::State& state) {
   const Dataset& dataset = GetDataset();

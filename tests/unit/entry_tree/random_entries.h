@@ -14,7 +14,9 @@ namespace ridgeway {
 using ModelKey = std::tuple<DirectoryKey, NameHash, std::string>;
 using Model = std::map<ModelKey, StoredEntry>;
 
-inline EntryKey ToEntryKey(const ModelKey& key) { return std::make_from_tuple<EntryKey>(key); }
+inline EntryKey ToEntryKey(const ModelKey& key) {
+  return {std::get<0>(key), std::get<1>(key), std::get<2>(key)};
+}
 inline ModelKey ToModelKey(const EntryKey& key) {
   return {key.directory, key.hash, std::string(key.name)};
 }
