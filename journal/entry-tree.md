@@ -1,0 +1,93 @@
+# Entry tree: page format, allocator and lookup cost
+
+## Problem
+
+The process may use 80 bytes for each entry, a lookup in 40M entries finds nothing in the cache, and
+a snapshot must not stop writes. An uncompressed entry is about 105 bytes before any index.
+
+## Method
+
+`entry_tree_benchmark` (`RIDGEWAY_BENCHMARK_ENTRIES` sets the size) on an AMD EPYC virtual machine
+with GCC 12. Its namespace has heavy-tailed directories, three name styles, 30-bit sizes and three
+locations for each file. One shard allocates all ids and files are created 20 us apart; entries from
+several shards, or created over days, need 2 to 5 more bytes (estimated from the field widths).
+
+Each variant changes one line. The variants ran side by side, three times, while the machine was
+compiling, so times vary by 30% and the tables give ranges. Memory figures repeat exactly.
+
+Hardware limits, from separate small programs over 600 MiB of huge pages:
+
+| Operation | Cost |
+| --- | --- |
+| Dependent cache miss | 250 ns; 390-440 ns for 4 to 12 adjacent lines |
+| Independent, prefetched miss | 12 ns; 40 ns for 12 lines |
+| First write to 600 MiB | 1.33 s; 0.03 s if the guest freed that memory just before |
+
+A lookup has three dependent misses (lowest inner page, leaf index, record), so its floor is about
+1,000 ns alone. In a batch the misses cost about 80 ns and the rest is instructions.
+
+## Result
+
+| Measure | 10M entries | 40M entries (one run) |
+| --- | --- | --- |
+| Page bytes / resident bytes for each entry | 56.7 / 58.7 | 57.4 / 59.7 |
+| Resident after erasing and reinserting a random half, twice | 59.2 | 59.7 |
+| Find | 980-1,080 ns | 1,265 ns |
+| Prefetch and Find, batches of 32 | 330-450 ns | 408 ns |
+| Put, Erase of uniformly random keys | 1.3-1.8 us | 1.6-1.7 us |
+| Scan | 39-60 ns | 39 ns |
+| Serialize | 7-10 ns | 10 ns |
+| Serialize, validate and load | 47 ns into recently used memory; 164-297 ns into new memory | 280 ns |
+
+EraseWhile reclaims a directory of 6M entries in 0.4 s. The goals of 50 bytes, and of 1 us for a
+cold Put, were missed. 21 of the bytes are random location bits that no encoding can remove.
+
+## Each choice by itself (10M entries)
+
+| Variant | Resident bytes | Find, ns | Batched Find, ns | Put, us | Scan, ns |
+| --- | --- | --- | --- | --- | --- |
+| **Chosen**: leaves split at 3,072 bytes | 58.7 | 983-1,076 | 333-445 | 1.3-1.8 | 39-60 |
+| Split at 2,048 bytes | 60.6 | 1,127-1,279 | 368-453 | 1.2-1.3 | 38-39 |
+| Split at 1,024 bytes | 67.8 | 1,029-1,159 | 417-474 | 1.1-1.7 | 41-66 |
+| No name template | 61.9 | 953-1,158 | 356-454 | 1.4-2.0 | 39-61 |
+| No hexadecimal or base-40 packing | 68.0 | 1,127-1,365 | 372-507 | 1.5-1.9 | 40-49 |
+| No id and mtime bases | 66.5 | 975-1,291 | 331-507 | 1.4-1.7 | 41-59 |
+| Locations at 32 + 64 bits | 74.3 | 1,088-1,228 | 476-517 | 1.8-2.1 | 62-68 |
+| Arenas without huge pages | 58.7 | 1,435-1,461 | 516-615 | 2.1-2.4 | 62-67 |
+| glibc malloc instead of arenas | 59.3 | 1,228-1,563 | 401-713 | 1.9-2.3 | 40-62 |
+| No prefetch of whole pages in a descent | 58.7 | 1,289-1,384 | 428-479 | 1.9-2.4 | 58-60 |
+
+No compression step has a lookup cost above the noise, so all stay. Smaller leaves make a Put a
+little cheaper and cost memory; reads outnumber writes 15 to 1, so the larger leaf stays. The
+64-bit mask of bases limits a leaf to about this size. Huge pages save 30% of a lookup.
+
+## Wrong guesses
+
+- A branch-free binary search of inner pages seemed cheap. It was a third of a batched lookup: five
+  dependent 128-bit comparisons for each level, in a loop of variable length, run twice (Prefetch,
+  then Find). Two rounds of 3 and 7 independent comparisons, together with an unrolled prefetch
+  loop, took it from 492-583 ns to 323-462 ns.
+- Larger prefetch groups do not help: 386-459 ns for 8 keys, 325-329 for 16, 323-462 for 32.
+- The first load seemed limited by validation. The profile shows the kernel clearing pages: on this
+  virtual machine a new huge page takes about 4 ms, and a recently used one 0.1 ms. The thread that
+  maps an arena waits that long.
+
+## Options rejected without being built
+
+- Fixed-size leaves: at the usual 69% fill they need about 77 bytes for each entry.
+- Slabs of size classes: leaves under random inserts grow in step, so each class peaks and then
+  empties. The coalescing heap measures 3.5% to 5% overhead.
+- Columns with one bit width for each leaf: they save perhaps 4 bytes, but a lookup then misses once
+  for each column, and one outlier re-encodes the leaf.
+- Truncated hashes: they save 1 or 2 bytes, but a scan must rehash each name with the cluster's seed.
+- Names in separators: inner pages would have variable size. Instead, a lookup that equals a
+  separator compares with the first key to its right, and splits choose separators that avoid this.
+
+## Known limit: the heap does not compact
+
+An arena is unmapped only when it is empty, and free space is reused only by the same tree and its
+copies. While a snapshot is pinned, the first write to each leaf copies it, and afterwards the old
+leaves are holes. With 10M entries, 10,000 random writes under one snapshot left 61.0 resident bytes
+for each entry, and a further 100,000 under another left 76.8. Later snapshots can reuse the holes,
+so the cost follows the peak; snapshots should be released promptly. Erasing scattered entries leaves
+holes in the same way.
