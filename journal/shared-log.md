@@ -29,6 +29,9 @@ The alternatives were rejected by reasoning; only the chosen design was built.
 - Skipping the generation of a spare that failed: its file could remain between two segments in use and look like
   corruption. The generation is reused.
 
+A later review found that the boot batch adopted a restored copy, so a crash right after it hid the copy from Raft.
+The first commit adopts it now.
+
 ## Costs
 
 Every commit takes at least one 4 KiB block, so 4,000 small commits a second fill the 1 GiB retention limit in about

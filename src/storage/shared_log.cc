@@ -137,7 +137,10 @@ class SegmentedLog final : public SharedLog {
     std::string& batch = commit_->batch;
     batch.assign(wal::kBatchHeaderBytes, '\0');
     buffer_.StartCommit(batch);
-    if (segments_.RotateIfFull(GetBatchBytes(manifest_, batch.size() - wal::kBatchHeaderBytes))) {
+    const bool has_rotated =
+        segments_.RotateIfFull(GetBatchBytes(manifest_, batch.size() - wal::kBatchHeaderBytes));
+    if (has_rotated ||
+        index_.GetCheckpoint().segment_identity != segments_.GetCurrentSegment().identity) {
       batch.insert(wal::kBatchHeaderBytes, EncodeSegmentStart());
     }
     payload_bytes_ = batch.size() - wal::kBatchHeaderBytes;

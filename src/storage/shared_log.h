@@ -52,8 +52,10 @@ struct RecoveredGroup {
 
 // What SharedLog::Open found. All of it is durable.
 struct RecoveredLog {
-  bool is_new = false;           // The directory had no log.
-  bool has_same_files = false;   // False for a new log, and on the first boot from a copy.
+  bool is_new = false;  // The directory had no log.
+  // False for a new log. False for a copy until its first commit, which holds the writes of the
+  // first loop iteration that has any: a caller records its reaction to the copy in those.
+  bool has_same_files = false;
   uint64_t boot_count = 0;       // Counts the calls of Open, this one included.
   uint64_t synced_position = 0;  // Before this boot: at least every position reported earlier.
   std::string node_metadata;
@@ -145,9 +147,7 @@ class SharedLog {
   // Counts the durable commits, across restarts. Only a rollback of the disk lowers it.
   virtual uint64_t GetSyncedPosition() const = 0;
 
-  // Differs between this log and any copy of it, and is stable across restarts. A crash can follow
-  // the one boot on which has_same_files is false, so a caller that must not miss a copy stores
-  // this value in its metadata and compares it at each boot.
+  // Differs between this log and any copy of it, and is stable across restarts.
   virtual FileIdentity GetIdentity() const = 0;
 
   // The age of the oldest write that is not durable, or zero if there is none.

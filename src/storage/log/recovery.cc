@@ -196,11 +196,16 @@ class Recovery {
     recovered_.boot_count = previous.boot_count + 1;
     recovered_.synced_position = state_.position;
 
+    Checkpoint checkpoint{recovered_.boot_count, segment.identity, segment.identity,
+                          segment.size_bytes};
+    if (recovered_.has_same_files) {
+      checkpoint.log_identity = previous.log_identity;
+    } else if (!recovered_.is_new) {
+      // The first commit adopts the copy, together with the caller's record of it.
+      checkpoint.segment_identity = {};
+    }
     std::string payload;
-    AppendCheckpoint({recovered_.boot_count,
-                      recovered_.has_same_files ? previous.log_identity : segment.identity,
-                      segment.identity, segment.size_bytes},
-                     payload);
+    AppendCheckpoint(checkpoint, payload);
     if (location.offset == 0) state_.index.AppendState(payload);
     std::string batch = std::string(kBatchHeaderBytes, '\0') + payload;
     FinishBatch(state_.manifest, location, {++state_.position, segments_.front().generation},

@@ -28,13 +28,18 @@ TEST_F(SharedLogTest, CountsBootsAndKeepsPosition) {
   EXPECT_EQ(log->GetIdentity(), identity);
 }
 
-TEST_F(SharedLogTest, DetectsRestoredCopy) {
+TEST_F(SharedLogTest, ReportsRestoredCopyUntilFirstCommit) {
   const FileIdentity identity = log->GetIdentity();
   machine.Kill();
   disk.RestoreCopy(disk.CopyImage());
   ASSERT_TRUE(Restart().ok());
   EXPECT_FALSE(recovered.has_same_files);
   EXPECT_NE(log->GetIdentity(), identity);
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.has_same_files);
+  ASSERT_TRUE(WaitUntilDurable(1, log->SetGroupMetadata(1, "recovering")));
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_TRUE(recovered.has_same_files);
 }
 
 TEST_F(SharedLogTest, BacklogOfOneGroupDoesNotDelayAnother) {
