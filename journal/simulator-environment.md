@@ -23,3 +23,9 @@ The same crash point works inside blocking start-up code, so the log's test also
   what it read.
 - Handlers take no virtual time and there are no kernel queues. The simulator checks safety and liveness; overload and
   isolation need real processes.
+
+## Measured
+
+Echoing 100-byte peer messages costs 217 ns a message with 5 machines and 220 ns with 1,000 (one run each, one core of a
+shared 32-core VM). The log's crash test, 1,000 seeds of 20 restarts, takes under 3 s, and fails with
+`RIDGEWAY_BUG=log_skips_sync`.
