@@ -1,17 +1,16 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "protocol/frame.h"
 #include "protocol/route.pb.h"
+#include "routing/fragment_list.h"
+#include "routing/scope_encoder.h"
 #include "runtime/principal.h"
 
 namespace ridgeway {
@@ -69,8 +68,26 @@ class RouteTable {
                      pb::RouteUpdate& update) const;
 
  private:
+  using ReportKey = std::tuple<ShardId, EntryId, NameHash>;
+  using Reports = std::vector<const pb::Route*>;
+
+  struct Boundary {
+    Reports reports;
+    mutable std::optional<FragmentList> fragments;  // Resolved on demand.
+  };
+
+  void InvalidateDirectory(EntryId directory_id);
+  const FragmentList& GetFragments(std::string_view prefix, const Boundary& boundary) const;
+  const ScopeEncoder& GetScopeEncoder(std::string_view directory) const;
+
   uint64_t hash_seed_;
-  std::map<int, int> reported_routes_;
+  std::map<ReportKey, pb::Route> reported_routes_;
+  std::map<EntryId, Reports> reports_by_directory_;
+  std::map<std::string, Boundary, std::less<>> boundaries_;
+  mutable std::map<std::string, ScopeEncoder, std::less<>> scope_encoders_;
 };
+
+// Returns the hash that selects a fragment of `prefix`, which must be a prefix of key.directory.
+NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix);
 
 }  // namespace ridgeway

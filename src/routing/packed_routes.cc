@@ -1,0 +1,85 @@
+#include "routing/packed_routes.h"
+
+#include <xxhash.h>
+
+#include "base/coding.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+// Each route starts with a varint of its shard and these flags. A field without its flag has the
+// value that is usual for the next fragment of the same directory.
+enum FieldFlag : uint8_t { kHasDirectoryId = 1, kHasFirstHash = 2, kHasLastHash = 4 };
+constexpr int kFlagBitCount = 3;
+
+// Precedes a directory's first fragment. The hash after its last one wraps around to 0.
+constexpr CompactRoute kInitialRoute;
+
+}  // namespace
+
+PrefixHash ExtendPrefixHash(PrefixHash parent, std::string_view name) {
+  return XXH3_64bits_withSeed(name.data(), name.size(), parent);
+}
+
+PrefixHash HashPrefix(std::string_view path) {
+  PrefixHash hash = kRootPrefixHash;
+  while (path.size() > 1) {
+    const std::string_view name = GetFirstComponent(path.substr(1));
+    hash = ExtendPrefixHash(hash, name);
+    path.remove_prefix(name.size() + 1);
+  }
+  return hash;
+}
+
+CompactRoute ToCompactRoute(const pb::Route& route) {
+  return {.directory_id = route.directory_id(),
+          .version = route.version(),
+          .range = {route.first_hash(), route.last_hash()},
+          .shard = route.shard()};
+}
+
+bool IsValidRoute(const CompactRoute& route) {
+  return route.range.first <= route.range.last && route.shard >= kFirstShard &&
+         route.shard <= kMaxShard;
+}
+
+void AppendPackedRoutes(PrefixHash prefix_hash, std::span<const CompactRoute> fragments,
+                        std::string& output) {
+  AppendFixed(prefix_hash, output);
+  AppendVarint(fragments.size(), output);
+  const CompactRoute* previous = &kInitialRoute;
+  for (const CompactRoute& route : fragments) {
+    const int flags = (route.directory_id != previous->directory_id ? kHasDirectoryId : 0) |
+                      (route.range.first != previous->range.last + 1 ? kHasFirstHash : 0) |
+                      (route.range.last != kMaxNameHash ? kHasLastHash : 0);
+    AppendVarint(route.shard << kFlagBitCount | flags, output);
+    AppendVarint(route.version, output);
+    if (flags & kHasDirectoryId) AppendVarint(route.directory_id, output);
+    if (flags & kHasFirstHash) AppendFixed(route.range.first, output);
+    if (flags & kHasLastHash) AppendFixed(route.range.last, output);
+    previous = &route;
+  }
+}
+
+bool DecodePackedRoutes(std::string_view input,
+                        absl::FunctionRef<void(PrefixHash, const CompactRoute&)> visit) {
+  ByteReader reader(input);
+  while (!reader.empty()) {
+    const auto prefix_hash = reader.ReadFixed<PrefixHash>();
+    CompactRoute route = kInitialRoute;
+    for (uint64_t route_count = reader.ReadVarint(); route_count > 0; --route_count) {
+      const uint64_t header = reader.ReadBoundedVarint(UINT32_MAX);
+      route.shard = header >> kFlagBitCount;
+      route.version = reader.ReadVarint();
+      if (header & kHasDirectoryId) route.directory_id = reader.ReadVarint();
+      route.range = {(header & kHasFirstHash) ? reader.ReadFixed<NameHash>() : route.range.last + 1,
+                     (header & kHasLastHash) ? reader.ReadFixed<NameHash>() : kMaxNameHash};
+      if (!reader.ok() || !IsValidRoute(route)) return false;
+      visit(prefix_hash, route);
+    }
+  }
+  return reader.ok();
+}
+
+}  // namespace ridgeway

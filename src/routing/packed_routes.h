@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/name_hash.h"
+#include "protocol/route.pb.h"
+
+// Routes in which a hash stands for the prefix: about 18 bytes each on the wire. A collision yields
+// a wrong hint, which costs a redirect and never an answer.
+namespace ridgeway {
+
+using PrefixHash = uint64_t;
+inline constexpr PrefixHash kRootPrefixHash = 0;
+
+// Returns the hash of the child `name` of the directory with the hash `parent`. The function is
+// part of the wire format.
+PrefixHash ExtendPrefixHash(PrefixHash parent, std::string_view name);
+
+// `path` must be canonical.
+PrefixHash HashPrefix(std::string_view path);
+
+// A pb::Route without its prefix.
+struct CompactRoute {
+  EntryId directory_id = kRootId;
+  uint64_t version = 0;
+  HashRange range;
+  ShardId shard = kFirstShard;
+
+  bool operator==(const CompactRoute&) const = default;
+};
+
+CompactRoute ToCompactRoute(const pb::Route& route);
+
+// Checks the range and the shard.
+bool IsValidRoute(const CompactRoute& route);
+
+// Appends the fragments of the directory `prefix_hash`.
+void AppendPackedRoutes(PrefixHash prefix_hash, std::span<const CompactRoute> fragments,
+                        std::string& output);
+
+// Calls `visit` for each route. Stops and returns false at malformed input.
+bool DecodePackedRoutes(std::string_view input,
+                        absl::FunctionRef<void(PrefixHash, const CompactRoute&)> visit);
+
+}  // namespace ridgeway

@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+ridgeway_add_test(routing ridgeway_routing rapidcheck)
