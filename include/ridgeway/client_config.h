@@ -16,11 +16,12 @@ namespace ridgeway {
 //   timeout_s = 10.0             # Optional, like the keys below.
 //   max_cached_routes = 65536
 //   max_cached_entries = 65536
+//   force_tcp = false
+//   tickets_per_handshake = 256
 struct ClientConfig {
   // Nodes to contact first, as "host:port". One reachable node is sufficient.
   std::vector<std::string> seeds;
 
-  // Empty only for a cluster that runs without authentication.
   std::string credential_path;
 
   // Bounds each operation with all its retries; for a batch each item, for a scan each page.
@@ -28,6 +29,14 @@ struct ClientConfig {
 
   size_t max_cached_routes = 65536;
   size_t max_cached_entries = 65536;  // For lookups with max_staleness.
+
+  // Sends everything over TCP from the start. Without it, a client finds out that UDP is blocked
+  // after a few seconds.
+  bool force_tcp = false;
+
+  // Clients of one context that start together share a TLS handshake, up to this many. Each still
+  // has its own ticket. With 1, each costs the nodes what a separate machine does.
+  size_t tickets_per_handshake = 256;
 };
 
 // Fails with invalid_argument and a message that names the file and the key, or with not_found or

@@ -1,0 +1,84 @@
+#include "client/blocking_driver.h"
+
+#include "client/context_impl.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kInterruptCheckInterval = 50ms;
+
+}  // namespace
+
+void BlockingDriver::RunExclusively(absl::FunctionRef<void(AsyncClient&)> task) {
+  Waiter waiter;
+  Wait(
+      [&] {
+        task(*client_);
+        waiter.is_done = true;  // A start runs with `mutex_` held.
+        waiter.condition.notify_one();
+      },
+      waiter, /*is_interruptible=*/false);
+}
+
+bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool is_interruptible) {
+  std::unique_lock lock(mutex_);
+  waiter.start = &start;
+  waiters_.push_back(&waiter);
+  if (is_driving_) context_->impl().loop().Post([] {});  // Ends the driver's sleep.
+
+  auto check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
+  while (!waiter.is_done && !waiter.is_abandoned) {
+    if (is_driving_) {
+      waiter.is_sleeping = true;
+      waiter.condition.wait_for(lock, kInterruptCheckInterval);
+      waiter.is_sleeping = false;
+    } else {
+      DriveLoop(lock, waiter);
+    }
+    if (waiter.is_done || !is_interruptible || !is_interrupted_ ||
+        std::chrono::steady_clock::now() < check_at) {
+      continue;
+    }
+    // The check may block, and may call this client from a signal handler.
+    WakeNextDriver();
+    lock.unlock();
+    const bool is_interrupted = is_interrupted_();
+    lock.lock();
+    waiter.is_abandoned = is_interrupted;
+    check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
+  }
+  std::erase(waiters_, &waiter);
+  WakeNextDriver();
+  return !waiter.is_abandoned;
+}
+
+// Starts run with the mutex held, because they refer to the stacks of threads that could otherwise
+// abandon them. No callback runs inside a start, so CompleteWaiter cannot deadlock.
+void BlockingDriver::DriveLoop(std::unique_lock<std::mutex>& lock, const Waiter& waiter) {
+  for (Waiter* other : waiters_) {
+    if (other->start != nullptr) (*std::exchange(other->start, nullptr))();
+  }
+  if (waiter.is_done) return;
+  is_driving_ = true;
+  lock.unlock();
+  context_->impl().loop().RunOnce(kInterruptCheckInterval);
+  lock.lock();
+  is_driving_ = false;
+}
+
+void BlockingDriver::WakeNextDriver() {
+  if (is_driving_) return;
+  const auto next = std::ranges::find_if(
+      waiters_, [](const Waiter* waiter) { return waiter->is_sleeping && !waiter->is_done; });
+  if (next != waiters_.end()) (*next)->condition.notify_one();
+}
+
+void BlockingDriver::CompleteWaiter(Waiter& waiter) {
+  {
+    const std::lock_guard lock(mutex_);
+    waiter.is_done = true;
+  }
+  waiter.condition.notify_one();
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,146 @@
+#include "ridgeway/client.h"
+
+#include "client/batch.h"
+#include "client/blocking_driver.h"
+
+namespace ridgeway {
+namespace {
+
+using BatchResults = std::vector<Result<Entry>>;
+
+template <typename MakeBatch>
+BatchResults AwaitBatch(BlockingDriver& driver, size_t item_count, MakeBatch make_batch) {
+  std::optional<BatchResults> results =
+      driver.TryAwait<BatchResults>([&](AsyncClient& client, const auto& done) {
+        Batch batch = make_batch(client);
+        batch.is_abandoned = [done] { return done.IsAbandoned(); };
+        StartBatch(client.core(), std::move(batch), done);
+      });
+  if (results) return *std::move(results);
+  return BatchResults(item_count, BlockingDriver::MakeInterruptedError());
+}
+
+class BlockingScan : public Scan {
+ public:
+  BlockingScan(std::shared_ptr<BlockingDriver> driver,
+               absl::FunctionRef<std::unique_ptr<AsyncScan>(AsyncClient&)> create_scan)
+      : driver_(std::move(driver)) {
+    driver_->RunExclusively([&](AsyncClient& client) { scan_ = create_scan(client); });
+  }
+
+  ~BlockingScan() override {
+    driver_->RunExclusively([this](AsyncClient&) { scan_.reset(); });
+  }
+
+  Result<EntryPage> ReadPage() override {
+    if (!error_.ok()) return error_;
+    Result<EntryPage> page = driver_->Await<Result<EntryPage>>(
+        [this](AsyncClient&, const auto& done) { scan_->ReadPage(done); });
+    error_ = page.status();
+    return page;
+  }
+
+ private:
+  std::shared_ptr<BlockingDriver> driver_;
+  std::unique_ptr<AsyncScan> scan_;
+  Status error_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::Open(const ClientConfig& config,
+                                             InterruptCheck is_interrupted) {
+  Result<std::unique_ptr<ClientContext>> context = ClientContext::Create();
+  if (!context.ok()) return context.status();
+  Result<std::unique_ptr<AsyncClient>> client = AsyncClient::Open(**context, config);
+  if (!client.ok()) return client.status();
+  return std::unique_ptr<Client>(new Client(std::make_shared<BlockingDriver>(
+      *std::move(context), *std::move(client), std::move(is_interrupted))));
+}
+
+Client::Client(std::shared_ptr<BlockingDriver> driver) : driver_(std::move(driver)) {}
+
+Client::~Client() = default;
+
+Result<Entry> Client::Lookup(std::string_view path, const LookupOptions& options) {
+  return driver_->Await<Result<Entry>>(
+      [&](AsyncClient& client, const auto& done) { client.Lookup(path, options, done); });
+}
+
+Result<Entry> Client::Create(std::string_view path, CreateOptions options) {
+  return driver_->Await<Result<Entry>>([&](AsyncClient& client, const auto& done) {
+    client.Create(path, std::move(options), done);
+  });
+}
+
+Result<Entry> Client::Mkdir(std::string_view path, const MkdirOptions& options) {
+  return driver_->Await<Result<Entry>>(
+      [&](AsyncClient& client, const auto& done) { client.Mkdir(path, options, done); });
+}
+
+Result<Entry> Client::Update(std::string_view path, UpdateOptions options) {
+  return driver_->Await<Result<Entry>>([&](AsyncClient& client, const auto& done) {
+    client.Update(path, std::move(options), done);
+  });
+}
+
+Result<std::optional<Entry>> Client::Rename(std::string_view source, std::string_view destination,
+                                            const RenameOptions& options) {
+  return driver_->Await<Result<std::optional<Entry>>>([&](AsyncClient& client, const auto& done) {
+    client.Rename(source, destination, options, done);
+  });
+}
+
+Result<Entry> Client::Delete(std::string_view path) {
+  return driver_->Await<Result<Entry>>(
+      [&](AsyncClient& client, const auto& done) { client.Delete(path, done); });
+}
+
+Status Client::Rmdir(std::string_view path) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.Rmdir(path, done); });
+}
+
+Status Client::RemoveTree(std::string_view path) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.RemoveTree(path, done); });
+}
+
+BatchResults Client::LookupMany(std::vector<std::string> paths, const LookupOptions& options) {
+  return AwaitBatch(*driver_, paths.size(), [&](AsyncClient& client) {
+    return MakeLookupBatch(client, std::move(paths), options);
+  });
+}
+
+BatchResults Client::CreateMany(std::vector<NewFile> files) {
+  return AwaitBatch(*driver_, files.size(),
+                    [&](AsyncClient& client) { return MakeCreateBatch(client, std::move(files)); });
+}
+
+BatchResults Client::DeleteMany(std::vector<std::string> paths) {
+  return AwaitBatch(*driver_, paths.size(),
+                    [&](AsyncClient& client) { return MakeDeleteBatch(client, std::move(paths)); });
+}
+
+std::unique_ptr<Scan> Client::List(std::string_view path, const ListOptions& options) {
+  return std::make_unique<BlockingScan>(
+      driver_, [&](AsyncClient& client) { return client.List(path, options); });
+}
+
+std::unique_ptr<Scan> Client::Walk(std::string_view path, const WalkOptions& options) {
+  return std::make_unique<BlockingScan>(
+      driver_, [&](AsyncClient& client) { return client.Walk(path, options); });
+}
+
+Result<DiskUsage> Client::GetDiskUsage(std::string_view path) {
+  return driver_->Await<Result<DiskUsage>>(
+      [&](AsyncClient& client, const auto& done) { client.GetDiskUsage(path, done); });
+}
+
+ClientStatistics Client::GetStatistics() {
+  ClientStatistics statistics;
+  driver_->RunExclusively([&](AsyncClient& client) { statistics = client.GetStatistics(); });
+  return statistics;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,104 @@
+#include "base/check.h"
+#include "client/client_factory.h"
+#include "client/context_impl.h"
+#include "runtime/linux/resolver.h"
+
+namespace ridgeway {
+namespace {
+
+// The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
+thread_local const ClientContext* started_context = nullptr;
+
+// One seed that resolves is sufficient.
+Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds) {
+  std::vector<Address> addresses;
+  Status error(ErrorCode::kInvalidArgument, "the list is empty");
+  for (const std::string& seed : seeds) {
+    const Result<std::vector<Address>> resolved = ResolveAddress(seed);
+    if (resolved.ok()) {
+      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
+      continue;
+    }
+    error = resolved.status();
+    if (error.code() == ErrorCode::kInvalidArgument) {
+      addresses.clear();
+      break;
+    }
+  }
+  if (addresses.empty()) return Status(error.code(), "seeds: " + error.message());
+  return addresses;
+}
+
+}  // namespace
+
+Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config) {
+  Result<std::vector<Address>> seeds = ResolveSeeds(config.seeds);
+  if (!seeds.ok()) return seeds.status();
+  Result<Credentials> credentials = LoadCredentials(config.credential_path);
+  if (!credentials.ok()) return credentials.status();
+  Result<std::unique_ptr<ClientNetwork>> network =
+      ClientNetwork::Create(*loop_, {.credentials = *std::move(credentials),
+                                     .force_tcp = config.force_tcp,
+                                     .tickets_per_handshake = config.tickets_per_handshake});
+  if (!network.ok()) return network.status();
+  return Cluster{*std::move(seeds), *std::move(network)};
+}
+
+Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const ClientConfig& config) {
+  if (config.timeout <= Duration::zero() || config.timeout > 24h) {
+    return Status(ErrorCode::kInvalidArgument, "timeout must be above 0 and at most 86400 s");
+  }
+  const ClusterKey key{config.seeds, config.credential_path, config.force_tcp,
+                       config.tickets_per_handshake};
+  if (!clusters_.contains(key)) {
+    Result<Cluster> cluster = OpenCluster(config);
+    if (!cluster.ok()) return cluster.status();
+    clusters_.emplace(key, *std::move(cluster));
+  }
+  const Cluster& cluster = clusters_.at(key);
+  return CreateAsyncClient(*loop_, cluster.network->CreateTransport(), cluster.seeds, config);
+}
+
+Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,
+                                                       const ClientConfig& config) {
+  return context.impl().OpenClient(config);
+}
+
+Result<std::unique_ptr<ClientContext>> ClientContext::Create() {
+  Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
+  if (!loop.ok()) return loop.status();
+  return std::unique_ptr<ClientContext>(
+      new ClientContext(std::make_unique<Impl>(*std::move(loop))));
+}
+
+ClientContext::ClientContext(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+ClientContext::~ClientContext() {
+  if (impl_->thread_.joinable()) Stop();
+}
+
+void ClientContext::Run() { impl_->loop().Run(); }
+
+void ClientContext::Start() {
+  RIDGEWAY_CHECK(!impl_->thread_.joinable());
+  impl_->thread_ = std::thread([this] {
+    started_context = this;
+    Run();
+  });
+}
+
+void ClientContext::Stop() {
+  impl_->loop().Stop();
+  if (started_context != this && impl_->thread_.joinable()) impl_->thread_.join();
+}
+
+void ClientContext::Post(std::function<void()> task) { impl_->loop().Post(std::move(task)); }
+
+ClientContext::TimerId ClientContext::StartTimer(std::chrono::nanoseconds delay,
+                                                 std::function<void()> task) {
+  return impl_->loop().StartTimer(delay, std::move(task));
+}
+
+void ClientContext::CancelTimer(TimerId timer) { impl_->loop().CancelTimer(timer); }
+
+}  // namespace ridgeway

@@ -1,0 +1,116 @@
+#include "client/client_core.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+#include "client/client_factory.h"
+
+namespace ridgeway {
+namespace {
+
+std::string_view GetOperationName(Operation operation) {
+  switch (operation) {
+    case Operation::kLookup:
+      return "lookup";
+    case Operation::kList:
+      return "list";
+    case Operation::kWalk:
+      return "walk";
+    case Operation::kCreate:
+      return "create";
+    case Operation::kMkdir:
+      return "mkdir";
+    case Operation::kUpdate:
+      return "update";
+    case Operation::kDelete:
+      return "delete";
+    case Operation::kRmdir:
+      return "rmdir";
+    case Operation::kRename:
+      return "rename";
+    case Operation::kRemoveTree:
+      return "remove_tree";
+    case Operation::kControl:
+      break;
+  }
+  return "control";
+}
+
+// For a reply that has no message of its own.
+std::string_view DescribeError(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotFound:
+      return "no such file or directory";
+    case ErrorCode::kExists:
+      return "the name exists";
+    case ErrorCode::kNotDirectory:
+      return "not a directory";
+    case ErrorCode::kIsDirectory:
+      return "is a directory";
+    case ErrorCode::kNotEmpty:
+      return "the directory is not empty";
+    case ErrorCode::kPermissionDenied:
+      return "the credentials do not grant this access";
+    case ErrorCode::kNoSpace:
+      return "the shard has no memory or disk space left";
+    case ErrorCode::kVersionMismatch:
+      return "the entry's version differs from if_version";
+    default:
+      return GetErrorName(code);
+  }
+}
+
+}  // namespace
+
+ClientCore::ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
+                       const std::vector<Address>& seeds, const ClientConfig& config)
+    : loop_(loop),
+      lookup_cache_(loop, config.max_cached_entries),
+      dispatcher_(loop, std::move(transport), seeds, config, statistics_) {}
+
+Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
+  if (path.size() <= kMaxPathBytes && IsCanonicalPath(path)) {
+    return CreateUncheckedCall(operation, path);
+  }
+  const Result<std::string> canonical_path = NormalizePath(path);
+  if (!canonical_path.ok()) return AddOperationName(operation, canonical_path.status());
+  return CreateUncheckedCall(operation, *canonical_path);
+}
+
+Result<Call*> ClientCore::CreateUncheckedCall(Operation operation, std::string_view path) {
+  Call* const call = dispatcher_.CreateCall(operation);
+  if (call == nullptr) {
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("{} {}: {} operations are pending", GetOperationName(operation),
+                              QuoteText(path), CallPool::kMaxCallCount));
+  }
+  call->path.assign(path);
+  return call;
+}
+
+Status AddOperationName(Operation operation, const Status& cause) {
+  return Status(cause.code(), fmt::format("{}: {}", GetOperationName(operation), cause.message()));
+}
+
+Status MakeCallError(const Call& call, const Reply& reply) {
+  const Operation operation = call.request.operation;
+  return Status(
+      reply.error,
+      fmt::format("{} {}{}: {}", GetOperationName(operation), QuoteText(call.path),
+                  operation == Operation::kRename ? " to " + QuoteText(call.argument) : "",
+                  reply.payload.empty() ? DescribeError(reply.error) : reply.payload));
+}
+
+Status MakeMalformedReplyError(const Call& call) {
+  return MakeCallError(call, {.error = ErrorCode::kCorruption, .payload = "malformed reply"});
+}
+
+std::unique_ptr<AsyncClient> CreateAsyncClient(EventLoop& loop,
+                                               std::unique_ptr<ClientTransport> transport,
+                                               const std::vector<Address>& seeds,
+                                               const ClientConfig& config) {
+  return std::make_unique<AsyncClient>(
+      std::make_unique<ClientCore>(loop, std::move(transport), seeds, config));
+}
+
+}  // namespace ridgeway

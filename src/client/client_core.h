@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/dispatcher.h"
+#include "client/lookup_cache.h"
+
+namespace ridgeway {
+
+// The state that the operations of one AsyncClient share, and the steps that they have in common.
+class ClientCore {
+ public:
+  ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
+             const std::vector<Address>& seeds, const ClientConfig& config);
+
+  EventLoop& loop() { return loop_; }
+  Dispatcher& dispatcher() { return dispatcher_; }
+  LookupCache& lookup_cache() { return lookup_cache_; }
+  ClientStatistics& statistics() { return statistics_; }
+
+  // Returns a call with its operation and its canonical path set. Pass it to StartCall.
+  Result<Call*> CreateCall(Operation operation, std::string_view path);
+
+  // For a path that is canonical already, and that may exceed kMaxPathBytes.
+  Result<Call*> CreateUncheckedCall(Operation operation, std::string_view path);
+
+  // Runs `done` with `result` in the next iteration, unless the client is destroyed first.
+  template <typename Callback, typename Value>
+  void DeliverLater(Callback done, Value result) {
+    RunLater([done = std::move(done), result = std::move(result)]() mutable {
+      done(std::move(result));
+    });
+  }
+  void RunLater(Task task) { loop_.Yield(guard_.Wrap(std::move(task))); }
+
+  // Keeps `state` until ReleaseState or the client's destruction, so that the callbacks of a batch
+  // can refer to it by a plain pointer, which needs no allocation.
+  void RetainState(std::shared_ptr<void> state) { states_.emplace(state.get(), std::move(state)); }
+  void ReleaseState(void* state) { states_.erase(state); }
+
+ private:
+  EventLoop& loop_;
+  ClientStatistics statistics_;
+  LookupCache lookup_cache_;
+  std::map<void*, std::shared_ptr<void>> states_;
+  Dispatcher dispatcher_;
+  CallbackGuard guard_;
+};
+
+// Returns `cause` with the name of the operation before its message.
+Status AddOperationName(Operation operation, const Status& cause);
+
+// Returns the error of `reply`, with a message that names the operation and the paths of `call`.
+Status MakeCallError(const Call& call, const Reply& reply);
+Status MakeMalformedReplyError(const Call& call);
+
+}  // namespace ridgeway

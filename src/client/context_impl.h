@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+#include "ridgeway/async_client.h"
+#include "runtime/linux/client_network.h"
+#include "runtime/linux/linux_event_loop.h"
+
+namespace ridgeway {
+
+class ClientContext::Impl {
+ public:
+  explicit Impl(std::unique_ptr<LinuxEventLoop> loop) : loop_(std::move(loop)) {}
+
+  LinuxEventLoop& loop() { return *loop_; }
+
+  Result<std::unique_ptr<AsyncClient>> OpenClient(const ClientConfig& config);
+
+ private:
+  friend class ClientContext;
+
+  // What the clients with the same seeds and credentials share. None of it is protocol state.
+  struct Cluster {
+    std::vector<Address> seeds;
+    std::unique_ptr<ClientNetwork> network;
+  };
+  using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;
+
+  Result<Cluster> OpenCluster(const ClientConfig& config);
+
+  std::unique_ptr<LinuxEventLoop> loop_;
+  std::map<ClusterKey, Cluster> clusters_;
+  std::thread thread_;
+};
+
+}  // namespace ridgeway

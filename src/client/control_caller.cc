@@ -1,0 +1,157 @@
+#include "client/control_caller.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxNodeCount = 4096;
+
+// Bounds how long a client stays idle after the network returns.
+constexpr Duration kMaxProbeInterval = 800ms;
+
+// Returns a duration between half and all of min(`initial` * 2^`exponent`, kMaxProbeInterval).
+Duration DrawInterval(EventLoop& loop, Duration initial, uint32_t exponent) {
+  const Duration limit = std::min(initial * (1 << std::min(exponent, 10U)), kMaxProbeInterval);
+  return limit / 2 + loop.DrawDuration(limit / 2);
+}
+
+}  // namespace
+
+ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
+                             const std::vector<Address>& seeds, ClientStatistics& statistics)
+    : loop_(loop),
+      transport_(transport),
+      statistics_(statistics),
+      next_request_id_(static_cast<uint32_t>(loop.DrawRandom()) | 1) {
+  RIDGEWAY_CHECK(!seeds.empty());
+  for (const Address& seed : seeds) AddNode(seed);
+}
+
+void ControlCaller::AddNode(const Address& node) {
+  if (nodes_.size() < kMaxNodeCount && known_nodes_.insert(node).second) nodes_.push_back(node);
+}
+
+void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration timeout,
+                                Callback done) {
+  const uint64_t request_id = next_request_id_ += 2;  // Odd; see CallPool.
+  PendingRequest& pending = requests_.try_emplace(request_id, loop_).first->second;
+  pending.payload = request.SerializeAsString();
+  pending.kind = request.kind_case();
+  pending.deadline = loop_.Now() + timeout;
+  pending.done = std::move(done);
+  pending.node_index = loop_.DrawRandom() % nodes_.size();
+  SendAttempt(request_id);
+}
+
+void ControlCaller::SendAttempt(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
+  // Neighbours in the list tend to be replicas of one shard, which may all be down.
+  constexpr size_t kPrimeStride = 4099;
+  static_assert(kPrimeStride > kMaxNodeCount);
+  request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  const auto remaining =
+      std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
+  std::string frame;
+  AppendRequest(
+      {.operation = Operation::kControl,
+       .request_id = request_id,
+       .timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX)),
+       .path = "/",
+       .payload = request.payload},
+      frame);
+  const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
+  if (is_route_query) ++statistics_.route_query_count;
+  transport_.Send(
+      nodes_[request.node_index], kNodeService, frame,
+      is_route_query ? ClientTransport::Delivery::kDatagram : ClientTransport::Delivery::kStream);
+  request.is_in_flight = true;
+  ScheduleAttempt(request_id, GetAttemptTimeout(request));
+  ++request.attempt_count;
+}
+
+// A paused node keeps its connections open, so even a request over TCP needs a timeout.
+Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
+  switch (request.kind) {
+    case pb::ControlRequest::kRouteQuery:
+      return DrawInterval(loop_, 200ms, request.attempt_count);
+    case pb::ControlRequest::kRotateTicketKeys:  // Not idempotent.
+      return request.deadline - loop_.Now();
+    case pb::ControlRequest::kRelay:
+    case pb::ControlRequest::kMigrate:
+    case pb::ControlRequest::kSplit:
+    case pb::ControlRequest::kMerge:
+      return 10s;
+    default:
+      return 2s;
+  }
+}
+
+void ControlCaller::ScheduleAttempt(uint64_t request_id, Duration delay) {
+  PendingRequest& request = requests_.at(request_id);
+  const Duration remaining = std::max(request.deadline - loop_.Now(), Duration::zero());
+  request.timer.Start(std::min(delay, remaining), [this, request_id] {
+    const PendingRequest& request = requests_.at(request_id);
+    if (request.is_in_flight) {
+      last_failure_ = fmt::format("node {} did not reply", nodes_[request.node_index].ToString());
+    }
+    if (loop_.Now() < request.deadline) return SendAttempt(request_id);
+    CompleteRequest(request_id, Status(ErrorCode::kUnavailable, "timed out: " + last_failure_));
+  });
+}
+
+// The first few failures are retried almost at once: a node that is down says nothing of the next.
+void ControlCaller::BackOff(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
+  request.is_in_flight = false;
+  ScheduleAttempt(request_id, DrawInterval(loop_, 1ms, request.attempt_count));
+}
+
+void ControlCaller::OnReply(const Address& node, const Reply& reply) {
+  const auto position = requests_.find(reply.request_id);
+  if (position == requests_.end()) return;
+  const bool is_answered = reply.disposition == Disposition::kAnswered;
+  if (!is_answered || reply.error == ErrorCode::kUnavailable) {
+    last_failure_ = fmt::format("node {}: {}", node.ToString(),
+                                is_answered ? reply.payload : "the request was shed");
+    const PendingRequest& request = position->second;
+    if (request.is_in_flight && nodes_[request.node_index] == node) BackOff(reply.request_id);
+    return;
+  }
+  last_failure_.clear();
+  if (reply.error != ErrorCode::kOk) {
+    return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));
+  }
+  pb::ControlReply message;
+  if (!message.ParseFromArray(reply.payload.data(), static_cast<int>(reply.payload.size()))) {
+    return CompleteRequest(reply.request_id,
+                           Status(ErrorCode::kCorruption,
+                                  fmt::format("node {} sent a malformed reply", node.ToString())));
+  }
+  CompleteRequest(reply.request_id, std::move(message));
+}
+
+void ControlCaller::OnUnreachable(const Address& node) {
+  for (const auto& [request_id, request] : requests_) {
+    if (!request.is_in_flight || nodes_[request.node_index] != node) continue;
+    last_failure_ = fmt::format("node {} is unreachable", node.ToString());
+    BackOff(request_id);
+  }
+}
+
+void ControlCaller::FailRequests(const Status& error) {
+  const uint64_t last_request_id = next_request_id_;  // Callbacks may send new requests.
+  while (!requests_.empty() && requests_.begin()->first <= last_request_id) {
+    CompleteRequest(requests_.begin()->first, error);
+  }
+}
+
+void ControlCaller::CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result) {
+  Callback done = std::move(requests_.at(request_id).done);
+  requests_.erase(request_id);
+  done(std::move(result));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/control.pb.h"
+#include "protocol/frame.h"
+#include "ridgeway/operations.h"
+#include "runtime/client_transport.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// Sends control requests, which any node can answer, and retries them at other nodes.
+class ControlCaller {
+ public:
+  using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
+
+  ControlCaller(EventLoop& loop, ClientTransport& transport, const std::vector<Address>& seeds,
+                ClientStatistics& statistics);
+
+  void AddNode(const Address& node);
+  size_t GetNodeCount() const { return nodes_.size(); }
+
+  // `done` never runs inside this call. After `timeout` it gets unavailable.
+  void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done);
+
+  // Describes the last failed attempt. Empty after an answer.
+  const std::string& GetLastFailure() const { return last_failure_; }
+
+  void OnReply(const Address& node, const Reply& reply);
+  void OnUnreachable(const Address& node);
+  void FailRequests(const Status& error);
+
+ private:
+  struct PendingRequest {
+    explicit PendingRequest(EventLoop& loop) : timer(loop) {}
+
+    std::string payload;
+    pb::ControlRequest::KindCase kind{};
+    TimePoint deadline;
+    uint32_t attempt_count = 0;
+    size_t node_index = 0;
+    bool is_in_flight = false;
+    Callback done;
+    Timer timer;
+  };
+
+  void SendAttempt(uint64_t request_id);
+  void ScheduleAttempt(uint64_t request_id, Duration delay);
+  void BackOff(uint64_t request_id);
+  Duration GetAttemptTimeout(const PendingRequest& request);
+  void CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result);
+
+  EventLoop& loop_;
+  ClientTransport& transport_;
+  ClientStatistics& statistics_;
+  std::vector<Address> nodes_;
+  absl::flat_hash_set<Address> known_nodes_;
+  uint64_t next_request_id_;
+  std::map<uint64_t, PendingRequest> requests_;
+  std::string last_failure_;
+};
+
+}  // namespace ridgeway

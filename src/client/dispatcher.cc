@@ -1,0 +1,275 @@
+#include "client/dispatcher.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway {
+namespace {
+
+using State = Call::State;
+
+// Two redirects are normal for a stale cache. More mean a handover or a loop.
+constexpr uint32_t kImmediateRedirectCount = 2;
+
+// After an outage, a backlog is sent at about this interval for each call.
+constexpr Duration kBacklogInterval = 20ms;
+
+bool IsFinal(Disposition disposition) {
+  return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
+                       const std::vector<Address>& seeds, const ClientConfig& config,
+                       ClientStatistics& statistics)
+    : loop_(loop),
+      timeout_(config.timeout),
+      statistics_(statistics),
+      transport_(std::move(transport)),
+      timer_(loop, [this](Call& call) { OnWake(call); }),
+      control_(loop, *transport_, seeds, statistics),
+      router_(loop, control_, calls_, config.max_cached_routes, [this] { OnQueryDone(); }),
+      sender_(loop, *transport_, timer_, router_.clock(), timeout_, statistics) {
+  transport_->SetHandler(this);
+}
+
+Call* Dispatcher::CreateCall(Operation operation) {
+  if (calls_.IsFull()) return nullptr;
+  Call& call = calls_.AcquireCall();
+  call.request.operation = operation;
+  return &call;
+}
+
+void Dispatcher::StartCall(Call& call) {
+  ++statistics_.request_count;
+  call.request.path = call.path;
+  call.progress.started_at = loop_.Now();
+  DispatchCall(call);
+}
+
+void Dispatcher::DispatchCall(Call& call) {
+  if (!call.IsInDoubt()) {
+    ShardChannel* const channel = router_.ResolveCall(call);
+    if (channel != call.binding.channel) call.binding = {.channel = channel};
+  }
+  if (call.binding.channel != nullptr) return sender_.EnqueueCall(call);
+  call.progress.state = State::kAwaitingRoute;
+  unrouted_calls_.push_back(call);
+  timer_.ScheduleCall(call, GetDeadline(call));
+  router_.QueryRoute(call);
+}
+
+void Dispatcher::OnQueryDone() {
+  CallQueue calls;
+  calls.swap(unrouted_calls_);
+  // The first call goes last, so that one that cannot be routed does not take every query.
+  calls.shift_forward();
+  while (!calls.empty()) {
+    Call& call = calls.front();
+    calls.pop_front();
+    DispatchCall(call);
+  }
+  if (outage_.IsOffline()) router_.ProbeCluster();
+}
+
+void Dispatcher::OnWake(Call& call) {
+  if (loop_.Now() >= GetDeadline(call)) return ExpireCall(call);
+  if (call.progress.state == State::kInFlight) return OnAttemptLost(call, /*is_timeout=*/true);
+  RetryCall(call, Duration::zero());
+}
+
+void Dispatcher::OnUnreachable(const Address& node) {
+  control_.OnUnreachable(node);
+  for (const std::unique_ptr<Call>& call : calls_.calls()) {
+    if (call->progress.state == State::kInFlight && call->binding.node == node) {
+      OnAttemptLost(*call, /*is_timeout=*/false);
+    }
+  }
+}
+
+void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
+  const TimePoint now = loop_.Now();
+  Call::Binding& binding = call.binding;
+  binding.channel->replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
+  binding.needs_token = is_timeout;
+  binding.was_hinted = false;
+  if (is_timeout) {
+    ++statistics_.timeout_count;
+    binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, now);
+  }
+  outage_.OnSilence(binding.node, control_.GetNodeCount(), now);
+  if (outage_.IsOffline()) {
+    RIDGEWAY_COVER("client.offline");
+    sender_.SetPaused(true);
+    router_.ProbeCluster();
+  }
+  if (++binding.failure_count == 1) return RetryCall(call, Duration::zero());
+  router_.RecheckRoute(call);
+  RetryCall(call, DrawBackoff(binding.first_sent_at));
+}
+
+void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
+  if (const std::optional<Duration> duration = outage_.OnFrame(loop_.Now())) {
+    sender_.SetPaused(false);
+    SpreadBacklog(*duration);
+  }
+  ByteReader reader(frame);
+  Reply reply;
+  while (!reader.empty() && DecodeReply(reader, reply)) {
+    if (CallPool::IsControlId(reply.request_id)) {
+      control_.OnReply(node, reply);
+    } else if (Call* const call = calls_.FindCall(reply.request_id)) {
+      OnReply(*call, node, reply);
+    }
+  }
+}
+
+// All clients return together, each with the requests of the whole outage. Those of one shard go at
+// one random time, in shared frames, while new requests go at once.
+void Dispatcher::SpreadBacklog(Duration outage_duration) {
+  std::vector<Call*> backlog;
+  for (const std::unique_ptr<Call>& call : calls_.calls()) {
+    const State state = call->progress.state;
+    if (state == State::kQueued || state == State::kBackingOff) backlog.push_back(call.get());
+  }
+  const Duration period = std::min(outage_duration / 2, kBacklogInterval * std::ssize(backlog));
+  std::map<const ShardChannel*, Duration> delays;
+  for (Call* call : backlog) {
+    const auto [delay, is_new] = delays.try_emplace(call->binding.channel);
+    if (is_new) delay->second = loop_.DrawDuration(period);
+    RetryCall(*call, std::min(delay->second, GetDeadline(*call) - loop_.Now() - 100ms));
+  }
+}
+
+void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply) {
+  ReplicaSet& replicas = call.binding.channel->replicas;
+  replicas.OnReply(node, loop_.Now());
+  if (reply.busy) replicas.SpreadReads(loop_.Now());
+  const bool names_leader =
+      (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
+      router_.ApplyReply(call, reply);
+  if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply);
+
+  // The retry after an earlier attempt has been decided already.
+  if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call)) {
+    return;
+  }
+  ++call.binding.failure_count;
+  if (reply.disposition == Disposition::kNotLeader) return OnNotLeader(call, node, names_leader);
+  OnOverloaded(call, std::chrono::microseconds(reply.retry_after_us));
+}
+
+void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply) {
+  const TimePoint now = loop_.Now();
+  ShardChannel& channel = *call.binding.channel;
+  if (reply.request_id == CallPool::GetRequestId(call)) {
+    sender_.AddRoundTrip(call, now - call.binding.sent_at);
+  } else if (CallPool::IsFirstAttempt(call, reply.request_id)) {
+    sender_.AddRoundTrip(call, now - call.binding.first_sent_at);
+  }
+  channel.GetLane(call.GetLane()).window.OnAnswer();
+  channel.retry_budget.OnAnswer(call.binding.needs_token, now);
+  if (call.IsInDoubt()) channel.replicas.OnWriteAnswered(node);
+
+  if (reply.disposition == Disposition::kAnswered) return CompleteCall(call, reply);
+  if (reply.disposition == Disposition::kExpired) {
+    RIDGEWAY_COVER("client.expired_write");
+    return FailCall(call, ErrorCode::kUnavailable, "the shard no longer remembers the request");
+  }
+  UnbindCall(call);
+  const bool is_redirect = reply.disposition == Disposition::kNotOwner;
+  if (is_redirect) ++statistics_.redirect_count;
+  const bool is_immediate = is_redirect && call.progress.redirect_count <= kImmediateRedirectCount;
+  RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(call.progress.started_at));
+}
+
+void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader) {
+  ++statistics_.not_leader_count;
+  Call::Binding& binding = call.binding;
+  ReplicaSet& replicas = binding.channel->replicas;
+  binding.needs_token = false;
+  binding.follows_hint = names_leader && replicas.GetLeader() != node;
+  if (!binding.follows_hint) replicas.SuspectReplica(node, loop_.Now(), loop_.Now());
+  if (binding.failure_count > replicas.replicas().size()) router_.RecheckRoute(call);
+  // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one
+  // here.
+  const bool is_immediate = binding.follows_hint && !std::exchange(binding.was_hinted, true);
+  RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(binding.first_sent_at));
+}
+
+void Dispatcher::OnOverloaded(Call& call, Duration retry_after) {
+  ++statistics_.overloaded_count;
+  Call::Binding& binding = call.binding;
+  binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, loop_.Now());
+  binding.needs_token = true;
+  RetryCall(call, retry_after + DrawBackoff(binding.first_sent_at));
+}
+
+// Full jitter under a limit that is proportional to the duration of the failure, and so grows
+// exponentially with the attempts. It adds at most a quarter to the stall of a failover.
+Duration Dispatcher::DrawBackoff(TimePoint failing_since) {
+  return loop_.DrawDuration(std::clamp<Duration>((loop_.Now() - failing_since) / 4, 4ms, 500ms));
+}
+
+void Dispatcher::RetryCall(Call& call, Duration delay) {
+  SuspendCall(call);
+  if (IsBugInjected("client_new_sequence")) UnbindCall(call);
+  if (delay <= Duration::zero()) return DispatchCall(call);
+  call.progress.state = State::kBackingOff;
+  timer_.ScheduleCall(call, std::min(loop_.Now() + delay, GetDeadline(call)));
+}
+
+// Takes the call out of its queue or its window, and leaves its timer to the caller.
+void Dispatcher::SuspendCall(Call& call) {
+  if (call.progress.state == State::kInFlight) {
+    ShardChannel& channel = *call.binding.channel;
+    channel.GetLane(call.GetLane()).window.Release();
+    if (channel.HasQueuedCalls()) sender_.RequestFlush(channel);
+  }
+  call.queue_hook.unlink();
+  call.progress.state = State::kIdle;
+}
+
+void Dispatcher::UnbindCall(Call& call) {
+  SuspendCall(call);
+  call.sequence_hook.unlink();
+  call.binding = {};
+}
+
+void Dispatcher::OnAuthenticationFailure(const Status& error) {
+  std::vector<Call*> failed_calls;  // Callbacks may start new calls.
+  for (const std::unique_ptr<Call>& call : calls_.calls()) {
+    if (call->progress.state != State::kIdle) failed_calls.push_back(call.get());
+  }
+  control_.FailRequests(error);
+  for (Call* call : failed_calls) FailCall(*call, error.code(), error.message());
+}
+
+void Dispatcher::ExpireCall(Call& call) {
+  std::string cause = fmt::format("timed out after {:g} s", ToSeconds(timeout_));
+  if (call.binding.channel != nullptr && !outage_.IsOffline()) {
+    cause += fmt::format(" without an answer from shard {}", call.binding.channel->shard);
+  } else if (!control_.GetLastFailure().empty()) {
+    cause += ": " + control_.GetLastFailure();
+  } else if (call.progress.state == State::kBackingOff) {
+    cause += " of redirects or lock conflicts";
+  }
+  FailCall(call, ErrorCode::kUnavailable, cause);
+}
+
+void Dispatcher::FailCall(Call& call, ErrorCode code, std::string_view cause) {
+  CompleteCall(call,
+               {.error = call.IsInDoubt() ? ErrorCode::kOutcomeUnknown : code, .payload = cause});
+}
+
+void Dispatcher::CompleteCall(Call& call, const Reply& reply) {
+  UnbindCall(call);
+  timer_.CancelCall(call);
+  call.done(call, reply);
+  calls_.ReleaseCall(call);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,177 @@
+#include "client/frame_sender.h"
+
+namespace ridgeway {
+namespace {
+
+using Delivery = ClientTransport::Delivery;
+
+// This many calls at once are bulk work, for which TCP costs less than datagrams. Independent
+// requests never reach the threshold, so they open no connection.
+constexpr size_t kMinStreamCallCount = 96;
+constexpr size_t kMaxStreamBatchBytes = 16 << 10;
+
+// In the order of Lane. A request that a killed leader took with it waits this long.
+constexpr std::array<Duration, kLaneCount> kTimeoutSlack = {15ms, 30ms, 50ms};
+constexpr Duration kUnmeasuredTimeout = 100ms;
+// TCP loses nothing and reports a killed node itself, but may need a handshake first.
+constexpr Duration kStreamTimeoutSlack = 250ms;
+
+// How long a refused write keeps its issue time, which is its priority in lock conflicts.
+constexpr int64_t kMaxInheritedAgeUs = 5'000'000;
+
+bool IsBulkWork(const ShardChannel::LaneState& lane) {
+  size_t call_count = 0;
+  for (const Call& call : lane.queue) {
+    if (call.binding.attempt_count > 0) return false;
+    if (++call_count == kMinStreamCallCount) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+FrameSender::FrameSender(EventLoop& loop, ClientTransport& transport, CallTimer& timer,
+                         const ClusterClock& clock, Duration call_timeout,
+                         ClientStatistics& statistics)
+    : loop_(loop),
+      transport_(transport),
+      timer_(timer),
+      clock_(clock),
+      call_timeout_(call_timeout),
+      statistics_(statistics),
+      client_id_{loop.DrawRandom(), loop.DrawRandom()},
+      // Late replies to a former client on the same address must not match.
+      last_serial_(loop.DrawRandom() % (1 << 22)) {}
+
+void FrameSender::EnqueueCall(Call& call) {
+  ShardChannel::LaneState& lane = call.binding.channel->GetLane(call.GetLane());
+  (call.binding.needs_token ? lane.retry_queue : lane.queue).push_back(call);
+  call.progress.state = Call::State::kQueued;
+  new_calls_.push_back(&call);
+  RequestFlush(*call.binding.channel);
+}
+
+void FrameSender::RequestFlush(ShardChannel& channel) {
+  if (std::exchange(channel.is_flush_pending, true)) return;
+  pending_channels_.push_back(&channel);
+  if (pending_channels_.size() > 1) return;
+  loop_.Defer([self = std::weak_ptr(self_)] {
+    if (const auto sender = self.lock()) (*sender)->Flush();
+  });
+}
+
+void FrameSender::Flush() {
+  for (ShardChannel* channel : pending_channels_) {
+    channel->is_flush_pending = false;
+    if (is_paused_) continue;
+    for (const Lane lane : {Lane::kLookup, Lane::kWrite, Lane::kScan}) FlushLane(*channel, lane);
+  }
+  pending_channels_.clear();
+
+  // Most calls were sent above, and so need only one timer entry.
+  for (Call* call : new_calls_) {
+    if (call->progress.state != Call::State::kQueued) continue;
+    TimePoint wake_at = call->progress.started_at + call_timeout_;
+    if (call->binding.needs_token) {
+      wake_at = std::min(wake_at, loop_.Now() + RetryBudget::kRefillInterval);
+    }
+    timer_.ScheduleCall(*call, wake_at);
+  }
+  new_calls_.clear();
+}
+
+void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
+  ShardChannel::LaneState& lane = channel.GetLane(lane_id);
+  if (!lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
+  const bool is_bulk_work = IsBulkWork(lane);
+  const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
+  Frame frame;
+  while (Call* const call = DequeueCall(channel, lane)) {
+    // Retries use datagrams, in case the node has no room for another connection.
+    const bool uses_stream =
+        (is_bulk_work || call->prefers_stream) && call->binding.attempt_count == 0;
+    const Frame next_frame{call->binding.follows_hint ? channel.replicas.GetLeader() : replica,
+                           uses_stream ? Delivery::kStream : Delivery::kDatagram};
+    const size_t previous_bytes = buffer_.size();
+    AppendAttempt(*call, next_frame);
+    if (next_frame.node != frame.node || next_frame.delivery != frame.delivery ||
+        buffer_.size() > (uses_stream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes)) {
+      SendFrame(channel.shard, frame, previous_bytes);
+    }
+    frame = next_frame;
+  }
+  SendFrame(channel.shard, frame, buffer_.size());
+}
+
+Call* FrameSender::DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane) {
+  if (lane.window.GetFreeCount() == 0) return nullptr;
+  const bool sends_retry =
+      !lane.retry_queue.empty() && channel.retry_budget.TryAcquire(loop_.Now());
+  CallQueue& queue = sends_retry ? lane.retry_queue : lane.queue;
+  if (queue.empty()) return nullptr;
+  Call& call = queue.front();
+  queue.pop_front();
+  lane.window.Acquire();
+  return &call;
+}
+
+void FrameSender::AppendAttempt(Call& call, const Frame& frame) {
+  const TimePoint now = loop_.Now();
+  const TimePoint deadline = call.progress.started_at + call_timeout_;
+  Call::Binding& binding = call.binding;
+  if (binding.attempt_count++ == 0) {
+    binding.serial = ++last_serial_;
+    binding.first_sent_at = now;
+    if (call.GetLane() == Lane::kWrite) AssignSequence(call);
+  }
+  binding.node = frame.node;
+  binding.sent_at = now;
+  binding.follows_hint = false;
+
+  Request& request = call.request;
+  const RouteChoice& choice = call.progress.route;
+  request.request_id = CallPool::GetRequestId(call);
+  request.timeout_ms = std::clamp<int64_t>((deadline - now) / 1ms + 1, 1, UINT32_MAX);
+  request.route = {choice.route.directory_id, choice.hash, choice.route.version};
+  if (call.IsInDoubt()) {
+    request.write_id.lowest_sequence =
+        binding.channel->writes_in_doubt.front().request.write_id.sequence;
+  }
+  AppendRequest(request, buffer_);
+
+  ++statistics_.attempt_count;
+  call.progress.state = Call::State::kInFlight;
+  timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery)));
+}
+
+void FrameSender::AssignSequence(Call& call) {
+  WriteId& id = call.request.write_id;
+  id.client = client_id_;
+  id.sequence = call.binding.channel->next_sequence++;
+  const int64_t time_us = clock_.GetTimeUs();
+  if (std::abs(time_us - id.issued_at_us) > kMaxInheritedAgeUs) id.issued_at_us = time_us;
+  call.binding.channel->writes_in_doubt.push_back(call);
+}
+
+void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count) {
+  if (byte_count == 0) return;
+  transport_.Send(frame.node, shard, std::string_view(buffer_).substr(0, byte_count),
+                  frame.delivery);
+  buffer_.erase(0, byte_count);
+}
+
+void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {
+  call.binding.channel->GetLane(call.GetLane()).round_trip.AddSample(round_trip);
+  initial_round_trips_[static_cast<size_t>(call.GetLane())].AddSample(round_trip);
+}
+
+Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery) const {
+  const auto lane_index = static_cast<size_t>(call.GetLane());
+  const Duration slack =
+      delivery == Delivery::kStream ? kStreamTimeoutSlack : kTimeoutSlack[lane_index];
+  const RoundTripEstimator& own = call.binding.channel->lanes[lane_index].round_trip;
+  const RoundTripEstimator& estimator = own.HasSample() ? own : initial_round_trips_[lane_index];
+  return estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout);
+}
+
+}  // namespace ridgeway

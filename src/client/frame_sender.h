@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/call_timer.h"
+#include "client/cluster_clock.h"
+#include "client/shard_channel.h"
+#include "runtime/client_transport.h"
+
+namespace ridgeway {
+
+// Sends queued calls at the end of the loop iteration, as far as each shard's window and retry
+// budget allow, so that calls to one shard share frames.
+class FrameSender {
+ public:
+  FrameSender(EventLoop& loop, ClientTransport& transport, CallTimer& timer,
+              const ClusterClock& clock, Duration call_timeout, ClientStatistics& statistics);
+
+  // Queues a call that is bound to a channel, and wakes it if it waits for long.
+  void EnqueueCall(Call& call);
+
+  // Call this when a window or the budget of `channel` may have grown.
+  void RequestFlush(ShardChannel& channel);
+
+  void AddRoundTrip(const Call& call, Duration round_trip);
+
+  // While paused, calls stay in their queues.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+
+ private:
+  struct Frame {
+    Address node;
+    ClientTransport::Delivery delivery{};
+  };
+
+  void Flush();
+  void FlushLane(ShardChannel& channel, Lane lane);
+  Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
+  void AppendAttempt(Call& call, const Frame& frame);
+  void AssignSequence(Call& call);
+  void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
+  Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery) const;
+
+  EventLoop& loop_;
+  ClientTransport& transport_;
+  CallTimer& timer_;
+  const ClusterClock& clock_;
+  const Duration call_timeout_;
+  ClientStatistics& statistics_;
+  const ClientId client_id_;
+  uint64_t last_serial_;
+  bool is_paused_ = false;
+  std::string buffer_;
+  std::vector<ShardChannel*> pending_channels_;
+  std::vector<Call*> new_calls_;  // Queued since the last flush.
+  // Over all shards, for a shard that has no sample of its own yet.
+  std::array<RoundTripEstimator, kLaneCount> initial_round_trips_;
+  // Lets a deferred flush outlive the sender, and fits a Task without an allocation.
+  std::shared_ptr<FrameSender*> self_ = std::make_shared<FrameSender*>(this);
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "ridgeway/entry.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// The results of lookups with max_staleness, ordered so that a write invalidates a whole subtree.
+class LookupCache {
+ public:
+  struct Lease {
+    std::optional<Entry> entry;  // Absent for not_found.
+    TimePoint requested_at;
+    float renewal_fraction = 1;
+  };
+
+  LookupCache(EventLoop& loop, size_t max_entry_count)
+      : loop_(loop), max_entry_count_(max_entry_count) {}
+
+  // Returns nullptr if there is no lease that is younger than `max_staleness`. Each lease ends up
+  // to a fifth early, so that clients that read together do not renew together.
+  const Lease* FindLease(std::string_view path, Duration max_staleness) const;
+
+  // Changes with each invalidation.
+  uint64_t GetGeneration() const { return generation_; }
+
+  // Does nothing if `generation`, taken at `requested_at`, is obsolete: the result may be older
+  // than a write of this client.
+  void InsertLease(const std::string& path, std::optional<Entry> entry, TimePoint requested_at,
+                   uint64_t generation);
+
+  // Removes `path` and everything below it.
+  void InvalidateTree(const std::string& path);
+
+ private:
+  EventLoop& loop_;
+  size_t max_entry_count_;
+  uint64_t generation_ = 0;
+  absl::btree_map<std::string, Lease> leases_;
+};
+
+}  // namespace ridgeway

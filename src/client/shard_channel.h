@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+
+#include "client/call.h"
+#include "client/flow_control.h"
+#include "client/replica_set.h"
+
+namespace ridgeway {
+
+// All that a client keeps for one shard. Channels share no queue or limit.
+struct ShardChannel {
+  struct LaneState {
+    bool HasQueuedCalls() const { return !queue.empty() || !retry_queue.empty(); }
+
+    CongestionWindow window;
+    RoundTripEstimator round_trip;
+    CallQueue retry_queue;  // Each call in it needs a token of the retry budget.
+    CallQueue queue;
+  };
+
+  explicit ShardChannel(ShardId shard) : shard(shard) {}
+
+  LaneState& GetLane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
+
+  bool HasQueuedCalls() const {
+    return std::ranges::any_of(lanes, [](const LaneState& lane) { return lane.HasQueuedCalls(); });
+  }
+
+  const ShardId shard;
+  bool is_flush_pending = false;
+  ReplicaSet replicas;
+  RetryBudget retry_budget;
+  uint64_t next_sequence = 1;
+  CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
+  // In the order of Lane. A page is up to 64 KiB, so its window is small.
+  std::array<LaneState, kLaneCount> lanes{LaneState{{256, 4096}}, LaneState{{256, 4096}},
+                                          LaneState{{8, 8}}};
+};
+
+}  // namespace ridgeway
