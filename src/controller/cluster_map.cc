@@ -1,0 +1,123 @@
+#include "controller/cluster_map.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
+namespace ridgeway {
+namespace {
+
+std::pair<EntryId, NameHash> GetPartitionKey(const pb::Route& route) {
+  return {route.directory_id(), route.first_hash()};
+}
+
+template <typename Records>
+const typename Records::mapped_type* FindRecord(const Records& records, uint32_t id) {
+  const auto found = records.find(id);
+  return found == records.end() ? nullptr : &found->second;
+}
+
+}  // namespace
+
+const pb::NodeRecord* ClusterMap::FindNode(NodeId node) const { return FindRecord(nodes_, node); }
+
+const pb::GroupRecord* ClusterMap::FindGroup(GroupId group) const {
+  return FindRecord(groups_, group);
+}
+
+uint64_t ClusterMap::GetRouteVersion(ShardId shard) const {
+  const ShardRoutes* known = FindRecord(routes_, shard);
+  return known == nullptr ? 0 : known->version;
+}
+
+pb::RouteDelta ClusterMap::DiffRoutes(ShardId shard, uint64_t route_version,
+                                      const std::vector<pb::Route>& routes) const {
+  const ShardRoutes no_routes;
+  const ShardRoutes* found = FindRecord(routes_, shard);
+  const ShardRoutes& known = found == nullptr ? no_routes : *found;
+
+  pb::RouteDelta delta;
+  delta.set_shard(shard);
+  delta.set_base_version(known.version);
+  delta.set_version(route_version);
+  absl::btree_set<std::pair<EntryId, NameHash>> current_keys;
+  for (const pb::Route& route : routes) {
+    current_keys.insert(GetPartitionKey(route));
+    const auto previous = known.routes.find(GetPartitionKey(route));
+    if (previous == known.routes.end() || previous->second.version() != route.version() ||
+        previous->second.last_hash() != route.last_hash() ||
+        previous->second.prefix() != route.prefix()) {
+      *delta.add_added() = route;
+    }
+  }
+  for (const auto& [key, route] : known.routes) {
+    if (current_keys.contains(key)) continue;
+    pb::Route& removed = *delta.add_removed();
+    removed.set_directory_id(key.first);
+    removed.set_first_hash(key.second);
+  }
+  return delta;
+}
+
+void ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
+  for (const pb::MapChange& change : delta.changes()) ApplyChange(change);
+  version_ = delta.version();
+}
+
+void ClusterMap::ApplyChange(const pb::MapChange& change) {
+  if (change.has_node()) {
+    nodes_[change.node().id()] = change.node();
+  } else if (change.has_group()) {
+    groups_[change.group().id()] = change.group();
+  } else if (change.has_settings()) {
+    settings_ = change.settings();
+  } else if (change.has_routes()) {
+    const pb::RouteDelta& delta = change.routes();
+    ShardRoutes& known = routes_[delta.shard()];
+    known.version = delta.version();
+    for (const pb::Route& route : delta.removed()) known.routes.erase(GetPartitionKey(route));
+    for (const pb::Route& route : delta.added()) known.routes[GetPartitionKey(route)] = route;
+  }
+}
+
+pb::MapDelta ClusterMap::CreateSnapshot() const {
+  pb::MapDelta snapshot;
+  snapshot.set_version(version_);
+  *snapshot.add_changes()->mutable_settings() = settings_;
+  for (const auto& [id, node] : nodes_) *snapshot.add_changes()->mutable_node() = node;
+  for (const auto& [id, group] : groups_) *snapshot.add_changes()->mutable_group() = group;
+  for (const auto& [shard, known] : routes_) {
+    pb::RouteDelta& delta = *snapshot.add_changes()->mutable_routes();
+    delta.set_shard(shard);
+    delta.set_version(known.version);
+    for (const auto& [key, route] : known.routes) *delta.add_added() = route;
+  }
+  return snapshot;
+}
+
+std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group) {
+  std::vector<NodeId> nodes;
+  for (const auto* list :
+       {&group.observed().voters(), &group.observed().learners(), &group.target_voters()}) {
+    for (const NodeId node : *list) {
+      if (!absl::c_linear_search(nodes, node)) nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed) {
+  return observed.learners().empty() && absl::c_equal(observed.voters(), group.target_voters());
+}
+
+NodeId GetDesiredLeader(const pb::GroupRecord& group) {
+  return absl::c_linear_search(group.target_voters(), group.leader_override())
+             ? group.leader_override()
+             : group.preferred_leader();
+}
+
+std::string GetGroupName(GroupId group) {
+  return group == kControllerGroup ? "the controller" : fmt::format("shard {}", group);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/name_hash.h"
+#include "protocol/cluster_map.pb.h"
+
+namespace ridgeway {
+
+// The nodes, the placement of the groups, the routes and the settings, at one version. Two maps of
+// one cluster with the same version are equal.
+class ClusterMap {
+ public:
+  struct ShardRoutes {
+    uint64_t version = 0;  // See pb::RouteDelta.
+    absl::btree_map<std::pair<EntryId, NameHash>, pb::Route> routes;
+  };
+
+  uint64_t version() const { return version_; }
+  const pb::ClusterSettings& settings() const { return settings_; }
+  const std::map<NodeId, pb::NodeRecord>& nodes() const { return nodes_; }
+  const std::map<GroupId, pb::GroupRecord>& groups() const { return groups_; }
+  const std::map<ShardId, ShardRoutes>& routes() const { return routes_; }
+
+  // Each returns null if there is no such record. A record lives until it is replaced.
+  const pb::NodeRecord* FindNode(NodeId node) const;
+  const pb::GroupRecord* FindGroup(GroupId group) const;
+
+  // Shards are numbered from 1 to this count.
+  uint32_t GetShardCount() const { return groups_.empty() ? 0 : groups_.rbegin()->first; }
+
+  uint64_t GetRouteVersion(ShardId shard) const;
+
+  // Returns the delta that takes this map's routes of `shard` to `routes`, at `route_version`.
+  pb::RouteDelta DiffRoutes(ShardId shard, uint64_t route_version,
+                            const std::vector<pb::Route>& routes) const;
+
+  // Applies the changes of `delta`, and adopts its version.
+  void ApplyDelta(const pb::MapDelta& delta);
+
+  // Leaves the version as it is.
+  void ApplyChange(const pb::MapChange& change);
+
+  pb::MapDelta CreateSnapshot() const;
+
+ private:
+  uint64_t version_ = 0;
+  pb::ClusterSettings settings_;
+  std::map<NodeId, pb::NodeRecord> nodes_;
+  std::map<GroupId, pb::GroupRecord> groups_;
+  std::map<ShardId, ShardRoutes> routes_;
+};
+
+// True if the node has reported at least once and was not removed.
+inline bool IsClusterMember(const pb::NodeRecord& node) {
+  return node.lifecycle() == pb::NodeRecord::ACTIVE || node.lifecycle() == pb::NodeRecord::DRAINING;
+}
+
+// The nodes that have, or are about to have, a replica of `group`: the observed voters first.
+std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group);
+
+// True if `observed` has exactly the target voters of `group`, and no learner.
+bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed);
+
+// The node that should lead `group`, or kNoNode if any will do.
+NodeId GetDesiredLeader(const pb::GroupRecord& group);
+
+// Returns "the controller" or "shard N".
+std::string GetGroupName(GroupId group);
+
+}  // namespace ridgeway

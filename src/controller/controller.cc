@@ -1,0 +1,34 @@
+#include "controller/controller.h"
+
+#include "base/check.h"
+
+namespace ridgeway {
+
+void Controller::HandleCall(std::string_view request, raft::CallCallback respond) {
+  pb::ControllerRequest parsed;
+  if (leader_ == nullptr || !parsed.ParseFromArray(request.data(), request.size())) {
+    return respond(Status(ErrorCode::kUnavailable, "not the leader, or a malformed request"));
+  }
+  leader_->HandleRequest(parsed,
+                         [respond = std::move(respond)](const pb::ControllerReply& reply) mutable {
+                           respond(std::string_view(reply.SerializeAsString()));
+                         });
+}
+
+void Controller::Apply(LogIndex /*index*/, std::string_view command) {
+  pb::ControllerCommand parsed;
+  RIDGEWAY_CHECK(parsed.ParseFromArray(command.data(), command.size()));
+  RIDGEWAY_CHECK(parsed.format_version() == kControllerFormatVersion);
+  RIDGEWAY_CHECK(!parsed.has_delta() || parsed.delta().version() == state_.map().version() + 1);
+  state_.Apply(parsed);
+  if (leader_ == nullptr) return;
+  if (parsed.has_delta()) context_.on_map_committed(state_.map(), &parsed.delta());
+  leader_->OnCommandApplied();
+}
+
+void Controller::OnLeadershipStarted() {
+  leader_ = std::make_unique<ControllerLeader>(context_, group_, state_);
+  context_.on_map_committed(state_.map(), nullptr);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "controller/partition_executor.h"
+#include "protocol/controller.pb.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// What a node provides to its replica of the controller.
+struct ControllerContext {
+  EventLoop& loop;
+  PartitionExecutor& executor;
+  pb::ClusterIdentity cluster;
+
+  // How long a node stays down before its replicas are replaced.
+  Duration replacement_delay;
+
+  // The first version of the map. Set only on the node that bootstrapped the cluster.
+  pb::MapDelta initial_map;
+
+  // Returns a new secret from a cryptographic generator.
+  std::function<std::string()> generate_ticket_secret;
+
+  // Asks the node `leader` to hand `group` over to `target`. The request may be lost.
+  std::function<void(GroupId group, NodeId leader, NodeId target)> transfer_leadership;
+
+  // Called on the leader with each committed delta, and with null when a term starts.
+  std::function<void(const ClusterMap& map, const pb::MapDelta* delta)> on_map_committed;
+};
+
+}  // namespace ridgeway

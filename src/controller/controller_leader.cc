@@ -1,0 +1,176 @@
+#include "controller/controller_leader.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kReconciliationDelayPerNode = 500us;
+
+// A new ticket key issues nothing until every node has had time to learn it.
+constexpr Duration kKeyActivationDelay = 5s;
+constexpr Duration kOldKeyLifetime = 9h;  // Longer than a ticket's.
+constexpr int kMaxTicketKeyCount = 3;
+constexpr int kMaxRevokedSerialCount = 100'000;
+constexpr char kAdminReason[] = "requested by an administrator";
+
+}  // namespace
+
+ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
+                                   const ControllerState& state)
+    : context_(context),
+      group_(group),
+      state_(state),
+      editor_(context.loop, group, state.map()),
+      tracker_(context.loop, editor_, context.replacement_delay),
+      placement_(context, editor_, tracker_),
+      key_activation_time_(context.loop.Now() + kKeyActivationDelay),
+      periodic_timer_(context.loop),
+      reconciliation_timer_(context.loop) {
+  if (state.map().version() == 0) InitializeMap();
+  RunPeriodicWork();
+}
+
+void ControllerLeader::InitializeMap() {
+  // The group cannot gain a second voter before the first delta has committed.
+  RIDGEWAY_CHECK(!context_.initial_map.changes().empty());
+  for (const pb::MapChange& change : context_.initial_map.changes()) {
+    if (change.has_node()) editor_.PutNode(change.node());
+    if (change.has_group()) editor_.PutGroup(change.group());
+    if (change.has_settings()) editor_.PutSettings(change.settings());
+  }
+}
+
+void ControllerLeader::RunPeriodicWork() {
+  tracker_.DetectSilentNodes();
+  AdvanceKeyRotation();
+  ScheduleReconciliation();
+  periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
+                        [this] { RunPeriodicWork(); });
+}
+
+void ControllerLeader::ScheduleReconciliation() {
+  if (reconciliation_timer_.IsRunning()) return;
+  reconciliation_timer_.Start(kReconciliationDelayPerNode * editor_.map().nodes().size(),
+                              [this] { placement_.Reconcile(); });
+}
+
+void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, ReplyCallback respond) {
+  pb::ControllerReply reply;
+  Status status;
+  switch (request.kind_case()) {
+    case pb::ControllerRequest::kReport:
+      if (tracker_.AcceptReport(request.report())) ScheduleReconciliation();
+      reply.mutable_report()->set_map_version(state_.map().version());
+      reply.mutable_report()->set_controller_leader(group_.GetLeader());
+      return respond(reply);
+    case pb::ControllerRequest::kListReports:
+      for (const auto& [id, entry] : tracker_.reports().nodes()) {
+        *reply.mutable_reports()->add_reports() = entry.report;
+      }
+      return respond(reply);
+    case pb::ControllerRequest::kJoin:
+      reply.mutable_join()->set_token(request.join().token());
+      reply.mutable_join()->set_node(tracker_.AdmitNode(request.join()));
+      *reply.mutable_join()->mutable_cluster() = context_.cluster;
+      break;
+    case pb::ControllerRequest::kControl:
+      status = HandleControl(request.control(), *reply.mutable_control());
+      ScheduleReconciliation();
+      break;
+    case pb::ControllerRequest::kRecordEvent:
+      editor_.RecordEvent(request.record_event().kind(), request.record_event().description(),
+                          request.record_event().reason());
+      break;
+    case pb::ControllerRequest::KIND_NOT_SET:
+      status = Status(ErrorCode::kInvalidArgument, "unknown kind of controller request");
+      break;
+  }
+  reply.set_error(static_cast<uint32_t>(status.code()));
+  reply.set_message(status.message());
+  editor_.WaitForCommit(
+      [reply = std::move(reply), respond = std::move(respond)]() mutable { respond(reply); });
+}
+
+Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply) {
+  switch (request.kind_case()) {
+    case pb::ControlRequest::kDrainNode:
+      return tracker_.SetDraining(request.drain_node().node(), !request.drain_node().cancel());
+    case pb::ControlRequest::kRemoveNode:
+      return tracker_.RemoveNode(request.remove_node().node());
+    case pb::ControlRequest::kRevokeCredential:
+      return RevokeCredential(request.revoke_credential().serial());
+    case pb::ControlRequest::kSetBalancer:
+      SetBalancerEnabled(request.set_balancer().enabled());
+      return {};
+    case pb::ControlRequest::kRotateTicketKeys:
+      AddTicketKey();
+      return {};
+    case pb::ControlRequest::kEvents:
+      reply.mutable_events();
+      for (const pb::Event& event : state_.events()) {
+        if (event.sequence() > request.events().after_sequence()) {
+          *reply.mutable_events()->add_events() = event;
+        }
+      }
+      return {};
+    default:
+      return Status(ErrorCode::kInvalidArgument, "unknown kind of control request");
+  }
+}
+
+void ControllerLeader::SetBalancerEnabled(bool enabled) {
+  pb::ClusterSettings settings = editor_.map().settings();
+  if (settings.balancer_enabled() == enabled) return;
+  settings.set_balancer_enabled(enabled);
+  editor_.PutSettings(std::move(settings));
+  editor_.RecordEvent("balancer", enabled ? "turned on" : "turned off", kAdminReason);
+}
+
+Status ControllerLeader::RevokeCredential(uint64_t serial) {
+  pb::ClusterSettings settings = editor_.map().settings();
+  if (absl::c_linear_search(settings.revoked_serials(), serial)) return {};
+  if (settings.revoked_serials_size() >= kMaxRevokedSerialCount) {
+    return Status(ErrorCode::kNoSpace, fmt::format("the revocation list is full, at {} serials",
+                                                   kMaxRevokedSerialCount));
+  }
+  settings.add_revoked_serials(serial);
+  editor_.PutSettings(std::move(settings));
+  editor_.RecordEvent("credential_revoked", fmt::format("serial {}", serial), kAdminReason);
+  return {};
+}
+
+void ControllerLeader::AddTicketKey() {
+  pb::ClusterSettings settings = editor_.map().settings();
+  const uint32_t newest_id = settings.ticket_keys().rbegin()->id();
+  if (newest_id != settings.issuing_key_id()) return;  // A rotation is in progress.
+  pb::TicketKey& key = *settings.add_ticket_keys();
+  key.set_id(newest_id + 1);
+  key.set_secret(context_.generate_ticket_secret());
+  if (settings.ticket_keys_size() > kMaxTicketKeyCount) {
+    settings.mutable_ticket_keys()->DeleteSubrange(0, 1);
+  }
+  editor_.PutSettings(std::move(settings));
+  editor_.RecordEvent("ticket_key_added", fmt::format("key {}", newest_id + 1), kAdminReason);
+  key_activation_time_ = context_.loop.Now() + kKeyActivationDelay;
+}
+
+void ControllerLeader::AdvanceKeyRotation() {
+  const pb::ClusterSettings& current = editor_.map().settings();
+  const uint32_t newest_id = current.ticket_keys().rbegin()->id();
+  const Duration key_age = context_.loop.Now() - key_activation_time_;
+  if (newest_id != current.issuing_key_id() && key_age >= Duration(0)) {
+    pb::ClusterSettings settings = current;
+    settings.set_issuing_key_id(newest_id);
+    editor_.PutSettings(std::move(settings));
+  } else if (current.ticket_keys_size() > 1 && key_age > kOldKeyLifetime) {
+    pb::ClusterSettings settings = current;
+    settings.mutable_ticket_keys()->DeleteSubrange(0, settings.ticket_keys_size() - 1);
+    editor_.PutSettings(std::move(settings));
+  }
+}
+
+}  // namespace ridgeway

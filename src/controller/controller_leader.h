@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "controller/controller_context.h"
+#include "controller/controller_state.h"
+#include "controller/map_editor.h"
+#include "controller/node_tracker.h"
+#include "controller/placement_driver.h"
+
+namespace ridgeway {
+
+// Everything that the controller does as the leader of one term. A policy that acts on the cluster
+// is a member of this class: it reads NodeTracker::reports and MapEditor::map, changes partitions
+// with the context's PartitionExecutor, moves a leader by setting pb::GroupRecord::leader_override,
+// and explains itself with MapEditor::RecordEvent.
+class ControllerLeader {
+ public:
+  using ReplyCallback = absl::AnyInvocable<void(const pb::ControllerReply&)>;
+
+  ControllerLeader(const ControllerContext& context, raft::Group& group,
+                   const ControllerState& state);
+
+  // Drops `respond` if the term ends first.
+  void HandleRequest(const pb::ControllerRequest& request, ReplyCallback respond);
+
+  void OnCommandApplied() { editor_.OnCommandApplied(); }
+
+ private:
+  void InitializeMap();
+  void RunPeriodicWork();
+  void ScheduleReconciliation();
+  Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
+  void SetBalancerEnabled(bool enabled);
+  Status RevokeCredential(uint64_t serial);
+  void AddTicketKey();
+  void AdvanceKeyRotation();
+
+  const ControllerContext& context_;
+  raft::Group& group_;
+  const ControllerState& state_;
+  MapEditor editor_;
+  NodeTracker tracker_;
+  PlacementDriver placement_;
+  TimePoint key_activation_time_;
+  Timer periodic_timer_;
+  Timer reconciliation_timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,81 @@
+#include "controller/controller_state.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kSnapshotBlockBytes = 1 << 20;
+
+// Each block is a command with a part of the map's snapshot. The first also has the events.
+class Source final : public raft::SnapshotSource {
+ public:
+  Source(pb::MapDelta map, std::deque<pb::Event> events)
+      : map_(std::move(map)), events_(std::move(events)) {}
+
+  bool ReadBlock(std::string& block) override {
+    if (next_change_index_ == map_.changes_size()) return false;
+    pb::ControllerCommand command;
+    command.set_format_version(kControllerFormatVersion);
+    if (next_change_index_ == 0) command.mutable_events()->Add(events_.begin(), events_.end());
+    command.mutable_delta()->set_version(map_.version());
+    for (size_t byte_count = 0;
+         byte_count < kSnapshotBlockBytes && next_change_index_ < map_.changes_size();) {
+      const pb::MapChange& change = map_.changes(next_change_index_++);
+      byte_count += change.ByteSizeLong();
+      *command.mutable_delta()->add_changes() = change;
+    }
+    block = command.SerializeAsString();
+    return true;
+  }
+
+ private:
+  const pb::MapDelta map_;
+  const std::deque<pb::Event> events_;
+  int next_change_index_ = 0;
+};
+
+class Loader final : public raft::SnapshotLoader {
+ public:
+  explicit Loader(ControllerState& live_state) : live_state_(live_state) {}
+
+  Status AddBlock(std::string_view block) override {
+    pb::ControllerCommand command;
+    if (!command.ParseFromArray(block.data(), block.size()) ||
+        command.format_version() != kControllerFormatVersion) {
+      return Status(ErrorCode::kCorruption,
+                    "controller snapshot block is malformed or has an unknown format version");
+    }
+    state_.Apply(command);
+    return {};
+  }
+
+  Status Install() override {
+    live_state_ = std::move(state_);
+    return {};
+  }
+
+ private:
+  ControllerState& live_state_;
+  ControllerState state_;
+};
+
+}  // namespace
+
+void ControllerState::Apply(const pb::ControllerCommand& command) {
+  if (command.has_delta()) map_.ApplyDelta(command.delta());
+  for (const pb::Event& event : command.events()) {
+    const uint64_t next_sequence = events_.empty() ? 1 : events_.back().sequence() + 1;
+    events_.push_back(event);
+    if (event.sequence() == 0) events_.back().set_sequence(next_sequence);
+    if (events_.size() > kMaxEventCount) events_.pop_front();
+  }
+}
+
+std::unique_ptr<raft::SnapshotSource> ControllerState::PinSnapshot() const {
+  return std::make_unique<Source>(map_.CreateSnapshot(), events_);
+}
+
+std::unique_ptr<raft::SnapshotLoader> ControllerState::CreateLoader() {
+  return std::make_unique<Loader>(*this);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "controller/cluster_map.h"
+#include "protocol/controller.pb.h"
+#include "raft/state_machine.h"
+
+namespace ridgeway {
+
+inline constexpr uint32_t kControllerFormatVersion = 1;
+inline constexpr size_t kMaxEventCount = 4096;
+
+// What the controller's replicas agree on: the cluster map and the latest events.
+class ControllerState {
+ public:
+  const ClusterMap& map() const { return map_; }
+  const std::deque<pb::Event>& events() const { return events_; }
+
+  // Numbers the events that have no sequence yet.
+  void Apply(const pb::ControllerCommand& command);
+
+  // Copies the state, which is small and is rarely snapshotted.
+  std::unique_ptr<raft::SnapshotSource> PinSnapshot() const;
+
+  // The loader replaces this object's contents, and must not outlive it.
+  std::unique_ptr<raft::SnapshotLoader> CreateLoader();
+
+ private:
+  ClusterMap map_;
+  std::deque<pb::Event> events_;
+};
+
+}  // namespace ridgeway

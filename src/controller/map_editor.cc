@@ -1,0 +1,98 @@
+#include "controller/map_editor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "controller/controller_state.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 1 << 20;
+
+// Every node receives every delta, so a larger cluster waits longer between two of them.
+constexpr Duration kFlushIntervalPerNode = 200us;
+constexpr Duration kMaxFlushInterval = 200ms;
+
+}  // namespace
+
+void MapEditor::PutNode(pb::NodeRecord node) {
+  *AddChange().mutable_node() = std::move(node);
+  ApplyLastChange();
+}
+
+void MapEditor::PutGroup(pb::GroupRecord group) {
+  *AddChange().mutable_group() = std::move(group);
+  ApplyLastChange();
+}
+
+void MapEditor::PutRoutes(pb::RouteDelta routes) {
+  *AddChange().mutable_routes() = std::move(routes);
+  ApplyLastChange();
+}
+
+void MapEditor::PutSettings(pb::ClusterSettings settings) {
+  *AddChange().mutable_settings() = std::move(settings);
+  ApplyLastChange();
+}
+
+void MapEditor::RecordEvent(std::string kind, std::string description, std::string reason) {
+  spdlog::info("event={} description=[{}] reason=[{}]", kind, description, reason);
+  pb::Event& event = *batch_.add_events();
+  event.set_wall_time_us(loop_.GetWallTimeNs() / 1000);
+  event.set_kind(std::move(kind));
+  event.set_description(std::move(description));
+  event.set_reason(std::move(reason));
+  batch_bytes_ += event.ByteSizeLong();
+  ScheduleFlush();
+}
+
+void MapEditor::WaitForCommit(Task done) {
+  batch_waiters_.push_back(std::move(done));
+  ScheduleFlush();
+}
+
+void MapEditor::OnCommandApplied() {
+  RIDGEWAY_CHECK(!proposed_waiters_.empty());
+  std::vector<Task> waiters = std::move(proposed_waiters_.front());
+  proposed_waiters_.pop_front();
+  for (Task& waiter : waiters) waiter();
+}
+
+pb::MapChange& MapEditor::AddChange() { return *batch_.mutable_delta()->add_changes(); }
+
+void MapEditor::ApplyLastChange() {
+  const pb::MapChange& change = *batch_.delta().changes().rbegin();
+  map_.ApplyChange(change);
+  batch_bytes_ += change.ByteSizeLong();
+  ScheduleFlush();
+}
+
+void MapEditor::ScheduleFlush() {
+  if (batch_bytes_ >= kMaxBatchBytes) {
+    Flush();
+  } else if (!flush_timer_.IsRunning()) {
+    const Duration interval =
+        std::min<Duration>(kFlushIntervalPerNode * map_.nodes().size(), kMaxFlushInterval);
+    flush_timer_.Start(std::max(last_flush_ + interval - loop_.Now(), Duration(0)),
+                       [this] { Flush(); });
+  }
+}
+
+void MapEditor::Flush() {
+  flush_timer_.Cancel();
+  last_flush_ = loop_.Now();
+  batch_.set_format_version(kControllerFormatVersion);
+  if (batch_.has_delta()) batch_.mutable_delta()->set_version(++proposed_version_);
+  // A refusal means that the term is over, and this editor with it.
+  if (group_.Propose(batch_.SerializeAsString())) {
+    proposed_waiters_.push_back(std::move(batch_waiters_));
+  }
+  batch_waiters_.clear();
+  batch_.Clear();
+  batch_bytes_ = 0;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,217 @@
+#include "controller/node_tracker.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "base/coverage.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr int kMissedReportCount = 4;
+
+bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
+  return absl::c_equal(left.voters(), right.voters()) &&
+         absl::c_equal(left.learners(), right.learners());
+}
+
+}  // namespace
+
+NodeTracker::NodeTracker(EventLoop& loop, MapEditor& editor, Duration replacement_delay)
+    : loop_(loop),
+      editor_(editor),
+      replacement_delay_(replacement_delay),
+      listening_since_(loop.Now()),
+      last_check_(loop.Now()),
+      last_change_(loop.Now()) {}
+
+NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
+  const auto& nodes = editor_.map().nodes();
+  for (const auto& [id, node] : nodes) {
+    if (node.join_token() == request.token()) return id;
+  }
+  const NodeId id = nodes.rbegin()->first + 1;
+  pb::NodeRecord node;
+  node.set_id(id);
+  node.set_address(request.address());
+  node.set_join_token(request.token());
+  editor_.PutNode(std::move(node));
+  return id;
+}
+
+bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
+  const pb::NodeRecord* node = editor_.map().FindNode(report.node());
+  if (node == nullptr) return false;
+  bool changed = false;
+  if (node->lifecycle() != pb::NodeRecord::REMOVED) {
+    last_heard_[report.node()] = loop_.Now();
+    changed = UpdateNode(*node, report);
+    if (node->up()) reports_.Put(report, loop_.Now());
+  }
+  // A removed node may still lead a group until its replica is replaced.
+  for (const pb::GroupReport& group : report.groups()) changed |= UpdateGroup(group);
+  return changed;
+}
+
+bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report) {
+  if (report.stopping()) {
+    if (!known.up()) return false;
+    MarkDown(known, "it is stopping");
+    return true;
+  }
+  const bool is_same_process =
+      known.up() && known.address() == report.address() &&
+      known.failure_domain() == report.failure_domain() &&
+      known.process().SerializeAsString() == report.process().SerializeAsString();
+  if (is_same_process) return UpdateSpace(known, report.load());
+  const bool is_new = known.lifecycle() == pb::NodeRecord::JOINING;
+  pb::NodeRecord node = known;
+  if (is_new) node.set_lifecycle(pb::NodeRecord::ACTIVE);
+  node.set_up(true);
+  node.set_address(report.address());
+  node.set_failure_domain(report.failure_domain());
+  *node.mutable_process() = report.process();
+  editor_.PutNode(node);
+  editor_.RecordEvent(is_new ? "node_joined" : "node_up",
+                      fmt::format("node {} at {}, failure domain {}", node.id(), node.address(),
+                                  QuoteText(node.failure_domain())),
+                      "it reported");
+  last_change_ = loop_.Now();
+  if (is_new) RetirePredecessors(node);
+  return true;
+}
+
+bool NodeTracker::UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load) {
+  if (known.space_exhausted() == load.space_exhausted()) return false;
+  pb::NodeRecord node = known;
+  node.set_space_exhausted(load.space_exhausted());
+  editor_.RecordEvent(
+      load.space_exhausted() ? "space_exhausted" : "space_available",
+      fmt::format("node {}", node.id()),
+      fmt::format("{} of {} MiB of memory used, {} MiB of disk free", load.resident_bytes() >> 20,
+                  load.memory_limit_bytes() >> 20, load.free_disk_bytes() >> 20));
+  editor_.PutNode(std::move(node));
+  return true;
+}
+
+// This waits for the successor's first report, which proves that it has stored its identity. A join
+// request alone may be the delayed message of a process that is gone.
+void NodeTracker::RetirePredecessors(const pb::NodeRecord& successor) {
+  for (const auto& [id, node] : editor_.map().nodes()) {
+    if (id == successor.id() || node.address() != successor.address() || !IsClusterMember(node)) {
+      continue;
+    }
+    RIDGEWAY_COVER("controller.address_reused");
+    const NodeId newer_id = std::max(id, successor.id());
+    RetireNode(id == newer_id ? successor : node,
+               fmt::format("node {} joined at its address with an empty disk", newer_id));
+  }
+}
+
+bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
+  const pb::GroupRecord* known = editor_.map().FindGroup(report.group());
+  if (known == nullptr) return false;
+  const pb::RouteDelta& routes = report.routes();
+  if (routes.version() > routes.base_version() &&
+      routes.base_version() == editor_.map().GetRouteVersion(routes.shard())) {
+    editor_.PutRoutes(routes);
+  }
+
+  const pb::GroupObservation& previous = known->observed();
+  const pb::GroupObservation& current = report.observation();
+  if (std::tuple(current.term(), current.applied_index()) <
+          std::tuple(previous.term(), previous.applied_index()) ||
+      (current.term() == previous.term() && HasSameMembers(current, previous))) {
+    return false;
+  }
+  pb::GroupRecord group = *known;
+  *group.mutable_observed() = current;
+  editor_.PutGroup(std::move(group));
+  return true;
+}
+
+void NodeTracker::DetectSilentNodes() {
+  const Duration timeout = kMissedReportCount * GetReportInterval(editor_.map().nodes().size());
+  // If this process was paused, the silence was its own.
+  if (loop_.Now() - last_check_ > timeout / 2) listening_since_ = loop_.Now();
+  last_check_ = loop_.Now();
+  for (const auto& [id, node] : editor_.map().nodes()) {
+    if (node.up() && GetSilence(id) > timeout) {
+      MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(GetSilence(id))));
+    }
+  }
+}
+
+Status NodeTracker::SetDraining(NodeId node, bool draining) {
+  Result<pb::NodeRecord> record = GetMember(node);
+  if (!record.ok()) return record.status();
+  const auto lifecycle = draining ? pb::NodeRecord::DRAINING : pb::NodeRecord::ACTIVE;
+  if (record->lifecycle() == lifecycle) return {};
+  record->set_lifecycle(lifecycle);
+  editor_.PutNode(*std::move(record));
+  editor_.RecordEvent(draining ? "node_draining" : "drain_cancelled", fmt::format("node {}", node),
+                      "requested by an administrator");
+  last_change_ = loop_.Now();
+  return {};
+}
+
+Status NodeTracker::RemoveNode(NodeId node) {
+  const pb::NodeRecord* known = editor_.map().FindNode(node);
+  if (known != nullptr && known->lifecycle() == pb::NodeRecord::REMOVED) return {};
+  Result<pb::NodeRecord> record = GetMember(node);
+  if (!record.ok()) return record.status();
+  for (const auto& [id, group] : editor_.map().groups()) {
+    if (record->up() && absl::c_linear_search(GetReplicaNodes(group), node)) {
+      return Status(ErrorCode::kInvalidArgument,
+                    fmt::format("node {} is up and has a replica of {}; drain it first", node,
+                                GetGroupName(id)));
+    }
+  }
+  RetireNode(*std::move(record), "requested by an administrator");
+  return {};
+}
+
+NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
+  if (!IsClusterMember(node)) return NodeCondition::kRemoved;
+  if (node.lifecycle() == pb::NodeRecord::DRAINING) return NodeCondition::kDraining;
+  if (reports_.FindNode(node.id()) != nullptr) return NodeCondition::kAvailable;
+  return GetSilence(node.id()) < replacement_delay_ ? NodeCondition::kSuspect
+                                                    : NodeCondition::kFailed;
+}
+
+void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {
+  node.set_lifecycle(pb::NodeRecord::REMOVED);
+  node.set_up(false);
+  node.clear_process();
+  reports_.Erase(node.id());
+  last_change_ = loop_.Now();
+  editor_.RecordEvent("node_removed", fmt::format("node {}", node.id()), std::move(reason));
+  editor_.PutNode(std::move(node));
+}
+
+void NodeTracker::MarkDown(pb::NodeRecord node, std::string reason) {
+  node.set_up(false);
+  reports_.Erase(node.id());
+  last_change_ = loop_.Now();
+  editor_.RecordEvent("node_down", fmt::format("node {}", node.id()), std::move(reason));
+  editor_.PutNode(std::move(node));
+}
+
+Duration NodeTracker::GetSilence(NodeId node) const {
+  const auto heard = last_heard_.find(node);
+  return loop_.Now() - (heard == last_heard_.end() ? listening_since_
+                                                   : std::max(heard->second, listening_since_));
+}
+
+Result<pb::NodeRecord> NodeTracker::GetMember(NodeId node) const {
+  const pb::NodeRecord* record = editor_.map().FindNode(node);
+  if (record == nullptr || !IsClusterMember(*record)) {
+    return Status(ErrorCode::kNotFound, fmt::format("the cluster has no node {}", node));
+  }
+  return *record;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "controller/map_editor.h"
+#include "controller/placement.h"
+#include "controller/report_table.h"
+
+namespace ridgeway {
+
+// Keeps the map in step with what the nodes say: who has joined, who is up, who leads each group,
+// and each shard's routes. Runs on the controller's leader, for one term.
+class NodeTracker {
+ public:
+  NodeTracker(EventLoop& loop, MapEditor& editor, Duration replacement_delay);
+
+  // Holds only nodes that are up.
+  const ReportTable& reports() const { return reports_; }
+
+  // Returns the id that the request's token already has, or a new one.
+  NodeId AdmitNode(const pb::JoinRequest& request);
+
+  // Returns true if the report changed a node or a group in the map.
+  bool AcceptReport(const pb::NodeReport& report);
+
+  // Marks the nodes that have stopped reporting as down. Call it about once a report interval.
+  void DetectSilentNodes();
+
+  Status SetDraining(NodeId node, bool draining);
+  Status RemoveNode(NodeId node);
+
+  NodeCondition GetCondition(const pb::NodeRecord& node) const;
+
+  // When a node last joined, left, went down or returned, or else the start of the term.
+  TimePoint GetLastChangeTime() const { return last_change_; }
+
+ private:
+  bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
+  bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
+  bool UpdateGroup(const pb::GroupReport& report);
+  void RetirePredecessors(const pb::NodeRecord& successor);
+  void RetireNode(pb::NodeRecord node, std::string reason);
+  void MarkDown(pb::NodeRecord node, std::string reason);
+  Duration GetSilence(NodeId node) const;
+  Result<pb::NodeRecord> GetMember(NodeId node) const;
+
+  EventLoop& loop_;
+  MapEditor& editor_;
+  const Duration replacement_delay_;
+  ReportTable reports_;
+  std::map<NodeId, TimePoint> last_heard_;
+  TimePoint listening_since_;  // Silence before this time says nothing about a node.
+  TimePoint last_check_;
+  TimePoint last_change_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,288 @@
+#include "controller/partition_executor.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/path.h"
+#include "controller/call_reply.h"
+#include "protocol/shard.pb.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr uint32_t kMaxFragmentCount = 1024;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kRoutePollInterval = 2ms;
+constexpr Duration kMaxRouteWait = 2s;
+
+HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
+
+}  // namespace
+
+// One ApplyLayout call. An attempt cuts and lists the fragments shard by shard, migrates those that
+// are misplaced, and joins them. A retryable failure starts a new attempt from what the shards say.
+class PartitionExecutor::Change {
+ public:
+  Change(PartitionExecutor& executor, std::string path, LayoutFunction get_layout, Duration timeout,
+         ChangeCallback done)
+      : executor_(executor),
+        loop_(executor.loop_),
+        path_(std::move(path)),
+        get_layout_(std::move(get_layout)),
+        deadline_(loop_.Now() + timeout),
+        done_(std::move(done)),
+        timer_(loop_) {
+    timer_.Start({}, [this] { StartAttempt(); });
+  }
+
+ private:
+  using Step = absl::AnyInvocable<void(const pb::ShardAdminReply&)>;
+
+  void StartAttempt() {
+    Result<DirectoryLayout> layout = get_layout_();
+    if (!layout.ok()) return Fail(layout.status());
+    layout_ = *std::move(layout);
+    fragments_.clear();
+    DiscoverFragments();
+  }
+
+  // Returns the lowest hash that no known fragment holds, or a value above kMaxNameHash.
+  uint64_t FindFirstGap() const {
+    uint64_t next_hash = 0;
+    for (const auto& [first_hash, route] : fragments_) {
+      if (first_hash > next_hash) break;
+      next_hash = uint64_t{route.last_hash()} + 1;
+    }
+    return next_hash;
+  }
+
+  void DiscoverFragments() {
+    const uint64_t gap = FindFirstGap();
+    if (gap > kMaxNameHash) return MigrateNextFragment();
+    const Result<ShardId> shard = executor_.FindOwner({path_, static_cast<NameHash>(gap)});
+    if (!shard.ok()) return Fail(shard.status());
+
+    pb::ShardAdminRequest request;
+    pb::SplitRequest& split = *request.mutable_split();
+    split.set_path(path_);
+    for (const FragmentTarget& target : layout_.targets) {
+      for (const NameHash cut : {target.range.first, target.range.last + 1}) {
+        if (cut != 0 && !absl::c_linear_search(split.cut_hashes(), cut)) split.add_cut_hashes(cut);
+      }
+    }
+    RunStep(*shard, request, [this, shard = *shard, gap](const pb::ShardAdminReply&) {
+      ListFragments(shard, [this, gap] {
+        if (FindFirstGap() > gap) return DiscoverFragments();
+        Fail(Status(ErrorCode::kUnavailable, "the route table is behind the shards"));
+      });
+    });
+  }
+
+  // Replaces the known fragments of `shard` with those that it has now.
+  void ListFragments(ShardId shard, Task next) {
+    pb::ShardAdminRequest request;
+    request.mutable_describe();
+    RunStep(shard, request, [this, shard, next = std::move(next)](const auto& reply) mutable {
+      std::erase_if(fragments_, [&](const auto& known) { return known.second.shard() == shard; });
+      for (const pb::Route& route : reply.routes()) {
+        if (route.prefix() == path_) fragments_[route.first_hash()] = route;
+      }
+      next();
+    });
+  }
+
+  void MigrateNextFragment() {
+    for (const FragmentTarget& target : layout_.targets) {
+      for (auto found = fragments_.lower_bound(target.range.first);
+           found != fragments_.end() && found->first <= target.range.last; ++found) {
+        if (found->second.shard() != target.shard) return Migrate(found->second, target.shard);
+      }
+    }
+    JoinTargets(0);
+  }
+
+  void Migrate(pb::Route& fragment, ShardId destination) {
+    pb::ShardAdminRequest request;
+    pb::MigrateRequest& migrate = *request.mutable_migrate();
+    migrate.set_directory_id(fragment.directory_id());
+    migrate.set_first_hash(fragment.first_hash());
+    migrate.set_last_hash(fragment.last_hash());
+    migrate.set_destination(destination);
+    RunStep(fragment.shard(), request, [this, &fragment, destination](const auto& reply) {
+      result_.set_max_write_pause_ms(
+          std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
+      retry_delay_ = kMinRetryDelay;
+      fragment.set_shard(destination);
+      ListFragments(destination, [this] { MigrateNextFragment(); });
+    });
+  }
+
+  void JoinTargets(size_t first_target_index) {
+    for (size_t index = first_target_index; index < layout_.targets.size(); ++index) {
+      const FragmentTarget& target = layout_.targets[index];
+      const auto first = fragments_.find(target.range.first);
+      if (first == fragments_.end()) {
+        return Fail(Status(ErrorCode::kUnavailable, "the fragments changed concurrently"));
+      }
+      if (!layout_.into_parent && (!target.join || GetRange(first->second) == target.range)) {
+        continue;
+      }
+      pb::ShardAdminRequest request;
+      pb::MergeRequest& merge = *request.mutable_merge();
+      merge.set_directory_id(first->second.directory_id());
+      merge.set_first_hash(target.range.first);
+      merge.set_last_hash(target.range.last);
+      merge.set_into_parent(layout_.into_parent);
+      return RunStep(target.shard, request, [this, index](const pb::ShardAdminReply&) {
+        ListFragments(layout_.targets[index].shard, [this, index] { JoinTargets(index + 1); });
+      });
+    }
+    WaitForRoutes(std::min(deadline_, loop_.Now() + kMaxRouteWait));
+  }
+
+  bool IsRouteTableCurrent() const {
+    if (fragments_.empty()) {
+      const std::optional<pb::Route> route = executor_.view_.FindRoute({path_, 0});
+      return route && route->prefix() != path_;
+    }
+    return absl::c_all_of(fragments_, [this](const auto& known) {
+      const std::optional<pb::Route> route = executor_.view_.FindRoute({path_, known.first});
+      return route && route->prefix() == path_ && route->version() >= known.second.version();
+    });
+  }
+
+  // The change is done. Waiting for its routes lets the caller's next request see it.
+  void WaitForRoutes(TimePoint limit) {
+    if (loop_.Now() + 2 * kRoutePollInterval < limit && !IsRouteTableCurrent()) {
+      return timer_.Start(kRoutePollInterval, [this, limit] { WaitForRoutes(limit); });
+    }
+    for (const auto& [first_hash, route] : fragments_) *result_.add_routes() = route;
+    Finish(std::move(result_));
+  }
+
+  void RunStep(ShardId shard, const pb::ShardAdminRequest& request, Step next) {
+    executor_.CallShard(
+        shard, request, deadline_ - loop_.Now(),
+        guard_.Wrap([this, next = std::move(next)](Result<pb::ShardAdminReply> reply) mutable {
+          if (!reply.ok()) return Fail(reply.status());
+          if (reply->error() == 0) return next(*reply);
+          Fail(Status(static_cast<ErrorCode>(reply->error()), reply->message()));
+        }));
+  }
+
+  void Fail(const Status& error) {
+    if (error.code() != ErrorCode::kUnavailable || loop_.Now() + retry_delay_ >= deadline_) {
+      return Finish(Status(error.code(), fmt::format("{}: {}", QuoteText(path_), error.message())));
+    }
+    RIDGEWAY_COVER("executor.attempt_retried");
+    timer_.Start(retry_delay_, [this] { StartAttempt(); });
+    retry_delay_ = std::min(retry_delay_ * 2, kMaxRetryDelay);
+  }
+
+  // `done_` destroys this object.
+  void Finish(Result<pb::PartitionChangeReply> result) {
+    ChangeCallback done = std::move(done_);
+    done(std::move(result));
+  }
+
+  PartitionExecutor& executor_;
+  EventLoop& loop_;
+  const std::string path_;
+  const LayoutFunction get_layout_;
+  const TimePoint deadline_;
+  ChangeCallback done_;
+  DirectoryLayout layout_;
+  std::map<NameHash, pb::Route> fragments_;  // By first hash.
+  pb::PartitionChangeReply result_;
+  Duration retry_delay_ = kMinRetryDelay;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+PartitionExecutor::PartitionExecutor(EventLoop& loop, raft::GroupCaller& caller,
+                                     const ClusterView& view, const ClusterMap& map,
+                                     uint64_t hash_seed)
+    : loop_(loop), caller_(caller), view_(view), map_(map), hash_seed_(hash_seed) {}
+
+PartitionExecutor::~PartitionExecutor() = default;
+
+void PartitionExecutor::CallShard(ShardId shard, const pb::ShardAdminRequest& request,
+                                  Duration timeout, AdminCallback done) {
+  pb::ShardRequest call;
+  *call.mutable_admin() = request;
+  caller_.Call(shard, call.SerializeAsString(), PeerLane::kUrgent, timeout,
+               [done = std::move(done)](Result<std::string_view> bytes) mutable {
+                 Result<pb::ShardReply> reply = ParseCallReply<pb::ShardReply>(bytes);
+                 if (!reply.ok()) return done(reply.status());
+                 done(std::move(*reply->mutable_admin()));
+               });
+}
+
+void PartitionExecutor::ApplyLayout(std::string path, LayoutFunction get_layout, Duration timeout,
+                                    ChangeCallback done) {
+  const uint64_t id = next_change_id_++;
+  changes_[id] = std::make_unique<Change>(
+      *this, std::move(path), std::move(get_layout), timeout,
+      [this, id, done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
+        changes_.erase(id);
+        done(std::move(result));
+      });
+}
+
+void PartitionExecutor::Migrate(std::string path, ShardId destination, Duration timeout,
+                                ChangeCallback done) {
+  const auto get_layout = [this, destination]() -> Result<DirectoryLayout> {
+    if (destination < kFirstShard || destination > map_.GetShardCount()) {
+      return Status(ErrorCode::kInvalidArgument,
+                    fmt::format("destination shard {} is not between 1 and {}", destination,
+                                map_.GetShardCount()));
+    }
+    return DirectoryLayout{.targets = {{.shard = destination, .join = false}}};
+  };
+  ApplyLayout(std::move(path), get_layout, timeout, std::move(done));
+}
+
+void PartitionExecutor::Split(const std::string& path, uint32_t fragment_count, Duration timeout,
+                              ChangeCallback done) {
+  const auto get_layout = [this, path, fragment_count]() -> Result<DirectoryLayout> {
+    if (fragment_count < 1 || fragment_count > kMaxFragmentCount) {
+      return Status(ErrorCode::kInvalidArgument,
+                    fmt::format("fragment count {} is not between 1 and {}", fragment_count,
+                                kMaxFragmentCount));
+    }
+    // The first fragment stays where it is, so every attempt computes the same layout.
+    const Result<ShardId> owner = FindOwner({path, 0});
+    if (!owner.ok()) return owner.status();
+    const auto get_cut = [&](uint64_t index) { return (index << 32) / fragment_count; };
+    DirectoryLayout layout;
+    for (uint32_t index = 0; index < fragment_count; ++index) {
+      layout.targets.push_back(
+          {{static_cast<NameHash>(get_cut(index)), static_cast<NameHash>(get_cut(index + 1) - 1)},
+           (*owner - 1 + index) % map_.GetShardCount() + 1});
+    }
+    return layout;
+  };
+  ApplyLayout(path, get_layout, timeout, std::move(done));
+}
+
+void PartitionExecutor::Merge(const std::string& path, Duration timeout, ChangeCallback done) {
+  const auto get_layout = [this, path]() -> Result<DirectoryLayout> {
+    const bool has_parent = !IsRootPath(path);
+    const Result<ShardId> owner =
+        FindOwner(has_parent ? GetEntryRouteKey(hash_seed_, path) : RouteKey{path, 0});
+    if (!owner.ok()) return owner.status();
+    return DirectoryLayout{.targets = {{.shard = *owner}}, .into_parent = has_parent};
+  };
+  ApplyLayout(path, get_layout, timeout, std::move(done));
+}
+
+Result<ShardId> PartitionExecutor::FindOwner(const RouteKey& key) const {
+  if (const std::optional<pb::Route> route = view_.FindRoute(key)) return route->shard();
+  return Status(ErrorCode::kUnavailable, "the route table has no route for it yet");
+}
+
+}  // namespace ridgeway

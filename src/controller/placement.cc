@@ -1,0 +1,208 @@
+#include "controller/placement.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "controller/placement_model.h"
+
+namespace ridgeway {
+namespace {
+
+using Group = PlacementModel::Group;
+using Node = PlacementModel::Node;
+
+constexpr size_t kLargeClusterNodeCount = 32;  // From here on, the controller has five voters.
+
+// Shards are added when one nears the size limit and none has room for much of it.
+constexpr uint64_t kFullShardEntryCount = 8'000'000;
+constexpr uint64_t kRoomyShardEntryCount = 4'000'000;
+
+// A node sheds a replica above the high watermark, and takes an optional one only if it stays below
+// the low watermark. The gap keeps replicas from moving back.
+constexpr double kHighMemoryWatermark = 0.75;
+constexpr double kLowMemoryWatermark = 0.6;
+
+size_t GetDesiredVoterCount(const PlacementModel& model, const PlacementInput& input,
+                            GroupId group) {
+  if (group != kControllerGroup) return input.replica_count;
+  return model.GetServingNodes().size() >= kLargeClusterNodeCount ? 5 : input.replica_count;
+}
+
+// Replaces one voter of `group` that has to leave. Returns false if there is none.
+bool EvacuateVoter(PlacementModel& model, Group& group) {
+  for (const NodeId voter : std::vector(group.target_voters)) {
+    const Node& source = model.GetNode(voter);
+    if (source.IsServing()) continue;
+    const std::string reason =
+        fmt::format("node {} {}", voter,
+                    source.condition == NodeCondition::kFailed     ? "stayed down"
+                    : source.condition == NodeCondition::kDraining ? "is draining"
+                                                                   : "was removed");
+    if (const Node* destination = model.FindDestination(group, voter)) {
+      if (destination->CanReceive()) model.MoveReplica(group, voter, destination->id, reason);
+      return true;
+    }
+    if (source.condition == NodeCondition::kRemoved && group.target_voters.size() > 1) {
+      model.MoveReplica(group, voter, kNoNode, reason + ", and no node can replace it");
+      return true;
+    }
+  }
+  return false;
+}
+
+void SeparateFailureDomains(PlacementModel& model, Group& group) {
+  for (const NodeId voter : std::vector(group.target_voters)) {
+    const size_t conflict_count = model.CountDomainConflicts(group, model.GetNode(voter), voter);
+    if (conflict_count == 0 || voter == group.preferred_leader) continue;
+    const Node* destination = model.FindDestination(group, voter);
+    if (destination != nullptr && destination->CanReceive() &&
+        model.CountDomainConflicts(group, *destination, voter) < conflict_count) {
+      model.MoveReplica(group, voter, destination->id, "two replicas shared a failure domain");
+      return;
+    }
+  }
+}
+
+void RepairGroups(PlacementModel& model, const PlacementInput& input) {
+  for (Group& group : model.groups()) {
+    if (!group.has_leader || EvacuateVoter(model, group) || !group.IsMovable()) continue;
+    const size_t desired_count = GetDesiredVoterCount(model, input, group.id);
+    if (group.target_voters.size() >= desired_count) {
+      SeparateFailureDomains(model, group);
+    } else if (const Node* destination = model.FindDestination(group, kNoNode);
+               destination != nullptr && destination->CanReceive()) {
+      model.MoveReplica(
+          group, kNoNode, destination->id,
+          fmt::format("it had {} of {} replicas", group.target_voters.size(), desired_count));
+    }
+  }
+}
+
+void AddShards(PlacementModel& model, const PlacementInput& input) {
+  const size_t node_count = model.GetServingNodes().size();
+  const size_t shard_count = input.groups.size() - 1;
+  if (shard_count == 0 && node_count < input.initial_node_count) return;
+  if (shard_count < node_count) {
+    model.CreateShards(node_count - shard_count, input.replica_count,
+                       fmt::format("{} nodes had {} shards", node_count, shard_count));
+    return;
+  }
+  if (shard_count == 0) return;
+  const auto [smallest, largest] = std::minmax_element(
+      input.groups.begin() + 1, input.groups.end(),
+      [](const auto& left, const auto& right) { return left.entry_count < right.entry_count; });
+  if (largest->entry_count >= kFullShardEntryCount &&
+      smallest->entry_count >= kRoomyShardEntryCount) {
+    model.CreateShards(std::max<size_t>(1, shard_count / 4), input.replica_count,
+                       fmt::format("shard {} had {} entries, and the smallest shard {}",
+                                   largest->id, largest->entry_count, smallest->entry_count));
+  }
+}
+
+bool AcceptsOptionalMove(const PlacementModel& model, const Group& group, const Node& source,
+                         const Node& destination) {
+  return destination.condition == NodeCondition::kAvailable && destination.incoming_count == 0 &&
+         !absl::c_linear_search(group.target_voters, destination.id) &&
+         destination.GetMemoryFraction(group.memory_bytes) < kLowMemoryWatermark &&
+         model.CountDomainConflicts(group, destination, source.id) <=
+             model.CountDomainConflicts(group, source, source.id);
+}
+
+// Returns the node with the lowest `score` of those that may take `source`'s replica, or null.
+template <typename Score>
+const Node* FindOptionalDestination(const PlacementModel& model, const Group& group,
+                                    const Node& source, Score score) {
+  const Node* best = nullptr;
+  for (const Node* node : model.GetServingNodes()) {
+    if ((best == nullptr || score(*node) < score(*best)) &&
+        AcceptsOptionalMove(model, group, source, *node)) {
+      best = node;
+    }
+  }
+  return best;
+}
+
+void RelieveMemory(PlacementModel& model, Group& group) {
+  for (const NodeId voter : std::vector(group.target_voters)) {
+    const Node& source = model.GetNode(voter);
+    const double fraction = source.GetMemoryFraction(0);
+    // A replica that frees under 2% of the limit is not worth its move.
+    if (fraction <= kHighMemoryWatermark || source.outgoing_count > 0 ||
+        group.memory_bytes < source.memory_limit_bytes / 50) {
+      continue;
+    }
+    if (const Node* destination = FindOptionalDestination(
+            model, group, source, [](const Node& node) { return node.GetMemoryFraction(0); })) {
+      model.MoveReplica(group, voter, destination->id,
+                        fmt::format("node {} used {:.0f}% of its memory", voter, fraction * 100));
+      return;
+    }
+  }
+}
+
+// A move needs a difference of two: with one, it would only swap the roles of the two nodes.
+void EvenOutLeaders(PlacementModel& model, Group& group, size_t min_leader_count) {
+  const Node& source = model.GetNode(group.preferred_leader);
+  if (source.leader_count < min_leader_count + 2) return;
+  const std::string reason = fmt::format("node {} led {} shards", source.id, source.leader_count);
+  for (const NodeId voter : group.target_voters) {
+    if (model.GetNode(voter).leader_count + 2 <= source.leader_count) {
+      model.ChangeLeader(group, voter, reason);
+      return;
+    }
+  }
+  const Node* destination = FindOptionalDestination(
+      model, group, source, [](const Node& node) { return node.leader_count; });
+  if (destination != nullptr && destination->leader_count + 2 <= source.leader_count) {
+    model.MoveReplica(group, source.id, destination->id, reason);
+  }
+}
+
+void EvenOutReplicas(PlacementModel& model, Group& group, size_t min_replica_count) {
+  for (const NodeId voter : std::vector(group.target_voters)) {
+    const Node& source = model.GetNode(voter);
+    if (voter == group.preferred_leader || source.replica_count < min_replica_count + 2) continue;
+    const Node* destination = FindOptionalDestination(
+        model, group, source, [](const Node& node) { return node.replica_count; });
+    if (destination != nullptr && destination->replica_count + 2 <= source.replica_count) {
+      model.MoveReplica(
+          group, voter, destination->id,
+          fmt::format("node {} had {} replicas, and node {} had {}", voter, source.replica_count,
+                      destination->id, destination->replica_count));
+      return;
+    }
+  }
+}
+
+void Rebalance(PlacementModel& model) {
+  size_t min_leader_count = SIZE_MAX;
+  size_t min_replica_count = SIZE_MAX;
+  for (const Node* node : model.GetServingNodes()) {
+    if (node->condition != NodeCondition::kAvailable) return;
+    min_leader_count = std::min(min_leader_count, node->leader_count);
+    min_replica_count = std::min(min_replica_count, node->replica_count);
+  }
+  if (model.GetServingNodes().empty()) return;
+  const size_t max_move_count = std::max<size_t>(1, model.GetServingNodes().size() / 8);
+  for (Group& group : model.groups()) {
+    if (model.GetMoveCount() >= max_move_count) return;
+    if (group.id == kControllerGroup) continue;
+    if (group.IsMovable()) RelieveMemory(model, group);
+    if (group.IsMovable()) EvenOutLeaders(model, group, min_leader_count);
+    if (group.IsMovable()) EvenOutReplicas(model, group, min_replica_count);
+  }
+}
+
+}  // namespace
+
+std::vector<PlacementAction> PlanPlacement(const PlacementInput& input) {
+  PlacementModel model(input);
+  RepairGroups(model, input);
+  AddShards(model, input);
+  if (input.is_stable) Rebalance(model);
+  return model.TakeActions();
+}
+
+}  // namespace ridgeway

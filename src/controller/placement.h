@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+// Decides which nodes hold each group's replicas, and which of them should lead.
+namespace ridgeway {
+
+enum class NodeCondition : uint8_t {
+  kAvailable,
+  kSuspect,  // Silent, but not for long enough to be replaced.
+  kFailed,
+  kDraining,
+  kRemoved,
+};
+
+struct PlacementNode {
+  NodeId id = kNoNode;
+  std::string failure_domain;
+  NodeCondition condition = NodeCondition::kAvailable;
+  uint64_t resident_bytes = 0;
+  uint64_t memory_limit_bytes = 0;  // 0 if unknown.
+};
+
+struct PlacementGroup {
+  GroupId id = 0;
+  std::vector<NodeId> target_voters;
+  std::vector<NodeId> voters;  // As last observed.
+  NodeId preferred_leader = kNoNode;
+  bool has_leader = false;  // Without one, the membership cannot change.
+  uint64_t entry_count = 0;
+  uint64_t memory_bytes = 0;
+};
+
+struct PlacementInput {
+  std::vector<PlacementNode> nodes;    // Includes every node that a group names.
+  std::vector<PlacementGroup> groups;  // The controller, then the shards in order.
+  uint32_t replica_count = 3;
+  uint32_t initial_node_count = 1;
+  // No node has joined, left, failed or returned lately. Moves that only improve the balance wait
+  // for this.
+  bool is_stable = false;
+};
+
+// The new target of an existing group, or of a new shard.
+struct PlacementAction {
+  enum class Kind : uint8_t { kCreateShard, kChangeVoters, kChangeLeader };
+
+  Kind kind = Kind::kChangeVoters;
+  GroupId group = 0;
+  std::vector<NodeId> voters;  // Sorted.
+  NodeId preferred_leader = kNoNode;
+  std::string reason;
+};
+
+// A pure function. Returns at most one action for each group, and none for a balanced cluster.
+std::vector<PlacementAction> PlanPlacement(const PlacementInput& input);
+
+}  // namespace ridgeway

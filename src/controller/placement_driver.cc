@@ -1,0 +1,103 @@
+#include "controller/placement_driver.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kStabilityDelay = 3s;
+
+// A node that reports but cannot keep a leadership, such as one with a stalling disk, gets it back
+// less and less often.
+constexpr Duration kMinTransferDelay = 250ms;
+constexpr Duration kMaxTransferDelay = 60s;
+constexpr Duration kTransferBackoffLifetime = 10s;
+
+}  // namespace
+
+void PlacementDriver::Reconcile() {
+  for (const PlacementAction& action : PlanPlacement(BuildInput())) ApplyAction(action);
+  for (const auto& [id, group] : editor_.map().groups()) RestoreLeader(group);
+}
+
+PlacementInput PlacementDriver::BuildInput() const {
+  const ClusterMap& map = editor_.map();
+  PlacementInput input{
+      .replica_count = map.settings().replica_count(),
+      .initial_node_count = map.settings().initial_node_count(),
+      .is_stable = context_.loop.Now() - tracker_.GetLastChangeTime() >= kStabilityDelay};
+  for (const auto& [id, record] : map.nodes()) {
+    PlacementNode& node = input.nodes.emplace_back(
+        PlacementNode{id, record.failure_domain(), tracker_.GetCondition(record)});
+    if (const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(id)) {
+      node.resident_bytes = entry->report.load().resident_bytes();
+      node.memory_limit_bytes = entry->report.load().memory_limit_bytes();
+    }
+  }
+  for (const auto& [id, record] : map.groups()) {
+    const auto& voters = record.observed().voters();
+    PlacementGroup& group = input.groups.emplace_back(PlacementGroup{
+        .id = id,
+        .target_voters = {record.target_voters().begin(), record.target_voters().end()},
+        .voters = {voters.begin(), voters.end()},
+        .preferred_leader = record.preferred_leader()});
+    if (const pb::GroupReport* report = tracker_.reports().FindGroup(id)) {
+      group.has_leader = true;
+      group.entry_count = report->summary().entry_count();
+      group.memory_bytes = report->summary().memory_bytes();
+    }
+  }
+  return input;
+}
+
+void PlacementDriver::ApplyAction(const PlacementAction& action) {
+  const pb::GroupRecord* known = editor_.map().FindGroup(action.group);
+  pb::GroupRecord group = known == nullptr ? pb::GroupRecord() : *known;
+  const std::string name = GetGroupName(action.group);
+  switch (action.kind) {
+    case PlacementAction::Kind::kCreateShard:
+      editor_.RecordEvent("shard_created", fmt::format("{} on nodes {}", name, action.voters),
+                          action.reason);
+      break;
+    case PlacementAction::Kind::kChangeVoters:
+      editor_.RecordEvent("replica_move",
+                          fmt::format("{} from nodes [{}] to {}", name,
+                                      fmt::join(group.target_voters(), ", "), action.voters),
+                          action.reason);
+      break;
+    case PlacementAction::Kind::kChangeLeader:
+      editor_.RecordEvent("leader_move",
+                          fmt::format("{} from node {} to node {}", name, group.preferred_leader(),
+                                      action.preferred_leader),
+                          action.reason);
+      break;
+  }
+  group.set_id(action.group);
+  group.mutable_target_voters()->Assign(action.voters.begin(), action.voters.end());
+  group.set_preferred_leader(action.preferred_leader);
+  editor_.PutGroup(std::move(group));
+}
+
+void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
+  const NodeId target = GetDesiredLeader(group);
+  const NodeId leader = group.observed().leader();
+  if (target == kNoNode || target == leader ||
+      !absl::c_linear_search(group.observed().voters(), target) ||
+      tracker_.reports().FindGroup(group.id()) == nullptr ||
+      tracker_.GetCondition(*editor_.map().FindNode(target)) != NodeCondition::kAvailable) {
+    return;
+  }
+  const TimePoint now = context_.loop.Now();
+  TransferBackoff& backoff = backoffs_[group.id()];
+  if (now < backoff.next_attempt) return;
+  if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.delay = {};
+  backoff.delay = std::clamp(backoff.delay * 3 / 2, kMinTransferDelay, kMaxTransferDelay);
+  backoff.next_attempt = now + backoff.delay;
+  context_.transfer_leadership(group.id(), leader, target);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "controller/controller_context.h"
+#include "controller/map_editor.h"
+#include "controller/node_tracker.h"
+
+namespace ridgeway {
+
+// Runs PlanPlacement on the current map and reports, records its actions in the map, and moves each
+// shard's leadership to its desired leader. Runs on the controller's leader, for one term.
+class PlacementDriver {
+ public:
+  PlacementDriver(const ControllerContext& context, MapEditor& editor, const NodeTracker& tracker)
+      : context_(context), editor_(editor), tracker_(tracker) {}
+
+  void Reconcile();
+
+ private:
+  struct TransferBackoff {
+    TimePoint next_attempt;
+    Duration delay{};
+  };
+
+  PlacementInput BuildInput() const;
+  void ApplyAction(const PlacementAction& action);
+  void RestoreLeader(const pb::GroupRecord& group);
+
+  const ControllerContext& context_;
+  MapEditor& editor_;
+  const NodeTracker& tracker_;
+  std::map<GroupId, TransferBackoff> backoffs_;
+};
+
+}  // namespace ridgeway

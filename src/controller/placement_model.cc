@@ -1,0 +1,158 @@
+#include "controller/placement_model.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxIncomingReplicaCount = 4;
+constexpr double kMaxMemoryFraction = 0.9;
+
+}  // namespace
+
+bool PlacementModel::Node::CanReceive() const {
+  return condition == NodeCondition::kAvailable && incoming_count < kMaxIncomingReplicaCount;
+}
+
+double PlacementModel::Node::GetMemoryFraction(uint64_t added_bytes) const {
+  if (memory_limit_bytes == 0) return 0;
+  return static_cast<double>(resident_bytes + added_bytes) / memory_limit_bytes;
+}
+
+PlacementModel::PlacementModel(const PlacementInput& input) {
+  std::map<std::string_view, size_t> domain_indexes;
+  for (const PlacementNode& description : input.nodes) {
+    Node& node = nodes_[description.id] = Node{description};
+    node.domain_index =
+        domain_indexes.try_emplace(description.failure_domain, domain_indexes.size()).first->second;
+    if (node.IsServing()) serving_nodes_.push_back(&node);
+  }
+  for (const PlacementGroup& description : input.groups) {
+    const Group& group = groups_.emplace_back(Group{description});
+    if (group.id == kControllerGroup) continue;
+    ++nodes_.at(group.preferred_leader).leader_count;
+    for (const NodeId voter : group.target_voters) ++nodes_.at(voter).replica_count;
+    if (!group.has_leader || group.voters == group.target_voters) continue;
+    ++move_count_;
+    for (const NodeId voter : group.target_voters) {
+      if (!absl::c_linear_search(group.voters, voter)) CountIncomingReplica(group, voter);
+    }
+    for (const NodeId voter : group.voters) {
+      if (!absl::c_linear_search(group.target_voters, voter)) ++nodes_.at(voter).outgoing_count;
+    }
+  }
+}
+
+size_t PlacementModel::CountDomainConflicts(const Group& group, const Node& node,
+                                            NodeId leaving) const {
+  return absl::c_count_if(group.target_voters, [&](NodeId voter) {
+    return voter != leaving && GetNode(voter).domain_index == node.domain_index;
+  });
+}
+
+const PlacementModel::Node* PlacementModel::FindDestination(const Group& group,
+                                                            NodeId leaving) const {
+  std::vector<size_t> used_domains;
+  for (const NodeId voter : group.target_voters) {
+    if (voter != leaving) used_domains.push_back(GetNode(voter).domain_index);
+  }
+  const Node* best = nullptr;
+  std::tuple<size_t, bool, size_t, size_t> best_rank;
+  for (const Node* node : serving_nodes_) {
+    if (absl::c_linear_search(group.target_voters, node->id) ||
+        node->GetMemoryFraction(group.memory_bytes) > kMaxMemoryFraction) {
+      continue;
+    }
+    const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
+                                   !node->CanReceive(), node->replica_count,
+
+                                   node->leader_count);
+    if (best == nullptr || rank < best_rank) {
+      best = node;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+void PlacementModel::MoveReplica(Group& group, NodeId source, NodeId destination,
+                                 std::string reason) {
+  std::erase(group.target_voters, source);
+  if (destination != kNoNode) group.target_voters.push_back(destination);
+  if (group.id != kControllerGroup) {
+    ++move_count_;
+    if (source != kNoNode) {
+      --nodes_.at(source).replica_count;
+      ++nodes_.at(source).outgoing_count;
+    }
+    if (destination != kNoNode) {
+      ++nodes_.at(destination).replica_count;
+      CountIncomingReplica(group, destination);
+    }
+    if (group.preferred_leader == source) SetPreferredLeader(group, group.target_voters.back());
+  }
+  AddAction(PlacementAction::Kind::kChangeVoters, group, std::move(reason));
+}
+
+void PlacementModel::ChangeLeader(Group& group, NodeId leader, std::string reason) {
+  SetPreferredLeader(group, leader);
+  AddAction(PlacementAction::Kind::kChangeLeader, group, std::move(reason));
+}
+
+void PlacementModel::CreateShards(size_t shard_count, size_t replica_count,
+                                  const std::string& reason) {
+  std::vector<const Node*> available_nodes;
+  absl::c_copy_if(serving_nodes_, std::back_inserter(available_nodes),
+                  [](const Node* node) { return node->condition == NodeCondition::kAvailable; });
+  if (available_nodes.empty() ||
+      available_nodes.size() < std::min(replica_count, serving_nodes_.size())) {
+    return;
+  }
+
+  // All leaders are placed before any follower, so that the followers fill in around them.
+  const size_t first_index = groups_.size();
+  while (groups_.size() < first_index + shard_count && groups_.size() <= kMaxShard) {
+    const NodeId leader = (*absl::c_min_element(available_nodes, [](auto* left, auto* right) {
+                            return std::tie(left->leader_count, left->replica_count) <
+                                   std::tie(right->leader_count, right->replica_count);
+                          }))->id;
+    groups_.push_back({{.id = static_cast<GroupId>(groups_.size()),
+                        .target_voters = {leader},
+                        .preferred_leader = leader}});
+    ++nodes_.at(leader).leader_count;
+    ++nodes_.at(leader).replica_count;
+  }
+  for (size_t index = first_index; index < groups_.size(); ++index) {
+    Group& group = groups_[index];
+    while (group.target_voters.size() < replica_count) {
+      const Node* follower = FindDestination(group, kNoNode);
+      if (follower == nullptr) break;
+      group.target_voters.push_back(follower->id);
+      ++nodes_.at(follower->id).replica_count;
+    }
+    AddAction(PlacementAction::Kind::kCreateShard, group, reason);
+  }
+}
+
+void PlacementModel::CountIncomingReplica(const Group& group, NodeId node) {
+  ++nodes_.at(node).incoming_count;
+  nodes_.at(node).resident_bytes += group.memory_bytes;
+}
+
+void PlacementModel::SetPreferredLeader(Group& group, NodeId leader) {
+  --nodes_.at(group.preferred_leader).leader_count;
+  ++nodes_.at(leader).leader_count;
+  group.preferred_leader = leader;
+}
+
+void PlacementModel::AddAction(PlacementAction::Kind kind, Group& group, std::string reason) {
+  absl::c_sort(group.target_voters);
+  group.has_action = true;
+  actions_.push_back(
+      {kind, group.id, group.target_voters, group.preferred_leader, std::move(reason)});
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/placement.h"
+
+namespace ridgeway {
+
+// The cluster as it will be once the moves in flight and the actions planned so far are done.
+class PlacementModel {
+ public:
+  struct Node : PlacementNode {
+    size_t domain_index = 0;
+    size_t replica_count = 0;  // Of shards, like `leader_count`: the controller's is negligible.
+    size_t leader_count = 0;
+    size_t incoming_count = 0;
+    size_t outgoing_count = 0;
+
+    bool IsServing() const {
+      return condition == NodeCondition::kAvailable || condition == NodeCondition::kSuspect;
+    }
+    bool CanReceive() const;
+    double GetMemoryFraction(uint64_t added_bytes) const;
+  };
+
+  struct Group : PlacementGroup {
+    bool has_action = false;
+
+    bool IsMovable() const { return has_leader && !has_action && voters == target_voters; }
+  };
+
+  explicit PlacementModel(const PlacementInput& input);
+  PlacementModel(const PlacementModel&) = delete;
+  PlacementModel& operator=(const PlacementModel&) = delete;
+
+  std::vector<Group>& groups() { return groups_; }
+  const Node& GetNode(NodeId node) const { return nodes_.at(node); }
+  const std::vector<const Node*>& GetServingNodes() const { return serving_nodes_; }
+
+  // The number of groups whose membership is changing.
+  size_t GetMoveCount() const { return move_count_; }
+
+  // Counts the target voters of `group`, other than `leaving`, in the failure domain of `node`.
+  size_t CountDomainConflicts(const Group& group, const Node& node, NodeId leaving) const;
+
+  // Returns the best node for a replica that replaces the one on `leaving`, or null. Failure
+  // domains come first, so the result may be a node that cannot receive it yet.
+  const Node* FindDestination(const Group& group, NodeId leaving) const;
+
+  // `source` is kNoNode to add a replica, and `destination` is kNoNode to drop one. The destination
+  // inherits the leadership preference.
+  void MoveReplica(Group& group, NodeId source, NodeId destination, std::string reason);
+
+  void ChangeLeader(Group& group, NodeId leader, std::string reason);
+
+  // Creates none while too few nodes are available for their replicas.
+  void CreateShards(size_t shard_count, size_t replica_count, const std::string& reason);
+
+  std::vector<PlacementAction> TakeActions() { return std::move(actions_); }
+
+ private:
+  void CountIncomingReplica(const Group& group, NodeId node);
+  void SetPreferredLeader(Group& group, NodeId leader);
+  void AddAction(PlacementAction::Kind kind, Group& group, std::string reason);
+
+  std::map<NodeId, Node> nodes_;
+  std::vector<const Node*> serving_nodes_;
+  std::vector<Group> groups_;
+  size_t move_count_ = 0;
+  std::vector<PlacementAction> actions_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/controller.pb.h"
+
+namespace ridgeway {
+
+// How often each node reports, in a cluster of `node_count` nodes. It bounds the controller's work.
+Duration GetReportInterval(size_t node_count);
+
+// The latest report of each node and each group. Soft state: a new leader starts with none, and has
+// all of them again within one report interval.
+class ReportTable {
+ public:
+  struct NodeEntry {
+    pb::NodeReport report;  // Without route deltas.
+    TimePoint received;
+  };
+
+  const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
+
+  // Each returns null if there is no report. The result is valid until the next change.
+  const NodeEntry* FindNode(NodeId node) const;
+  const pb::GroupReport* FindGroup(GroupId group) const;
+
+  void Put(pb::NodeReport report, TimePoint now);
+  void Erase(NodeId node) { nodes_.erase(node); }
+
+ private:
+  std::map<NodeId, NodeEntry> nodes_;
+  std::map<GroupId, NodeId> leaders_;  // The node that claimed the highest term.
+};
+
+}  // namespace ridgeway

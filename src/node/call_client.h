@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <string>
+
+#include "controller/cluster_map.h"
+#include "node/peer_messenger.h"
+#include "raft/group_caller.h"
+
+namespace ridgeway {
+
+// The node's raft::GroupCaller. It keeps one presumed leader for each group, which replies, local
+// replicas and the cluster map all correct; a correction resends that group's calls at once.
+class CallClient final : public raft::GroupCaller {
+ public:
+  CallClient(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
+      : loop_(loop), messenger_(messenger), map_(map), next_call_id_(loop.DrawRandom() >> 1) {}
+
+  void Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
+            raft::CallCallback done) override;
+
+  void HandleReply(NodeId sender, std::string_view message);
+  void HandlePeerDisconnected(NodeId peer);
+
+  // Ignores kNoNode.
+  void SetLeader(GroupId group, NodeId leader);
+
+  size_t GetPendingCallCount() const { return calls_.size(); }
+
+ private:
+  struct PendingCall {
+    explicit PendingCall(EventLoop& loop) : timer(loop) {}
+
+    uint64_t id = 0;
+    GroupId group = 0;
+    PeerLane lane = PeerLane::kUrgent;
+    std::string request;
+    TimePoint start_time;
+    TimePoint deadline;
+    raft::CallCallback done;
+    NodeId target = kNoNode;
+    bool target_has_answered = false;  // Since the last transmission.
+    uint32_t redirect_count = 0;       // Since the last timer.
+    uint32_t probe_count = 0;
+    Timer timer;
+  };
+
+  NodeId GetPresumedLeader(GroupId group);
+  NodeId GetNextReplica(GroupId group, NodeId after, uint32_t skip_count) const;
+  void SendToLeader(PendingCall& call);
+  void Transmit(const PendingCall& call, NodeId node);
+  void AbandonTarget(PendingCall& call);
+  void StartRetryTimer(PendingCall& call, Duration min_delay);
+  void Retry(PendingCall& call);
+  void Complete(PendingCall& call, Result<std::string_view> result);
+
+  EventLoop& loop_;
+  PeerMessenger& messenger_;
+  const ClusterMap& map_;
+  uint64_t next_call_id_;  // Starts at random, so a reply to an earlier process matches no call.
+  std::map<uint64_t, PendingCall> calls_;
+  absl::flat_hash_map<GroupId, NodeId> leaders_;
+};
+
+}  // namespace ridgeway

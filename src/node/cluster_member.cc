@@ -1,0 +1,260 @@
+#include "node/cluster_member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/controller_call.h"
+#include "node/frame_replies.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kJoinTimeout = 1s;
+constexpr size_t kMaxPendingCallsForJoin = 4096;
+constexpr Duration kHandoverTimeout = 500ms;
+
+// After the handover, the node keeps redirecting for this long, so that clients learn the new
+// leaders without a timeout.
+constexpr Duration kStopDelay = 50ms;
+
+pb::MapDelta CreateInitialMap(const pb::NodeIdentity& identity, const NodeOptions& options) {
+  pb::MapDelta map;
+  if (!identity.has_initial_settings()) return map;
+  *map.add_changes()->mutable_settings() = identity.initial_settings();
+  pb::NodeRecord& node = *map.add_changes()->mutable_node();
+  node.set_id(identity.node());
+  node.set_address(options.address.ToString());
+  pb::GroupRecord& controller = *map.add_changes()->mutable_group();
+  controller.set_id(kControllerGroup);
+  controller.add_target_voters(identity.node());
+  return map;
+}
+
+}  // namespace
+
+ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& options,
+                             SeedList& seeds, pb::NodeIdentity identity)
+    : runtime_(runtime),
+      options_(options),
+      identity_(std::move(identity)),
+      messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
+                 options.address),
+      copy_(runtime.loop, identity_.cluster().hash_seed(),
+            [this](GroupId group) { return replicas_.FindLeader(group); }),
+      writer_(runtime, copy_.map(), identity_),
+      relay_(runtime.loop, messenger_, copy_, seeds,
+             std::bind_front(&ClusterMember::OnMapChanged, this)),
+      caller_(runtime.loop, messenger_, copy_.map()),
+      executor_(runtime.loop, caller_, copy_, copy_.map(), identity_.cluster().hash_seed()),
+      controller_context_(CreateControllerContext()),
+      replicas_(runtime, id(), CreateReplicaDependencies()),
+      call_server_(messenger_, replicas_),
+      monitor_(runtime, options, replicas_, [this] { reporter_.ReportSoon(); }),
+      reporter_(id(), {runtime.loop, options, copy_.map(), caller_, replicas_, monitor_, relay_}),
+      collector_(runtime.loop, messenger_, caller_, copy_.map()),
+      control_service_(
+          {runtime.client_port, copy_, caller_, executor_, collector_, identity_.cluster().id()}),
+      stop_timer_(runtime.loop) {}
+
+ControllerContext ClusterMember::CreateControllerContext() {
+  return {.loop = runtime_.loop,
+          .executor = executor_,
+          .cluster = identity_.cluster(),
+          .replacement_delay = options_.replacement_delay,
+          .initial_map = CreateInitialMap(identity_, options_),
+          .generate_ticket_secret = options_.generate_ticket_secret,
+          .transfer_leadership =
+              [this](GroupId group, NodeId leader, NodeId target) {
+                pb::NodeMessage message;
+                message.mutable_leader_transfer()->set_group(group);
+                message.mutable_leader_transfer()->set_target(target);
+                messenger_.SendNodeMessage(leader, message);
+              },
+          .on_map_committed = std::bind_front(&MapRelay::Publish, &relay_)};
+}
+
+ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
+  return {.options = options_,
+          .map = copy_.map(),
+          .controller_context = controller_context_,
+          .replica_context = {
+              .loop = runtime_.loop,
+              .client_port = runtime_.client_port,
+              .caller = caller_,
+              .cluster = copy_,
+              .hash_seed = identity_.cluster().hash_seed(),
+              .is_space_exhausted = [this] { return monitor_.load().space_exhausted(); },
+              .on_routes_changed =
+                  [this](ShardId shard) {
+                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
+                  }},
+          .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
+}
+
+Status ClusterMember::Start(const ClusterMap& stored_map) {
+  if (stored_map.version() > 0) {
+    const pb::MapDelta snapshot = stored_map.CreateSnapshot();
+    copy_.InstallSnapshot(snapshot);
+    AdoptRecords(snapshot);
+  }
+  if (Status status = replicas_.Open(messenger_); !status.ok()) return status;
+  if (identity_.has_initial_settings() && stored_map.version() == 0) {
+    replicas_.host().BootstrapGroup(kControllerGroup, {id()});
+  }
+  runtime_.client_port.OpenQueue(kNodeService);
+  monitor_.Start();
+  reporter_.ReportSoon();
+  spdlog::info("event=started node={} cluster={:016x} address={}", id(), identity_.cluster().id(),
+               options_.address.ToString());
+  return {};
+}
+
+void ClusterMember::Stop(Task done) {
+  is_stopping_ = true;
+  reporter_.AnnounceStop();
+  replicas_.host().HandOverLeadership(kHandoverTimeout, [this, done = std::move(done)]() mutable {
+    stop_timer_.Start(kStopDelay, std::move(done));
+  });
+}
+
+void ClusterMember::HandlePeerDisconnected(const Address& peer) {
+  for (const NodeId node : messenger_.FindNodesAt(peer)) {
+    replicas_.host().HandlePeerDisconnected(node);
+    caller_.HandlePeerDisconnected(node);
+    collector_.HandlePeerDisconnected(node);
+  }
+}
+
+void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& origin,
+                                      std::string_view frame, TimePoint arrival) {
+  if (Replica* replica = replicas_.FindReplica(destination)) {
+    return replica->HandleFrame(origin, frame, arrival);
+  }
+  if (destination == kNodeService) return control_service_.HandleFrame(origin, frame);
+  ++misdirected_frame_count_;
+  pb::RouteUpdate update;
+  copy_.AddLocations(destination, update);
+  const std::string routes = update.SerializeAsString();
+  ReplyToEachRequest(runtime_.client_port, origin, frame,
+                     {.disposition = Disposition::kNotLeader, .routes = routes});
+}
+
+void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
+                              std::string_view body) {
+  switch (channel) {
+    case PeerChannel::kRaft:
+      return replicas_.host().HandleMessage(sender, body);
+    case PeerChannel::kCallRequest:
+      return call_server_.HandleRequest(sender, body);
+    case PeerChannel::kCallReply:
+      return caller_.HandleReply(sender, body);
+    case PeerChannel::kNode: {
+      pb::NodeMessage message;
+      if (!message.ParseFromArray(body.data(), body.size())) return;
+      if (sender != kNoNode) return HandleNodeMessage(sender, message);
+      if (message.has_join_request()) SponsorJoin(sender_address, message.join_request());
+    }
+  }
+}
+
+void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& message) {
+  if (message.has_map_update()) {
+    relay_.HandleUpdate(sender, message.map_update());
+  } else if (message.has_map_fetch()) {
+    relay_.HandleFetch(sender, message.map_fetch());
+  } else if (message.has_report_query()) {
+    pb::NodeMessage answer;
+    answer.mutable_report_answer()->set_query_id(message.report_query().query_id());
+    *answer.mutable_report_answer()->mutable_report() = reporter_.CreateReport();
+    messenger_.SendNodeMessage(sender, answer);
+  } else if (message.has_report_answer()) {
+    collector_.HandleAnswer(sender, message.report_answer());
+  } else if (message.has_leader_transfer()) {
+    replicas_.TransferLeadership(message.leader_transfer().group(),
+                                 message.leader_transfer().target());
+  }
+}
+
+void ClusterMember::SponsorJoin(const Address& joiner, const pb::JoinRequest& request) {
+  if (request.token() == 0 || caller_.GetPendingCallCount() >= kMaxPendingCallsForJoin) return;
+  pb::ControllerRequest call;
+  *call.mutable_join() = request;
+  CallController(caller_, call, kJoinTimeout,
+                 [this, joiner](const Result<pb::ControllerReply>& reply) {
+                   if (!reply.ok()) return;
+                   pb::NodeMessage message;
+                   *message.mutable_join_reply() = reply->join();
+                   messenger_.SendNodeMessage(joiner, message);
+                 });
+}
+
+void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
+  for (const pb::MapChange& record : change.changes()) {
+    if (record.has_node()) {
+      messenger_.SetMappedAddress(record.node().id(), record.node().address());
+      if (record.node().id() == id() && record.node().lifecycle() == pb::NodeRecord::REMOVED) {
+        spdlog::error("event=removed message=[{}]", GetHealthProblem());
+      }
+    } else if (record.has_group()) {
+      // A local replica knows its leader better than the map does.
+      const pb::GroupRecord& group = record.group();
+      if (replicas_.FindLeader(group.id()).value_or(kNoNode) == kNoNode) {
+        caller_.SetLeader(
+            group.id(), group.has_observed() ? group.observed().leader() : group.target_voters(0));
+      }
+    } else if (record.has_settings() && options_.on_settings_changed) {
+      options_.on_settings_changed(record.settings());
+    }
+  }
+}
+
+void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
+  AdoptRecords(change);
+  writer_.OnMapChanged(change, is_snapshot);
+  replicas_.OnMapChanged(change);
+  reporter_.OnMapChanged();
+}
+
+void ClusterMember::OnGroupChanged(GroupId group) {
+  const NodeId leader = replicas_.FindLeader(group).value_or(kNoNode);
+  spdlog::info("event=group_changed group={} leader={}", group, leader);
+  caller_.SetLeader(group, leader);
+  if (leader == id()) reporter_.ReportSoon();
+}
+
+std::string ClusterMember::GetHealthProblem() const {
+  const pb::NodeRecord* record = copy_.map().FindNode(id());
+  if (is_stopping_) return "the node is stopping";
+  if (record == nullptr) return "the node has no cluster map yet";
+  if (record->lifecycle() == pb::NodeRecord::REMOVED) {
+    return "the node was removed from the cluster; empty its data directory to join again";
+  }
+  for (const auto& [group, member] : replicas_.members()) {
+    if (group != kControllerGroup && member->group->GetLeader() == kNoNode) {
+      return GetGroupName(group) + " has no leader";
+    }
+  }
+  return {};
+}
+
+NodeMetrics ClusterMember::GetMetrics() const {
+  NodeMetrics metrics{.node = id(),
+                      .health_problem = GetHealthProblem(),
+                      .is_controller_reachable = reporter_.IsControllerReachable(),
+                      .load = monitor_.load(),
+                      .map_version = copy_.map().version(),
+                      .route_count = copy_.route_table().GetRouteCount(),
+                      .route_query_count = control_service_.route_query_count(),
+                      .misdirected_frame_count = misdirected_frame_count_,
+                      .dropped_peer_message_count = messenger_.dropped_message_count(),
+                      .retained_log_bytes = replicas_.host().GetRetainedLogBytes()};
+  for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
+    NodeMetrics::Group& group = metrics.groups.emplace_back(NodeMetrics::Group{status});
+    if (const Replica* replica = replicas_.FindReplica(status.group)) {
+      group.requests = replica->metrics();
+      group.summary = replica->GetSummary();
+    }
+  }
+  return metrics;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "node/call_client.h"
+#include "node/call_server.h"
+#include "node/control_service.h"
+#include "node/load_monitor.h"
+#include "node/map_copy.h"
+#include "node/map_relay.h"
+#include "node/map_writer.h"
+#include "node/node_metrics.h"
+#include "node/peer_messenger.h"
+#include "node/replica_set.h"
+#include "node/report_collector.h"
+#include "node/reporter.h"
+
+namespace ridgeway {
+
+// A node that has an identity: it owns the node's parts, and passes each event to the right one.
+class ClusterMember final : private PeerMessenger::Handler {
+ public:
+  ClusterMember(const NodeRuntime& runtime, const NodeOptions& options, SeedList& seeds,
+                pb::NodeIdentity identity);
+
+  // Blocks, and fails as raft::Host::Open does. `stored_map` is empty if the disk has none.
+  Status Start(const ClusterMap& stored_map);
+
+  // Hands over the leaderships, and then runs `done`.
+  void Stop(Task done);
+
+  void HandlePeerMessage(const Address& sender, std::string_view message) {
+    messenger_.Receive(sender, message);
+  }
+  void HandlePeerDisconnected(const Address& peer);
+  void HandleClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
+                         TimePoint arrival);
+
+  void FetchMapFrom(const Address& peer) { relay_.FetchFrom(peer); }
+
+  NodeId id() const { return identity_.node(); }
+  const MapCopy& map_copy() const { return copy_; }
+  ReplicaSet& replicas() { return replicas_; }
+  raft::GroupCaller& caller() { return caller_; }
+  NodeMetrics GetMetrics() const;
+
+ private:
+  void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
+                 std::string_view body) override;
+  void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
+  void SponsorJoin(const Address& joiner, const pb::JoinRequest& request);
+
+  ControllerContext CreateControllerContext();
+  ReplicaSet::Dependencies CreateReplicaDependencies();
+  void AdoptRecords(const pb::MapDelta& change);
+  void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
+  void OnGroupChanged(GroupId group);
+  std::string GetHealthProblem() const;
+
+  const NodeRuntime runtime_;
+  const NodeOptions& options_;
+  const pb::NodeIdentity identity_;
+  PeerMessenger messenger_;
+  MapCopy copy_;
+  MapWriter writer_;
+  MapRelay relay_;
+  CallClient caller_;
+  PartitionExecutor executor_;
+  const ControllerContext controller_context_;
+  ReplicaSet replicas_;
+  CallServer call_server_;
+  LoadMonitor monitor_;
+  Reporter reporter_;
+  ReportCollector collector_;
+  ControlService control_service_;
+  uint64_t misdirected_frame_count_ = 0;
+  bool is_stopping_ = false;
+  Timer stop_timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,238 @@
+#include "node/daemon/daemon.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <future>
+#include <random>
+
+#include "base/check.h"
+#include "node/daemon/host_resources.h"
+#include "node/daemon/http_server.h"
+#include "node/daemon/metrics_text.h"
+#include "node/node.h"
+#include "node/node_files.h"
+#include "runtime/linux/linux_file_system.h"
+#include "runtime/linux/node_endpoint.h"
+#include "runtime/linux/resolver.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr double kDefaultMemoryFraction = 0.8;
+constexpr Duration kMetricsTimeout = 2s;
+
+Status AddKeyName(std::string_view key, const Status& error) {
+  return Status(error.code(), fmt::format("key \"{}\": {}", key, error.message()));
+}
+
+// Moves the value of `result` to `output`, or names the configuration key in the error.
+template <typename Value>
+Status TakeValue(std::string_view key, Result<Value> result, Value& output) {
+  if (!result.ok()) return AddKeyName(key, result.status());
+  output = *std::move(result);
+  return {};
+}
+
+Result<Address> ResolveFirstAddress(const std::string& host_and_port) {
+  const Result<std::vector<Address>> addresses = ResolveAddress(host_and_port);
+  if (!addresses.ok()) return addresses.status();
+  return addresses->front();
+}
+
+bool IsWildcard(const Address& address) {
+  return std::all_of(address.ip.begin() + (address.IsIpv4() ? 12 : 0), address.ip.end(),
+                     [](uint8_t byte) { return byte == 0; });
+}
+
+std::vector<Address> ResolveSeeds(const std::vector<std::string>& seeds) {
+  std::vector<Address> addresses;
+  for (const std::string& seed : seeds) {
+    if (const Result<std::vector<Address>> resolved = ResolveAddress(seed); resolved.ok()) {
+      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
+    } else {
+      spdlog::warn("event=seed_unresolved error=[{}]", resolved.status().message());
+    }
+  }
+  return addresses;
+}
+
+// The data on disk is crash-consistent at every moment, so nothing needs an orderly teardown, which
+// would free the whole namespace page by page and wait for background threads.
+[[noreturn]] void ExitProcess(int exit_status) {
+  spdlog::default_logger()->flush();
+  std::_Exit(exit_status);
+}
+
+class Daemon {
+ public:
+  explicit Daemon(const NodeConfig& config) : config_(config) {}
+
+  Status Run() {
+    RaiseFileLimit();
+    std::signal(SIGPIPE, SIG_IGN);
+    Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
+    if (!loop.ok()) return loop.status();
+    loop_ = *std::move(loop);
+    RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
+    RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());
+    RIDGEWAY_RETURN_IF_ERROR(
+        TakeValue("data_directory", OpenLinuxFileSystem(config_.data_directory), file_system_));
+    RIDGEWAY_RETURN_IF_ERROR(OpenEndpoint());
+    RIDGEWAY_RETURN_IF_ERROR(StartHttpServer());
+    RIDGEWAY_RETURN_IF_ERROR(TakeValue(
+        "data_directory",
+        Node::Start(
+            {*loop_, *file_system_, endpoint_->GetPeerNetwork(), endpoint_->GetClientPort()},
+            CreateNodeOptions()),
+        node_));
+    if (node_->GetMember() == nullptr && config_.seeds.empty()) {
+      spdlog::warn(
+          "event=no_seeds message=[to join a cluster, set `seeds`; to start one, run "
+          "ridgewayd with --bootstrap first]");
+    }
+    loop_->Run();
+    spdlog::info("event=stopped");
+    ExitProcess(EXIT_SUCCESS);
+  }
+
+ private:
+  Status LoadNodeCredentials() {
+    RIDGEWAY_RETURN_IF_ERROR(
+        TakeValue("credentials_file", LoadCredentials(config_.credentials_file), credentials_));
+    const Role role = credentials_.identity.principal.role;
+    if (role == Role::kNode && credentials_.ticket_key) return {};
+    return AddKeyName("credentials_file",
+                      Status(ErrorCode::kPermissionDenied,
+                             fmt::format("expected the node role, not {}", GetRoleName(role))));
+  }
+
+  Status OpenEndpoint() {
+    NodeEndpointOptions options{.credentials = credentials_};
+    RIDGEWAY_RETURN_IF_ERROR(TakeValue(
+        "listen_address", ResolveFirstAddress(config_.listen_address), options.listen_address));
+    if (!config_.advertise_address.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(TakeValue("advertise_address",
+                                         ResolveFirstAddress(config_.advertise_address),
+                                         options.advertised_address.emplace()));
+    }
+    if (IsWildcard(options.advertised_address.value_or(options.listen_address))) {
+      return AddKeyName("advertise_address",
+                        Status(ErrorCode::kInvalidArgument,
+                               "a specific address is required when listening on a wildcard"));
+    }
+    return TakeValue("listen_address", NodeEndpoint::Open(*loop_, options), endpoint_);
+  }
+
+  Status StartHttpServer() {
+    Address address;
+    RIDGEWAY_RETURN_IF_ERROR(
+        TakeValue("metrics_address", ResolveFirstAddress(config_.metrics_address), address));
+    return TakeValue("metrics_address",
+                     HttpServer::Start(address, std::bind_front(&Daemon::ServePage, this)),
+                     http_server_);
+  }
+
+  NodeOptions CreateNodeOptions() {
+    NodeOptions options{
+        .address = endpoint_->GetAddress(),
+        .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
+        .memory_limit_bytes = config_.memory_limit_mib << 20,
+        .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
+        .resolve_seeds = [seeds = config_.seeds] { return ResolveSeeds(seeds); },
+        .generate_ticket_secret =
+            [] {
+              const TicketKey key = GenerateTicketKey();
+              return std::string(key.begin(), key.end());
+            },
+        .on_fatal_error =
+            [](const Status& error) {
+              spdlog::critical("event=fatal_error error=[{}]", error.ToString());
+              ExitProcess(EXIT_FAILURE);
+            },
+        .measure_usage = &MeasureProcessUsage,
+        .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this)};
+    if (options.memory_limit_bytes == 0) {
+      options.memory_limit_bytes =
+          GetAvailableMemoryBytes() * kDefaultMemoryFraction / config_.nodes_per_host;
+    }
+    Address metrics_address = http_server_->address();
+    if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
+    options.process.set_pid(getpid());
+    options.process.set_data_directory(config_.data_directory);
+    options.process.set_metrics_url(fmt::format("http://{}/metrics", metrics_address.ToString()));
+    return options;
+  }
+
+  void InstallSecuritySettings(const pb::ClusterSettings& settings) {
+    std::vector<TicketKey> keys;
+    for (const pb::TicketKey& record : settings.ticket_keys()) {
+      TicketKey key = credentials_.ticket_key.value_or(TicketKey());
+      if (record.secret().size() == key.size()) std::ranges::copy(record.secret(), key.begin());
+      keys.insert(record.id() == settings.issuing_key_id() ? keys.begin() : keys.end(), key);
+    }
+    endpoint_->SetTicketKeys(keys);
+    endpoint_->SetRevokedSerials(
+        {settings.revoked_serials().begin(), settings.revoked_serials().end()});
+  }
+
+  // Runs on a thread of the HTTP server. The loop only copies the counters.
+  HttpResponse ServePage(std::string_view path) {
+    if (path != "/metrics" && path != "/health") return {404, "try /metrics or /health\n"};
+    std::future<DaemonMetrics> future = RequestMetrics();
+    if (future.wait_for(kMetricsTimeout) != std::future_status::ready) {
+      return {503, "the node is starting, or its event loop is stalled\n"};
+    }
+    const DaemonMetrics metrics = future.get();
+    if (path == "/metrics") return {200, FormatMetrics(metrics), "text/plain; version=0.0.4"};
+    if (metrics.node.health_problem.empty()) return {200, "ok\n"};
+    return {503, metrics.node.health_problem + "\n"};
+  }
+
+  std::future<DaemonMetrics> RequestMetrics() {
+    std::packaged_task<DaemonMetrics()> task([this] {
+      return DaemonMetrics{node_->GetMetrics(), endpoint_->GetStatistics()};
+    });
+    std::future<DaemonMetrics> future = task.get_future();
+    loop_->Post(std::move(task));
+    return future;
+  }
+
+  void Stop() {
+    if (std::exchange(is_stopping_, true)) return;
+    spdlog::info("event=stopping");
+    node_->Stop([this] { loop_->Stop(); });
+  }
+
+  const NodeConfig& config_;
+  Credentials credentials_;
+  std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<LinuxEventLoop> loop_;
+  std::unique_ptr<NodeEndpoint> endpoint_;
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<HttpServer> http_server_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+Status RunDaemon(const NodeConfig& config) { return Daemon(config).Run(); }
+
+Status BootstrapDataDirectory(const NodeConfig& config, uint32_t replica_count,
+                              uint32_t initial_node_count) {
+  std::unique_ptr<FileSystem> file_system;
+  RIDGEWAY_RETURN_IF_ERROR(
+      TakeValue("data_directory", OpenLinuxFileSystem(config.data_directory), file_system));
+  std::random_device entropy;
+  std::uniform_int_distribution<uint64_t> nonzero(1);
+  return BootstrapCluster(*file_system, {.cluster_id = nonzero(entropy),
+                                         .hash_seed = nonzero(entropy),
+                                         .replica_count = replica_count,
+                                         .initial_node_count = initial_node_count});
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/address.h"
+#include "ridgeway/status.h"
+
+struct mg_connection;
+struct mg_context;
+
+namespace ridgeway {
+
+struct HttpResponse {
+  int status_code = 200;
+  std::string body;
+  std::string content_type = "text/plain; charset=utf-8";
+};
+
+// Answers GET requests on threads of its own.
+class HttpServer {
+ public:
+  // Called concurrently, with the path of the request.
+  using Handler = std::function<HttpResponse(std::string_view path)>;
+
+  // Port 0 picks a free port.
+  static Result<std::unique_ptr<HttpServer>> Start(const Address& address, Handler handler);
+
+  // Waits for the requests in progress.
+  ~HttpServer();
+
+  const Address& address() const { return address_; }
+
+ private:
+  HttpServer(const Address& address, Handler handler)
+      : address_(address), handler_(std::move(handler)) {}
+
+  static int ServeRequest(mg_connection* connection);
+
+  Address address_;
+  const Handler handler_;
+  mg_context* context_ = nullptr;
+};
+
+}  // namespace ridgeway

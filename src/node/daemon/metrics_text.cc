@@ -1,0 +1,124 @@
+#include "node/daemon/metrics_text.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <map>
+
+#include "node/daemon/host_resources.h"
+
+namespace ridgeway {
+namespace {
+
+// Collects samples. A name that ends in "_total" is a counter, and any other a gauge.
+class MetricList {
+ public:
+  // The samples that follow carry the label `shard`. The controller is shard 0.
+  void SelectGroup(GroupId group) { labels_ = {{"shard", std::to_string(group)}}; }
+
+  void Add(const std::string& name, double value, const char* help) {
+    const bool is_counter = name.ends_with("_total");
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "ridgeway_" + name;
+    family.help = help;
+    family.type = is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    prometheus::ClientMetric& sample = family.metric.emplace_back();
+    sample.label = labels_;
+    (is_counter ? sample.counter.value : sample.gauge.value) = value;
+  }
+
+  std::string Serialize() const {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (const auto& [name, family] : families_) families.push_back(family);
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+  std::vector<prometheus::ClientMetric::Label> labels_;
+};
+
+void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
+  list.Add("node_id", node.node, "The node's id, or 0 while it joins.");
+  list.Add("healthy", node.health_problem.empty(), "1 if /health reports no problem.");
+  list.Add("controller_reachable", node.is_controller_reachable,
+           "1 if the controller answered the last report.");
+  list.Add("cpu_seconds_total", ToSeconds(MeasureProcessUsage().cpu_time), "CPU time.");
+  list.Add("resident_bytes", node.load.resident_bytes(), "Resident memory.");
+  list.Add("memory_limit_bytes", node.load.memory_limit_bytes(), "The memory limit.");
+  list.Add("free_disk_bytes", node.load.free_disk_bytes(), "Free space for the data directory.");
+  list.Add("space_exhausted", node.load.space_exhausted(), "1 while creates get no_space.");
+  list.Add("log_bytes", node.retained_log_bytes, "The size of the log segments in use.");
+  list.Add("map_version", node.map_version, "The version of the node's cluster map.");
+  list.Add("routes", node.route_count, "Routes in the node's route table.");
+  list.Add("route_queries_total", node.route_query_count, "Route queries answered.");
+  list.Add("misdirected_frames_total", node.misdirected_frame_count,
+           "Client frames for a shard that has no replica here.");
+  list.Add("misaddressed_peer_messages_total", node.dropped_peer_message_count,
+           "Peer messages for another node id, cluster or format version.");
+}
+
+void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list) {
+  list.Add("received_datagrams_total", endpoint.received_datagram_count, "Datagrams received.");
+  list.Add("sent_datagrams_total", endpoint.sent_datagram_count, "Datagrams sent.");
+  list.Add("rejected_datagrams_total", endpoint.rejected_datagram_count,
+           "Datagrams that were malformed, unauthenticated, expired or revoked.");
+  list.Add("handshakes_total", endpoint.handshake_count, "TLS handshakes.");
+  list.Add("failed_handshakes_total", endpoint.failed_handshake_count, "Failed TLS handshakes.");
+  list.Add("issued_tickets_total", endpoint.issued_ticket_count, "Tickets issued.");
+  list.Add("dropped_peer_messages_total", endpoint.dropped_peer_message_count,
+           "Messages to peers that were dropped before they were sent.");
+  list.Add("client_connections", endpoint.client_connection_count, "Open client connections.");
+  list.Add("peer_connections", endpoint.peer_connection_count, "Open peer connections.");
+}
+
+void AddRaftMetrics(const raft::GroupStatus& raft, MetricList& list) {
+  list.Add("raft_is_leader", raft.role == raft::Role::kLeader, "1 if this replica leads.");
+  list.Add("raft_has_leader", raft.leader != kNoNode, "1 if this replica knows a leader.");
+  list.Add("raft_is_recovering", raft.is_recovering, "1 while this replica may not vote.");
+  list.Add("raft_term", raft.term, "The current term.");
+  list.Add("raft_commit_index", raft.commit_index, "The highest committed log index.");
+  list.Add("raft_applied_index", raft.applied_index, "The highest applied log index.");
+  list.Add("raft_elections_total", raft.election_count, "Campaigns that raised the term.");
+  list.Add("raft_snapshots_total", raft.snapshot_count, "Snapshots written or received.");
+  list.Add("raft_read_rounds_total", raft.read_round_count, "Read confirmation rounds.");
+}
+
+void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
+  const ReplicaMetrics& requests = shard.requests;
+  list.Add("lookups_total", requests.lookup_count, "Lookups served.");
+  list.Add("pages_total", requests.page_count, "Pages of listings and walks served.");
+  list.Add("writes_total", requests.write_count, "Writes received as the leader.");
+  list.Add("applied_writes_total", requests.applied_write_count, "Writes applied.");
+  list.Add("redirects_total", requests.redirect_count, "Requests that were redirected.");
+  list.Add("shed_requests_total", requests.shed_count, "Requests shed under overload.");
+  list.Add("malformed_requests_total", requests.malformed_count, "Malformed requests.");
+
+  const pb::ShardSummary& summary = shard.summary;
+  list.Add("entries", summary.entry_count(), "Entries in this replica.");
+  list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");
+  list.Add("partitions", summary.partition_count(), "Partitions that the shard owns.");
+  list.Add("open_transactions", summary.transaction_count(), "Transactions in progress.");
+  list.Add("splits_total", summary.counters().splits(), "Splits of the shard.");
+  list.Add("merges_total", summary.counters().merges(), "Merges of the shard.");
+  list.Add("migrations_total", summary.counters().migrations(), "Migrations from the shard.");
+  list.Add("write_pause_seconds_total", summary.counters().total_write_pause_us() / 1e6,
+           "Time for which migrations held writes.");
+}
+
+}  // namespace
+
+std::string FormatMetrics(const DaemonMetrics& metrics) {
+  MetricList list;
+  AddNodeMetrics(metrics.node, list);
+  AddEndpointMetrics(metrics.endpoint, list);
+  for (const NodeMetrics::Group& group : metrics.node.groups) {
+    list.SelectGroup(group.raft.group);
+    AddRaftMetrics(group.raft, list);
+    if (group.raft.group != kControllerGroup) AddShardMetrics(group, list);
+  }
+  return list.Serialize();
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,77 @@
+#include "node/load_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kSampleInterval = 125ms;
+constexpr Duration kMinRateWindow = 450ms;
+constexpr Duration kDiskMeasurementInterval = 5s;
+
+}  // namespace
+
+LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
+                         const ReplicaSet& replicas, std::function<void()> on_space_changed)
+    : runtime_(runtime),
+      options_(options),
+      replicas_(replicas),
+      on_space_changed_(std::move(on_space_changed)),
+      space_guard_(options.memory_limit_bytes),
+      window_start_(runtime.loop.Now()),
+      timer_(runtime.loop) {
+  load_.set_memory_limit_bytes(options.memory_limit_bytes);
+}
+
+void LoadMonitor::TakeSample() {
+  timer_.Start(kSampleInterval, [this] { TakeSample(); });
+  uint64_t state_bytes = 0;
+  for (const auto& [id, member] : replicas_.members()) {
+    if (member->replica != nullptr) state_bytes += member->replica->GetSummary().memory_bytes();
+  }
+  const ProcessUsage usage =
+      options_.measure_usage ? options_.measure_usage() : ProcessUsage{state_bytes};
+  load_.set_resident_bytes(usage.resident_bytes);
+  if (runtime_.loop.Now() - window_start_ >= kMinRateWindow) UpdateRates(usage);
+  if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
+
+  space_guard_.Update(usage.resident_bytes, state_bytes);
+  const bool is_disk_full = replicas_.host().IsDiskNearlyFull();
+  const bool is_exhausted = space_guard_.IsExhausted() || is_disk_full;
+  if (is_exhausted == load_.space_exhausted()) return;
+  load_.set_space_exhausted(is_exhausted);
+  spdlog::warn("event=space_changed exhausted={} resident_bytes={} limit_bytes={} disk_full={}",
+               is_exhausted, usage.resident_bytes, options_.memory_limit_bytes, is_disk_full);
+  on_space_changed_();
+}
+
+void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
+  const double seconds = ToSeconds(runtime_.loop.Now() - window_start_);
+  const ReplicaMetrics metrics = replicas_.GetTotalMetrics();
+  load_.set_cpu_utilization(ToSeconds(usage.cpu_time - window_cpu_time_) / seconds);
+  load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
+  load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
+  window_start_ = runtime_.loop.Now();
+  window_cpu_time_ = usage.cpu_time;
+  window_metrics_ = metrics;
+}
+
+void LoadMonitor::MeasureDiskSpace() {
+  next_disk_measurement_ = TimePoint::max();
+  auto free_bytes = std::make_shared<uint64_t>();
+  runtime_.loop.RunInBackground(
+      BackgroundLane::kBulk,
+      [&file_system = runtime_.file_system, free_bytes] {
+        if (const Result<uint64_t> result = file_system.GetFreeBytes(); result.ok()) {
+          *free_bytes = *result;
+        }
+      },
+      guard_.Wrap([this, free_bytes] {
+        load_.set_free_disk_bytes(*free_bytes);
+        next_disk_measurement_ = runtime_.loop.Now() + kDiskMeasurementInterval;
+      }));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+
+#include "node/node_options.h"
+#include "node/replica_set.h"
+#include "node/space_guard.h"
+#include "protocol/control.pb.h"
+
+namespace ridgeway {
+
+// Samples the node's CPU, request rates, memory and disk space.
+class LoadMonitor {
+ public:
+  // `on_space_changed` is called when load().space_exhausted() has changed.
+  LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, const ReplicaSet& replicas,
+              std::function<void()> on_space_changed);
+
+  // Requires that `replicas` is open.
+  void Start() { TakeSample(); }
+
+  const pb::NodeLoad& load() const { return load_; }
+
+ private:
+  void TakeSample();
+  void UpdateRates(const ProcessUsage& usage);
+  void MeasureDiskSpace();
+
+  const NodeRuntime runtime_;
+  const NodeOptions& options_;
+  const ReplicaSet& replicas_;
+  const std::function<void()> on_space_changed_;
+  SpaceGuard space_guard_;
+  pb::NodeLoad load_;
+
+  // At the start of the current rate window.
+  TimePoint window_start_;
+  Duration window_cpu_time_{};
+  ReplicaMetrics window_metrics_;
+
+  TimePoint next_disk_measurement_;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

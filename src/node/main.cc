@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "node/daemon/daemon.h"
+#include "node/node_config.h"
+
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+void ConfigureLogging(const std::string& level) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("ridgewayd"));
+  spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+int ReportResult(const ridgeway::Status& status) {
+  if (status.ok()) return EXIT_SUCCESS;
+  fmt::print(stderr, "ridgewayd: {}\n", status.ToString());
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  std::string config_path;
+  bool bootstrap = false;
+  uint32_t initial_node_count = 1;
+  uint32_t replica_count = 3;
+
+  CLI::App app("Runs one node of a Ridgeway cluster.", "ridgewayd");
+  app.set_version_flag("--version", RIDGEWAY_VERSION);
+  app.add_option("--config", config_path, "The node's TOML configuration file")->required();
+  CLI::Option* bootstrap_flag = app.add_flag(
+      "--bootstrap", bootstrap, "Make the empty data directory a new cluster's first, and exit");
+  app.add_option("--initial-nodes", initial_node_count,
+                 "Create the first shards once this many nodes have joined")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str()
+      ->needs(bootstrap_flag);
+  app.add_option("--replicas", replica_count, "The number of replicas of each shard")
+      ->check(CLI::IsMember({3, 5}))
+      ->capture_default_str()
+      ->needs(bootstrap_flag);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+  }
+
+  const ridgeway::Result<ridgeway::NodeConfig> config = ridgeway::LoadNodeConfig(config_path);
+  if (!config.ok()) return ReportResult(config.status());
+  ConfigureLogging(config->log_level);
+  return ReportResult(
+      bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
+                : ridgeway::RunDaemon(*config));
+}

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "controller/cluster_map.h"
+#include "routing/cluster_view.h"
+#include "routing/route_table.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// The node's copy of the cluster map, with its routes indexed for queries.
+class MapCopy final : public ClusterView {
+ public:
+  // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
+  using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
+
+  MapCopy(const EventLoop& loop, uint64_t hash_seed, LeaderFinder find_local_leader)
+      : loop_(loop),
+        hash_seed_(hash_seed),
+        find_local_leader_(std::move(find_local_leader)),
+        route_table_(hash_seed) {}
+
+  const ClusterMap& map() const { return map_; }
+  const RouteTable& route_table() const { return route_table_; }
+
+  void ApplyDelta(const pb::MapDelta& delta);
+  void InstallSnapshot(const pb::MapDelta& snapshot);
+
+  std::optional<pb::Route> FindRoute(const RouteKey& key) const override {
+    return route_table_.FindRoute(key);
+  }
+  void AddRoutes(const RouteKey& key, const Principal& principal,
+                 pb::RouteUpdate& update) const override {
+    route_table_.AddRoutes(key, principal, update);
+  }
+  void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
+
+ private:
+  void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
+
+  const EventLoop& loop_;
+  const uint64_t hash_seed_;
+  const LeaderFinder find_local_leader_;
+  ClusterMap map_;
+  RouteTable route_table_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,101 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "node/frame_replies.h"
+#include "node/node_files.h"
+
+namespace ridgeway {
+namespace {
+
+std::vector<Address> GetMemberAddresses(const ClusterMap& map) {
+  std::vector<Address> addresses;
+  for (const auto& [id, node] : map.nodes()) {
+    const Result<Address> address = Address::Parse(node.address());
+    if (address.ok() && IsClusterMember(node)) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(const NodeRuntime& runtime, NodeOptions options) {
+  std::unique_ptr<Node> node(new Node(runtime, std::move(options)));
+  RIDGEWAY_RETURN_IF_ERROR(node->Recover());
+  runtime.peer_network.SetHandler(node.get());
+  runtime.client_port.SetHandler(node.get());
+  return node;
+}
+
+Status Node::Recover() {
+  // The map is only a copy: if it is damaged, the node fetches another through its seeds.
+  Result<ClusterMap> loaded_map = LoadClusterMap(runtime_.file_system);
+  const ClusterMap stored_map = loaded_map.ok() ? *std::move(loaded_map) : ClusterMap();
+  const std::vector<Address> known_addresses = GetMemberAddresses(stored_map);
+  seeds_ = std::make_unique<SeedList>(runtime_.loop, options_, known_addresses);
+
+  Result<pb::NodeIdentity> identity = LoadIdentity(runtime_.file_system);
+  Status status = identity.ok() ? StartMember(*identity, stored_map) : identity.status();
+  // In a cluster of one node, these files are the only copy, and there is nobody to join.
+  if (status.code() == ErrorCode::kCorruption && known_addresses.size() != 1) {
+    RIDGEWAY_COVER("node.corrupt_disk_discarded");
+    spdlog::error("event=corrupt_disk error=[{}] action=[joining under a new id]",
+                  status.ToString());
+  } else if (identity.code() != ErrorCode::kNotFound) {
+    return status;
+  }
+  RIDGEWAY_RETURN_IF_ERROR(SetNodeFilesAside(runtime_.file_system));
+  StartJoining();
+  return {};
+}
+
+Status Node::StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map) {
+  auto member = std::make_unique<ClusterMember>(runtime_, options_, *seeds_, std::move(identity));
+  RIDGEWAY_RETURN_IF_ERROR(member->Start(stored_map));
+  member_ = std::move(member);
+  return {};
+}
+
+void Node::StartJoining() {
+  joiner_ = std::make_unique<Joiner>(
+      runtime_, options_, *seeds_, [this](pb::NodeIdentity identity, const Address& sponsor) {
+        joiner_.reset();
+        const Status status = StartMember(std::move(identity), ClusterMap());
+        if (!status.ok()) return options_.on_fatal_error(status);
+        member_->FetchMapFrom(sponsor);
+      });
+}
+
+void Node::Stop(Task done) {
+  joiner_.reset();
+  if (member_ != nullptr) return member_->Stop(std::move(done));
+  runtime_.loop.Defer(std::move(done));
+}
+
+NodeMetrics Node::GetMetrics() const {
+  if (member_ != nullptr) return member_->GetMetrics();
+  return {.health_problem = "the node has not joined a cluster yet"};
+}
+
+void Node::OnPeerMessage(const Address& sender, std::string_view message) {
+  if (member_ != nullptr) return member_->HandlePeerMessage(sender, message);
+  if (joiner_ != nullptr) joiner_->HandleMessage(sender, message);
+}
+
+void Node::OnPeerDisconnected(const Address& peer) {
+  if (member_ != nullptr) member_->HandlePeerDisconnected(peer);
+}
+
+void Node::OnClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
+                         TimePoint arrival) {
+  if (member_ != nullptr) return member_->HandleClientFrame(destination, origin, frame, arrival);
+  ReplyToEachRequest(runtime_.client_port, origin, frame,
+                     destination == kNodeService
+                         ? Reply{.error = ErrorCode::kUnavailable,
+                                 .payload = "this node has not joined a cluster yet"}
+                         : Reply{.disposition = Disposition::kNotLeader});
+}
+
+}  // namespace ridgeway

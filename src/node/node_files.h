@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "controller/cluster_map.h"
+#include "protocol/node.pb.h"
+#include "runtime/file_system.h"
+
+// The node's own files in its data directory. All functions block.
+namespace ridgeway {
+
+struct BootstrapOptions {
+  uint64_t cluster_id = 0;  // Random and not 0.
+  uint64_t hash_seed = 0;   // Random.
+  uint32_t replica_count = 3;
+  uint32_t initial_node_count = 1;
+};
+
+// Makes the data directory that of the first node of a new cluster. Fails with exists if it has
+// the files of a node.
+Status BootstrapCluster(FileSystem& file_system, const BootstrapOptions& options);
+
+// Each Load fails with not_found, corruption or version_mismatch, as ReadAtomicFile does.
+Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system);
+Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity);
+Result<ClusterMap> LoadClusterMap(FileSystem& file_system);
+Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot);
+
+// Prefixes the names of the identity, the log, the snapshots and the map with "discarded-", so that
+// the node starts afresh and an operator can still examine them. The identity goes first: a crash
+// never leaves it without its log.
+Status SetNodeFilesAside(FileSystem& file_system);
+
+}  // namespace ridgeway

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/control.pb.h"
+#include "raft/host.h"
+#include "shard/replica_context.h"
+
+namespace ridgeway {
+
+// A copy of a node's counters, which any thread may read.
+struct NodeMetrics {
+  struct Group {
+    raft::GroupStatus raft;
+    ReplicaMetrics requests;   // Zero for the controller.
+    pb::ShardSummary summary;  // Empty for the controller.
+  };
+
+  NodeId node = kNoNode;
+  std::string health_problem;  // Empty if the node is healthy.
+  bool is_controller_reachable = false;
+  pb::NodeLoad load;
+  uint64_t map_version = 0;
+  uint64_t route_count = 0;
+  uint64_t route_query_count = 0;
+  uint64_t misdirected_frame_count = 0;
+  uint64_t dropped_peer_message_count = 0;
+  uint64_t retained_log_bytes = 0;
+  std::vector<Group> groups;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "protocol/cluster_map.pb.h"
+#include "raft/host.h"
+#include "runtime/client_port.h"
+#include "runtime/event_loop.h"
+#include "runtime/file_system.h"
+#include "runtime/peer_network.h"
+
+namespace ridgeway {
+
+// All that a node uses of the outside world. The referents outlive the node.
+struct NodeRuntime {
+  EventLoop& loop;
+  FileSystem& file_system;
+  PeerNetwork& peer_network;
+  ClientPort& client_port;
+};
+
+struct ProcessUsage {
+  uint64_t resident_bytes = 0;
+  Duration cpu_time{};
+};
+
+struct NodeOptions {
+  Address address;  // As advertised.
+  std::string failure_domain;
+  pb::NodeProcess process;
+  uint64_t memory_limit_bytes = 0;  // 0: no limit.
+  Duration replacement_delay = 20s;
+  raft::Options raft;
+  SharedLogOptions log;
+
+  // Required. Returns the addresses of the seeds. Runs on a background thread, and may block.
+  std::function<std::vector<Address>()> resolve_seeds;
+
+  // Required. Returns a new ticket key from a cryptographic generator.
+  std::function<std::string()> generate_ticket_secret;
+
+  // Required. The process must exit without serving anything further.
+  std::function<void(const Status&)> on_fatal_error;
+
+  // Optional. Without it, the memory in use is taken to be that of the shards' state.
+  std::function<ProcessUsage()> measure_usage;
+
+  // Optional. Installs the ticket keys and the revocation list.
+  std::function<void(const pb::ClusterSettings&)> on_settings_changed;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace ridgeway {
+
+enum class PeerChannel : uint8_t {
+  kRaft = 1,
+  kCallRequest = 2,
+  kCallReply = 3,
+  kNode = 4,  // A pb::NodeMessage.
+};
+
+// Precedes every message between nodes. A joining node, which has no identity yet, uses 0 for all
+// three ids. The receiver is kNoNode in a message for whichever node has the address.
+struct PeerEnvelope {
+  PeerChannel channel = PeerChannel::kNode;
+  uint64_t cluster_id = 0;
+  NodeId sender = kNoNode;
+  NodeId receiver = kNoNode;
+};
+
+void AppendEnvelope(const PeerEnvelope& envelope, std::string& output);
+
+// Removes the envelope from the front of `message`. Returns nothing if it is truncated or has
+// another format version.
+std::optional<PeerEnvelope> ConsumeEnvelope(std::string_view& message);
+
+}  // namespace ridgeway

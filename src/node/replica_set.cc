@@ -1,0 +1,161 @@
+#include "node/replica_set.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kMembershipPollInterval = 20ms;
+
+void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
+  total.lookup_count += metrics.lookup_count;
+  total.page_count += metrics.page_count;
+  total.write_count += metrics.write_count;
+  total.applied_write_count += metrics.applied_write_count;
+  total.redirect_count += metrics.redirect_count;
+  total.shed_count += metrics.shed_count;
+  total.malformed_count += metrics.malformed_count;
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies)
+    : runtime_(runtime),
+      local_node_(local_node),
+      dependencies_(std::move(dependencies)),
+      reconciliation_timer_(runtime.loop) {}
+
+ReplicaSet::~ReplicaSet() {
+  // Moved out first, so that a destructor that calls back finds no half-destroyed member.
+  const auto members = std::exchange(members_, {});
+}
+
+Status ReplicaSet::Open(raft::Transport& transport) {
+  const NodeOptions& options = dependencies_.options;
+  auto host = raft::Host::Open(runtime_.loop, runtime_.file_system, transport, *this,
+                               {.node = local_node_, .raft = options.raft, .log = options.log});
+  if (!host.ok()) return host.status();
+  host_ = *std::move(host);
+  host_->Start();
+  return {};
+}
+
+const ReplicaSet::Member* ReplicaSet::FindMember(GroupId group) const {
+  const auto found = members_.find(group);
+  return found == members_.end() ? nullptr : found->second.get();
+}
+
+Replica* ReplicaSet::FindReplica(ShardId shard) const {
+  const Member* member = FindMember(shard);
+  return member == nullptr ? nullptr : member->replica.get();
+}
+
+std::optional<NodeId> ReplicaSet::FindLeader(GroupId group) const {
+  const Member* member = FindMember(group);
+  if (member == nullptr) return std::nullopt;
+  return member->group->GetLeader();
+}
+
+raft::CallHandler* ReplicaSet::FindLeaderHandler(GroupId group) const {
+  const Member* member = FindMember(group);
+  if (member == nullptr || !member->group->IsLeader()) return nullptr;
+  if (group == kControllerGroup) return member->controller.get();
+  return member->replica.get();
+}
+
+ReplicaMetrics ReplicaSet::GetTotalMetrics() const {
+  ReplicaMetrics total = removed_metrics_;
+  for (const auto& [id, member] : members_) {
+    if (member->replica != nullptr) AddMetrics(member->replica->metrics(), total);
+  }
+  return total;
+}
+
+void ReplicaSet::OnMapChanged(const pb::MapDelta& change) {
+  for (const pb::MapChange& record : change.changes()) {
+    if (trusts_map_ && record.has_group()) {
+      BootstrapIfNew(*dependencies_.map.FindGroup(record.group().id()));
+    }
+  }
+  ScheduleReconciliation();
+}
+
+void ReplicaSet::TrustMap() {
+  if (std::exchange(trusts_map_, true)) return;
+  for (const auto& [id, record] : dependencies_.map.groups()) BootstrapIfNew(record);
+  ScheduleReconciliation();
+}
+
+void ReplicaSet::TransferLeadership(GroupId group, NodeId target) {
+  if (FindLeaderHandler(group) != nullptr && target != local_node_) {
+    FindMember(group)->group->TransferLeadership(target);
+  }
+}
+
+void ReplicaSet::BootstrapIfNew(const pb::GroupRecord& record) {
+  if (record.id() == kControllerGroup || record.has_observed() ||
+      !absl::c_linear_search(record.target_voters(), local_node_)) {
+    return;
+  }
+  std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());
+  std::ranges::rotate(voters, std::ranges::find(voters, record.preferred_leader()));
+  host_->BootstrapGroup(record.id(), voters);
+}
+
+raft::StateMachine& ReplicaSet::CreateStateMachine(GroupId id, raft::Group& group) {
+  spdlog::info("event=replica_started group={}", id);
+  auto member = std::make_unique<Member>(Member{.group = &group});
+  if (id == kControllerGroup) {
+    member->controller = std::make_unique<Controller>(dependencies_.controller_context, group);
+    return *(members_[id] = std::move(member))->controller;
+  }
+  ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
+  context.is_space_exhausted = [this, &has_full_peer = member->has_full_peer] {
+    return has_full_peer || dependencies_.replica_context.is_space_exhausted();
+  };
+  member->replica = std::make_unique<Replica>(id, context, group);
+  runtime_.client_port.OpenQueue(id);
+  return *(members_[id] = std::move(member))->replica;
+}
+
+void ReplicaSet::OnReplicaRemoved(GroupId id) {
+  spdlog::info("event=replica_removed group={}", id);
+  const std::unique_ptr<Member> member = std::move(members_.extract(id).mapped());
+  if (member->replica != nullptr) {
+    AddMetrics(member->replica->metrics(), removed_metrics_);
+    runtime_.client_port.CloseQueue(id);
+  }
+}
+
+void ReplicaSet::OnGroupChanged(GroupId id) {
+  dependencies_.on_group_changed(id);
+  ScheduleReconciliation();
+}
+
+void ReplicaSet::ScheduleReconciliation() {
+  reconciliation_timer_.Start({}, [this] { Reconcile(); });
+}
+
+void ReplicaSet::Reconcile() {
+  const ClusterMap& map = dependencies_.map;
+  for (const auto& [id, member] : members_) {
+    const raft::Membership& membership = member->group->GetMembership();
+    member->has_full_peer = absl::c_any_of(membership.voters, [&](NodeId voter) {
+      const pb::NodeRecord* node = map.FindNode(voter);
+      return voter != local_node_ && node != nullptr && node->up() && node->space_exhausted();
+    });
+
+    const pb::GroupRecord* record = map.FindGroup(id);
+    if (!trusts_map_ || record == nullptr || member->group->GetLeader() != local_node_) continue;
+    const std::vector<NodeId> target(record->target_voters().begin(),
+                                     record->target_voters().end());
+    if (membership.voters == target && membership.learners.empty()) continue;
+    if (member->group->IsLeader()) member->group->StepTowardVoters(target);
+    reconciliation_timer_.Start(kMembershipPollInterval, [this] { Reconcile(); });
+  }
+}
+
+}  // namespace ridgeway

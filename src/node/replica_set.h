@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "controller/controller.h"
+#include "node/node_options.h"
+#include "raft/host.h"
+#include "shard/replica.h"
+
+namespace ridgeway {
+
+// The node's Raft host and the state machines on it. It creates the new groups that the cluster map
+// assigns to the node, and takes the groups that the node leads to their target membership.
+class ReplicaSet final : private raft::Host::Handler {
+ public:
+  struct Member {
+    raft::Group* group = nullptr;
+    std::optional<ReplicaContext> context;
+    std::unique_ptr<Replica> replica;        // Null for the controller.
+    std::unique_ptr<Controller> controller;  // Null for a shard.
+    bool has_full_peer = false;              // Another replica's node is out of space.
+  };
+
+  struct Dependencies {
+    const NodeOptions& options;
+    const ClusterMap& map;
+    const ControllerContext& controller_context;
+    ReplicaContext replica_context;  // Its is_space_exhausted covers the local node only.
+    std::function<void(GroupId)> on_group_changed;  // Its leader or its membership.
+  };
+
+  ReplicaSet(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies);
+  ~ReplicaSet() override;
+
+  // Opens the log, as raft::Host::Open does, and starts the replicas. The other methods need this.
+  Status Open(raft::Transport& transport);
+
+  raft::Host& host() { return *host_; }
+  const raft::Host& host() const { return *host_; }
+  const absl::btree_map<GroupId, std::unique_ptr<Member>>& members() const { return members_; }
+
+  // Each returns null or nothing if the node has no such replica.
+  Replica* FindReplica(ShardId shard) const;
+  std::optional<NodeId> FindLeader(GroupId group) const;
+
+  // Null unless the local replica leads.
+  raft::CallHandler* FindLeaderHandler(GroupId group) const;
+
+  // Summed over all replicas that this process has had.
+  ReplicaMetrics GetTotalMetrics() const;
+
+  void OnMapChanged(const pb::MapDelta& change);
+
+  // The copy of the map is at least as new as the start of this process. Until then it may be an
+  // old disk's, and the node does not act on it.
+  void TrustMap();
+
+  // Does nothing unless the local replica leads.
+  void TransferLeadership(GroupId group, NodeId target);
+
+ private:
+  raft::StateMachine& CreateStateMachine(GroupId id, raft::Group& group) override;
+  void OnReplicaRemoved(GroupId id) override;
+  void OnGroupChanged(GroupId id) override;
+  void OnFatalError(const Status& error) override { dependencies_.options.on_fatal_error(error); }
+
+  const Member* FindMember(GroupId group) const;
+  void BootstrapIfNew(const pb::GroupRecord& record);
+  void ScheduleReconciliation();
+  void Reconcile();
+
+  const NodeRuntime runtime_;
+  const NodeId local_node_;
+  const Dependencies dependencies_;
+  std::unique_ptr<raft::Host> host_;
+  absl::btree_map<GroupId, std::unique_ptr<Member>> members_;
+  ReplicaMetrics removed_metrics_;
+  bool trusts_map_ = false;
+  Timer reconciliation_timer_;
+};
+
+}  // namespace ridgeway

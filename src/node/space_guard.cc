@@ -1,0 +1,26 @@
+#include "node/space_guard.h"
+
+namespace ridgeway {
+namespace {
+
+// Fractions of the limit. The space above the soft limit is for pinned snapshots and buffers.
+constexpr double kResumeFraction = 0.80;
+constexpr double kSoftLimitFraction = 0.85;
+constexpr double kHardLimitFraction = 0.95;
+
+// The fraction of its maximum to which the state must shrink before it may grow again.
+constexpr double kResumeStateFraction = 0.95;
+
+}  // namespace
+
+void SpaceGuard::Update(uint64_t resident_bytes, uint64_t state_bytes) {
+  if (limit_bytes_ == 0) return;
+  const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
+  if (fraction < kResumeFraction) max_state_bytes_.reset();
+  if (fraction >= kSoftLimitFraction && !max_state_bytes_) max_state_bytes_ = state_bytes;
+  is_exhausted_ = max_state_bytes_ &&
+                  (fraction >= kHardLimitFraction ||
+                   state_bytes >= *max_state_bytes_ * (is_exhausted_ ? kResumeStateFraction : 1));
+}
+
+}  // namespace ridgeway

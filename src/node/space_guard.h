@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace ridgeway {
+
+// Decides when a node is too close to its memory limit to let its shards grow.
+//
+// An allocator seldom returns freed memory to the system, so the resident size alone would keep the
+// node refusing after deletes. The guard remembers how large the shards' state was when the
+// resident size reached the soft limit, and lets the state grow back to that size.
+class SpaceGuard {
+ public:
+  // A `limit_bytes` of 0 means no limit.
+  explicit SpaceGuard(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  void Update(uint64_t resident_bytes, uint64_t state_bytes);
+
+  bool IsExhausted() const { return is_exhausted_; }
+
+ private:
+  const uint64_t limit_bytes_;
+  std::optional<uint64_t> max_state_bytes_;
+  bool is_exhausted_ = false;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+add_library(ridgeway_simulated_cluster STATIC ${sources})
+target_link_libraries(ridgeway_simulated_cluster PUBLIC ridgeway_simulation ridgeway_node)
+

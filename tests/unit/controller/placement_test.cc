@@ -1,0 +1,217 @@
+#include "controller/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+namespace ridgeway {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+// A cluster in which every planned action completes at once.
+class PlacementTest : public testing::Test {
+ protected:
+  PlacementTest() {
+    input_.is_stable = true;
+    input_.groups.push_back({.target_voters = {1}, .voters = {1}, .has_leader = true});
+  }
+
+  // With a `domain_count` of 0, each node has its own failure domain.
+  void AddNodes(size_t count, size_t domain_count = 0) {
+    for (size_t index = 0; index < count; ++index) {
+      const auto id = static_cast<NodeId>(input_.nodes.size() + 1);
+      input_.nodes.push_back({id, std::to_string(domain_count == 0 ? id : id % domain_count)});
+    }
+  }
+
+  PlacementNode& GetNode(NodeId id) { return input_.nodes.at(id - 1); }
+
+  // Returns the number of actions.
+  size_t RunUntilQuiet() {
+    size_t action_count = 0;
+    for (int round = 0; round < 1000; ++round) {
+      const std::vector<PlacementAction> actions = PlanPlacement(input_);
+      if (actions.empty()) return action_count;
+      action_count += actions.size();
+      for (const PlacementAction& action : actions) {
+        EXPECT_THAT(action.reason, Not(IsEmpty()));
+        if (action.group == input_.groups.size()) input_.groups.push_back({.id = action.group});
+        PlacementGroup& group = input_.groups.at(action.group);
+        group.voters = group.target_voters = action.voters;
+        group.preferred_leader = action.preferred_leader;
+        group.has_leader = true;
+      }
+    }
+    ADD_FAILURE() << "the planner keeps moving replicas";
+    return action_count;
+  }
+
+  std::vector<NodeId> GetAllVoters() const {
+    std::vector<NodeId> voters;
+    for (const PlacementGroup& group : input_.groups) {
+      voters.insert(voters.end(), group.voters.begin(), group.voters.end());
+    }
+    return voters;
+  }
+
+  void ExpectDistinctDomains() {
+    for (const PlacementGroup& group : input_.groups) {
+      std::set<std::string> domains;
+      for (const NodeId voter : group.voters) domains.insert(GetNode(voter).failure_domain);
+      EXPECT_EQ(domains.size(), group.voters.size()) << "group " << group.id;
+    }
+  }
+
+  void ExpectEvenSpread(int max_difference = 1) {
+    std::map<NodeId, int> replica_counts;
+    std::map<NodeId, int> leader_counts;
+    for (const PlacementGroup& group : input_.groups) {
+      if (group.id == kControllerGroup) continue;
+      EXPECT_THAT(group.voters, Contains(group.preferred_leader));
+      ++leader_counts[group.preferred_leader];
+      for (const NodeId voter : group.voters) ++replica_counts[voter];
+    }
+    for (auto* counts : {&replica_counts, &leader_counts}) {
+      std::set<int> values;
+      for (const PlacementNode& node : input_.nodes) {
+        if (node.condition == NodeCondition::kAvailable) values.insert((*counts)[node.id]);
+      }
+      EXPECT_LE(*values.rbegin() - *values.begin(), max_difference);
+    }
+  }
+
+  PlacementInput input_;
+};
+
+TEST_F(PlacementTest, WaitsForTheInitialNodes) {
+  input_.initial_node_count = 5;
+  AddNodes(4);
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups, SizeIs(1));
+  EXPECT_THAT(input_.groups[0].voters, SizeIs(3));
+  AddNodes(1);
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups, SizeIs(6));
+}
+
+TEST_F(PlacementTest, SpreadsANewClusterOverDomains) {
+  AddNodes(48, 4);
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups, SizeIs(49));
+  EXPECT_THAT(input_.groups[0].voters, SizeIs(5));
+  input_.groups.erase(input_.groups.begin());  // Five voters do not fit four domains.
+  ExpectDistinctDomains();
+  ExpectEvenSpread(2);  // With few domains, the last difference may need an exchange of replicas.
+}
+
+TEST_F(PlacementTest, GrowsFromOneNode) {
+  for (size_t node_count = 1; node_count <= 12; ++node_count) {
+    AddNodes(1);
+    RunUntilQuiet();
+    ASSERT_THAT(input_.groups, SizeIs(node_count + 1));
+    for (const PlacementGroup& group : input_.groups) {
+      EXPECT_THAT(group.voters, SizeIs(std::min<size_t>(node_count, 3)));
+    }
+    ExpectEvenSpread();
+  }
+}
+
+TEST_F(PlacementTest, SeparatesReplicasOnceThereAreEnoughDomains) {
+  AddNodes(3, 1);
+  RunUntilQuiet();
+  AddNodes(2);
+  RunUntilQuiet();
+  ExpectDistinctDomains();
+}
+
+TEST_F(PlacementTest, ReplacesAFailedNodeButNotASuspectOne) {
+  AddNodes(6);
+  RunUntilQuiet();
+  GetNode(2).condition = NodeCondition::kSuspect;
+  EXPECT_EQ(RunUntilQuiet(), 0);
+  GetNode(2).condition = NodeCondition::kFailed;
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), Not(Contains(2)));
+  EXPECT_THAT(GetAllVoters(), SizeIs(7 * 3));
+  ExpectEvenSpread();
+}
+
+TEST_F(PlacementTest, KeepsAReplicaThatNoNodeCanTake) {
+  AddNodes(3);
+  RunUntilQuiet();
+  for (const NodeCondition condition : {NodeCondition::kFailed, NodeCondition::kDraining}) {
+    GetNode(3).condition = condition;
+    RunUntilQuiet();
+    for (const PlacementGroup& group : input_.groups) EXPECT_THAT(group.voters, Contains(3));
+  }
+}
+
+TEST_F(PlacementTest, LeavesALeaderlessGroupAlone) {
+  AddNodes(5);
+  RunUntilQuiet();
+  for (PlacementGroup& group : input_.groups) group.has_leader = false;
+  GetNode(1).condition = NodeCondition::kFailed;
+  EXPECT_THAT(PlanPlacement(input_), IsEmpty());
+}
+
+TEST_F(PlacementTest, RebalancesOnlyAStableCluster) {
+  AddNodes(4);
+  RunUntilQuiet();
+  input_.is_stable = false;
+  AddNodes(1);
+  EXPECT_EQ(RunUntilQuiet(), 1);  // The new node's shard.
+  input_.is_stable = true;
+  EXPECT_GT(RunUntilQuiet(), 0);
+  ExpectEvenSpread();
+}
+
+TEST_F(PlacementTest, AddsAShardOnlyWhenNoneHasRoom) {
+  AddNodes(3);
+  RunUntilQuiet();
+  input_.groups[1].entry_count = 9'000'000;
+  EXPECT_EQ(RunUntilQuiet(), 0);
+  input_.groups[2].entry_count = input_.groups[3].entry_count = 6'000'000;
+  EXPECT_EQ(RunUntilQuiet(), 1);
+  EXPECT_THAT(input_.groups, SizeIs(5));
+}
+
+TEST_F(PlacementTest, MovesAReplicaOffANodeThatIsShortOfMemory) {
+  AddNodes(5);
+  RunUntilQuiet();
+  for (PlacementNode& node : input_.nodes) {
+    node.memory_limit_bytes = 1000;
+    node.resident_bytes = 300;
+  }
+  for (PlacementGroup& group : input_.groups) group.memory_bytes = 100;
+  GetNode(4).resident_bytes = 700;
+  EXPECT_THAT(PlanPlacement(input_), IsEmpty());
+  GetNode(4).resident_bytes = 800;
+  const std::vector<PlacementAction> actions = PlanPlacement(input_);
+  ASSERT_THAT(actions, SizeIs(1));
+  EXPECT_THAT(input_.groups[actions[0].group].voters, Contains(4));
+  EXPECT_THAT(actions[0].voters, Not(Contains(4)));
+}
+
+TEST_F(PlacementTest, ConvergesAfterRandomChanges) {
+  std::mt19937 random(1);
+  AddNodes(8);
+  for (int step = 0; step < 60; ++step) {
+    RunUntilQuiet();
+    ExpectDistinctDomains();
+    for (const NodeId voter : GetAllVoters()) {
+      ASSERT_EQ(GetNode(voter).condition, NodeCondition::kAvailable);
+    }
+    AddNodes(1);
+    input_.nodes[random() % (input_.nodes.size() - 1)].condition = std::array{
+        NodeCondition::kFailed, NodeCondition::kDraining, NodeCondition::kRemoved}[random() % 3];
+  }
+}
+
+}  // namespace
+}  // namespace ridgeway

@@ -1,0 +1,1 @@
+ridgeway_add_test(node ridgeway_node ridgeway_simulation)
