@@ -205,6 +205,11 @@ bool DecodeEntry(ByteReader& reader, Entry& entry) {
   return reader.ok() && entry.type <= EntryType::kDirectory;
 }
 
+NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix) {
+  if (prefix.size() == key.directory.size()) return key.hash;
+  return HashName(hash_seed, GetFirstComponent(GetRelativePath(key.directory, prefix)));
+}
+
 RouteKey GetEntryRouteKey(uint64_t hash_seed, std::string_view path) {
   if (IsRootPath(path)) return {path, 0};
   return {GetParentPath(path), HashName(hash_seed, GetBaseName(path))};

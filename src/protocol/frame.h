@@ -163,6 +163,9 @@ struct RouteKey {
   NameHash hash = 0;
 };
 
+// The hash that selects among the fragments of `prefix`, a prefix of `key.directory`.
+NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix);
+
 // The key of the partition that stores the entry `path` among its parent's children.
 RouteKey GetEntryRouteKey(uint64_t hash_seed, std::string_view path);
 

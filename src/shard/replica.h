@@ -13,6 +13,8 @@
 
 namespace ridgeway {
 
+struct ShardState;
+
 // One replica of a shard. Its calls are pb::ShardRequest and pb::ShardReply. It schedules its own
 // bounded turns on the event loop, and may be destroyed between any two events.
 class Replica final : public raft::StateMachine, public raft::CallHandler {
@@ -31,6 +33,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   std::vector<pb::Route> GetRoutes() const;
 
   const ReplicaMetrics& metrics() const;
+
+  // For inspection and invariant checks.
+  const ShardState& state() const;
 
   void Apply(LogIndex index, std::string_view command) override;
   std::unique_ptr<raft::SnapshotSource> PinSnapshot() override;

@@ -1,0 +1,58 @@
+#include "namespace/effects.h"
+
+#include "base/check.h"
+#include "protocol/frame.h"
+
+namespace ridgeway {
+namespace {
+
+enum class EffectKind : uint8_t { kPut = 0, kErase = 1, kDiscard = 2 };
+
+void AppendEffectHeader(EffectKind kind, const EntryKey& key, std::string& effects) {
+  AppendFixed(kind, effects);
+  AppendVarint(key.directory, effects);
+  AppendFixed(key.hash, effects);
+  AppendBytes(key.name, effects);
+}
+
+}  // namespace
+
+void AppendPutEffect(const EntryKey& key, const StoredEntry& entry, std::string& effects) {
+  AppendEffectHeader(EffectKind::kPut, key, effects);
+  AppendVarint(entry.children_key, effects);
+  AppendVarint(entry.delegated ? 1 : 0, effects);
+  AppendEntry(entry.attributes, effects);
+}
+
+void AppendEraseEffect(const EntryKey& key, std::string& effects) {
+  AppendEffectHeader(EffectKind::kErase, key, effects);
+}
+
+void AppendDiscardEffect(DirectoryKey directory, std::string& effects) {
+  AppendEffectHeader(EffectKind::kDiscard, {directory}, effects);
+}
+
+void ReplayEffects(std::string_view effects, EntryStore& store) {
+  StoredEntry entry;
+  for (ByteReader reader(effects); !reader.empty();) {
+    const auto kind = reader.ReadFixed<EffectKind>();
+    const EntryKey key{reader.ReadVarint(), reader.ReadFixed<NameHash>(), reader.ReadBytes()};
+    RIDGEWAY_CHECK(reader.ok());
+    switch (kind) {
+      case EffectKind::kPut:
+        entry.children_key = reader.ReadVarint();
+        entry.delegated = reader.ReadVarint() != 0;
+        RIDGEWAY_CHECK(DecodeEntry(reader, entry.attributes));
+        store.Put(key, entry);
+        break;
+      case EffectKind::kErase:
+        store.Erase(key);
+        break;
+      case EffectKind::kDiscard:
+        store.AddGarbage(GarbageKind::kRemoved, {key.directory});
+        break;
+    }
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,94 @@
+#include "namespace/entry_store.h"
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+using GarbageList = google::protobuf::RepeatedPtrField<pb::GarbageRange>;
+
+std::vector<EntryRange> DecodeGarbage(const GarbageList& messages) {
+  std::vector<EntryRange> garbage;
+  for (const pb::GarbageRange& message : messages) {
+    garbage.push_back({message.directory_key(), {message.first_hash(), message.last_hash()}});
+  }
+  return garbage;
+}
+
+void EncodeGarbage(const std::vector<EntryRange>& garbage, GarbageList& messages) {
+  for (const EntryRange& entries : garbage) {
+    pb::GarbageRange& message = *messages.Add();
+    message.set_directory_key(entries.directory);
+    message.set_first_hash(entries.range.first);
+    message.set_last_hash(entries.range.last);
+  }
+}
+
+}  // namespace
+
+EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
+    : tree_(tree),
+      removed_garbage_(DecodeGarbage(state.removed_garbage())),
+      migrated_garbage_(DecodeGarbage(state.migrated_garbage())) {}
+
+std::optional<DirectoryCache::Directory> EntryStore::FindDirectory(const EntryKey& key,
+                                                                   bool& exists,
+                                                                   StoredEntry& entry) const {
+  if (const auto* cached = directory_cache_.Find(key)) return *cached;
+  exists = tree_.Find(key, entry);
+  if (!exists || !entry.attributes.is_directory() || entry.delegated) return std::nullopt;
+  const DirectoryCache::Directory directory{entry.attributes.id, entry.children_key};
+  directory_cache_.Insert(key, directory, tree_.entry_count());
+  return directory;
+}
+
+bool EntryStore::IsEmpty(const EntryRange& entries) const {
+  bool empty = true;
+  tree_.Scan({entries.directory, entries.range.first}, entries.range.last,
+             [&](const EntryKey&, const StoredEntry&) { return empty = false; });
+  return empty;
+}
+
+void EntryStore::Put(const EntryKey& key, const StoredEntry& entry) {
+  // A file never replaces a directory without an Erase in between.
+  if (entry.attributes.is_directory()) directory_cache_.Invalidate(key);
+  tree_.Put(key, entry);
+}
+
+void EntryStore::Erase(const EntryKey& key) {
+  if (directory_cache_.Find(key) != nullptr) directory_cache_.Invalidate(key);
+  RIDGEWAY_CHECK(tree_.Erase(key));
+}
+
+void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries) {
+  if (IsEmpty(entries)) return;
+  (kind == GarbageKind::kRemoved ? removed_garbage_ : migrated_garbage_).push_back(entries);
+}
+
+void EntryStore::Reclaim(size_t max_entry_count) {
+  std::vector<EntryRange>& stack = HasMigratedGarbage() ? migrated_garbage_ : removed_garbage_;
+  constexpr size_t kDirectoryCost = 8;  // In entries: the descent to a directory's first page.
+  size_t cost = 0;
+  for (; cost < max_entry_count && !stack.empty(); cost += kDirectoryCost) {
+    const size_t index = stack.size() - 1;
+    const EntryRange entries = stack[index];
+    bool finished = true;
+    tree_.EraseWhile({entries.directory, entries.range.first}, entries.range.last,
+                     [&](const EntryKey& key, const StoredEntry& entry) {
+                       if (cost++ >= max_entry_count) return finished = false;
+                       if (entry.attributes.is_directory() && !entry.delegated) {
+                         directory_cache_.Invalidate(key);
+                         stack.push_back({entry.children_key});
+                       }
+                       return true;
+                     });
+    if (finished) stack.erase(stack.begin() + static_cast<ptrdiff_t>(index));
+  }
+}
+
+void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
+  EncodeGarbage(removed_garbage_, *state.mutable_removed_garbage());
+  EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());
+}
+
+}  // namespace ridgeway

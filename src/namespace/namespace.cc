@@ -1,0 +1,125 @@
+#include "namespace/namespace.h"
+
+#include "base/path.h"
+#include "namespace/effects.h"
+
+namespace ridgeway {
+
+Namespace::Namespace(ShardId shard, uint64_t hash_seed)
+    : shard_(shard), hash_seed_(hash_seed), partitions_(hash_seed) {
+  if (shard == kFirstShard) {
+    InsertPartition({.prefix = "/", .directory_id = kRootId, .directory_key = kRootId});
+  }
+}
+
+Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState& state,
+                     const EntryTree& tree)
+    : shard_(shard),
+      hash_seed_(hash_seed),
+      store_(tree, state),
+      partitions_(hash_seed),
+      id_counter_(state.id_counter()),
+      version_clock_(state.version_clock()) {
+  for (const pb::Partition& partition : state.partitions()) {
+    partitions_.Insert(Partition::FromProto(partition));
+  }
+  for (const pb::Route& route : state.forwardings()) {
+    forwardings_[route.directory_id()].Assign(ToFragment(route));
+  }
+}
+
+pb::NamespaceState Namespace::SaveState() const {
+  pb::NamespaceState state;
+  for (const Partition* partition : partitions_.FindBelow("/")) {
+    *state.add_partitions() = partition->ToProto(shard_);
+  }
+  for (const auto& [directory_id, forwarding] : forwardings_) {
+    for (const Fragment& fragment : forwarding.fragments()) {
+      pb::Route& route = *state.add_forwardings();
+      route.set_directory_id(directory_id);
+      SetFragment(fragment, route);
+    }
+  }
+  store_.SaveGarbage(state);
+  state.set_id_counter(id_counter_);
+  state.set_version_clock(version_clock_);
+  return state;
+}
+
+void Namespace::RemoveForwarding(EntryId directory_id, HashRange range, uint64_t max_version) {
+  const auto found = forwardings_.find(directory_id);
+  if (found == forwardings_.end()) return;
+  found->second.Remove(range, max_version);
+  if (found->second.fragments().empty()) forwardings_.erase(found);
+}
+
+Resolution Namespace::Resolve(const RouteKey& key) const {
+  return Walk(partitions_.FindByKey(key), key);
+}
+
+void Namespace::ResolveParent(std::string_view path, EntrySlot& slot, Partition* start) const {
+  const RouteKey key = GetEntryRouteKey(hash_seed_, path);
+  slot.path = path;
+  slot.parent = start != nullptr ? Walk(start, key) : Resolve(key);
+  slot.key = {slot.parent.directory_key, key.hash, GetBaseName(path)};
+}
+
+Resolution Namespace::Walk(Partition* start, const RouteKey& key) const {
+  if (start == nullptr) return {};
+  DirectoryCache::Directory directory{start->directory_id, start->directory_key};
+  StoredEntry entry;
+  for (std::string_view rest = GetRelativePath(key.directory, start->prefix); !rest.empty();) {
+    const std::string_view name = GetFirstComponent(rest);
+    bool exists = false;
+    const auto child = store_.FindDirectory(
+        {directory.children_key, HashName(hash_seed_, name), name}, exists, entry);
+    if (child) {
+      directory = *child;
+      rest.remove_prefix(std::min(rest.size(), name.size() + 1));
+    } else if (exists && entry.delegated) {
+      // `start` has the longest local prefix, so the delegated fragment is on another shard.
+      return {.partition = start, .boundary_path = {key.directory.begin(), name.end()}};
+    } else {
+      return {Resolution::Kind::kFailed, exists ? ErrorCode::kNotDirectory : ErrorCode::kNotFound,
+              start};
+    }
+  }
+  return {Resolution::Kind::kFound, ErrorCode::kOk, start, directory.id, directory.children_key};
+}
+
+std::string* Namespace::CountEffect(Partition& partition) {
+  if (partition.outgoing.transaction == 0) return nullptr;
+  ++partition.outgoing.effect_count;
+  return effect_sink_ ? effect_sink_(partition.outgoing.transaction) : nullptr;
+}
+
+void Namespace::PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry) {
+  store_.Put(key, entry);
+  if (std::string* effects = CountEffect(partition)) AppendPutEffect(key, entry, *effects);
+}
+
+void Namespace::EraseEntry(const EntrySlot& slot) {
+  Partition& partition = *slot.parent.partition;
+  store_.Erase(slot.key);
+  if (slot.entry.delegated) partition.RemoveBoundary(slot.path);
+  if (std::string* effects = CountEffect(partition)) AppendEraseEffect(slot.key, *effects);
+}
+
+void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory) {
+  store_.AddGarbage(GarbageKind::kRemoved, {directory});
+  if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
+}
+
+Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_version) {
+  ObserveVersion(agreed_version);
+  ++version_clock_;
+  partition.version = agreed_version != 0 ? agreed_version : version_clock_;
+  return partitions_.Insert(std::move(partition));
+}
+
+Partition Namespace::ExtractPartition(Partition& partition) {
+  ++version_clock_;
+  return partitions_.Extract(partition);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "namespace/entry_store.h"
+#include "namespace/partition_table.h"
+
+namespace ridgeway {
+
+// The result of walking a path to a directory.
+struct Resolution {
+  enum class Kind : uint8_t {
+    kFound,     // `partition` holds the directory's children with the requested hash.
+    kFailed,    // `partition` proves `error`: not_found or not_directory.
+    kNotOwner,  // If `partition` is set, the walk left it at `boundary_path`.
+  };
+
+  Kind kind = Kind::kNotOwner;
+  ErrorCode error = ErrorCode::kOk;
+  Partition* partition = nullptr;
+  EntryId directory_id = 0;
+  DirectoryKey directory_key = 0;
+  std::string_view boundary_path;  // A prefix of the walked path.
+
+  bool found() const { return kind == Kind::kFound; }
+  bool owned() const { return kind != Kind::kNotOwner; }
+};
+
+// The position of one path among its parent's children. Reuse it to avoid allocations.
+struct EntrySlot {
+  std::string_view path;
+  Resolution parent;
+  EntryKey key;
+  bool exists = false;
+  StoredEntry entry;
+
+  bool is_directory() const { return exists && entry.attributes.is_directory(); }
+  bool is_delegated() const { return exists && entry.delegated; }
+
+  // Why there is no entry, if the path is owned: not_found or not_directory.
+  ErrorCode GetMissingError() const { return parent.found() ? ErrorCode::kNotFound : parent.error; }
+};
+
+// The part of the namespace that one shard owns. Deterministic. Knows nothing of locks: the caller
+// checks them before it resolves a path, since a locked partition's prefix may be out of date.
+class Namespace {
+ public:
+  // Returns the buffer for the effects of an export's transaction, or null to drop them.
+  using EffectSink = std::function<std::string*(uint64_t transaction)>;
+
+  // The initial state: shard kFirstShard owns the root, and any other shard owns nothing.
+  Namespace(ShardId shard, uint64_t hash_seed);
+  Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState& state,
+            const EntryTree& tree);
+
+  pb::NamespaceState SaveState() const;
+
+  ShardId shard() const { return shard_; }
+  uint64_t hash_seed() const { return hash_seed_; }
+  const EntryTree& tree() const { return store_.tree(); }
+  EntryStore& store() { return store_; }
+  const EntryStore& store() const { return store_; }
+  const PartitionTable& partitions() const { return partitions_; }
+
+  // By directory id: where the fragments that migrated away went.
+  std::map<EntryId, FragmentMap>& forwardings() { return forwardings_; }
+  const std::map<EntryId, FragmentMap>& forwardings() const { return forwardings_; }
+  void RemoveForwarding(EntryId directory_id, HashRange range, uint64_t max_version);
+
+  Resolution Resolve(const RouteKey& key) const;
+
+  // Sets `slot.path`, `slot.parent` and `slot.key`. `path` is not the root. `start`, if given, is
+  // the result of FindByKey for the path.
+  void ResolveParent(std::string_view path, EntrySlot& slot, Partition* start = nullptr) const;
+
+  // Sets `slot.exists` and `slot.entry`, after ResolveParent.
+  void LoadEntry(EntrySlot& slot) const {
+    slot.exists = slot.parent.found() && tree().Find(slot.key, slot.entry);
+  }
+
+  void FindEntry(std::string_view path, EntrySlot& slot) const {
+    ResolveParent(path, slot);
+    LoadEntry(slot);
+  }
+
+  // Mutations of a live partition. They record effects while it is exported.
+  void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry);
+  // Also removes the boundary of a delegated entry. A directory's children stay in the store.
+  void EraseEntry(const EntrySlot& slot);
+  void DiscardChildren(Partition& partition, DirectoryKey directory);
+
+  void SetEffectSink(EffectSink sink) { effect_sink_ = std::move(sink); }
+
+  EntryId AllocateId() { return MakeEntryId(shard_, ++id_counter_); }
+
+  // A Lamport clock over route versions. It advances with each change of the set of routes, and
+  // follows directories between shards, so the versions of a directory never decrease.
+  uint64_t version_clock() const { return version_clock_; }
+  void ObserveVersion(uint64_t version) { version_clock_ = std::max(version_clock_, version); }
+
+  // Gives `partition` a new version, unless it has one that was agreed with another shard.
+  Partition& InsertPartition(Partition partition, uint64_t agreed_version = 0);
+  Partition ExtractPartition(Partition& partition);
+
+ private:
+  Resolution Walk(Partition* start, const RouteKey& key) const;
+  std::string* CountEffect(Partition& partition);
+
+  ShardId shard_;
+  uint64_t hash_seed_;
+  EntryStore store_;
+  PartitionTable partitions_;
+  std::map<EntryId, FragmentMap> forwardings_;
+  uint64_t id_counter_ = 0;
+  uint64_t version_clock_ = 0;
+  EffectSink effect_sink_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,26 @@
+#include "namespace/operations/write_executor.h"
+
+namespace ridgeway {
+
+WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironment& environment) {
+  const bool is_mkdir = request.operation == Operation::kMkdir;
+  Entry& attributes = source_.entry.attributes;
+  if (source_.exists) return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
+  if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
+
+  attributes.id = space_.AllocateId();
+  attributes.type = is_mkdir ? EntryType::kDirectory : EntryType::kFile;
+  attributes.size = is_mkdir ? 0 : request.size.value_or(0);
+  attributes.mtime_ns = request.mtime_ns.value_or(environment.wall_time_ns);
+  attributes.version = 1;
+  attributes.locations.clear();
+  if (!is_mkdir) attributes.locations = request.locations;
+  source_.entry.children_key = is_mkdir ? attributes.id : 0;
+  source_.entry.delegated = false;
+  space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+
+  attributes.locations.clear();  // The client knows them, so the retry table need not keep them.
+  return Finish(ErrorCode::kOk, &attributes);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,28 @@
+#include "namespace/operations/write_executor.h"
+
+namespace ridgeway {
+
+WriteOutcome WriteExecutor::Delete() {
+  if (!source_.exists) return Finish(ErrorCode::kNotFound);
+  if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+  space_.EraseEntry(source_);
+  return Finish(ErrorCode::kOk, &source_.entry.attributes);
+}
+
+WriteOutcome WriteExecutor::RemoveDirectory(bool recursive) {
+  if (!source_.exists) return Finish(ErrorCode::kNotFound);
+  if (!source_.is_directory()) return Finish(ErrorCode::kNotDirectory);
+  if (source_.is_delegated()) return StartTransaction(/*delegate_source=*/false);
+
+  Partition& partition = *source_.parent.partition;
+  const DirectoryKey children = source_.entry.children_key;
+  if (!space_.store().IsEmpty({children})) {
+    if (!recursive) return Finish(ErrorCode::kNotEmpty);
+    if (partition.HasBoundaryBelow(source_.path)) return StartTransaction(/*delegate_source=*/true);
+    space_.DiscardChildren(partition, children);
+  }
+  space_.EraseEntry(source_);
+  return Finish(ErrorCode::kOk);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,61 @@
+#include "base/path.h"
+#include "namespace/moved_entries.h"
+#include "namespace/operations/write_executor.h"
+
+namespace ridgeway {
+
+// The checks come in the order of Linux's renameat2.
+ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
+                      std::optional<EntryType> source_type, const EntrySlot& destination,
+                      bool replace) {
+  if (!destination.parent.found()) return destination.parent.error;
+  if (!source_type) return ErrorCode::kNotFound;
+  if (destination.exists && !replace) return ErrorCode::kExists;
+  if (source_path == destination.path) return ErrorCode::kOk;
+  if (HasPathPrefix(destination.path, source_path)) return ErrorCode::kInvalidArgument;
+  if (HasPathPrefix(source_path, destination.path)) return ErrorCode::kNotEmpty;
+  if (!destination.exists) return ErrorCode::kOk;
+  if (source_type != destination.entry.attributes.type) {
+    return destination.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory;
+  }
+  if (destination.is_directory() && !destination.is_delegated() &&
+      !space.store().IsEmpty({destination.entry.children_key})) {
+    return ErrorCode::kNotEmpty;
+  }
+  return ErrorCode::kOk;
+}
+
+WriteOutcome WriteExecutor::Rename(const Request& request) {
+  if (IsRootPath(request.destination)) return Finish(ErrorCode::kInvalidArgument);
+  space_.FindEntry(request.destination, destination_);
+  const bool has_local_children = source_.is_directory() && !source_.is_delegated();
+
+  if (destination_.parent.owned()) {
+    const auto source_type =
+        source_.exists ? std::optional(source_.entry.attributes.type) : std::nullopt;
+    const ErrorCode error =
+        CheckRename(space_, request.path, source_type, destination_, request.replace);
+    if (error != ErrorCode::kOk || request.path == request.destination) return Finish(error);
+
+    const Partition* from = source_.parent.partition;
+    const Partition* to = destination_.parent.partition;
+    if (to->outgoing.held) return {.kind = WriteOutcome::Kind::kHeld, .partition = to};
+    // An export forwards only effects, which do not show that children changed their partition.
+    const bool children_can_follow =
+        !has_local_children ||
+        (!from->HasBoundaryBelow(source_.path) &&
+         (from == to || (from->outgoing.transaction == 0 && to->outgoing.transaction == 0)));
+    if (children_can_follow && !source_.is_delegated() && !destination_.is_delegated()) {
+      return RenameLocally();
+    }
+  }
+  return StartTransaction(has_local_children && !CanCarryDirectory(space_, source_));
+}
+
+WriteOutcome WriteExecutor::RenameLocally() {
+  space_.EraseEntry(source_);
+  space_.PutEntry(*destination_.parent.partition, destination_.key, source_.entry);
+  return Finish(ErrorCode::kOk, destination_.exists ? &destination_.entry.attributes : nullptr);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,127 @@
+#include "namespace/operations/scan.h"
+
+#include <algorithm>
+
+#include "protocol/page.h"
+
+namespace ridgeway {
+namespace {
+
+// A page ends after the entry that passes either limit, which keeps one turn near 100 us. With the
+// largest entry and a route correction, the reply stays below kMaxReplyFrameBytes.
+constexpr size_t kPageBytes = 24 << 10;
+constexpr size_t kMaxVisitedCount = 2048;
+constexpr size_t kMaxRelativePathBytes = 1024;
+constexpr size_t kContinuationOverheadBytes = kMaxNameBytes + 32;
+// In entries: the descent to a directory's first page.
+constexpr size_t kDirectoryCost = 4;
+
+class PageScanner {
+ public:
+  PageScanner(const EntryTree& tree, const Request& request, std::string& page)
+      : tree_(tree),
+        request_(request),
+        page_(page),
+        remaining_entry_count_(request.max_entry_count == 0 ? SIZE_MAX : request.max_entry_count) {}
+
+  // Scans the directory `path_` from `cursor` up to `last_hash`. Returns false if the page filled
+  // up first; a continuation then covers the rest of `cursor`.
+  bool ScanDirectory(DirectoryKey directory, const ScanCursor& cursor, NameHash last_hash) {
+    const size_t continuation_bytes = path_.size() + kContinuationOverheadBytes;
+    reserved_bytes_ += continuation_bytes;
+    bool finished = true;
+    tree_.Scan({directory, cursor.hash, cursor.name}, last_hash,
+               [&](const EntryKey& key, const StoredEntry& entry) {
+                 VisitEntry(key.name, entry);
+                 if (!IsFull()) return true;
+                 AppendPageContinuation(
+                     path_, {cursor.directory_id, key.hash, key.name, cursor.last_hash}, page_);
+                 return finished = false;
+               });
+    // A full page must stay full while the scans of the ancestors end.
+    if (finished) reserved_bytes_ -= continuation_bytes;
+    return finished;
+  }
+
+  const WalkTotals& totals() const { return totals_; }
+  size_t visited_count() const { return visited_count_; }
+
+ private:
+  bool IsFull() const {
+    return remaining_entry_count_ == 0 || visited_count_ >= kMaxVisitedCount ||
+           page_.size() + reserved_bytes_ >= kPageBytes;
+  }
+
+  bool IsSelected(const Entry& entry) const {
+    if (request_.filter != WalkFilter::kFilesOnServer) {
+      return request_.filter == WalkFilter::kAllEntries;
+    }
+    return std::ranges::any_of(entry.locations, [&](const Location& location) {
+      return location.server == request_.server;
+    });
+  }
+
+  void VisitEntry(std::string_view name, const StoredEntry& entry) {
+    const Entry& attributes = entry.attributes;
+    ++visited_count_;
+    ++(attributes.is_directory() ? totals_.directory_count : totals_.file_count);
+    totals_.size_bytes += attributes.size;
+    if (IsSelected(attributes)) {
+      if (!is_path_current_) AppendPageDirectory(path_, page_);
+      is_path_current_ = true;
+      AppendPageEntry(name, attributes, page_);
+      --remaining_entry_count_;
+    }
+    if (attributes.is_directory() && request_.operation == Operation::kWalk) {
+      VisitSubdirectory(name, entry);
+    }
+  }
+
+  void VisitSubdirectory(std::string_view name, const StoredEntry& entry) {
+    const size_t parent_size = path_.size();
+    path_.append(path_.empty() ? "" : "/").append(name);
+    const ScanCursor cursor{.directory_id = entry.attributes.id};
+    if (entry.delegated || IsFull() || path_.size() > kMaxRelativePathBytes) {
+      AppendPageContinuation(path_, cursor, page_);
+    } else {
+      visited_count_ += kDirectoryCost;
+      is_path_current_ = false;
+      ScanDirectory(entry.children_key, cursor, kMaxNameHash);
+      is_path_current_ = false;
+    }
+    path_.resize(parent_size);
+  }
+
+  const EntryTree& tree_;
+  const Request& request_;
+  std::string& page_;
+  std::string path_;  // Relative to the request's path.
+  bool is_path_current_ = true;
+  size_t remaining_entry_count_;
+  size_t reserved_bytes_ = 0;
+  size_t visited_count_ = 0;
+  WalkTotals totals_;
+};
+
+}  // namespace
+
+size_t ScanPage(const EntryTree& tree, const EntryRange& directory, EntryId directory_id,
+                const Request& request, std::string& page) {
+  ScanCursor cursor = request.cursor;
+  cursor.directory_id = directory_id;
+  const NameHash last_hash = std::min(cursor.last_hash, directory.range.last);
+  PageScanner scanner(tree, request, page);
+  if (scanner.ScanDirectory(directory.directory, cursor, last_hash) &&
+      last_hash < cursor.last_hash) {
+    AppendPageContinuation("", {directory_id, last_hash + 1, "", cursor.last_hash}, page);
+  }
+  if (request.operation == Operation::kWalk) AppendPageTotals(scanner.totals(), page);
+  return scanner.visited_count();
+}
+
+EntryRange GetOwnedRange(const Resolution& resolution) {
+  const bool is_boundary = resolution.directory_id == resolution.partition->directory_id;
+  return {resolution.directory_key, is_boundary ? resolution.partition->range : HashRange()};
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,24 @@
+#include "namespace/operations/write_executor.h"
+
+namespace ridgeway {
+
+WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironment& environment) {
+  if (!source_.exists) return Finish(ErrorCode::kNotFound);
+  if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+  Entry& attributes = source_.entry.attributes;
+  if (request.if_version && *request.if_version != attributes.version) {
+    return Finish(ErrorCode::kVersionMismatch);
+  }
+  if (environment.space_exhausted && request.locations.size() > attributes.locations.size()) {
+    return Finish(ErrorCode::kNoSpace);
+  }
+
+  attributes.size = request.size.value_or(attributes.size);
+  attributes.mtime_ns = request.mtime_ns.value_or(environment.wall_time_ns);
+  ++attributes.version;
+  if (request.has_locations) attributes.locations = request.locations;
+  space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+  return Finish(ErrorCode::kOk, &attributes);
+}
+
+}  // namespace ridgeway

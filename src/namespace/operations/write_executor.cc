@@ -1,0 +1,72 @@
+#include "namespace/operations/write_executor.h"
+
+#include "base/coverage.h"
+#include "base/path.h"
+#include "namespace/repartition.h"
+
+namespace ridgeway {
+
+WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironment& environment) {
+  if (request.operation == Operation::kMkdir) {
+    const Partition* own = space_.partitions().FindByKey({request.path, 0});
+    if (own != nullptr && own->prefix == request.path) {
+      WriteOutcome outcome{.result = {.error = ErrorCode::kExists}, .partition = own};
+      AppendEntry(own->GetDirectoryAttributes(), outcome.result.entry);
+      return outcome;
+    }
+  }
+  if (IsRootPath(request.path)) return ExecuteOnRoot(request);
+
+  space_.FindEntry(request.path, source_);
+  if (!source_.parent.owned()) return {.result = {Disposition::kNotOwner}};
+  if (!source_.parent.found()) return Finish(source_.parent.error);
+  if (source_.parent.partition->outgoing.held) {
+    return {.kind = WriteOutcome::Kind::kHeld, .partition = source_.parent.partition};
+  }
+  switch (request.operation) {
+    case Operation::kCreate:
+    case Operation::kMkdir:
+      return Create(request, environment);
+    case Operation::kUpdate:
+      return Update(request, environment);
+    case Operation::kDelete:
+      return Delete();
+    case Operation::kRename:
+      return Rename(request);
+    default:
+      return RemoveDirectory(request.operation == Operation::kRemoveTree);
+  }
+}
+
+WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
+  switch (request.operation) {
+    case Operation::kMkdir:
+      return {.result = {Disposition::kNotOwner}};
+    case Operation::kCreate:
+      return {.result = {.error = ErrorCode::kExists}};
+    case Operation::kUpdate:
+    case Operation::kDelete:
+      return {.result = {.error = ErrorCode::kIsDirectory}};
+    default:
+      return {.result = {.error = ErrorCode::kInvalidArgument}};
+  }
+}
+
+WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) const {
+  WriteOutcome outcome{.result = {.error = error}, .partition = source_.parent.partition};
+  if (entry != nullptr) AppendEntry(*entry, outcome.result.entry);
+  return outcome;
+}
+
+WriteOutcome WriteExecutor::StartTransaction(bool delegate_source) {
+  if (delegate_source) {
+    if (space_.partitions().size() >= kMaxPartitionsPerShard) {
+      return {.result = {Disposition::kRefused}};
+    }
+    RIDGEWAY_COVER("namespace.delegated_by_transaction");
+    DelegateDirectory(space_, source_).created_by_rename = true;
+  }
+  return {.kind = WriteOutcome::Kind::kNeedsTransaction};
+}
+
+}  // namespace ridgeway

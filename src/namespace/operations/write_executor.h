@@ -1,0 +1,70 @@
+#pragma once
+
+#include <string>
+
+#include "namespace/namespace.h"
+#include "protocol/frame.h"
+
+namespace ridgeway {
+
+// The final answer to a write, as the retry table keeps it.
+struct WriteResult {
+  Disposition disposition = Disposition::kAnswered;
+  ErrorCode error = ErrorCode::kOk;
+  std::string entry;  // Encoded, or empty.
+};
+
+// The leader's inputs to a write. They are logged with it, so that apply is deterministic.
+struct WriteEnvironment {
+  int64_t wall_time_ns = 0;
+  bool space_exhausted = false;
+};
+
+struct WriteOutcome {
+  enum class Kind : uint8_t {
+    kFinished,          // `result` is final.
+    kHeld,              // Nothing changed: a migration holds `partition`.
+    kNeedsTransaction,  // Other partitions take part. The source is missing, a file, a delegated
+                        // directory, or a directory that CanCarryDirectory.
+  };
+
+  Kind kind = Kind::kFinished;
+  WriteResult result;
+  const Partition* partition = nullptr;  // The serving partition, if any.
+};
+
+// Executes the writes that one shard can complete alone. Each operation has its own source file.
+class WriteExecutor {
+ public:
+  explicit WriteExecutor(Namespace& space) : space_(space) {}
+
+  // The paths of `request` are canonical and not locked.
+  WriteOutcome Execute(const Request& request, const WriteEnvironment& environment);
+
+ private:
+  WriteOutcome ExecuteOnRoot(const Request& request) const;
+
+  // Each starts with the path in `source_`, whose parent is found and not held.
+  WriteOutcome Create(const Request& request, const WriteEnvironment& environment);
+  WriteOutcome Update(const Request& request, const WriteEnvironment& environment);
+  WriteOutcome Delete();
+  WriteOutcome RemoveDirectory(bool recursive);
+  WriteOutcome Rename(const Request& request);
+  WriteOutcome RenameLocally();
+
+  WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr) const;
+  WriteOutcome StartTransaction(bool delegate_source);
+
+  Namespace& space_;
+  EntrySlot source_;
+  EntrySlot destination_;
+};
+
+// The POSIX result of a rename, given the source's type (nothing if it is missing) and the owned
+// `destination`. A delegated directory that would be replaced counts as empty: its fragments
+// decide.
+ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
+                      std::optional<EntryType> source_type, const EntrySlot& destination,
+                      bool replace);
+
+}  // namespace ridgeway

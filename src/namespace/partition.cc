@@ -1,0 +1,71 @@
+#include "namespace/partition.h"
+
+#include "base/check.h"
+#include "base/path.h"
+
+namespace ridgeway {
+
+Partition Partition::FromProto(const pb::Partition& message) {
+  Partition partition{.prefix = message.route().prefix(),
+                      .directory_id = message.route().directory_id(),
+                      .directory_key = message.directory_key(),
+                      .mtime_ns = message.mtime_ns(),
+                      .range = GetRange(message.route()),
+                      .version = message.route().version(),
+                      .created_by_rename = message.created_by_rename(),
+                      .outgoing = {message.export_transaction(), message.export_effect_count(),
+                                   message.export_held()}};
+  for (const pb::Boundary& boundary : message.boundaries()) {
+    partition.boundaries[boundary.relative_path()] = {boundary.directory_id(),
+                                                      FragmentMap(boundary.hints())};
+  }
+  return partition;
+}
+
+pb::Partition Partition::ToProto(ShardId shard) const {
+  pb::Partition message;
+  *message.mutable_route() = GetRoute(shard);
+  message.set_directory_key(directory_key);
+  message.set_mtime_ns(mtime_ns);
+  message.set_created_by_rename(created_by_rename);
+  message.set_export_transaction(outgoing.transaction);
+  message.set_export_effect_count(outgoing.effect_count);
+  message.set_export_held(outgoing.held);
+  for (const auto& [relative_path, boundary] : boundaries) {
+    pb::Boundary& added = *message.add_boundaries();
+    added.set_relative_path(relative_path);
+    added.set_directory_id(boundary.directory_id);
+    boundary.hints.AppendTo(*added.mutable_hints());
+  }
+  return message;
+}
+
+pb::Route Partition::GetRoute(ShardId shard) const {
+  pb::Route route;
+  route.set_prefix(prefix);
+  route.set_directory_id(directory_id);
+  SetFragment({range, shard, version}, route);
+  return route;
+}
+
+Boundary& Partition::GetBoundary(std::string_view path) {
+  const auto found = boundaries.find(GetRelativePath(path, prefix));
+  RIDGEWAY_CHECK(found != boundaries.end());
+  return found->second;
+}
+
+void Partition::AddBoundary(std::string_view path, Boundary boundary) {
+  RIDGEWAY_CHECK(boundaries.emplace(GetRelativePath(path, prefix), std::move(boundary)).second);
+}
+
+void Partition::RemoveBoundary(std::string_view path) {
+  RIDGEWAY_CHECK(boundaries.erase(std::string(GetRelativePath(path, prefix))) == 1);
+}
+
+bool Partition::HasBoundaryBelow(std::string_view path) const {
+  const std::string start = std::string(GetRelativePath(path, prefix)) + '/';
+  const auto first = boundaries.lower_bound(start);
+  return first != boundaries.end() && first->first.starts_with(start);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "namespace/fragment_map.h"
+#include "protocol/namespace.pb.h"
+#include "storage/entry_tree.h"
+
+namespace ridgeway {
+
+// A delegated directory, as the partition that stores its entry knows it.
+struct Boundary {
+  EntryId directory_id = 0;
+  FragmentMap hints;  // A hinted shard owns the fragment or has a forwarding record for it.
+};
+
+// By path relative to the partition's prefix, so that a rename above changes only the prefix.
+using BoundaryMap = std::map<std::string, Boundary, std::less<>>;
+
+// An outgoing migration. Clearing it cancels the migration, whose commit then fails.
+struct Export {
+  uint64_t transaction = 0;  // 0 if there is none.
+  uint64_t effect_count = 0;
+  bool held = false;  // Bars mutations and new intents.
+};
+
+// The children of one directory whose name hashes are in `range`, and everything below them down to
+// the next boundaries.
+struct Partition {
+  std::string prefix;
+  EntryId directory_id = 0;
+  DirectoryKey directory_key = 0;
+  int64_t mtime_ns = 0;
+  HashRange range;
+  uint64_t version = 0;
+  BoundaryMap boundaries;
+  bool created_by_rename = false;  // Not chosen by the balancer, so it may merge at once.
+  Export outgoing;
+
+  static Partition FromProto(const pb::Partition& message);
+  pb::Partition ToProto(ShardId shard) const;
+  pb::Route GetRoute(ShardId shard) const;
+
+  Entry GetDirectoryAttributes() const {
+    return {.id = directory_id, .type = EntryType::kDirectory, .mtime_ns = mtime_ns};
+  }
+
+  // Each takes an absolute path inside the partition.
+  Boundary& GetBoundary(std::string_view path);
+  void AddBoundary(std::string_view path, Boundary boundary);
+  void RemoveBoundary(std::string_view path);
+  bool HasBoundaryBelow(std::string_view path) const;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,75 @@
+#include "namespace/partition_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+size_t HashPrefix(std::string_view prefix) {
+  return absl::Hash<absl::string_view>()({prefix.data(), prefix.size()});
+}
+
+}  // namespace
+
+Partition& PartitionTable::Insert(Partition partition) {
+  RIDGEWAY_CHECK(FindFragments(partition.directory_id, partition.range).empty());
+  auto& stored = by_directory_[{partition.directory_id, partition.range.first}];
+  stored = std::make_unique<Partition>(std::move(partition));
+  by_prefix_hash_[HashPrefix(stored->prefix)].push_back(stored.get());
+  ++prefix_length_counts_[stored->prefix.size() % kLengthClassCount];
+  return *stored;
+}
+
+Partition PartitionTable::Extract(Partition& partition) {
+  const auto bucket = by_prefix_hash_.find(HashPrefix(partition.prefix));
+  bucket->second.erase(std::ranges::find(bucket->second, &partition));
+  if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
+  --prefix_length_counts_[partition.prefix.size() % kLengthClassCount];
+  return std::move(
+      *by_directory_.extract({partition.directory_id, partition.range.first}).mapped());
+}
+
+Partition* PartitionTable::FindByKey(const RouteKey& key) const {
+  for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
+    const auto bucket = prefix_length_counts_[prefix.size() % kLengthClassCount] == 0
+                            ? by_prefix_hash_.end()
+                            : by_prefix_hash_.find(HashPrefix(prefix));
+    if (bucket != by_prefix_hash_.end()) {
+      const NameHash hash = GetFragmentHash(hash_seed_, key, prefix);
+      for (Partition* partition : bucket->second) {
+        if (partition->range.Contains(hash) && partition->prefix == prefix) return partition;
+      }
+    }
+    if (IsRootPath(prefix)) return nullptr;
+  }
+}
+
+Partition* PartitionTable::FindByDirectory(EntryId directory_id, NameHash hash) const {
+  auto found = by_directory_.upper_bound({directory_id, hash});
+  if (found == by_directory_.begin()) return nullptr;
+  Partition* partition = (--found)->second.get();
+  return partition->directory_id == directory_id && partition->range.Contains(hash) ? partition
+                                                                                    : nullptr;
+}
+
+std::vector<Partition*> PartitionTable::FindFragments(EntryId directory_id, HashRange range) const {
+  std::vector<Partition*> fragments;
+  for (auto each = by_directory_.lower_bound({directory_id, 0});
+       each != by_directory_.end() && each->first.first == directory_id; ++each) {
+    if (each->second->range.Overlaps(range)) fragments.push_back(each->second.get());
+  }
+  return fragments;
+}
+
+std::vector<Partition*> PartitionTable::FindBelow(std::string_view prefix) const {
+  std::vector<Partition*> partitions;
+  for (const auto& [key, partition] : by_directory_) {
+    if (HasPathPrefix(partition->prefix, prefix)) partitions.push_back(partition.get());
+  }
+  return partitions;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <map>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "namespace/partition.h"
+#include "protocol/frame.h"
+
+namespace ridgeway {
+
+// The partitions that one shard owns, by directory and by prefix. A partition keeps its address
+// until it is extracted; its prefix, directory id and first hash change only outside the table.
+class PartitionTable {
+ public:
+  explicit PartitionTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
+
+  size_t size() const { return by_directory_.size(); }
+
+  Partition& Insert(Partition partition);
+  Partition Extract(Partition& partition);
+
+  // Returns the partition with the longest prefix that serves `key`, or null.
+  Partition* FindByKey(const RouteKey& key) const;
+
+  Partition* FindByDirectory(EntryId directory_id, NameHash hash) const;
+
+  // Each returns its partitions in (directory id, hash) order.
+  std::vector<Partition*> FindFragments(EntryId directory_id, HashRange range) const;
+  std::vector<Partition*> FindBelow(std::string_view prefix) const;  // `prefix` itself included.
+
+ private:
+  static constexpr size_t kLengthClassCount = 256;
+
+  uint64_t hash_seed_;
+  std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
+  absl::flat_hash_map<size_t, absl::InlinedVector<Partition*, 2>> by_prefix_hash_;
+  // Lets FindByKey skip the ancestors whose length no prefix has.
+  std::array<uint32_t, kLengthClassCount> prefix_length_counts_{};
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,86 @@
+#include "namespace/repartition.h"
+
+#include "base/check.h"
+#include "base/path.h"
+
+namespace ridgeway {
+
+Partition& DelegateDirectory(Namespace& space, EntrySlot& slot) {
+  Partition& parent = *slot.parent.partition;
+  parent.outgoing = {};
+  Partition child{.prefix = std::string(slot.path),
+                  .directory_id = slot.entry.attributes.id,
+                  .directory_key = slot.entry.children_key,
+                  .mtime_ns = slot.entry.attributes.mtime_ns};
+  const std::string start = std::string(GetRelativePath(slot.path, parent.prefix)) + '/';
+  for (auto each = parent.boundaries.lower_bound(start);
+       each != parent.boundaries.end() && each->first.starts_with(start);
+       each = parent.boundaries.erase(each)) {
+    child.boundaries.emplace(each->first.substr(start.size()), std::move(each->second));
+  }
+  Partition& inserted = space.InsertPartition(std::move(child));
+  Boundary boundary{inserted.directory_id};
+  boundary.hints.Assign({inserted.range, space.shard(), inserted.version});
+  parent.AddBoundary(slot.path, std::move(boundary));
+  slot.entry.delegated = true;
+  space.PutEntry(parent, slot.key, slot.entry);
+  return inserted;
+}
+
+void CutPartition(Namespace& space, Partition& partition, NameHash hash) {
+  RIDGEWAY_CHECK(partition.range.first < hash && hash <= partition.range.last);
+  Partition low = space.ExtractPartition(partition);
+  BoundaryMap boundaries = std::exchange(low.boundaries, {});
+  low.outgoing = {};
+  low.created_by_rename = false;
+  Partition high = low;
+  low.range.last = hash - 1;
+  high.range.first = hash;
+  for (auto& [relative_path, boundary] : boundaries) {
+    const bool is_low = HashName(space.hash_seed(), GetFirstComponent(relative_path)) < hash;
+    (is_low ? low : high).boundaries.emplace(relative_path, std::move(boundary));
+  }
+  space.InsertPartition(std::move(low));
+  space.InsertPartition(std::move(high));
+}
+
+Partition& JoinFragments(Namespace& space, Partition& low, Partition& high) {
+  RIDGEWAY_CHECK(low.directory_id == high.directory_id && low.range.last + 1 == high.range.first);
+  Partition joined = space.ExtractPartition(low);
+  Partition absorbed = space.ExtractPartition(high);
+  joined.range.last = absorbed.range.last;
+  joined.boundaries.merge(absorbed.boundaries);
+  joined.outgoing = {};
+  return space.InsertPartition(std::move(joined));
+}
+
+void MergeIntoParent(Namespace& space, Partition& partition, EntrySlot& slot) {
+  RIDGEWAY_CHECK(partition.range.IsFull() && slot.entry.attributes.id == partition.directory_id);
+  Partition& parent = *slot.parent.partition;
+  parent.outgoing = {};
+  parent.RemoveBoundary(slot.path);
+  slot.entry.delegated = false;
+  space.PutEntry(parent, slot.key, slot.entry);
+  // `slot` may point into the prefix of `partition`, so this comes last.
+  Partition child = space.ExtractPartition(partition);
+  for (auto& [relative_path, boundary] : child.boundaries) {
+    parent.AddBoundary(JoinPath(child.prefix, relative_path), std::move(boundary));
+  }
+}
+
+void RenamePartitions(Namespace& space, std::string_view old_prefix, std::string_view new_prefix) {
+  for (Partition* partition : space.partitions().FindBelow(old_prefix)) {
+    Partition renamed = space.ExtractPartition(*partition);
+    renamed.prefix = JoinPath(new_prefix, GetRelativePath(renamed.prefix, old_prefix));
+    space.InsertPartition(std::move(renamed));
+  }
+}
+
+void DestroyPartitions(Namespace& space, std::string_view prefix) {
+  for (Partition* partition : space.partitions().FindBelow(prefix)) {
+    space.store().AddGarbage(GarbageKind::kRemoved, {partition->directory_key, partition->range});
+    space.ExtractPartition(*partition);
+  }
+}
+
+}  // namespace ridgeway

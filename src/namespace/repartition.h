@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string_view>
+
+#include "namespace/namespace.h"
+
+// Changes of the partitions of one shard. None moves an entry. Each cancels the export of a
+// partition whose contents it changes.
+namespace ridgeway {
+
+// Bounds the route table, and the state that a snapshot copies on the event loop.
+inline constexpr size_t kMaxPartitionsPerShard = 4096;
+inline constexpr size_t kMaxFragmentsPerDirectory = 1024;
+
+// Makes the directory in `slot`, which is not delegated, a boundary. Updates `slot.entry`.
+Partition& DelegateDirectory(Namespace& space, EntrySlot& slot);
+
+// Cuts `partition` so that a new fragment starts at `hash`, which is above its first hash.
+void CutPartition(Namespace& space, Partition& partition, NameHash hash);
+
+// Joins two adjacent fragments of one directory.
+Partition& JoinFragments(Namespace& space, Partition& low, Partition& high);
+
+// Undoes DelegateDirectory. `partition` has the full range, and `slot` holds its entry.
+void MergeIntoParent(Namespace& space, Partition& partition, EntrySlot& slot);
+
+// Replaces `old_prefix` in the prefix of each partition at or below it.
+void RenamePartitions(Namespace& space, std::string_view old_prefix, std::string_view new_prefix);
+
+// Removes each partition at or below `prefix`, and makes its entries garbage.
+void DestroyPartitions(Namespace& space, std::string_view prefix);
+
+}  // namespace ridgeway

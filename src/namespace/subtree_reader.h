@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "namespace/entry_store.h"
+
+namespace ridgeway {
+
+// Visits the entries of an EntryRange in slices, from a pinned copy of the tree. A directory's
+// entry comes before its children. Delegated directories are visited but not entered.
+class SubtreeReader {
+ public:
+  SubtreeReader(const EntryTree& tree, const EntryRange& root);
+
+  bool done() const { return stack_.empty(); }
+
+  // Visits entries until the end, or until `visitor` returns false. The next call continues after
+  // that entry.
+  void Read(EntryVisitor visitor);
+
+ private:
+  struct Position {
+    EntryRange remaining;
+    std::string last_name;  // The last visited name with hash `remaining.range.first`.
+  };
+
+  EntryTree tree_;
+  std::vector<Position> stack_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,137 @@
+#include "shard/call_service.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+#include "shard/migration/hint_updater.h"
+#include "shard/serving/redirect.h"
+#include "shard/transaction/status_resolver.h"
+
+namespace ridgeway {
+namespace {
+
+pb::ShardReply MakeAdminError(ErrorCode code, const std::string& message) {
+  pb::ShardReply reply;
+  reply.mutable_admin()->set_error(static_cast<uint32_t>(code));
+  reply.mutable_admin()->set_message(message);
+  return reply;
+}
+
+pb::ShardReply ToAdminReply(const pb::ShardReply& result) {
+  if (result.outcome() != pb::ShardReply::OK) {
+    const bool is_final = result.outcome() == pb::ShardReply::FAILED;
+    return MakeAdminError(
+        is_final ? static_cast<ErrorCode>(result.error()) : ErrorCode::kUnavailable,
+        result.message());
+  }
+  pb::ShardReply reply;
+  *reply.mutable_admin()->mutable_routes() = result.routes();
+  return reply;
+}
+
+pb::ShardReply AnswerRead(const ShardState& state, const pb::ShardRequest& request) {
+  if (request.has_status()) return AnswerStatusQuery(state, request.status());
+  if (request.has_locate()) return AnswerLocate(state.space, request.locate());
+  pb::ShardReply reply;
+  DescribeSubtree(state.space, request.has_probe_prefix() ? request.probe_prefix() : "/", reply);
+  return request.has_admin() ? ToAdminReply(reply) : reply;
+}
+
+// The path whose entry's owner must apply `command`, or an empty view.
+std::string_view GetRoutedPath(const pb::ShardCommand& command) {
+  if (command.has_update_hints()) return command.update_hints().routes(0).prefix();
+  return command.prepare().destination().path();
+}
+
+}  // namespace
+
+void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
+  pb::ShardRequest request;
+  if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      request.kind_case() == pb::ShardRequest::KIND_NOT_SET) {
+    return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
+  }
+  if (!request.has_command() && (!request.has_admin() || request.admin().has_describe())) {
+    return read_barrier_.Wait([&state = context_.state, request = std::move(request),
+                               respond = std::move(respond)](bool confirmed) mutable {
+      if (!confirmed) return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
+      respond(std::string_view(AnswerRead(state, request).SerializeAsString()));
+    });
+  }
+  ShardReplyCallback send_reply = [respond = std::move(respond)](const auto& reply) mutable {
+    respond(std::string_view(reply.SerializeAsString()));
+  };
+  request.has_admin() ? HandleAdminCommand(request.admin(), std::move(send_reply))
+                      : HandleCommand(request, std::move(send_reply));
+}
+
+void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond) {
+  const pb::ShardCommand& command = request.command();
+  if (command.prepare().has_staged() && context_.node.is_space_exhausted()) {
+    return respond(
+        CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
+            .reply);
+  }
+  const std::string_view path = GetRoutedPath(command);
+  if (path.empty()) return commands_.Run(command, std::move(respond));
+  // Waiting here could deadlock with the barrier's owner, which may wait for this source intent.
+  if (conflicts_.IsBarred(path)) {
+    return respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+  }
+
+  const Namespace& space = context_.state.space;
+  auto add_redirect = [&space, path = std::string(path), respond = std::move(respond),
+                       hint = RouteHint{request.route_directory_id(), request.route_hash()}](
+                          const pb::ShardReply& reply) mutable {
+    if (reply.outcome() != pb::ShardReply::NOT_OWNER) return respond(reply);
+    pb::ShardReply redirect = reply;
+    AddRedirectRoutes(space, GetEntryRouteKey(space.hash_seed(), path), hint,
+                      *redirect.mutable_routes());
+    respond(redirect);
+  };
+  // A redirect is only a hint, so it needs no log entry.
+  if (!space.Resolve(GetEntryRouteKey(space.hash_seed(), path)).owned()) {
+    return add_redirect(CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER).reply);
+  }
+  commands_.Run(command, std::move(add_redirect));
+}
+
+void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
+                                     ShardReplyCallback respond) {
+  if (request.has_migrate()) return Migrate(request.migrate(), std::move(respond));
+  pb::ShardCommand command;
+  if (request.has_merge()) {
+    *command.mutable_merge() = request.merge();
+  } else if (IsCanonicalPath(request.split().path())) {
+    *command.mutable_split() = request.split();
+  } else {
+    return respond(MakeAdminError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("path {} is not in canonical form", QuoteText(request.split().path()))));
+  }
+  commands_.Run(command, [respond = std::move(respond)](const pb::ShardReply& result) mutable {
+    respond(ToAdminReply(result));
+  });
+}
+
+void CallService::Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond) {
+  if (request.destination() < kFirstShard || request.destination() > kMaxShard) {
+    return respond(MakeAdminError(ErrorCode::kInvalidArgument,
+                                  fmt::format("{} is not a shard id", request.destination())));
+  }
+  pb::ShardCommand command;
+  *command.mutable_begin_export() = request;
+  commands_.Run(command, [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {
+    pb::ShardReply reply = ToAdminReply(begun);
+    if (begun.id() == 0) return respond(reply);
+    pb::Route& route = *reply.mutable_admin()->mutable_routes(0);
+    route.set_version(route.version() + 1);
+    coordinator_.JoinMigration(begun.id(), [reply = std::move(reply), respond = std::move(respond)](
+                                               const Status& status, Duration write_pause) mutable {
+      reply.mutable_admin()->set_write_pause_ms(ToMilliseconds(write_pause));
+      respond(status.ok() ? reply : MakeAdminError(status.code(), status.message()));
+    });
+  });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "shard/read_barrier.h"
+#include "shard/transaction/coordinator.h"
+
+namespace ridgeway {
+
+// Answers the calls of other shards, the controller and operators on the leader. None is shed.
+class CallService {
+ public:
+  CallService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands,
+              ConflictQueue& conflicts, Coordinator& coordinator)
+      : context_(context),
+        read_barrier_(read_barrier),
+        commands_(commands),
+        conflicts_(conflicts),
+        coordinator_(coordinator) {}
+
+  void HandleCall(std::string_view bytes, raft::CallCallback respond);
+
+ private:
+  void HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond);
+  void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
+  void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
+
+  const ShardContext& context_;
+  ReadBarrier& read_barrier_;
+  CommandRunner& commands_;
+  ConflictQueue& conflicts_;
+  Coordinator& coordinator_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,64 @@
+#include "shard/maintenance.h"
+
+namespace ridgeway {
+namespace {
+
+// About 100 us on each replica, with one step in flight.
+constexpr uint32_t kReclaimEntryCount = 2048;
+constexpr Duration kReclaimDelay = 200us;
+constexpr Duration kTickInterval = 20ms;
+
+}  // namespace
+
+Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
+                         StatusResolver& resolver, const WatermarkClock& watermark_clock)
+    : context_(context),
+      commands_(commands),
+      resolver_(resolver),
+      watermark_clock_(watermark_clock),
+      hint_updater_(context, commands),
+      reclaim_timer_(context.loop),
+      tick_timer_(context.loop),
+      watermark_timer_(context.loop) {
+  Schedule();
+  AdvanceWatermark();
+}
+
+void Maintenance::Schedule() {
+  const ShardState& state = context_.state;
+  if (state.space.store().HasGarbage() && !std::exchange(is_reclaiming_, true)) {
+    reclaim_timer_.Start(kReclaimDelay, [this] { Reclaim(); });
+  }
+  if (!tick_timer_.IsRunning() && (!state.intents.intents().empty() || hint_updater_.HasWork())) {
+    tick_timer_.Start(kTickInterval, [this] { Tick(); });
+  }
+}
+
+void Maintenance::Reclaim() {
+  pb::ShardCommand command;
+  command.set_reclaim_entry_count(kReclaimEntryCount);
+  commands_.Run(command, [this](const pb::ShardReply&) { is_reclaiming_ = false; });
+}
+
+void Maintenance::Tick() {
+  const ShardState& state = context_.state;
+  for (const auto& [id, intent] : state.intents.intents()) {
+    if (id > last_intent_id_at_tick_) break;
+    if (!intent.has_source()) resolver_.Query(intent.transaction(), nullptr);
+  }
+  last_intent_id_at_tick_ = state.last_intent_id;
+  hint_updater_.Advance();
+  Schedule();
+}
+
+void Maintenance::AdvanceWatermark() {
+  const std::optional<int64_t> watermark_us = watermark_clock_.GetWatermarkUs();
+  if (watermark_us && context_.state.retries.GetClientCount() > 0) {
+    pb::ShardCommand command;
+    command.set_watermark_us(*watermark_us);
+    commands_.Run(command, nullptr);
+  }
+  watermark_timer_.Start(WatermarkClock::kSampleInterval, [this] { AdvanceWatermark(); });
+}
+
+}  // namespace ridgeway

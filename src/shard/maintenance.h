@@ -1,0 +1,36 @@
+#pragma once
+
+#include "shard/migration/hint_updater.h"
+#include "shard/transaction/status_resolver.h"
+#include "shard/watermark_clock.h"
+
+namespace ridgeway {
+
+// The leader's background work: reclaiming garbage, resolving abandoned intents, retiring
+// forwarding records and forgetting old clients. Its frequent timers run only while there is work.
+class Maintenance {
+ public:
+  Maintenance(const ShardContext& context, CommandRunner& commands, StatusResolver& resolver,
+              const WatermarkClock& watermark_clock);
+
+  // Called after each log entry.
+  void Schedule();
+
+ private:
+  void Reclaim();
+  void Tick();
+  void AdvanceWatermark();
+
+  const ShardContext& context_;
+  CommandRunner& commands_;
+  StatusResolver& resolver_;
+  const WatermarkClock& watermark_clock_;
+  HintUpdater hint_updater_;
+  bool is_reclaiming_ = false;
+  uint64_t last_intent_id_at_tick_ = 0;
+  Timer reclaim_timer_;
+  Timer tick_timer_;
+  Timer watermark_timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "namespace/subtree_reader.h"
+#include "shard/transaction/command_runner.h"
+#include "shard/transaction/preparation.h"
+
+namespace ridgeway {
+
+// The source's side of one migration attempt, as the first phase of a transaction:
+//  1. The destination opens an import.
+//  2. A log entry proves that the source still owns the partition, and pins the tree. So a deposed
+//     leader, or an attempt that was delayed, never streams entries that the destination owns.
+//  3. The pinned entries stream to the destination, then the effects of later writes.
+//  4. A hold bars mutations. Once the partition's intents have drained, the last chunk prepares it.
+class Migration final : public Preparation {
+ public:
+  Migration(const ShardContext& context, const pb::Transaction& record, CommandRunner& commands,
+            DecideCallback decide);
+
+  // The buffer for the effects of the write that is being applied, or null before step 2.
+  std::string* GetEffectBuffer() { return reader_ ? &effects_ : nullptr; }
+
+  // Takes the next steps. Must be called between log entries, so that no chunk splits a rename.
+  void Advance();
+
+  // When the hold was applied, if it was.
+  std::optional<TimePoint> held_at() const { return held_at_; }
+
+ private:
+  void OnImportOpened(const pb::ShardReply& reply);
+  void StartCopy();
+  void StreamChunks();
+  void RequestHold();
+  void SendLastChunk(const Partition& partition);
+  void SendChunk(pb::ImportChunk chunk);
+  void CallWithChunk(pb::ShardRequest request);
+  void Fail(ErrorCode code, std::string_view cause);
+
+  CommandRunner& commands_;
+  const ShardId destination_;
+  uint64_t intent_id_ = 0;
+  std::optional<SubtreeReader> reader_;
+  std::string effects_;
+  std::deque<std::string> effect_chunks_;
+  uint64_t chunk_count_ = 0;
+  size_t unacknowledged_count_ = 0;
+  bool is_hold_requested_ = false;
+  std::optional<TimePoint> held_at_;
+  std::optional<pb::Decide> handover_;  // Set once the last chunk is sent.
+  Timer pacing_timer_;
+  Timer progress_timer_;
+  Timer hold_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,204 @@
+#include "shard/replica.h"
+
+#include "base/check.h"
+#include "shard/call_service.h"
+#include "shard/maintenance.h"
+#include "shard/serving/read_service.h"
+#include "shard/state/snapshot.h"
+
+namespace ridgeway {
+namespace {
+
+// The components that exist while the replica leads. Destroying them cancels their work.
+struct Leader {
+  Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
+         StatusResolver& resolver, const WatermarkClock& watermark_clock)
+      : conflicts(context),
+        commands(context, conflicts),
+        writes(context, responder, conflicts),
+        coordinator(context, commands, writes),
+        calls(context, read_barrier, commands, conflicts, coordinator),
+        maintenance(context, commands, resolver, watermark_clock) {}
+
+  ConflictQueue conflicts;
+  CommandRunner commands;
+  WriteService writes;
+  Coordinator coordinator;
+  CallService calls;
+  Maintenance maintenance;
+};
+
+}  // namespace
+
+struct Replica::Components {
+  Components(ShardId shard, const ReplicaContext& node, raft::Group& group)
+      : state(shard, node.hash_seed),
+        context{node, node.loop, group, state, metrics},
+        admission(node.loop),
+        responder(context, admission),
+        read_barrier(group),
+        resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
+        reads(context, responder, resolver),
+        watermark_clock(node.loop) {}
+
+  void ProposeResolve(pb::Resolve resolve) {
+    if (!leader || state.intents.FindByTransaction(resolve.transaction()).empty()) return;
+    pb::ShardCommand command;
+    *command.mutable_resolve() = std::move(resolve);
+    leader->commands.Run(command, nullptr);
+  }
+
+  void ApplyWriteBatch(ByteReader& reader) {
+    const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
+    while (!reader.empty()) {
+      std::string_view encoded = reader.remaining();
+      RIDGEWAY_CHECK(DecodeRequest(reader, request));
+      encoded.remove_suffix(reader.remaining().size());
+      ++metrics.applied_write_count;
+      const AppliedWrite applied = ApplyWrite(state, request, header);
+      if (!leader) continue;
+      leader->writes.OnWriteApplied(request, encoded, applied);
+      if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
+    }
+  }
+
+  void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
+    pb::ShardCommand command;
+    RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    CommandResult result = ApplyCommand(state, command);
+    if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
+    if (command.has_resolve() || command.has_decide()) {
+      reads.OnIntentsResolved();
+      if (leader) leader->conflicts.Poll();
+    }
+  }
+
+  ShardState state;
+  ReplicaMetrics metrics;
+  ShardContext context;
+  Admission admission;
+  Responder responder;
+  ReadBarrier read_barrier;
+  StatusResolver resolver;
+  ReadService reads;
+  WatermarkClock watermark_clock;
+  std::unique_ptr<Leader> leader;
+  Request request;
+};
+
+Replica::Replica(ShardId shard, const ReplicaContext& context, raft::Group& group)
+    : components_(std::make_unique<Components>(shard, context, group)) {}
+
+Replica::~Replica() = default;
+
+void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
+  Components& parts = *components_;
+  if (frame.empty() || frame.size() > kMaxRequestFrameBytes) {
+    ++parts.metrics.malformed_count;
+    return parts.responder.Send(origin, {},
+                                {.error = ErrorCode::kInvalidArgument,
+                                 .payload = "the request frame is empty or exceeds 65536 bytes"});
+  }
+  const Duration delay = parts.context.loop.Now() - arrival + parts.reads.GetBacklogDelay();
+  parts.admission.ObserveDelay(delay);
+  if (parts.admission.ShouldShed(delay)) {
+    parts.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
+  } else if (!IsWrite(static_cast<Operation>(frame[0]))) {
+    parts.reads.Enqueue(origin, frame, arrival);
+  } else if (parts.leader) {
+    parts.leader->writes.Enqueue(origin, frame, arrival);
+  } else {
+    parts.responder.RejectFrame(origin, frame, Disposition::kNotLeader);
+  }
+}
+
+void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
+  if (!components_->leader) return respond(Status(ErrorCode::kUnavailable, "not the leader"));
+  components_->leader->calls.HandleCall(request, std::move(respond));
+}
+
+pb::ShardSummary Replica::GetSummary() const {
+  const ShardState& state = components_->state;
+  pb::ShardSummary summary;
+  summary.set_entry_count(state.space.tree().entry_count());
+  summary.set_memory_bytes(state.space.tree().GetMemoryBytes());
+  summary.set_partition_count(state.space.partitions().size());
+  summary.set_route_version(state.space.version_clock());
+  *summary.mutable_counters() = state.counters;
+  summary.set_intent_count(state.intents.intents().size());
+  summary.set_transaction_count(state.transactions.size());
+  summary.set_can_import(state.CanImport());
+  summary.set_reclaiming(state.space.store().HasGarbage());
+  return summary;
+}
+
+std::vector<pb::Route> Replica::GetRoutes() const {
+  const Namespace& space = components_->state.space;
+  std::vector<pb::Route> routes;
+  for (const Partition* partition : space.partitions().FindBelow("/")) {
+    routes.push_back(partition->GetRoute(space.shard()));
+  }
+  return routes;
+}
+
+const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
+
+const ShardState& Replica::state() const { return components_->state; }
+
+void Replica::Apply(LogIndex /*index*/, std::string_view command) {
+  Components& parts = *components_;
+  const uint64_t version_clock = parts.state.space.version_clock();
+  ByteReader reader(command);
+  const auto kind = reader.ReadFixed<LogEntryKind>();
+  if (kind == LogEntryKind::kWriteBatch) {
+    parts.ApplyWriteBatch(reader);
+  } else {
+    RIDGEWAY_CHECK(kind == LogEntryKind::kCommand);
+    parts.ApplyShardCommand(command, reader.remaining());
+  }
+  if (parts.leader) {
+    parts.leader->coordinator.AdvanceMigrations();
+    parts.leader->maintenance.Schedule();
+  }
+  if (parts.state.space.version_clock() != version_clock) {
+    parts.context.node.on_routes_changed(parts.state.shard());
+  }
+}
+
+std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
+  return PinShardSnapshot(components_->state);
+}
+
+std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
+  return CreateShardLoader(components_->state, [&parts = *components_] {
+    parts.reads.OnIntentsResolved();
+    parts.context.node.on_routes_changed(parts.state.shard());
+  });
+}
+
+void Replica::OnLeadershipStarted() {
+  Components& parts = *components_;
+  parts.leader = std::make_unique<Leader>(parts.context, parts.responder, parts.read_barrier,
+                                          parts.resolver, parts.watermark_clock);
+  parts.state.space.SetEffectSink([&coordinator = parts.leader->coordinator](uint64_t number) {
+    return coordinator.GetEffectBuffer(number);
+  });
+}
+
+void Replica::OnLeadershipEnded() {
+  components_->state.space.SetEffectSink(nullptr);
+  components_->leader->writes.RejectAll();
+  components_->leader.reset();
+}
+
+void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
+  components_->reads.OnReadsConfirmed(ticket);
+  components_->read_barrier.Complete(ticket, /*confirmed=*/true);
+}
+
+void Replica::OnReadsFailed(raft::ReadTicket ticket) {
+  components_->reads.OnReadsFailed(ticket);
+  components_->read_barrier.Complete(ticket, /*confirmed=*/false);
+}
+
+}  // namespace ridgeway

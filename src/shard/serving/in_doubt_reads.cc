@@ -1,0 +1,84 @@
+#include "shard/serving/in_doubt_reads.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxReadCount = 4096;
+
+LockScope GetLockScope(Operation operation) {
+  if (operation == Operation::kLookup) return LockScope::kPath;
+  return operation == Operation::kList ? LockScope::kChildren : LockScope::kSubtree;
+}
+
+}  // namespace
+
+InDoubtReads::InDoubtReads(const ShardContext& context, StatusResolver& resolver,
+                           Responder& responder, RetryCallback retry)
+    : context_(context), resolver_(resolver), responder_(responder), retry_(std::move(retry)) {}
+
+std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_owned) const {
+  const ShardState& state = context_.state;
+  std::vector<uint64_t> intent_ids;
+  if (IsBugInjected("read_ignores_intents")) return intent_ids;
+  state.intents.VisitLocks(request.path, GetLockScope(request.operation),
+                           [&](const pb::Intent& intent) {
+                             // A local decision resolves the local intents in the same log entry.
+                             if (intent.transaction().coordinator() != state.shard()) {
+                               intent_ids.push_back(intent.id());
+                             }
+                           });
+  if (!is_owned) {
+    const uint64_t hash_seed = state.space.hash_seed();
+    if (const auto* import =
+            state.intents.FindPreparedImport(hash_seed, GetRouteKey(hash_seed, request))) {
+      intent_ids.push_back(import->id());
+    }
+  }
+  return intent_ids;
+}
+
+void InDoubtReads::Add(Read read) {
+  RIDGEWAY_COVER("shard.read_meets_intent");
+  // The client of a dropped read retransmits it.
+  while (!reads_.empty() && (reads_.size() >= kMaxReadCount ||
+                             reads_.begin()->second.read.deadline < context_.loop.Now())) {
+    reads_.erase(reads_.begin());
+  }
+  const uint64_t read_id = ++last_read_id_;
+  for (const uint64_t intent_id : read.intent_ids) {
+    resolver_.Query(context_.state.intents.intents().at(intent_id).transaction(),
+                    [this, read_id] { OnPending(read_id); });
+  }
+  const size_t intent_count = read.intent_ids.size();
+  reads_[read_id] = {std::move(read), intent_count};
+}
+
+void InDoubtReads::OnPending(uint64_t read_id) {
+  const auto found = reads_.find(read_id);
+  if (found == reads_.end() || --found->second.unconfirmed_count > 0) return;
+  RIDGEWAY_COVER("shard.read_before_pending_transaction");
+  responder_.SendEncoded(found->second.read.origin, found->second.read.reply);
+  reads_.erase(found);
+}
+
+void InDoubtReads::OnIntentsResolved() {
+  std::vector<Read> retried;
+  for (auto each = reads_.begin(); each != reads_.end();) {
+    Read& read = each->second.read;
+    if (std::ranges::all_of(read.intent_ids,
+                            [&](uint64_t id) { return context_.state.intents.Contains(id); })) {
+      ++each;
+    } else {
+      retried.push_back(std::move(read));
+      each = reads_.erase(each);
+    }
+  }
+  for (const Read& read : retried) retry_(read.origin, read.request, read.arrival);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "shard/serving/responder.h"
+#include "shard/transaction/status_resolver.h"
+
+namespace ridgeway {
+
+// Reads that met the intent of another shard's transaction.
+//
+// The reply is computed first, from the state before the transaction. It is sent only if the
+// coordinator afterwards reports the transaction as pending, which proves that the reply was right
+// when it was computed. Otherwise the read runs again once the intent is resolved.
+class InDoubtReads {
+ public:
+  // Serves an encoded request whose read confirmation is complete.
+  using RetryCallback =
+      absl::AnyInvocable<void(const ClientOrigin&, std::string_view request, TimePoint arrival)>;
+
+  struct Read {
+    ClientOrigin origin;
+    TimePoint arrival;
+    TimePoint deadline;
+    std::string request;
+    std::string reply;
+    std::vector<uint64_t> intent_ids;
+  };
+
+  InDoubtReads(const ShardContext& context, StatusResolver& resolver, Responder& responder,
+               RetryCallback retry);
+
+  // Returns the intents that could change the answer to `request`.
+  std::vector<uint64_t> FindIntents(const Request& request, bool is_owned) const;
+
+  void Add(Read read);
+
+  // Retries each read of which an intent is gone.
+  void OnIntentsResolved();
+
+ private:
+  struct WaitingRead {
+    Read read;
+    size_t unconfirmed_count = 0;
+  };
+
+  void OnPending(uint64_t read_id);
+
+  const ShardContext& context_;
+  StatusResolver& resolver_;
+  Responder& responder_;
+  RetryCallback retry_;
+  std::map<uint64_t, WaitingRead> reads_;
+  uint64_t last_read_id_ = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,200 @@
+#include "shard/serving/read_service.h"
+
+#include "namespace/operations/lookup.h"
+#include "namespace/operations/scan.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxFrameCount = 16384;
+constexpr size_t kMaxQueuedBytes = 8 << 20;
+constexpr size_t kMaxSpareBufferCount = 512;
+// In lookups: about 100 us, after which the other shards of the node get their turn.
+constexpr size_t kTurnCost = 128;
+constexpr size_t kScannedEntriesPerLookup = 8;
+
+TimePoint GetDeadline(TimePoint arrival, const Request& request) {
+  return arrival + std::chrono::milliseconds(request.timeout_ms);
+}
+
+}  // namespace
+
+ReadService::ReadService(const ShardContext& context, Responder& responder,
+                         StatusResolver& resolver)
+    : context_(context),
+      responder_(responder),
+      in_doubt_reads_(
+          context, resolver, responder,
+          [this](const ClientOrigin& origin, std::string_view bytes, TimePoint arrival) {
+            frames_.push_front(MakeFrame(origin, bytes, arrival));
+            frames_.front().confirmed_at = context_.loop.Now();
+            ++confirmed_count_;
+            ScheduleTurn(/*in_next_iteration=*/false);
+          }) {}
+
+ReadService::Frame ReadService::MakeFrame(const ClientOrigin& origin, std::string_view bytes,
+                                          TimePoint arrival) {
+  Frame frame{.origin = origin, .arrival = arrival};
+  if (!spare_buffers_.empty()) {
+    frame.bytes = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  frame.bytes.assign(bytes);
+  queued_bytes_ += bytes.size();
+  return frame;
+}
+
+void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
+  if (frames_.size() >= kMaxFrameCount || queued_bytes_ >= kMaxQueuedBytes) {
+    return responder_.RejectFrame(origin, frame, Disposition::kOverloaded);
+  }
+  frames_.push_back(MakeFrame(origin, frame, arrival));
+  frames_.back().ticket = context_.group.RequestRead();
+}
+
+Duration ReadService::GetBacklogDelay() const {
+  return confirmed_count_ == 0 ? Duration() : context_.loop.Now() - frames_.front().confirmed_at;
+}
+
+void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
+  const TimePoint now = context_.loop.Now();
+  while (confirmed_count_ < frames_.size() && frames_[confirmed_count_].ticket <= ticket) {
+    frames_[confirmed_count_++].confirmed_at = now;
+  }
+  ScheduleTurn(/*in_next_iteration=*/false);
+}
+
+void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
+  const auto first = frames_.begin() + static_cast<ptrdiff_t>(confirmed_count_);
+  auto last = first;
+  for (; last != frames_.end() && last->ticket <= ticket; ++last) {
+    responder_.RejectFrame(last->origin, last->bytes, Disposition::kNotLeader);
+    queued_bytes_ -= last->bytes.size();
+  }
+  frames_.erase(first, last);
+}
+
+void ReadService::ScheduleTurn(bool in_next_iteration) {
+  if (confirmed_count_ == 0 || std::exchange(is_turn_scheduled_, true)) return;
+  Task turn = guard_.Wrap([this] { RunTurn(); });
+  in_next_iteration ? context_.loop.Yield(std::move(turn)) : context_.loop.Defer(std::move(turn));
+}
+
+void ReadService::RunTurn() {
+  is_turn_scheduled_ = false;
+  for (size_t cost = 0; cost < kTurnCost && confirmed_count_ > 0;) cost += ServeBatch();
+  ScheduleTurn(/*in_next_iteration=*/true);
+}
+
+// Fills `batch_` from the confirmed frames. A scan ends the batch.
+size_t ReadService::DecodeBatch() {
+  const TimePoint now = context_.loop.Now();
+  size_t read_count = 0;
+  size_t frame_index = 0;
+  for (size_t attempt = 0; attempt < kBatchSize && frame_index < confirmed_count_; ++attempt) {
+    Frame& frame = frames_[frame_index];
+    const std::string_view input = std::string_view(frame.bytes).substr(frame.offset);
+    ByteReader reader(input);
+    Read& read = batch_[read_count];
+    const bool accepted =
+        responder_.AcceptRequest(frame.origin, /*is_write=*/false, reader, read.request);
+    read.frame = &frame;
+    read.encoded = input.substr(0, input.size() - reader.remaining().size());
+    frame.offset += read.encoded.size();
+    if (reader.empty()) ++frame_index;
+    if (!accepted || now > GetDeadline(frame.arrival, read.request)) continue;
+    ++read_count;
+    if (read.request.operation != Operation::kLookup) break;
+  }
+  return read_count;
+}
+
+size_t ReadService::ServeBatch() {
+  const Namespace& space = context_.state.space;
+  const std::span reads(batch_.data(), DecodeBatch());
+  std::array<EntryKey, kBatchSize> keys;
+  size_t key_count = 0;
+  for (Read& read : reads) {
+    read.needs_entry = read.request.operation == Operation::kLookup &&
+                       StartLookup(space, read.request.path, read.slot);
+    if (read.needs_entry) keys[key_count++] = read.slot.key;
+  }
+  if (key_count > 1) space.tree().Prefetch({keys.data(), key_count});
+
+  size_t cost = reads.size() + 1;
+  for (Read& read : reads) {
+    if (read.request.operation == Operation::kLookup) {
+      ServeLookup(read);
+    } else {
+      cost += ServeScan(read);
+    }
+  }
+  ReleaseServedFrames();
+  return cost;
+}
+
+void ReadService::ServeLookup(Read& read) {
+  ++context_.metrics.lookup_count;
+  EntrySlot& slot = read.slot;
+  if (read.needs_entry) context_.state.space.LoadEntry(slot);
+  if (!slot.exists) return Answer(read, slot.parent, {.error = slot.GetMissingError()});
+  payload_.clear();
+  AppendEntry(slot.entry.attributes, payload_);
+  Answer(read, slot.parent, {.entry = payload_});
+}
+
+size_t ReadService::ServeScan(const Read& read) {
+  ++context_.metrics.page_count;
+  const Namespace& space = context_.state.space;
+  const ScanCursor& cursor = read.request.cursor;
+  const Resolution resolution = space.Resolve({read.request.path, cursor.hash});
+  Reply reply{.error = resolution.error};
+  size_t visited_count = 0;
+  if (resolution.found()) {
+    if (cursor.directory_id != 0 && cursor.directory_id != resolution.directory_id) {
+      reply = {.error = ErrorCode::kNotFound,
+               .payload = "the directory was replaced while it was listed"};
+    } else {
+      payload_.clear();
+      visited_count = ScanPage(space.tree(), GetOwnedRange(resolution), resolution.directory_id,
+                               read.request, payload_);
+      reply.payload = payload_;
+    }
+  }
+  Answer(read, resolution, reply);
+  return visited_count / kScannedEntriesPerLookup;
+}
+
+void ReadService::Answer(const Read& read, const Resolution& resolution, Reply reply) {
+  if (!resolution.owned()) reply = {.disposition = Disposition::kNotOwner};
+  const Partition* partition = resolution.owned() ? resolution.partition : nullptr;
+  const ClientOrigin& origin = read.frame->origin;
+  std::vector<uint64_t> intent_ids;
+  if (!context_.state.intents.intents().empty()) {
+    intent_ids = in_doubt_reads_.FindIntents(read.request, resolution.owned());
+  }
+  if (intent_ids.empty()) return responder_.Send(origin, read.request, reply, partition);
+
+  InDoubtReads::Read in_doubt{.origin = origin,
+                              .arrival = read.frame->arrival,
+                              .deadline = GetDeadline(read.frame->arrival, read.request),
+                              .request = std::string(read.encoded),
+                              .intent_ids = std::move(intent_ids)};
+  responder_.EncodeReply(origin, read.request, reply, partition, in_doubt.reply);
+  in_doubt_reads_.Add(std::move(in_doubt));
+}
+
+void ReadService::ReleaseServedFrames() {
+  while (confirmed_count_ > 0 && frames_.front().offset == frames_.front().bytes.size()) {
+    std::string& bytes = frames_.front().bytes;
+    queued_bytes_ -= bytes.size();
+    if (spare_buffers_.size() < kMaxSpareBufferCount &&
+        bytes.capacity() <= 2 * kMaxDatagramFrameBytes) {
+      spare_buffers_.push_back(std::move(bytes));
+    }
+    frames_.pop_front();
+    --confirmed_count_;
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "shard/serving/in_doubt_reads.h"
+
+namespace ridgeway {
+
+// Serves lookups and scans on leaders and followers. A frame waits for a read confirmation that
+// started after its arrival; ownership and intents are checked after that wait.
+class ReadService {
+ public:
+  ReadService(const ShardContext& context, Responder& responder, StatusResolver& resolver);
+
+  void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+
+  void OnReadsConfirmed(raft::ReadTicket ticket);
+  void OnReadsFailed(raft::ReadTicket ticket);
+  void OnIntentsResolved() { in_doubt_reads_.OnIntentsResolved(); }
+
+  // How long confirmed frames have been waiting for a turn.
+  Duration GetBacklogDelay() const;
+
+ private:
+  // Lookups whose cache misses overlap.
+  static constexpr size_t kBatchSize = 16;
+
+  struct Frame {
+    ClientOrigin origin;
+    TimePoint arrival;
+    TimePoint confirmed_at;
+    raft::ReadTicket ticket = 0;
+    std::string bytes;
+    size_t offset = 0;  // Of the first request that is not served.
+  };
+
+  struct Read {
+    const Frame* frame = nullptr;
+    std::string_view encoded;
+    Request request;
+    EntrySlot slot;
+    bool needs_entry = false;
+  };
+
+  Frame MakeFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
+  void ScheduleTurn(bool in_next_iteration);
+  void RunTurn();
+
+  // Each returns its cost in lookups.
+  size_t ServeBatch();
+  size_t ServeScan(const Read& read);
+
+  size_t DecodeBatch();
+  void ServeLookup(Read& read);
+  void Answer(const Read& read, const Resolution& resolution, Reply reply);
+  void ReleaseServedFrames();
+
+  const ShardContext& context_;
+  Responder& responder_;
+  InDoubtReads in_doubt_reads_;
+
+  std::deque<Frame> frames_;  // The confirmed ones come first.
+  size_t confirmed_count_ = 0;
+  size_t queued_bytes_ = 0;
+  std::vector<std::string> spare_buffers_;
+  bool is_turn_scheduled_ = false;
+
+  std::array<Read, kBatchSize> batch_;
+  std::string payload_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

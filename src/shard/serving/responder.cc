@@ -1,0 +1,132 @@
+#include "shard/serving/responder.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+#include "shard/serving/redirect.h"
+
+namespace ridgeway {
+namespace {
+
+// A frame ends before the reply that would pass this size. A route correction may come on top.
+constexpr size_t kTargetFrameBytes = 16 << 10;
+
+Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
+                 Access access) {
+  if (path.size() > max_bytes || !IsCanonicalPath(path)) {
+    const Result<std::string> normalized = NormalizePath(path);
+    if (!normalized.ok()) return normalized.status();
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("path {} is not in canonical form", QuoteText(path)));
+  }
+  if (principal.Permits(path, access)) return {};
+  return Status(ErrorCode::kPermissionDenied,
+                fmt::format("credential {} has no {} access to this path",
+                            QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
+}
+
+Status CheckRequest(const Principal& principal, const Request& request) {
+  const bool is_scan =
+      request.operation == Operation::kList || request.operation == Operation::kWalk;
+  const Access access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
+  Status status =
+      CheckPath(principal, request.path, is_scan ? kMaxScanPathBytes : kMaxPathBytes, access);
+  if (!status.ok() || request.operation != Operation::kRename) return status;
+  return CheckPath(principal, request.destination, kMaxPathBytes, access);
+}
+
+}  // namespace
+
+std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
+                                    Disposition disposition, const Partition* partition) const {
+  const Namespace& space = context_.state.space;
+  pb::RouteUpdate update;
+  if (partition != nullptr) {
+    *update.add_shard_routes() = partition->GetRoute(space.shard());
+  } else if (disposition == Disposition::kNotOwner) {
+    ++context_.metrics.redirect_count;
+    const RouteKey key = GetRouteKey(space.hash_seed(), request);
+    AddRedirectRoutes(space, key, request.route, *update.mutable_shard_routes());
+    context_.node.cluster.AddRoutes(key, *origin.principal, update);
+  }
+  context_.node.cluster.AddLocations(space.shard(), update);
+  return update.SerializeAsString();
+}
+
+void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
+                            const Partition* partition, std::string& output) {
+  reply.request_id = request.request_id;
+  reply.busy = admission_.IsBusy();
+  if (reply.disposition == Disposition::kOverloaded) {
+    ++context_.metrics.shed_count;
+    reply.retry_after_us = admission_.DrawRetryAfterUs();
+  }
+  if (partition != nullptr && partition->directory_id == request.route.directory_id &&
+      partition->version == request.route.version) {
+    partition = nullptr;
+  }
+  std::string routes;
+  if (partition != nullptr || reply.disposition == Disposition::kNotOwner ||
+      reply.disposition == Disposition::kNotLeader || reply.disposition == Disposition::kExpired) {
+    routes = EncodeRoutes(origin, request, reply.disposition, partition);
+    reply.routes = routes;
+  }
+  AppendReply(reply, output);
+}
+
+void Responder::Send(const ClientOrigin& origin, const Request& request, const Reply& reply,
+                     const Partition* partition) {
+  StartReply(origin, reply.entry.size() + reply.payload.size());
+  EncodeReply(origin, request, reply, partition, frame_);
+}
+
+void Responder::SendEncoded(const ClientOrigin& origin, std::string_view reply) {
+  StartReply(origin, reply.size());
+  frame_.append(reply);
+}
+
+void Responder::SendError(const ClientOrigin& origin, const Request& request, const Status& error) {
+  Send(origin, request, {.error = error.code(), .payload = error.message()});
+}
+
+void Responder::RejectFrame(const ClientOrigin& origin, std::string_view frame,
+                            Disposition disposition) {
+  Request request;
+  for (ByteReader reader(frame); !reader.empty() && DecodeRequest(reader, request);) {
+    Send(origin, request, {.disposition = disposition});
+  }
+}
+
+bool Responder::AcceptRequest(const ClientOrigin& origin, bool is_write, ByteReader& reader,
+                              Request& request) {
+  if (!DecodeRequest(reader, request) || IsWrite(request.operation) != is_write ||
+      request.operation == Operation::kControl) {
+    ++context_.metrics.malformed_count;
+    reader.Fail();
+    SendError(origin, request,
+              Status(ErrorCode::kInvalidArgument,
+                     "the frame has a truncated request, an unknown operation, or both reads and "
+                     "writes"));
+    return false;
+  }
+  const Status status = CheckRequest(*origin.principal, request);
+  if (!status.ok()) SendError(origin, request, status);
+  return status.ok();
+}
+
+void Responder::StartReply(const ClientOrigin& origin, size_t reply_bytes) {
+  if (frame_.size() + reply_bytes > kTargetFrameBytes || !(origin == origin_)) Flush();
+  origin_ = origin;
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  context_.loop.Defer(guard_.Wrap([this] {
+    is_flush_scheduled_ = false;
+    Flush();
+  }));
+}
+
+void Responder::Flush() {
+  if (!frame_.empty()) context_.node.client_port.Send(origin_, frame_);
+  frame_.clear();
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,124 @@
+#include "shard/serving/write_service.h"
+
+#include "base/check.h"
+#include "base/coverage.h"
+
+namespace ridgeway {
+namespace {
+
+// One log entry is applied without a break, so its size bounds a turn: about 100 writes.
+constexpr size_t kTargetBatchBytes = 12 << 10;
+// About 50 ms of work. Beyond it a queue adds delay and no throughput.
+constexpr size_t kMaxUnappliedBytes = 4 << 20;
+constexpr size_t kMaxTransactionCount = 1024;
+constexpr Duration kMaxParkTime = 400ms;
+// The retry table keeps a client until its newest write is old, so that time must be plausible.
+constexpr std::chrono::microseconds kMaxClockLead = 24h;
+
+}  // namespace
+
+bool WriteService::IsOverloaded(const Request& request) const {
+  return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes ||
+         (request.operation >= Operation::kRmdir &&
+          context_.state.transactions.size() >= kMaxTransactionCount);
+}
+
+void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
+  const Duration delay = context_.loop.Now() - arrival;
+  const int64_t max_issued_at_us = context_.loop.GetWallTimeNs() / 1000 + kMaxClockLead.count();
+  for (ByteReader reader(frame); !reader.empty();) {
+    std::string_view encoded = reader.remaining();
+    if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
+    encoded.remove_suffix(reader.remaining().size());
+    ++context_.metrics.write_count;
+    const Waiter waiter{origin, request_.request_id};
+    if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
+    if (request_.write_id.issued_at_us > max_issued_at_us) {
+      Answer(waiter, {Disposition::kExpired});
+    } else if (IsOverloaded(request_)) {
+      Answer(waiter, {Disposition::kOverloaded});
+    } else if (request_.operation == Operation::kRename && conflicts_.IsBarred(request_.path)) {
+      Park(waiter, encoded, std::nullopt, request_.path);
+    } else {
+      Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+    }
+  }
+}
+
+void WriteService::Propose(const Waiter& waiter, std::string_view encoded,
+                           bool refuse_on_conflict) {
+  if (batch_.size() >= kTargetBatchBytes || refuse_on_conflict != batch_refuses_on_conflict_) {
+    FlushBatch();
+  }
+  if (batch_.empty()) {
+    batch_refuses_on_conflict_ = refuse_on_conflict;
+    AppendFixed(LogEntryKind::kWriteBatch, batch_);
+    WriteBatchHeader{{context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
+                     refuse_on_conflict}
+        .AppendTo(batch_);
+  }
+  batch_.append(encoded);
+  proposed_.push_back(waiter);
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  context_.loop.Defer(guard_.Wrap([this] {
+    is_flush_scheduled_ = false;
+    FlushBatch();
+  }));
+}
+
+void WriteService::FlushBatch() {
+  // A refused proposal means that the leadership is ending, and RejectAll follows.
+  if (!batch_.empty()) context_.group.Propose(batch_);
+  batch_.clear();
+}
+
+void WriteService::OnWriteApplied(const Request& request, std::string_view encoded,
+                                  const AppliedWrite& applied) {
+  RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().request_id == request.request_id);
+  const Waiter& waiter = proposed_.front();
+  if (applied.result != nullptr) {
+    const WriteResult& result = *applied.result;
+    responder_.Send(
+        waiter.origin, request,
+        {.disposition = result.disposition, .error = result.error, .entry = result.entry},
+        applied.partition);
+  } else if (applied.conflict) {
+    RIDGEWAY_COVER("shard.write_parked");
+    Park(waiter, encoded, applied.conflict, request.path);
+  } else {
+    in_transaction_[applied.transaction] = waiter;
+  }
+  proposed_.pop_front();
+}
+
+void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
+                        std::string_view path) {
+  if (waiter.park_deadline == TimePoint()) {
+    waiter.park_deadline = context_.loop.Now() + kMaxParkTime;
+  }
+  auto resume = [this, waiter, encoded = std::string(encoded)](bool timed_out) {
+    Propose(waiter, encoded, /*refuse_on_conflict=*/timed_out);
+  };
+  if (conflict) {
+    conflicts_.Wait(std::move(*conflict), waiter.park_deadline, std::move(resume));
+  } else {
+    conflicts_.WaitForBarrier(path, waiter.park_deadline, std::move(resume));
+  }
+}
+
+void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
+  if (const auto node = in_transaction_.extract(number)) Answer(node.mapped(), result);
+}
+
+void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {
+  responder_.Send(
+      waiter.origin, {.request_id = waiter.request_id},
+      {.disposition = result.disposition, .error = result.error, .entry = result.entry});
+}
+
+void WriteService::RejectAll() {
+  for (const Waiter& waiter : proposed_) Answer(waiter, {Disposition::kNotLeader});
+  for (const auto& [number, waiter] : in_transaction_) Answer(waiter, {Disposition::kNotLeader});
+}
+
+}  // namespace ridgeway

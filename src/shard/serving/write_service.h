@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "shard/serving/responder.h"
+#include "shard/state/apply_write.h"
+#include "shard/transaction/conflict_queue.h"
+
+namespace ridgeway {
+
+// The leader's side of client writes: it proposes them in batches, answers them when they are
+// applied, and parks those that meet a lock.
+class WriteService {
+ public:
+  WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts)
+      : context_(context), responder_(responder), conflicts_(conflicts) {}
+
+  void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+
+  // Called for each applied write. They come in proposal order, since every entry that a leader
+  // applies is its own.
+  void OnWriteApplied(const Request& request, std::string_view encoded,
+                      const AppliedWrite& applied);
+
+  void OnTransactionDecided(uint64_t number, const WriteResult& result);
+
+  // Tells the clients of all unanswered writes to find the new leader.
+  void RejectAll();
+
+ private:
+  struct Waiter {
+    ClientOrigin origin;
+    uint64_t request_id = 0;
+    TimePoint park_deadline;  // Set when the write is first parked.
+  };
+
+  bool IsOverloaded(const Request& request) const;
+  void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict);
+  void FlushBatch();
+  void Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
+            std::string_view path);
+  void Answer(const Waiter& waiter, const WriteResult& result);
+
+  const ShardContext& context_;
+  Responder& responder_;
+  ConflictQueue& conflicts_;
+  Request request_;
+  std::string batch_;
+  bool batch_refuses_on_conflict_ = false;
+  bool is_flush_scheduled_ = false;
+  std::deque<Waiter> proposed_;
+  std::map<uint64_t, Waiter> in_transaction_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

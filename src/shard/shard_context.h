@@ -1,0 +1,18 @@
+#pragma once
+
+#include "raft/group.h"
+#include "shard/replica_context.h"
+#include "shard/state/shard_state.h"
+
+namespace ridgeway {
+
+// What the components of one replica share. They read the state; only the log changes it.
+struct ShardContext {
+  const ReplicaContext& node;
+  EventLoop& loop;
+  raft::Group& group;
+  const ShardState& state;
+  ReplicaMetrics& metrics;
+};
+
+}  // namespace ridgeway

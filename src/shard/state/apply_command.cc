@@ -1,0 +1,82 @@
+#include "shard/state/apply_command.h"
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+CommandResult ApplyExportStep(ShardState& state, uint64_t number, bool hold) {
+  Partition* partition = state.FindExportedPartition(number);
+  if (partition == nullptr) return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  partition->outgoing.held = hold;
+  return {};
+}
+
+}  // namespace
+
+CommandResult CommandResult::FromOutcome(pb::ShardReply::Outcome outcome,
+                                         std::string_view message) {
+  CommandResult result;
+  result.reply.set_outcome(outcome);
+  result.reply.set_message(std::string(message));
+  return result;
+}
+
+CommandResult CommandResult::FromError(ErrorCode error, std::string_view message) {
+  CommandResult result = FromOutcome(pb::ShardReply::FAILED, message);
+  result.reply.set_error(static_cast<uint32_t>(error));
+  return result;
+}
+
+CommandResult CommandResult::FromConflict(Conflict conflict) {
+  CommandResult result =
+      FromOutcome(pb::ShardReply::CONFLICT, "a transaction or a migration locks the path");
+  result.conflict = std::move(conflict);
+  return result;
+}
+
+CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
+  switch (command.kind_case()) {
+    case pb::ShardCommand::kPrepare:
+      return ApplyPrepare(state, command.prepare());
+    case pb::ShardCommand::kImportChunk:
+      return ApplyImportChunk(state, command.import_chunk());
+    case pb::ShardCommand::kResolve:
+      ApplyResolve(state, command.resolve());
+      break;
+    case pb::ShardCommand::kDecide:
+      return ApplyDecide(state, command.decide());
+    case pb::ShardCommand::kFinish:
+      ApplyFinish(state, command.finish());
+      break;
+    case pb::ShardCommand::kBeginExport:
+      return ApplyBeginExport(state, command.begin_export());
+    case pb::ShardCommand::kStartCopy:
+      return ApplyExportStep(state, command.start_copy(), /*hold=*/false);
+    case pb::ShardCommand::kHoldExport:
+      return ApplyExportStep(state, command.hold_export(), /*hold=*/true);
+    case pb::ShardCommand::kSplit:
+      return ApplySplit(state, command.split());
+    case pb::ShardCommand::kMerge:
+      return ApplyMerge(state, command.merge());
+    case pb::ShardCommand::kUpdateHints:
+      return ApplyUpdateHints(state, command.update_hints());
+    case pb::ShardCommand::kDropForwarding: {
+      const pb::Route& route = command.drop_forwarding();
+      state.space.RemoveForwarding(route.directory_id(), GetRange(route), route.version());
+      break;
+    }
+    case pb::ShardCommand::kReclaimEntryCount:
+      state.space.store().Reclaim(command.reclaim_entry_count());
+      break;
+    case pb::ShardCommand::kWatermarkUs:
+      state.retries.AdvanceWatermark(command.watermark_us());
+      break;
+    case pb::ShardCommand::KIND_NOT_SET:
+      // Skipping a command of a later release would make this replica diverge.
+      RIDGEWAY_CHECK(command.kind_case() != pb::ShardCommand::KIND_NOT_SET);
+  }
+  return {};
+}
+
+}  // namespace ridgeway

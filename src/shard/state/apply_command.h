@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "shard/state/conflict.h"
+
+namespace ridgeway {
+
+struct CommandResult {
+  pb::ShardReply reply;
+  std::optional<Conflict> conflict;  // Set with some replies whose outcome is CONFLICT.
+
+  static CommandResult FromOutcome(pb::ShardReply::Outcome outcome, std::string_view message = {});
+  static CommandResult FromError(ErrorCode error, std::string_view message = {});
+  static CommandResult FromConflict(Conflict conflict);
+};
+
+CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command);
+
+// participant.cc
+CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent);
+CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk);
+// Adds the partitions at or below `prefix`, their boundaries, and all forwarding records.
+void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply);
+void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, RouteList& routes);
+
+// resolution.cc
+void ApplyResolve(ShardState& state, const pb::Resolve& resolve);
+
+// decision.cc. ApplyDecide replies OK if the transaction is committed.
+CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& request);
+CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide);
+void ApplyFinish(ShardState& state, const pb::Finish& finish);
+WriteResult GetWriteResult(const pb::Decide& decide);
+
+// partition_commands.cc
+CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
+CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request);
+CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update);
+
+}  // namespace ridgeway

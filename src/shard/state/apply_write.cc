@@ -1,0 +1,92 @@
+#include "shard/state/apply_write.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway {
+namespace {
+
+const WriteResult kExpiredResult{Disposition::kExpired};
+const WriteResult kOutsideWindowResult{Disposition::kOverloaded};
+
+std::optional<Conflict> CheckLocks(const ShardState& state, const Request& request) {
+  if (!state.intents.has_locks() || IsBugInjected("skip_prefix_lock")) return std::nullopt;
+  switch (request.operation) {
+    case Operation::kRename:
+      if (auto conflict = FindLockConflict(state, request.destination, LockScope::kSubtree)) {
+        return conflict;
+      }
+      [[fallthrough]];
+    case Operation::kRmdir:
+    case Operation::kRemoveTree:
+      return FindLockConflict(state, request.path, LockScope::kSubtree);
+    default:
+      return FindLockConflict(state, request.path, LockScope::kPath);
+  }
+}
+
+std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& request,
+                                     const WriteOutcome& outcome) {
+  if (outcome.kind == WriteOutcome::Kind::kHeld) return FindHoldConflict(*outcome.partition);
+  if (outcome.result.disposition != Disposition::kNotOwner) return std::nullopt;
+  // The source of a migration redirects before the destination has activated the partition.
+  const uint64_t hash_seed = state.space.hash_seed();
+  const pb::Intent* import =
+      state.intents.FindPreparedImport(hash_seed, GetRouteKey(hash_seed, request));
+  if (import == nullptr) return std::nullopt;
+  RIDGEWAY_COVER("shard.write_waits_for_activation");
+  return ImportConflict{import->id()};
+}
+
+uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
+  pb::Transaction& transaction = state.BeginTransaction(request.write_id.issued_at_us);
+  transaction.mutable_write()->set_client_high(request.write_id.client.high);
+  transaction.mutable_write()->set_client_low(request.write_id.client.low);
+  transaction.mutable_write()->set_sequence(request.write_id.sequence);
+  pb::Intent intent;
+  *intent.mutable_transaction() = transaction.id();
+  intent.mutable_source()->set_path(std::string(request.path));
+  state.AddIntent(std::move(intent));
+  return transaction.id().number();
+}
+
+}  // namespace
+
+AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header) {
+  const WriteId& id = request.write_id;
+  RetryTable::Client& client = state.retries.Observe(id);
+  const RetryTable::Record* record = client.Find(id.sequence);
+  if (record != nullptr && !IsBugInjected("drop_retry_table")) {
+    RIDGEWAY_COVER("shard.duplicate_write");
+    if (record->transaction != 0) return {.transaction = record->transaction};
+    return {.result = &record->result};
+  }
+  if (state.retries.IsExpired(client, id)) {
+    RIDGEWAY_COVER("shard.expired_write");
+    return {.result = &kExpiredResult};
+  }
+  if (id.sequence - client.lowest_sequence >= RetryTable::kSequenceWindow) {
+    return {.result = &kOutsideWindowResult};
+  }
+
+  WriteOutcome outcome;
+  std::optional<Conflict> conflict = CheckLocks(state, request);
+  if (!conflict) {
+    outcome = state.executor.Execute(request, header.environment);
+    conflict = CheckOutcome(state, request, outcome);
+  }
+  if (conflict) {
+    if (!header.refuse_on_conflict) return {.conflict = std::move(conflict)};
+    RIDGEWAY_COVER("shard.write_refused_after_wait");
+    outcome = {.result = {Disposition::kRefused}};
+  }
+  if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
+    const uint64_t transaction = BeginWriteTransaction(state, request);
+    client.Insert({id.sequence, transaction});
+    return {.transaction = transaction, .began_transaction = true};
+  }
+  return {.result = &client.Insert({id.sequence, 0, std::move(outcome.result)}).result,
+          .partition = outcome.partition};
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/state/conflict.h"
+#include "shard/state/log_entry.h"
+
+namespace ridgeway {
+
+// Exactly one of `result`, `transaction` and `conflict` is set. The pointers are valid until the
+// state changes.
+struct AppliedWrite {
+  const WriteResult* result = nullptr;
+  const Partition* partition = nullptr;  // The serving partition, if `result` is new.
+  uint64_t transaction = 0;
+  bool began_transaction = false;
+  std::optional<Conflict> conflict;
+};
+
+// Applies a client's write at most once. A retry gets the first attempt's result.
+AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header);
+
+}  // namespace ridgeway

@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "shard/state/apply_command.h"
+
+// The coordinator's record, from begin to finish.
+namespace ridgeway {
+namespace {
+
+void CountWritePause(pb::ShardCounters& counters, uint64_t pause_us) {
+  counters.set_max_write_pause_us(std::max(counters.max_write_pause_us(), pause_us));
+  counters.set_total_write_pause_us(counters.total_write_pause_us() + pause_us);
+}
+
+// Returns true if the handover committed.
+bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::Decide& decide) {
+  Partition* partition = state.FindExportedPartition(decide.number());
+  if (!decide.commit() || partition == nullptr || !partition->outgoing.held ||
+      partition->version != decide.partition_version() ||
+      partition->outgoing.effect_count != decide.effect_count() || state.HasIntentOn(*partition)) {
+    if (partition != nullptr) partition->outgoing = {};
+    state.counters.set_aborted_migrations(state.counters.aborted_migrations() + 1);
+    CountWritePause(state.counters, decide.write_pause_us());
+    return false;
+  }
+  const Partition moved = state.space.ExtractPartition(*partition);
+  state.space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
+  state.space.forwardings()[moved.directory_id].Assign(
+      {moved.range, migration.shard(), moved.version + 1});
+  state.counters.set_migrations(state.counters.migrations() + 1);
+  return true;
+}
+
+bool DecideWrite(ShardState& state, const pb::ClientWrite& write, const pb::Decide& decide) {
+  state.retries.FinishTransaction({write.client_high(), write.client_low()}, write.sequence(),
+                                  GetWriteResult(decide));
+  if (decide.commit()) {
+    state.counters.set_committed_transactions(state.counters.committed_transactions() + 1);
+  } else {
+    state.counters.set_aborted_transactions(state.counters.aborted_transactions() + 1);
+  }
+  return decide.commit();
+}
+
+}  // namespace
+
+WriteResult GetWriteResult(const pb::Decide& decide) {
+  if (decide.refused()) return {Disposition::kRefused};
+  return {Disposition::kAnswered, static_cast<ErrorCode>(decide.error()), decide.entry()};
+}
+
+CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& request) {
+  Partition* partition =
+      state.space.partitions().FindByDirectory(request.directory_id(), request.first_hash());
+  if (partition == nullptr ||
+      partition->range != HashRange{request.first_hash(), request.last_hash()}) {
+    return CommandResult::FromOutcome(
+        pb::ShardReply::NOT_OWNER,
+        fmt::format("shard {} has no partition of directory {} with hashes {} to {}", state.shard(),
+                    request.directory_id(), request.first_hash(), request.last_hash()));
+  }
+  CommandResult result;
+  *result.reply.add_routes() = partition->GetRoute(request.destination());
+  if (request.destination() == state.shard()) return result;
+  if (partition->outgoing.transaction == 0) {
+    pb::Transaction& transaction = state.BeginTransaction(0);
+    *transaction.mutable_migration() = result.reply.routes(0);
+    partition->outgoing = {.transaction = transaction.id().number()};
+  } else if (state.transactions.at(partition->outgoing.transaction).migration().shard() !=
+             request.destination()) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                      "the partition is migrating to another shard");
+  }
+  result.reply.set_id(partition->outgoing.transaction);
+  return result;
+}
+
+CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide) {
+  const auto found = state.transactions.find(decide.number());
+  if (found == state.transactions.end()) return CommandResult::FromOutcome(pb::ShardReply::FAILED);
+  pb::Transaction& transaction = found->second;
+  if (transaction.committed()) return {};
+
+  const bool committed = transaction.has_migration()
+                             ? DecideMigration(state, transaction.migration(), decide)
+                             : DecideWrite(state, transaction.write(), decide);
+  pb::Resolve local;
+  *local.mutable_transaction() = transaction.id();
+  if (committed) {
+    transaction.set_committed(true);
+    for (const pb::Participant& participant : decide.participants()) {
+      if (participant.shard() == state.shard()) {
+        *local.mutable_committed_intent_ids() = participant.intent_ids();
+      } else {
+        *transaction.add_participants() = participant;
+      }
+    }
+  }
+  ApplyResolve(state, local);
+  if (transaction.participants().empty()) state.transactions.erase(found);
+  return CommandResult::FromOutcome(committed ? pb::ShardReply::OK : pb::ShardReply::FAILED);
+}
+
+void ApplyFinish(ShardState& state, const pb::Finish& finish) {
+  for (const uint64_t number : finish.numbers()) state.transactions.erase(number);
+  CountWritePause(state.counters, finish.write_pause_us());
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "protocol/frame.h"
+#include "protocol/transaction.pb.h"
+
+namespace ridgeway {
+
+// Which locks concern an operation on a path. A lock covers its path and all that is below it.
+enum class LockScope : uint8_t {
+  kPath,      // Locks that cover the path.
+  kChildren,  // Also locks on its children.
+  kSubtree,   // Also all locks below it.
+};
+
+inline bool IsSameTransaction(const pb::TransactionId& left, const pb::TransactionId& right) {
+  return left.number() == right.number() && left.coordinator() == right.coordinator();
+}
+
+// The total order of wait-die.
+bool IsOlder(const pb::TransactionId& left, const pb::TransactionId& right);
+
+// The unresolved intents of one shard, and the path locks that they hold.
+class IntentTable {
+ public:
+  const std::map<uint64_t, pb::Intent>& intents() const { return intents_; }
+  bool has_locks() const { return !locks_.empty(); }
+  bool Contains(uint64_t id) const { return intents_.contains(id); }
+
+  // The only import. Its chunks modify it in place; it holds no lock.
+  pb::Intent* import() const { return import_; }
+
+  const pb::Intent& Add(pb::Intent intent);
+  pb::Intent Remove(uint64_t id);
+
+  std::vector<const pb::Intent*> FindByTransaction(const pb::TransactionId& transaction) const;
+
+  // Visits the holder of each lock within `scope` of `path`.
+  void VisitLocks(std::string_view path, LockScope scope,
+                  absl::FunctionRef<void(const pb::Intent&)> visitor) const;
+
+  // Returns the oldest holder of a lock within `scope` of `path`, ignoring the transaction `own`.
+  const pb::Intent* FindConflict(std::string_view path, LockScope scope,
+                                 const pb::TransactionId& own) const;
+
+  // Returns the import if it is prepared and will serve `key` once it commits.
+  const pb::Intent* FindPreparedImport(uint64_t hash_seed, const RouteKey& key) const;
+
+ private:
+  struct Lock {
+    std::string_view path;  // Points into `holder`.
+    const pb::Intent* holder = nullptr;
+  };
+
+  std::map<uint64_t, pb::Intent> intents_;
+  // Intents last a few commits and admission bounds their number, so a scan beats an index.
+  std::vector<Lock> locks_;
+  pb::Intent* import_ = nullptr;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "base/coding.h"
+#include "namespace/operations/write_executor.h"
+
+// A shard's log entry starts with a LogEntryKind. A pb::ShardCommand follows kCommand. A
+// WriteBatchHeader and the clients' encoded requests follow kWriteBatch.
+namespace ridgeway {
+
+// A new encoding takes a new value.
+enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
+
+struct WriteBatchHeader {
+  WriteEnvironment environment;
+  bool refuse_on_conflict = false;  // The writes have waited too long.
+
+  void AppendTo(std::string& entry) const {
+    AppendFixed(environment.wall_time_ns, entry);
+    AppendVarint(environment.space_exhausted ? 1 : 0, entry);
+    AppendVarint(refuse_on_conflict ? 1 : 0, entry);
+  }
+
+  static WriteBatchHeader Decode(ByteReader& reader) {
+    return {{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0}, reader.ReadVarint() != 0};
+  }
+};
+
+}  // namespace ridgeway

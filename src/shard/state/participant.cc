@@ -1,0 +1,169 @@
+#include "base/check.h"
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "base/path.h"
+#include "namespace/effects.h"
+#include "namespace/moved_entries.h"
+#include "shard/state/apply_command.h"
+
+// The prepare step of each kind of intent. A repeated prepare returns the existing intent.
+namespace ridgeway {
+namespace {
+
+const pb::Intent* FindSameIntent(const ShardState& state, const pb::Intent& intent) {
+  for (const pb::Intent* existing : state.intents.FindByTransaction(intent.transaction())) {
+    if (existing->kind_case() == intent.kind_case() &&
+        existing->subtree().action() == intent.subtree().action()) {
+      return existing;
+    }
+  }
+  return nullptr;
+}
+
+CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent, bool is_new) {
+  const pb::DestinationIntent& destination = intent.destination();
+  if (auto conflict =
+          FindLockConflict(state, destination.path(), LockScope::kSubtree, intent.transaction())) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  EntrySlot slot;
+  state.space.FindEntry(destination.path(), slot);
+  if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
+  if (auto conflict = FindHoldConflict(*slot.parent.partition); conflict && is_new) {
+    RIDGEWAY_COVER("shard.prepare_meets_hold");
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+
+  std::optional<EntryType> source_type;
+  if (!destination.entries().empty()) {
+    source_type = GetMovedEntry(destination.entries()).attributes.type;
+  }
+  const ErrorCode error =
+      CheckRename(state.space, destination.source_path(), source_type, slot, destination.replace());
+  if (error != ErrorCode::kOk) return CommandResult::FromError(error);
+
+  CommandResult result;
+  if (slot.exists) AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry());
+  if (slot.is_delegated()) {
+    RIDGEWAY_COVER("shard.rename_replaces_delegated_directory");
+    AppendDirectoryRoutes(slot.entry.attributes.id,
+                          slot.parent.partition->GetBoundary(slot.path).hints,
+                          *result.reply.mutable_boundary_hints());
+  }
+  return result;
+}
+
+std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::Intent& intent) {
+  const pb::SubtreeIntent& subtree = intent.subtree();
+  for (const std::string* path : {&subtree.prefix(), &subtree.new_prefix()}) {
+    if (path->empty()) continue;
+    if (auto conflict = FindLockConflict(state, *path, LockScope::kSubtree, intent.transaction())) {
+      return conflict;
+    }
+  }
+  for (const Partition* partition : state.space.partitions().FindBelow(subtree.prefix())) {
+    if (auto conflict = FindHoldConflict(*partition)) return conflict;
+  }
+  const pb::Intent* import = state.intents.import();
+  if (import != nullptr && import->staged().has_prepared() &&
+      HasPathPrefix(import->staged().prepared().route().prefix(), subtree.prefix())) {
+    RIDGEWAY_COVER("shard.subtree_meets_prepared_import");
+    return ImportConflict{import->id()};
+  }
+  return std::nullopt;
+}
+
+CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bool is_new) {
+  if (auto conflict = is_new ? FindSubtreeConflict(state, intent) : std::nullopt) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  const pb::SubtreeIntent& subtree = intent.subtree();
+  if (subtree.action() == pb::SubtreeIntent::DESTROY_IF_EMPTY &&
+      !IsBugInjected("skip_fragment_empty_check")) {
+    for (const Partition* partition : state.space.partitions().FindBelow(subtree.prefix())) {
+      if (!state.space.store().IsEmpty({partition->directory_key, partition->range})) {
+        return CommandResult::FromError(ErrorCode::kNotEmpty);
+      }
+    }
+  }
+  CommandResult result;
+  DescribeSubtree(state.space, subtree.prefix(), result.reply);
+  return result;
+}
+
+CommandResult CheckImport(const ShardState& state, bool is_new) {
+  if (!is_new || state.CanImport()) return {};
+  return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                    "the destination is busy with another migration");
+}
+
+}  // namespace
+
+void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, RouteList& routes) {
+  for (const Fragment& fragment : fragments.fragments()) {
+    pb::Route& route = *routes.Add();
+    route.set_directory_id(directory_id);
+    SetFragment(fragment, route);
+  }
+}
+
+void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply) {
+  for (const Partition* partition : space.partitions().FindBelow(prefix)) {
+    *reply.add_routes() = partition->GetRoute(space.shard());
+    for (const auto& [relative_path, boundary] : partition->boundaries) {
+      AppendDirectoryRoutes(boundary.directory_id, boundary.hints, *reply.mutable_boundary_hints());
+    }
+  }
+  for (const auto& [directory_id, forwarding] : space.forwardings()) {
+    AppendDirectoryRoutes(directory_id, forwarding, *reply.mutable_forwardings());
+  }
+}
+
+CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
+  const pb::Intent* existing = FindSameIntent(state, intent);
+  const bool is_new = existing == nullptr;
+  CommandResult result = intent.has_destination() ? CheckDestination(state, intent, is_new)
+                         : intent.has_subtree()   ? CheckSubtree(state, intent, is_new)
+                                                  : CheckImport(state, is_new);
+  if (result.reply.outcome() == pb::ShardReply::OK) {
+    result.reply.set_id(is_new ? state.AddIntent(intent).id() : existing->id());
+  }
+  return result;
+}
+
+CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) {
+  pb::Intent* import = state.intents.import();
+  if (import == nullptr || import->id() != chunk.intent_id()) {
+    RIDGEWAY_COVER("shard.chunk_of_aborted_import");
+    return CommandResult::FromError(ErrorCode::kUnavailable, "the import was aborted");
+  }
+  pb::ImportIntent& staged = *import->mutable_staged();
+  if (chunk.sequence() < staged.chunk_count()) return {};
+  if (chunk.sequence() > staged.chunk_count()) {
+    RIDGEWAY_COVER("shard.chunk_out_of_order");
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
+  if (chunk.has_prepare()) {
+    // A SubtreeIntent must act on the partitions that it reported, and on no others.
+    if (auto conflict =
+            FindLockConflict(state, chunk.prepare().route().prefix(), LockScope::kPath)) {
+      RIDGEWAY_COVER("shard.import_meets_lock");
+      return CommandResult::FromConflict(std::move(*conflict));
+    }
+    *staged.mutable_prepared() = chunk.prepare();
+    staged.set_version_clock(chunk.version_clock());
+  }
+  EntryStore& store = state.space.store();
+  RIDGEWAY_CHECK(
+      VisitEntryBatch(chunk.entries(), [&](const EntryKey& key, const StoredEntry& entry) {
+        store.Put(key, entry);
+        return true;
+      }).ok());
+  if (!chunk.has_prepare() || !IsBugInjected("lose_migration_tail")) {
+    ReplayEffects(chunk.effects(), store);
+  }
+  staged.set_chunk_count(staged.chunk_count() + 1);
+  return {};
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,148 @@
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/path.h"
+#include "shard/state/apply_command.h"
+
+// Split, merge, and the update of a parent's hints.
+namespace ridgeway {
+namespace {
+
+std::optional<Conflict> FindConflict(const ShardState& state, std::string_view prefix,
+                                     const std::vector<Partition*>& partitions) {
+  for (const Partition* partition : partitions) {
+    if (auto conflict = FindHoldConflict(*partition)) return conflict;
+  }
+  return FindLockConflict(state, prefix, LockScope::kPath);
+}
+
+CommandResult DescribeFragments(const ShardState& state, EntryId directory_id) {
+  CommandResult result;
+  for (const Partition* partition : state.space.partitions().FindFragments(directory_id, {})) {
+    *result.reply.add_routes() = partition->GetRoute(state.shard());
+  }
+  return result;
+}
+
+CommandResult MakeNotOwner(const ShardState& state, std::string_view subject) {
+  return CommandResult::FromOutcome(
+      pb::ShardReply::NOT_OWNER, fmt::format("shard {} does not own {}", state.shard(), subject));
+}
+
+// Makes `path` a boundary. On success, the reply's id is the directory's.
+CommandResult SplitDirectory(ShardState& state, std::string_view path) {
+  CommandResult result;
+  for (const Partition* partition : state.space.partitions().FindBelow(path)) {
+    if (partition->prefix != path) continue;
+    result.reply.set_id(partition->directory_id);
+    return result;
+  }
+  EntrySlot slot;
+  if (!IsRootPath(path)) state.space.FindEntry(path, slot);
+  if (!slot.parent.owned() || slot.is_delegated()) return MakeNotOwner(state, QuoteText(path));
+  if (!slot.is_directory()) {
+    return CommandResult::FromError(
+        slot.exists ? ErrorCode::kNotDirectory : slot.GetMissingError(),
+        fmt::format("path {} is not an existing directory", QuoteText(path)));
+  }
+  if (auto conflict = FindHoldConflict(*slot.parent.partition)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  result.reply.set_id(DelegateDirectory(state.space, slot).directory_id);
+  state.counters.set_splits(state.counters.splits() + 1);
+  return result;
+}
+
+CommandResult RemoveBoundary(ShardState& state, Partition& partition) {
+  const std::string path = partition.prefix;
+  if (IsRootPath(path)) return DescribeFragments(state, kRootId);
+  EntrySlot slot;
+  state.space.FindEntry(path, slot);
+  if (!partition.range.IsFull() || !slot.is_delegated()) {
+    return MakeNotOwner(state, fmt::format("all fragments and the parent of {}", QuoteText(path)));
+  }
+  if (auto conflict = FindHoldConflict(*slot.parent.partition)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  MergeIntoParent(state.space, partition, slot);
+  state.counters.set_merges(state.counters.merges() + 1);
+  CommandResult result;
+  *result.reply.add_routes() = slot.parent.partition->GetRoute(state.shard());
+  return result;
+}
+
+}  // namespace
+
+CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
+  if (auto conflict = FindLockConflict(state, request.path(), LockScope::kPath)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  const PartitionTable& partitions = state.space.partitions();
+  if (partitions.size() + request.cut_hashes_size() >= kMaxPartitionsPerShard) {
+    return CommandResult::FromError(ErrorCode::kNoSpace,
+                                    fmt::format("shard {} would exceed its limit of {} partitions",
+                                                state.shard(), kMaxPartitionsPerShard));
+  }
+  CommandResult split = SplitDirectory(state, request.path());
+  if (split.reply.outcome() != pb::ShardReply::OK) return split;
+
+  const EntryId directory_id = split.reply.id();
+  bool was_cut = false;
+  for (const NameHash hash : request.cut_hashes()) {
+    Partition* partition = partitions.FindByDirectory(directory_id, hash);
+    if (partition == nullptr || partition->range.first == hash) continue;
+    if (auto conflict = FindHoldConflict(*partition)) {
+      return CommandResult::FromConflict(std::move(*conflict));
+    }
+    CutPartition(state.space, *partition, hash);
+    was_cut = true;
+  }
+  if (was_cut) state.counters.set_splits(state.counters.splits() + 1);
+  return DescribeFragments(state, directory_id);
+}
+
+CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {
+  const HashRange range{request.first_hash(), request.last_hash()};
+  std::vector<Partition*> fragments =
+      state.space.partitions().FindFragments(request.directory_id(), range);
+  std::erase_if(fragments, [&](const Partition* fragment) {
+    return fragment->range.first < range.first || fragment->range.last > range.last;
+  });
+  if (fragments.empty()) {
+    return MakeNotOwner(state, fmt::format("a fragment of directory {}", request.directory_id()));
+  }
+  if (auto conflict = FindConflict(state, fragments[0]->prefix, fragments)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  Partition* current = fragments[0];
+  for (size_t index = 1; index < fragments.size(); ++index) {
+    Partition* next = fragments[index];
+    if (current->range.last + 1 == next->range.first) {
+      next = &JoinFragments(state.space, *current, *next);
+      state.counters.set_merges(state.counters.merges() + 1);
+    }
+    current = next;
+  }
+  return request.into_parent() ? RemoveBoundary(state, *current)
+                               : DescribeFragments(state, request.directory_id());
+}
+
+CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update) {
+  const pb::Route& first = update.routes(0);
+  EntrySlot slot;
+  state.space.FindEntry(first.prefix(), slot);
+  if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
+  // A rename or a migration may have copied the old hints, so the forwarding record must stay.
+  if (auto conflict = FindConflict(state, first.prefix(), {slot.parent.partition})) {
+    RIDGEWAY_COVER("shard.hint_update_meets_lock");
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  if (!slot.is_delegated() || slot.entry.attributes.id != first.directory_id()) {
+    return CommandResult::FromError(ErrorCode::kNotFound);
+  }
+  FragmentMap& hints = slot.parent.partition->GetBoundary(slot.path).hints;
+  for (const pb::Route& route : update.routes()) hints.Assign(ToFragment(route));
+  return {};
+}
+
+}  // namespace ridgeway

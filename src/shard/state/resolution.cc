@@ -1,0 +1,81 @@
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "namespace/moved_entries.h"
+#include "shard/state/apply_command.h"
+
+// The commit and abort of each kind of intent.
+namespace ridgeway {
+namespace {
+
+void CommitSource(Namespace& space, const pb::SourceIntent& source) {
+  EntrySlot slot;
+  space.FindEntry(source.path(), slot);
+  RIDGEWAY_CHECK(slot.exists);
+  space.EraseEntry(slot);
+  if (slot.is_directory() && !slot.is_delegated()) {
+    space.DiscardChildren(*slot.parent.partition, slot.entry.children_key);
+  }
+}
+
+void CommitDestination(Namespace& space, const pb::DestinationIntent& destination) {
+  EntrySlot slot;
+  space.FindEntry(destination.path(), slot);
+  RIDGEWAY_CHECK(slot.parent.found());
+  if (slot.exists) space.EraseEntry(slot);
+  space.ObserveVersion(destination.version_clock());
+  InsertMovedEntries(space, slot, destination.entries(), FragmentMap(destination.hints()));
+}
+
+void CommitImport(Namespace& space, const pb::ImportIntent& staged) {
+  RIDGEWAY_CHECK(staged.has_prepared());
+  Partition partition = Partition::FromProto(staged.prepared());
+  partition.outgoing = {};
+  space.RemoveForwarding(partition.directory_id, partition.range, UINT64_MAX);
+  space.ObserveVersion(staged.version_clock());
+  const uint64_t version = partition.version + 1;
+  space.InsertPartition(std::move(partition), version);
+}
+
+void CommitIntent(Namespace& space, const pb::Intent& intent) {
+  if (intent.has_source()) return CommitSource(space, intent.source());
+  if (intent.has_destination()) return CommitDestination(space, intent.destination());
+  if (intent.has_staged()) return CommitImport(space, intent.staged());
+  if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
+    return RenamePartitions(space, intent.subtree().prefix(), intent.subtree().new_prefix());
+  }
+  DestroyPartitions(space, intent.subtree().prefix());
+}
+
+void AbortIntent(Namespace& space, const pb::Intent& intent) {
+  // An import that a delayed duplicate opened gets no chunk, and its root may be live here.
+  if (intent.staged().chunk_count() == 0) return;
+  RIDGEWAY_COVER("shard.staged_entries_discarded");
+  const pb::GarbageRange& root = intent.staged().root();
+  space.store().AddGarbage(GarbageKind::kMigrated,
+                           {root.directory_key(), {root.first_hash(), root.last_hash()}});
+}
+
+bool DestroysPartitions(const pb::Intent* intent) {
+  return intent->has_subtree() && intent->subtree().action() != pb::SubtreeIntent::RENAME;
+}
+
+}  // namespace
+
+void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
+  std::vector<const pb::Intent*> intents = state.intents.FindByTransaction(resolve.transaction());
+  // A replaced directory's partitions must go before the renamed ones take their prefix.
+  std::ranges::stable_partition(intents, DestroysPartitions);
+  for (const pb::Intent* stored : intents) {
+    const pb::Intent intent = state.intents.Remove(stored->id());
+    const auto& committed_ids = resolve.committed_intent_ids();
+    if (std::find(committed_ids.begin(), committed_ids.end(), intent.id()) != committed_ids.end()) {
+      CommitIntent(state.space, intent);
+    } else {
+      AbortIntent(state.space, intent);
+    }
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,42 @@
+#include "shard/state/shard_state.h"
+
+#include "base/path.h"
+
+namespace ridgeway {
+
+pb::Transaction& ShardState::BeginTransaction(int64_t issued_at_us) {
+  pb::Transaction& transaction = transactions[++last_transaction_number];
+  transaction.mutable_id()->set_coordinator(shard());
+  transaction.mutable_id()->set_number(last_transaction_number);
+  transaction.mutable_id()->set_issued_at_us(issued_at_us);
+  return transaction;
+}
+
+const pb::Intent& ShardState::AddIntent(pb::Intent intent) {
+  intent.set_id(++last_intent_id);
+  return intents.Add(std::move(intent));
+}
+
+Partition* ShardState::FindExportedPartition(uint64_t number) const {
+  const auto found = transactions.find(number);
+  if (found == transactions.end()) return nullptr;
+  const pb::Route& route = found->second.migration();
+  Partition* partition =
+      space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
+  return partition != nullptr && partition->outgoing.transaction == number ? partition : nullptr;
+}
+
+bool ShardState::HasIntentOn(const Partition& partition) const {
+  bool found = false;
+  intents.VisitLocks(partition.prefix, LockScope::kSubtree, [&](const pb::Intent& intent) {
+    if (intent.has_subtree()) {
+      found |= HasPathPrefix(partition.prefix, intent.subtree().prefix());
+      return;
+    }
+    const auto& path = intent.has_source() ? intent.source().path() : intent.destination().path();
+    found |= space.partitions().FindByKey(GetEntryRouteKey(space.hash_seed(), path)) == &partition;
+  });
+  return found;
+}
+
+}  // namespace ridgeway

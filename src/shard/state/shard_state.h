@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "namespace/namespace.h"
+#include "namespace/operations/write_executor.h"
+#include "namespace/repartition.h"
+#include "protocol/shard.pb.h"
+#include "shard/state/intent_table.h"
+#include "shard/state/retry_table.h"
+
+namespace ridgeway {
+
+// The replicated state of one shard. Only the Apply functions of this directory modify it. They are
+// deterministic and never wait: a command that meets a lock changes nothing and reports a Conflict.
+struct ShardState {
+  ShardState(ShardId shard, uint64_t hash_seed) : space(shard, hash_seed), executor(space) {}
+  ShardState(const ShardState&) = delete;
+  ShardState& operator=(const ShardState&) = delete;
+
+  ShardId shard() const { return space.shard(); }
+
+  // An import must not meet stale entries under the directory keys that it brings.
+  bool CanImport() const {
+    return intents.import() == nullptr && !space.store().HasMigratedGarbage() &&
+           space.partitions().size() < kMaxPartitionsPerShard;
+  }
+
+  pb::Transaction& BeginTransaction(int64_t issued_at_us);
+  const pb::Intent& AddIntent(pb::Intent intent);
+
+  // Returns the partition that the open migration `number` exports, or null if it was cancelled.
+  Partition* FindExportedPartition(uint64_t number) const;
+
+  // Returns true if an unresolved intent would modify `partition`.
+  bool HasIntentOn(const Partition& partition) const;
+
+  Namespace space;
+  WriteExecutor executor;
+  RetryTable retries;
+  IntentTable intents;
+  std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
+  uint64_t last_intent_id = 0;
+  uint64_t last_transaction_number = 0;
+  pb::ShardCounters counters;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,111 @@
+#include "shard/state/snapshot.h"
+
+namespace ridgeway {
+namespace {
+
+// The first byte of a block. A new encoding takes a new value.
+enum class BlockKind : uint8_t { kMetadata = 1, kRetryBuckets = 2, kEntries = 3 };
+
+constexpr size_t kBlockBytes = 1 << 20;
+
+class ShardSnapshotSource final : public raft::SnapshotSource {
+ public:
+  explicit ShardSnapshotSource(const ShardState& state)
+      : retries_(state.retries), tree_writer_(state.space.tree()) {
+    *metadata_.mutable_space() = state.space.SaveState();
+    for (const auto& [id, intent] : state.intents.intents()) *metadata_.add_intents() = intent;
+    for (const auto& [number, record] : state.transactions) *metadata_.add_transactions() = record;
+    metadata_.set_last_intent_id(state.last_intent_id);
+    metadata_.set_last_transaction_number(state.last_transaction_number);
+    *metadata_.mutable_counters() = state.counters;
+  }
+
+  bool ReadBlock(std::string& block) override {
+    block.clear();
+    if (!std::exchange(is_metadata_read_, true)) {
+      AppendFixed(BlockKind::kMetadata, block);
+      return metadata_.AppendToString(&block);
+    }
+    if (next_bucket_ < RetryTable::kBucketCount) {
+      AppendFixed(BlockKind::kRetryBuckets, block);
+      while (next_bucket_ < RetryTable::kBucketCount && block.size() < kBlockBytes) {
+        retries_.AppendBucket(next_bucket_++, block);
+      }
+      return true;
+    }
+    AppendFixed(BlockKind::kEntries, block);
+    return tree_writer_.AppendBlock(kBlockBytes, block);
+  }
+
+ private:
+  pb::ShardMetadata metadata_;
+  const RetryTable retries_;
+  EntryTreeWriter tree_writer_;
+  bool is_metadata_read_ = false;
+  size_t next_bucket_ = 0;
+};
+
+class ShardSnapshotLoader final : public raft::SnapshotLoader {
+ public:
+  ShardSnapshotLoader(ShardState& state, std::function<void()> on_installed)
+      : state_(state), on_installed_(std::move(on_installed)) {}
+
+  Status AddBlock(std::string_view block) override {
+    ByteReader reader(block);
+    switch (reader.ReadFixed<BlockKind>()) {
+      case BlockKind::kMetadata:
+        if (metadata_.ParseFromArray(block.data() + 1, static_cast<int>(block.size() - 1))) {
+          return {};
+        }
+        break;
+      case BlockKind::kRetryBuckets:
+        while (retries_.LoadBucket(reader)) {
+          if (reader.empty()) return {};
+        }
+        break;
+      case BlockKind::kEntries:
+        return tree_loader_.AddBlock(reader.remaining());
+    }
+    return Status(ErrorCode::kCorruption, "a block of the shard snapshot is malformed");
+  }
+
+  Status Install() override {
+    if (!metadata_.has_space()) {
+      return Status(ErrorCode::kCorruption, "the shard snapshot has no metadata block");
+    }
+    state_.space = Namespace(state_.shard(), state_.space.hash_seed(), metadata_.space(),
+                             tree_loader_.Finish());
+    state_.retries = std::move(retries_);
+    state_.intents = IntentTable();
+    for (const pb::Intent& intent : metadata_.intents()) state_.intents.Add(intent);
+    state_.transactions.clear();
+    for (const pb::Transaction& record : metadata_.transactions()) {
+      state_.transactions[record.id().number()] = record;
+    }
+    state_.last_intent_id = metadata_.last_intent_id();
+    state_.last_transaction_number = metadata_.last_transaction_number();
+    state_.counters = metadata_.counters();
+    on_installed_();
+    return {};
+  }
+
+ private:
+  ShardState& state_;
+  std::function<void()> on_installed_;
+  pb::ShardMetadata metadata_;
+  RetryTable retries_;
+  EntryTreeLoader tree_loader_;
+};
+
+}  // namespace
+
+std::unique_ptr<raft::SnapshotSource> PinShardSnapshot(const ShardState& state) {
+  return std::make_unique<ShardSnapshotSource>(state);
+}
+
+std::unique_ptr<raft::SnapshotLoader> CreateShardLoader(ShardState& state,
+                                                        std::function<void()> on_installed) {
+  return std::make_unique<ShardSnapshotLoader>(state, std::move(on_installed));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "shard/state/apply_command.h"
+#include "shard/transaction/conflict_queue.h"
+#include "shard/transaction/shard_caller.h"
+
+namespace ridgeway {
+
+// Proposes the leader's commands and delivers their replies. A command that meets a conflict waits
+// and is proposed again, unless it prepares a transaction that is younger than the lock's holder
+// (wait-die).
+class CommandRunner {
+ public:
+  CommandRunner(const ShardContext& context, ConflictQueue& conflicts)
+      : context_(context), conflicts_(conflicts) {}
+
+  // `done`, which may be null, runs directly after the command is applied. It never runs if the
+  // leadership ends first.
+  void Run(const pb::ShardCommand& command, ShardReplyCallback done);
+
+  // Called for each applied command, in proposal order.
+  void OnCommandApplied(std::string_view entry, CommandResult result);
+
+ private:
+  struct Proposal {
+    size_t entry_bytes = 0;
+    TimePoint wait_deadline;
+    ShardReplyCallback done;
+  };
+
+  void Propose(std::string_view entry, Proposal proposal);
+
+  const ShardContext& context_;
+  ConflictQueue& conflicts_;
+  std::deque<Proposal> proposed_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,71 @@
+#include "shard/transaction/conflict_queue.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxWaiterCount = 32768;
+constexpr size_t kMaxBarrierCount = 64;
+constexpr Duration kMaxBarrierTime = 100ms;
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+ConflictQueue::Waiter* ConflictQueue::Add(Waiter waiter) {
+  if (waiters_.size() >= kMaxWaiterCount || context_.loop.Now() >= waiter.deadline) {
+    waiter.resume(/*timed_out=*/true);
+    return nullptr;
+  }
+  SchedulePoll();
+  return &waiters_.emplace_back(std::move(waiter));
+}
+
+void ConflictQueue::Wait(Conflict conflict, TimePoint deadline, Callback resume) {
+  const Waiter* waiter = Add({std::move(conflict), {}, deadline, std::move(resume)});
+  if (waiter == nullptr || !waiter->conflict) return;
+  const auto* lock = std::get_if<LockConflict>(&*waiter->conflict);
+  if (lock != nullptr && lock->scope == LockScope::kSubtree &&
+      barriers_.size() < kMaxBarrierCount) {
+    barriers_.push_back({waiter, lock->path, context_.loop.Now() + kMaxBarrierTime});
+  }
+}
+
+bool ConflictQueue::IsBarred(std::string_view path) const {
+  return std::ranges::any_of(barriers_, [&](const Barrier& barrier) {
+    return path.size() > barrier.path.size() && HasPathPrefix(path, barrier.path);
+  });
+}
+
+void ConflictQueue::WaitForBarrier(std::string_view path, TimePoint deadline, Callback resume) {
+  RIDGEWAY_COVER("shard.rename_barred");
+  Add({std::nullopt, std::string(path), deadline, std::move(resume)});
+}
+
+void ConflictQueue::Poll() {
+  const TimePoint now = context_.loop.Now();
+  std::erase_if(barriers_, [&](const Barrier& barrier) { return now >= barrier.end; });
+  std::vector<std::pair<Callback, bool>> resumed;
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    const bool is_ready = waiter->conflict ? HasEnded(context_.state, *waiter->conflict)
+                                           : !IsBarred(waiter->barred_path);
+    if (!is_ready && now < waiter->deadline) {
+      ++waiter;
+      continue;
+    }
+    std::erase_if(barriers_, [&](const Barrier& barrier) { return barrier.waiter == &*waiter; });
+    resumed.emplace_back(std::move(waiter->resume), !is_ready);
+    waiter = waiters_.erase(waiter);
+  }
+  for (auto& [resume, timed_out] : resumed) resume(timed_out);
+  if (!waiters_.empty()) SchedulePoll();
+}
+
+void ConflictQueue::SchedulePoll() {
+  if (!timer_.IsRunning()) timer_.Start(kPollInterval, [this] { Poll(); });
+}
+
+}  // namespace ridgeway

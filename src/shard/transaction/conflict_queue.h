@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+
+#include "shard/shard_context.h"
+#include "shard/state/conflict.h"
+
+namespace ridgeway {
+
+// The leader's commands that wait for a conflict to end, in arrival order.
+//
+// A command that waits to lock a whole subtree also bars new transactions below it for a bounded
+// time, so that a stream of file renames cannot starve a directory rename.
+class ConflictQueue {
+ public:
+  using Callback = absl::AnyInvocable<void(bool timed_out)>;
+
+  explicit ConflictQueue(const ShardContext& context) : context_(context), timer_(context.loop) {}
+
+  // Runs `resume` once `conflict` has ended, after `deadline`, or at once if the queue is full.
+  void Wait(Conflict conflict, TimePoint deadline, Callback resume);
+
+  bool IsBarred(std::string_view path) const;
+  void WaitForBarrier(std::string_view path, TimePoint deadline, Callback resume);
+
+  // Resumes the commands that no longer have to wait.
+  void Poll();
+
+ private:
+  struct Waiter {
+    std::optional<Conflict> conflict;
+    std::string barred_path;  // If there is no conflict.
+    TimePoint deadline;
+    Callback resume;
+  };
+
+  struct Barrier {
+    const Waiter* waiter = nullptr;
+    std::string_view path;
+    TimePoint end;
+  };
+
+  Waiter* Add(Waiter waiter);
+  void SchedulePoll();
+
+  const ShardContext& context_;
+  std::list<Waiter> waiters_;
+  std::vector<Barrier> barriers_;
+  Timer timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,146 @@
+#include "shard/transaction/coordinator.h"
+
+#include "base/coverage.h"
+#include "shard/transaction/write_preparation.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kResolveTimeout = 1s;
+// Nobody waits for the removal of a write's record, so one log entry removes many.
+constexpr Duration kFinishDelay = 10ms;
+
+pb::ShardRequest MakeResolveRequest(const pb::TransactionId& id) {
+  pb::ShardRequest request;
+  *request.mutable_command()->mutable_resolve()->mutable_transaction() = id;
+  return request;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes)
+    : context_(context),
+      commands_(commands),
+      writes_(writes),
+      caller_(context),
+      finish_timer_(context.loop) {
+  for (const auto& [number, record] : context.state.transactions) {
+    transactions_[number].id = record.id();
+    if (record.committed()) {
+      RIDGEWAY_COVER("shard.new_leader_completes_transaction");
+      ResolveParticipants(number);
+    } else {
+      RIDGEWAY_COVER("shard.new_leader_aborts_transaction");
+      pb::Decide decide;
+      decide.set_number(number);
+      decide.set_refused(true);
+      Decide(decide);
+    }
+  }
+}
+
+Preparation::DecideCallback Coordinator::MakeDecideCallback() {
+  return [this](const pb::Decide& decide) { Decide(decide); };
+}
+
+void Coordinator::StartWrite(uint64_t number, const Request& request) {
+  const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
+  transactions_[number] = {
+      source_intent.transaction(),
+      std::make_unique<WritePreparation>(context_, source_intent, request, MakeDecideCallback())};
+}
+
+void Coordinator::JoinMigration(uint64_t number, MigrationCallback done) {
+  const auto [transaction, is_new] = transactions_.try_emplace(number);
+  transaction->second.waiters.push_back(std::move(done));
+  if (!is_new) return;
+  const pb::Transaction& record = context_.state.transactions.at(number);
+  auto migration = std::make_unique<Migration>(context_, record, commands_, MakeDecideCallback());
+  migrations_[number] = migration.get();
+  transaction->second.id = record.id();
+  transaction->second.preparation = std::move(migration);
+}
+
+std::string* Coordinator::GetEffectBuffer(uint64_t number) {
+  const auto found = migrations_.find(number);
+  return found == migrations_.end() ? nullptr : found->second->GetEffectBuffer();
+}
+
+void Coordinator::AdvanceMigrations() {
+  for (const auto& [number, migration] : migrations_) migration->Advance();
+}
+
+void Coordinator::Decide(const pb::Decide& decide) {
+  pb::ShardCommand command;
+  *command.mutable_decide() = decide;
+  commands_.Run(command, [this, decide](const pb::ShardReply& reply) {
+    OnDecided(decide, reply.outcome() == pb::ShardReply::OK);
+  });
+}
+
+void Coordinator::OnDecided(const pb::Decide& decide, bool committed) {
+  const uint64_t number = decide.number();
+  Transaction& transaction = transactions_.at(number);
+  if (const auto node = migrations_.extract(number)) transaction.held_at = node.mapped()->held_at();
+  const std::unique_ptr<Preparation> preparation = std::move(transaction.preparation);
+  writes_.OnTransactionDecided(number, GetWriteResult(decide));
+  if (committed) return ResolveParticipants(number);
+
+  Status failure(ErrorCode::kUnavailable,
+                 "the partition or its leader changed during the handover");
+  if (preparation) {
+    if (!preparation->failure().ok()) failure = preparation->failure();
+    // Best effort: a participant that misses this learns of the abort from its own status query.
+    for (const auto& [shard, intent_ids] : preparation->participants()) {
+      if (shard == context_.state.shard()) continue;
+      caller_.Call(shard, MakeResolveRequest(transaction.id), kResolveTimeout, [](const auto&) {});
+    }
+  }
+  for (MigrationCallback& waiter : transaction.waiters) waiter(failure, {});
+  transactions_.erase(number);
+}
+
+void Coordinator::ResolveParticipants(uint64_t number) {
+  const auto record = context_.state.transactions.find(number);
+  if (record == context_.state.transactions.end()) {
+    transactions_.erase(number);  // All participants were on this shard.
+    return;
+  }
+  transactions_.at(number).unresolved_count = record->second.participants_size();
+  for (const pb::Participant& participant : record->second.participants()) {
+    SendCommit(number, participant);
+  }
+}
+
+void Coordinator::SendCommit(uint64_t number, const pb::Participant& participant) {
+  pb::ShardRequest request = MakeResolveRequest(transactions_.at(number).id);
+  *request.mutable_command()->mutable_resolve()->mutable_committed_intent_ids() =
+      participant.intent_ids();
+  caller_.Call(participant.shard(), request, kResolveTimeout,
+               [this, number, participant](const pb::ShardReply& reply) {
+                 if (reply.outcome() != pb::ShardReply::OK) return SendCommit(number, participant);
+                 if (--transactions_.at(number).unresolved_count == 0) Finish(number);
+               });
+}
+
+void Coordinator::Finish(uint64_t number) {
+  Transaction transaction = std::move(transactions_.extract(number).mapped());
+  finished_.add_numbers(number);
+  if (transaction.held_at) {
+    const Duration write_pause = context_.loop.Now() - *transaction.held_at;
+    ProposeFinish(write_pause / 1us);
+    for (MigrationCallback& waiter : transaction.waiters) waiter({}, write_pause);
+  } else if (!finish_timer_.IsRunning()) {
+    finish_timer_.Start(kFinishDelay, [this] { ProposeFinish(0); });
+  }
+}
+
+void Coordinator::ProposeFinish(uint64_t write_pause_us) {
+  finish_timer_.Cancel();
+  pb::ShardCommand command;
+  command.mutable_finish()->Swap(&finished_);
+  command.mutable_finish()->set_write_pause_us(write_pause_us);
+  commands_.Run(command, nullptr);
+}
+
+}  // namespace ridgeway

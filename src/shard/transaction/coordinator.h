@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "shard/migration/migration.h"
+#include "shard/serving/write_service.h"
+
+namespace ridgeway {
+
+// Drives the transactions that this shard coordinates, while this replica leads. One two-phase
+// commit serves client writes and migrations; only their Preparation differs.
+class Coordinator {
+ public:
+  // Gets the result of a migration and the length of its write hold.
+  using MigrationCallback = absl::AnyInvocable<void(const Status&, Duration write_pause)>;
+
+  // Aborts each undecided transaction of an earlier leader, and completes each committed one.
+  Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes);
+
+  // Each is called directly after the transaction's record was applied.
+  void StartWrite(uint64_t number, const Request& request);
+  void JoinMigration(uint64_t number, MigrationCallback done);
+
+  std::string* GetEffectBuffer(uint64_t number);
+
+  // Called after each log entry.
+  void AdvanceMigrations();
+
+ private:
+  struct Transaction {
+    pb::TransactionId id;
+    std::unique_ptr<Preparation> preparation;
+    std::optional<TimePoint> held_at;
+    std::vector<MigrationCallback> waiters;
+    size_t unresolved_count = 0;
+  };
+
+  Preparation::DecideCallback MakeDecideCallback();
+  void Decide(const pb::Decide& decide);
+  void OnDecided(const pb::Decide& decide, bool committed);
+  void ResolveParticipants(uint64_t number);
+  void SendCommit(uint64_t number, const pb::Participant& participant);
+  void Finish(uint64_t number);
+  void ProposeFinish(uint64_t write_pause_us);
+
+  const ShardContext& context_;
+  CommandRunner& commands_;
+  WriteService& writes_;
+  ShardCaller caller_;
+  std::map<uint64_t, Transaction> transactions_;
+  std::map<uint64_t, Migration*> migrations_;  // The undecided ones.
+  pb::Finish finished_;
+  Timer finish_timer_;
+};
+
+}  // namespace ridgeway

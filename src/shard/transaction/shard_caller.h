@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "shard/shard_context.h"
+
+namespace ridgeway {
+
+// A call that times out gets a reply with the outcome CONFLICT.
+using ShardReplyCallback = absl::AnyInvocable<void(const pb::ShardReply&)>;
+
+// Calls from one shard to another, or to itself. Destroying it drops the pending callbacks.
+class ShardCaller {
+ public:
+  using OwnerReplyCallback = absl::AnyInvocable<void(ShardId owner, const pb::ShardReply&)>;
+
+  explicit ShardCaller(const ShardContext& context) : context_(context) {}
+
+  void Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
+            ShardReplyCallback done, PeerLane lane = PeerLane::kUrgent);
+
+  // Calls the shard that stores the entry `path`, following redirects.
+  void CallOwner(std::string path, pb::ShardRequest request, Duration timeout,
+                 OwnerReplyCallback done);
+
+ private:
+  struct RoutedCall;
+
+  pb::Route FindFirstHop(const RouteKey& key) const;
+  void CallNextHop(std::unique_ptr<RoutedCall> call);
+
+  const ShardContext& context_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
