@@ -13,7 +13,7 @@ struct Options {
   Duration tick_interval = 40ms;
 
   // A follower campaigns after this much silence from its leader, and a leader steps down after
-  // twice this much silence from a majority.
+  // this much silence from a majority.
   Duration election_timeout = 240ms;
 
   // The delay between the campaigns of consecutive voters, which avoids split votes.
@@ -22,8 +22,8 @@ struct Options {
   // A leader hands over when a write to its log has been unsynced for this long.
   Duration disk_stall_timeout = 240ms;
 
-  // A read that is still unconfirmed after this long fails.
-  Duration read_timeout = 400ms;
+  // An unconfirmed read fails after between one and two times this long.
+  Duration read_timeout = 300ms;
 
   // The least delay after which a read round is repeated to every voter.
   Duration min_read_retry_delay = 1ms;
@@ -39,9 +39,14 @@ struct Options {
   size_t max_append_bytes = 256 << 10;  // For each message; one larger entry goes alone.
   size_t max_inflight_bytes = 4 << 20;  // For each follower.
 
-  // Entries that are applied, durable and on every follower leave memory at once. This bounds the
-  // entries that a group keeps in memory for lagging followers.
-  size_t max_cached_bytes = 8 << 20;
+  // With this many appends in flight to a follower, further entries wait and share one message.
+  size_t max_small_inflight_appends = 2;
+
+  // The applied entries that a group keeps in memory. Older ones are read from the shared log.
+  size_t max_cached_bytes = 2 << 20;
+
+  // A follower stops acknowledging while more committed entries than this are unapplied.
+  size_t max_apply_backlog_bytes = 64 << 20;
 
   // A group takes a snapshot once its log exceeds both min_snapshot_log_bytes and its last
   // snapshot's size times snapshot_log_ratio, times a random factor from 1 to 1.5.
@@ -51,9 +56,9 @@ struct Options {
   // Paces each snapshot that is sent to a follower.
   uint64_t snapshot_bytes_per_second = 200 << 20;
 
-  // The entries and bytes that one group applies before it yields to the others.
-  size_t max_apply_turn_entries = 32;
-  size_t max_apply_turn_bytes = 8 << 10;
+  // The entries that one group applies before it yields to the others, counting 40 bytes of
+  // overhead for each. A group with a backlog gets up to four times as much.
+  size_t apply_turn_bytes = 4 << 10;
 };
 
 }  // namespace ridgeway::raft

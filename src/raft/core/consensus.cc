@@ -1,0 +1,191 @@
+#include "raft/core/consensus.h"
+
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+
+Consensus::Consensus(NodeId self, GroupId group, const Options& options, Environment& environment,
+                     const PersistentState& persistent)
+    : state_(self, group, options, environment, persistent), recovery_(std::in_place, state_) {}
+
+void Consensus::Bootstrap(const std::vector<NodeId>& voters) {
+  if (state_.term != 0 || state_.metadata.vote_floor != LogPosition{}) return;
+  Membership membership;
+  for (const NodeId voter : voters) InsertNode(membership.voters, voter);
+  state_.AppendEntry({1, EntryType::kMembership, EncodeMembership(membership)});
+  state_.AdvanceCommitIndex(1);
+  state_.BecomeFollower(1);
+  is_preferred_leader_ = voters.front() == state_.self;
+  election_.RestartTimeout();
+}
+
+void Consensus::HandleMessage(NodeId sender, const Message& message) {
+  switch (message.type) {
+    case MessageType::kPreVote:
+    case MessageType::kVote:
+      state_.last_contact = sender;
+      election_.HandleVoteRequest(sender, message);
+      break;
+    case MessageType::kPreVoteReply:
+    case MessageType::kVoteReply:
+      election_.HandleVoteReply(sender, message);
+      break;
+    case MessageType::kRecoveryReply:
+      if (recovery_ && message.nonce == recovery_->GetNonce()) {
+        recovery_->HandleRecoveryReply(sender, message);
+      }
+      break;
+    case MessageType::kAppend:
+    case MessageType::kAppendReply:
+    case MessageType::kTimeoutNow:
+    case MessageType::kReadRequest:
+    case MessageType::kReadReply:
+      if (message.term > state_.term) {
+        state_.BecomeFollower(message.term);
+        election_.RestartTimeout();
+        UpdateLeader();
+      }
+      if (message.term == state_.term) {
+        HandleCurrentTermMessage(sender, message);
+      } else if (message.type == MessageType::kAppend) {
+        state_.Send(sender, {.type = MessageType::kAppendReply, .flags = kRejected | kRecovering});
+      }
+      break;
+    default:
+      break;
+  }
+  UpdateLeader();
+}
+
+void Consensus::HandleCurrentTermMessage(NodeId sender, const Message& message) {
+  if (leader_) {
+    if (message.type == MessageType::kAppendReply) {
+      leader_->HandleAppendReply(sender, message);
+    } else if (message.type == MessageType::kReadRequest) {
+      leader_->GetReadRounds().HandleRequest(sender, message);
+    }
+  } else if (message.type == MessageType::kAppend) {
+    state_.last_contact = sender;
+    election_.HandleLeaderContact(sender);
+    follower_.HandleAppend(message);
+  } else if (message.type == MessageType::kReadReply) {
+    HandleReadReply(message);
+  } else if (message.type == MessageType::kTimeoutNow) {
+    election_.HandleTimeoutNow();
+  }
+}
+
+void Consensus::HandleReadReply(const Message& reply) {
+  follower_.LearnCommitIndex(reply.commit_index);
+  if (reply.nonce == reads_.GetNonce()) {
+    reads_.HandleReadIndex(reply.sequence, reply.index);
+  } else if (recovery_ && reply.nonce == recovery_->GetNonce()) {
+    recovery_->HandleLeaderConfirmation(reply);
+  }
+}
+
+void Consensus::HandleDurable(LogSequence sequence) {
+  state_.HandleDurable(sequence);
+  if (leader_) leader_->AdvanceCommitIndex();
+}
+
+void Consensus::HandlePeerDisconnected(NodeId peer) {
+  if (leader_) {
+    leader_->HandlePeerDisconnected(peer);
+  } else if (peer == state_.leader) {
+    election_.HandleLeaderLoss();
+  }
+}
+
+void Consensus::Tick() {
+  state_.SaveCommitIndex();
+  if (!leader_ || leader_->Tick()) return;
+  RIDGEWAY_COVER("raft.leader_lost_quorum");
+  StepDown();
+  // The pre-vote also tells any follower that still hears this node that it no longer leads.
+  election_.ScheduleCampaign({});
+}
+
+void Consensus::Flush() {
+  AdvanceRecovery();
+  election_.Advance();
+  UpdateLeader();
+  SendReadRequest();
+  if (leader_) {
+    leader_->Flush();
+  } else {
+    follower_.Flush();
+  }
+  state_.log.TrimCache(state_.conditions.applied_index, state_.options.max_cached_bytes);
+}
+
+TimePoint Consensus::GetDeadline() const {
+  const TimePoint deadline =
+      std::min(reads_.GetDeadline(), leader_ ? leader_->GetDeadline() : election_.GetDeadline());
+  return recovery_ ? std::min(deadline, recovery_->GetDeadline()) : deadline;
+}
+
+void Consensus::AdoptSnapshot(LogPosition position, const MembershipRecord& membership) {
+  if (position.index <= state_.log.GetBase().index) return;
+  const bool keeps_later_entries = state_.log.Contains(position);
+  // The metadata carries the membership, so that a replica with a damaged snapshot still knows it.
+  state_.metadata.membership = membership;
+  state_.environment.WriteMetadata(state_.metadata);
+  if (position.term > state_.term || (leader_ && !keeps_later_entries)) {
+    state_.BecomeFollower(std::max(state_.term, position.term));
+    UpdateLeader();
+  }
+  state_.environment.WriteBase(position, keeps_later_entries);
+  if (keeps_later_entries) {
+    state_.log.Compact(position);
+  } else {
+    state_.log = EntryLog(position, membership);
+  }
+  state_.AdvanceCommitIndex(position.index);
+}
+
+void Consensus::StepDown() {
+  state_.BecomeFollower(state_.term);
+  UpdateLeader();
+}
+
+void Consensus::RestartRecovery() {
+  if (recovery_ && state_.is_recovering) return;
+  StepDown();
+  recovery_.emplace(state_);
+}
+
+void Consensus::AdvanceRecovery() {
+  if (!recovery_) return;
+  recovery_->Advance();
+  if (state_.is_recovering) return;
+  recovery_.reset();
+  if (std::exchange(is_preferred_leader_, false) || state_.GetVoters().size() == 1) {
+    if (state_.leader == kNoNode) election_.ScheduleCampaign({});
+  }
+}
+
+void Consensus::SendReadRequest() {
+  const std::optional<ReadTicket> ticket = reads_.TakeRequest();
+  if (!ticket) return;
+  const Message request{.type = MessageType::kReadRequest,
+                        .flags = GetFlagIf(state_.is_recovering, kRecovering),
+                        .sequence = *ticket,
+                        .nonce = reads_.GetNonce()};
+  if (leader_) {
+    leader_->GetReadRounds().HandleRequest(state_.self, request);
+  } else {
+    state_.Send(state_.leader, request);
+  }
+}
+
+// Makes `leader_` agree with the role.
+void Consensus::UpdateLeader() {
+  if (state_.role != Role::kLeader) {
+    leader_.reset();
+  } else if (!leader_) {
+    leader_.emplace(state_, reads_);
+  }
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/core/election.h"
+#include "raft/core/follower.h"
+#include "raft/core/leader.h"
+#include "raft/core/read_queue.h"
+#include "raft/core/recovery.h"
+
+namespace ridgeway::raft {
+
+// The Raft protocol for one replica. Messages, ticks and disk completions go in; messages and disk
+// requests go out through Environment. The owner calls Flush after any batch of inputs, and at
+// GetDeadline.
+class Consensus {
+ public:
+  Consensus(NodeId self, GroupId group, const Options& options, Environment& environment,
+            const PersistentState& persistent);
+
+  const ReplicaState& GetState() const { return state_; }
+  Conditions& GetConditions() { return state_.conditions; }
+  ReadQueue& GetReads() { return reads_; }
+
+  // Returns nullptr unless this replica leads. Any other call may invalidate the result.
+  Leader* GetLeader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* GetLeader() const { return leader_ ? &*leader_ : nullptr; }
+
+  // Writes the first entry, which is the same on every voter. Does nothing if the replica has ever
+  // had any state.
+  void Bootstrap(const std::vector<NodeId>& voters);
+
+  // Ignores the types that concern the host or the snapshots.
+  void HandleMessage(NodeId sender, const Message& message);
+
+  void HandleDurable(LogSequence sequence);
+  void HandlePeerDisconnected(NodeId peer);
+
+  // Runs every Options::tick_interval.
+  void Tick();
+
+  void Flush();
+  TimePoint GetDeadline() const;
+
+  // Makes a durable snapshot the base of the log. Keeps the later entries if the log contains
+  // `position`. `membership` is in effect there.
+  void AdoptSnapshot(LogPosition position, const MembershipRecord& membership);
+
+  // Becomes a follower of the current term that knows no leader.
+  void StepDown();
+
+  // Starts recovery anew, unless it is running, after the disk epoch has changed.
+  void RestartRecovery();
+
+ private:
+  void HandleCurrentTermMessage(NodeId sender, const Message& message);
+  void HandleReadReply(const Message& reply);
+  void AdvanceRecovery();
+  void SendReadRequest();
+  void UpdateLeader();
+
+  ReplicaState state_;
+  Election election_{state_};
+  Follower follower_{state_};
+  ReadQueue reads_{state_};
+  std::optional<Recovery> recovery_;
+  std::optional<Leader> leader_;
+  bool is_preferred_leader_ = false;
+};
+
+}  // namespace ridgeway::raft

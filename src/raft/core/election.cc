@@ -1,0 +1,220 @@
+#include "raft/core/election.h"
+
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr int kMaxBackoffFactor = 8;
+
+}  // namespace
+
+Election::Election(ReplicaState& state) : state_(state) {
+  // An earlier boot may have granted a lease that is still running.
+  if (state_.options.use_leader_leases) leader_contact_time_ = state_.environment.Now();
+  RestartTimeout();
+}
+
+void Election::Advance() {
+  if (state_.role != Role::kLeader && state_.environment.Now() >= GetDeadline()) HandleTimeout();
+  // A single voter gets no reply, and a candidate's own vote counts only once it is durable.
+  if (state_.role == Role::kPreCandidate || state_.role == Role::kCandidate) CountVotes();
+}
+
+void Election::HandleTimeout() {
+  state_.BecomeFollower(state_.term);
+  if (state_.options.use_leader_leases && HasLiveLeader()) return RestartTimeout();
+  if (state_.CanCampaign()) return StartPreVote(/*is_transfer=*/false);
+  QueryMembership();
+  ScheduleCampaign(state_.IsVoter() ? DrawRetryDelay() : state_.options.election_timeout);
+}
+
+void Election::HandleLeaderContact(NodeId leader) {
+  state_.role = Role::kFollower;
+  state_.leader = previous_leader_ = leader;
+  leader_contact_time_ = state_.environment.Now();
+  failed_campaign_count_ = 0;
+  RestartTimeout();
+}
+
+void Election::HandleLeaderLoss() {
+  if (state_.options.use_leader_leases) return;
+  RIDGEWAY_COVER("raft.leader_loss_signalled");
+  state_.leader = kNoNode;
+  leader_contact_time_ = {};
+  ScheduleCampaign(GetStaggerDelay());
+}
+
+void Election::RestartTimeout() {
+  ScheduleCampaign(state_.options.election_timeout + GetStaggerDelay());
+}
+
+void Election::HandleVoteRequest(NodeId sender, const Message& request) {
+  const bool is_pre_vote = request.type == MessageType::kPreVote;
+  if (sender == state_.leader && request.term >= state_.term) HandleLeaderLoss();
+  bool is_granted = false;
+  if (!HasLiveLeader() || request.HasFlag(kTransfer)) {
+    is_granted = is_pre_vote ? DecidePreVote(sender, request) : DecideVote(sender, request);
+  }
+  state_.SendWhenDurable(
+      sender, {.type = is_pre_vote ? MessageType::kPreVoteReply : MessageType::kVoteReply,
+               .flags = GetFlagIf(!is_granted, kRejected),
+               .nonce = request.nonce});
+}
+
+bool Election::DecidePreVote(NodeId candidate, const Message& request) {
+  if (request.sequence <= state_.term) return false;
+  // A term thus exists only after a majority has reached the one before it. Recovery relies on that
+  // to bound the terms of forgotten votes.
+  if (request.sequence - 1 > state_.term) state_.BecomeFollower(request.sequence - 1);
+  if (state_.is_recovering) return false;
+  if (!IsUpToDate(request.position)) {
+    // The candidate cannot win, so this replica need not wait for its turn.
+    if (state_.role == Role::kFollower && state_.CanCampaign()) ScheduleCampaign({});
+    return false;
+  }
+  // Of two simultaneous pre-candidates exactly one withdraws, so that they do not split the vote.
+  if (state_.role == Role::kPreCandidate &&
+      (request.position > state_.log.GetLast() || candidate < state_.self)) {
+    state_.role = Role::kFollower;
+  }
+  if (state_.role == Role::kFollower) {
+    deadline_ = std::max(deadline_, state_.environment.Now() + state_.options.campaign_stagger);
+  }
+  return true;
+}
+
+bool Election::DecideVote(NodeId candidate, const Message& request) {
+  if (request.term < state_.term) return false;
+  if (request.term > state_.term) {
+    state_.BecomeFollower(request.term);
+    ScheduleCampaign(DrawRetryDelay());
+  }
+  if (state_.is_recovering || request.term <= state_.metadata.abstention_term) {
+    RIDGEWAY_COVER("raft.vote_withheld");
+    return false;
+  }
+  if ((state_.vote != kNoNode && state_.vote != candidate) || !IsUpToDate(request.position)) {
+    return false;
+  }
+  state_.vote = candidate;
+  state_.SaveHardState();
+  state_.role = Role::kFollower;
+  RestartTimeout();
+  return true;
+}
+
+void Election::HandleVoteReply(NodeId sender, const Message& reply) {
+  const bool is_campaigning = state_.role == Role::kPreCandidate || state_.role == Role::kCandidate;
+  if (!is_campaigning || reply.nonce != campaign_nonce_) return;
+  if (reply.HasFlag(kRejected) && reply.term > state_.term) {
+    state_.BecomeFollower(reply.term);
+    ScheduleCampaign(DrawRetryDelay());
+  } else if (reply.HasFlag(kRejected)) {
+    deadline_ = std::min(deadline_, state_.environment.Now() + DrawRetryDelay());
+  } else {
+    InsertNode(supporters_, sender);
+    CountVotes();
+  }
+}
+
+void Election::HandleTimeoutNow() {
+  if (state_.role != Role::kFollower || !state_.CanCampaign()) return;
+  // Skipping a term without a pre-vote would break the bound that DecidePreVote maintains.
+  if (GetCampaignTerm() > state_.term + 1) return StartPreVote(/*is_transfer=*/true);
+  is_transfer_ = true;
+  StartVote();
+}
+
+void Election::StartPreVote(bool is_transfer) {
+  is_transfer_ = is_transfer;
+  state_.leader = kNoNode;
+  state_.role = Role::kPreCandidate;
+  ScheduleCampaign(DrawRetryDelay());
+  // Retries of one pre-vote share a nonce, so that replies count however slow they are.
+  if (pre_vote_term_ != GetCampaignTerm()) campaign_nonce_ = state_.environment.DrawRandom();
+  pre_vote_term_ = GetCampaignTerm();
+  RequestVotes(MessageType::kPreVote);
+}
+
+void Election::StartVote() {
+  state_.term = GetCampaignTerm();
+  state_.vote = state_.self;
+  state_.role = Role::kCandidate;
+  state_.leader = kNoNode;
+  state_.SaveHardState();
+  ++state_.election_count;
+  // The backoff lets an election finish on disks whose syncs outlast the timeout.
+  failed_campaign_count_ = std::min(failed_campaign_count_ + 1, kMaxBackoffFactor);
+  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ + DrawRetryDelay());
+  campaign_nonce_ = state_.environment.DrawRandom();
+  RequestVotes(MessageType::kVote);
+}
+
+void Election::RequestVotes(MessageType type) {
+  supporters_ = {state_.self};
+  for (const NodeId voter : state_.GetVoters()) {
+    if (voter == state_.self) continue;
+    state_.SendWhenDurable(voter, {.type = type,
+                                   .flags = GetFlagIf(is_transfer_, kTransfer),
+                                   .position = state_.log.GetLast(),
+                                   .sequence = type == MessageType::kVote ? 0 : GetCampaignTerm(),
+                                   .nonce = campaign_nonce_});
+  }
+}
+
+void Election::CountVotes() {
+  const auto is_supporter = [&](NodeId voter) { return ContainsNode(supporters_, voter); };
+  if (!HasQuorum(state_.GetVoters(), is_supporter)) return;
+  if (state_.role == Role::kPreCandidate) return StartVote();
+  if (!state_.IsHardStateDurable()) return;
+  state_.role = Role::kLeader;
+  state_.leader = previous_leader_ = state_.self;
+  failed_campaign_count_ = 0;
+}
+
+// A replica that sends no pre-votes would otherwise never learn that it has been removed.
+void Election::QueryMembership() {
+  std::vector<NodeId> peers = state_.GetVoters();
+  if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
+  for (const NodeId peer : peers) {
+    if (peer != state_.self) state_.Send(peer, {.type = MessageType::kMembershipQuery});
+  }
+}
+
+// The limit is below the election timeout, since the followers' last contacts differ a little.
+bool Election::HasLiveLeader() const {
+  return state_.role == Role::kLeader ||
+         (leader_contact_time_ != TimePoint{} &&
+          state_.environment.Now() <
+              leader_contact_time_ + state_.options.election_timeout * 2 / 3);
+}
+
+bool Election::IsUpToDate(LogPosition position) const {
+  return position >= std::max(state_.log.GetLast(), state_.metadata.vote_floor);
+}
+
+uint64_t Election::GetCampaignTerm() const {
+  return std::max(state_.term, state_.metadata.abstention_term) + 1;
+}
+
+// Gives each voter but the previous leader its own turn. The order differs between groups, which
+// spreads the leaderships of a failed node.
+Duration Election::GetStaggerDelay() const {
+  size_t candidate_count = 0;
+  size_t rank = 0;
+  for (const NodeId voter : state_.GetVoters()) {
+    if (voter == previous_leader_ && voter != state_.self) continue;
+    if (voter == state_.self) rank = candidate_count;
+    ++candidate_count;
+  }
+  if (candidate_count == 0) return {};
+  return state_.options.campaign_stagger * ((rank + state_.group) % candidate_count);
+}
+
+Duration Election::DrawRetryDelay() {
+  const Duration minimum = 2 * state_.options.campaign_stagger;
+  return minimum + Duration(state_.environment.DrawRandom() % (minimum.count() + 1));
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "raft/core/replica_state.h"
+
+namespace ridgeway::raft {
+
+// Detects the loss of the leader, campaigns with pre-vote, and answers the campaigns of others.
+// A won election sets the role to kLeader.
+class Election {
+ public:
+  explicit Election(ReplicaState& state);
+
+  // The time at which Advance has work. Does not apply to a leader.
+  TimePoint GetDeadline() const { return std::max(deadline_, state_.conditions.suspicion_time); }
+  void Advance();
+
+  // Follows `leader`, which has sent a message of the current term.
+  void HandleLeaderContact(NodeId leader);
+
+  // The leader is known to be gone, so the voters campaign in turn without waiting for the timeout.
+  void HandleLeaderLoss();
+
+  // Restarts the timeout, as when a new term has begun without this replica.
+  void RestartTimeout();
+
+  void ScheduleCampaign(Duration delay) { deadline_ = state_.environment.Now() + delay; }
+
+  // Each accepts a message of any term.
+  void HandleVoteRequest(NodeId sender, const Message& request);
+  void HandleVoteReply(NodeId sender, const Message& reply);
+
+  void HandleTimeoutNow();
+
+ private:
+  void HandleTimeout();
+  void StartPreVote(bool is_transfer);
+  void StartVote();
+  void RequestVotes(MessageType type);
+  void CountVotes();
+  void QueryMembership();
+  bool DecideVote(NodeId candidate, const Message& request);
+  bool DecidePreVote(NodeId candidate, const Message& request);
+  bool HasLiveLeader() const;
+  bool IsUpToDate(LogPosition position) const;
+  uint64_t GetCampaignTerm() const;
+  Duration GetStaggerDelay() const;
+  Duration DrawRetryDelay();
+
+  ReplicaState& state_;
+  TimePoint deadline_;
+  TimePoint leader_contact_time_;
+  NodeId previous_leader_ = kNoNode;
+  uint64_t campaign_nonce_ = 0;
+  uint64_t pre_vote_term_ = 0;
+  bool is_transfer_ = false;
+  int failed_campaign_count_ = 0;
+  std::vector<NodeId> supporters_;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,91 @@
+#include "raft/core/follower.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway::raft {
+
+void Follower::HandleAppend(const Message& append) {
+  Session& session = GetSession();
+  session.read_round = std::max(session.read_round, append.sequence);
+  // Committed entries match those of the leader, and may be compacted already.
+  if (append.position.index > state_.commit_index && !state_.log.Contains(append.position)) {
+    return Reject(append);
+  }
+  AppendEntries(append);
+  session.is_reply_due |= append.HasFlag(kReplyRequested);
+  LearnCommitIndex(append.commit_index);
+}
+
+void Follower::LearnCommitIndex(LogIndex commit_index) {
+  Session& session = GetSession();
+  session.leader_commit_index = std::max(session.leader_commit_index, commit_index);
+  state_.AdvanceCommitIndex(std::min(session.leader_commit_index, session.matched_index));
+}
+
+void Follower::Flush() {
+  if (state_.leader == kNoNode) return;
+  Session& session = GetSession();
+  const LogIndex index = GetAcknowledgeableIndex();
+  if (!session.is_reply_due && index <= session.acknowledged_index) return;
+  session.is_reply_due = false;
+  session.acknowledged_index = index;
+  state_.Send(state_.leader, {.type = MessageType::kAppendReply,
+                              .flags = GetReplyFlags(),
+                              .position = {.index = session.matched_index},
+                              .index = index,
+                              .sequence = session.read_round});
+}
+
+Follower::Session& Follower::GetSession() {
+  if (session_.term != state_.term) session_ = {.term = state_.term};
+  // The installation of a snapshot may have discarded the log.
+  session_.matched_index = std::min(session_.matched_index, state_.log.GetLastIndex());
+  return session_;
+}
+
+void Follower::AppendEntries(const Message& append) {
+  LogIndex index = append.position.index;
+  for (ByteReader reader(append.payload); !reader.empty();) {
+    const EntryView entry = ReadEntry(reader);
+    if (++index <= state_.commit_index) continue;
+    if (index <= state_.log.GetLastIndex()) {
+      if (state_.log.Contains({entry.term, index})) continue;
+      RIDGEWAY_COVER("raft.log_truncated");
+      state_.log.TruncateFrom(index);
+    }
+    state_.AppendEntry(entry);
+  }
+  session_.matched_index = std::max(session_.matched_index, index);
+}
+
+void Follower::Reject(const Message& append) {
+  const LogIndex hint_index =
+      std::max(state_.log.FindPossibleMatch(append.position), state_.commit_index);
+  state_.Send(state_.leader, {.type = MessageType::kAppendReply,
+                              .flags = static_cast<uint8_t>(GetReplyFlags() | kRejected),
+                              .position = state_.log.GetPosition(hint_index),
+                              .index = append.position.index,
+                              .sequence = session_.read_round});
+}
+
+LogIndex Follower::GetAcknowledgeableIndex() {
+  // Withholding acknowledgements closes the leader's window, which bounds the unapplied entries.
+  const EntryCache& cache = state_.log.GetCache();
+  const size_t backlog_bytes = cache.GetBytesAfter(state_.conditions.applied_index) -
+                               cache.GetBytesAfter(state_.commit_index);
+  if (backlog_bytes > state_.options.max_apply_backlog_bytes) {
+    RIDGEWAY_COVER("raft.acknowledgement_withheld");
+    return session_.acknowledged_index;
+  }
+  if (IsBugInjected("acknowledge_before_sync")) return session_.matched_index;
+  return std::min(session_.matched_index, state_.log.GetDurableIndex());
+}
+
+uint8_t Follower::GetReplyFlags() const {
+  return GetFlagIf(state_.is_recovering, kRecovering) |
+         GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
+         GetFlagIf(state_.CanCampaign(), kCanLead);
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,34 @@
+#include "raft/core/group_metadata.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+}  // namespace
+
+std::string EncodeGroupMetadata(const GroupMetadata& metadata) {
+  std::string bytes;
+  AppendFixed(kFormatVersion, bytes);
+  AppendVarint(metadata.is_removed ? 1 : 0, bytes);
+  AppendMembershipRecord(metadata.membership, bytes);
+  AppendPosition(metadata.vote_floor, bytes);
+  AppendVarint(metadata.abstention_term, bytes);
+  AppendFixed(metadata.trusted_epoch, bytes);
+  return bytes;
+}
+
+std::optional<GroupMetadata> DecodeGroupMetadata(std::string_view bytes) {
+  if (bytes.empty()) return GroupMetadata{};
+  ByteReader reader(bytes);
+  if (reader.ReadFixed<uint8_t>() != kFormatVersion) return std::nullopt;
+  GroupMetadata metadata{.is_removed = reader.ReadBoundedVarint(1) == 1,
+                         .membership = ReadMembershipRecord(reader),
+                         .vote_floor = ReadPosition(reader),
+                         .abstention_term = reader.ReadVarint(),
+                         .trusted_epoch = reader.ReadFixed<uint64_t>()};
+  if (!reader.ok() || !reader.empty()) return std::nullopt;
+  return metadata;
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "raft/core/membership.h"
+
+namespace ridgeway::raft {
+
+// The durable state of a replica besides its hard state and its entries.
+struct GroupMetadata {
+  // The replica has left its group, and this record is its tombstone.
+  bool is_removed = false;
+
+  // In effect at the base of the log. In a tombstone, the membership that excludes this node.
+  MembershipRecord membership;
+
+  // The replica may once have acknowledged entries up to this position. It votes as if its log
+  // reached that far, and does not campaign until it does.
+  LogPosition vote_floor;
+
+  // The replica may have forgotten a vote in any term up to this one, so it casts none in them.
+  uint64_t abstention_term = 0;
+
+  // The disk epoch (see DiskWitness) in which this state is known to be complete.
+  uint64_t trusted_epoch = 0;
+};
+
+std::string EncodeGroupMetadata(const GroupMetadata& metadata);
+
+// Empty `bytes` give the default value.
+std::optional<GroupMetadata> DecodeGroupMetadata(std::string_view bytes);
+
+}  // namespace ridgeway::raft

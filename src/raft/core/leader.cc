@@ -1,0 +1,176 @@
+#include "raft/core/leader.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "raft/core/membership_change.h"
+
+namespace ridgeway::raft {
+
+Leader::Leader(ReplicaState& state, ReadQueue& local_reads)
+    : state_(state),
+      term_start_{state.term, state.log.GetLastIndex() + 1},
+      replicator_(state),
+      read_rounds_(state, replicator_, local_reads, term_start_.index) {
+  state_.AppendEntry({state_.term, EntryType::kNoOp, {}});
+  replicator_.UpdateFollowers();
+}
+
+void Leader::Propose(std::string_view command) {
+  // The log must stop growing during a transfer, or the target could never catch up.
+  if (transfer_target_ != kNoNode) return AppendBytes(command, held_commands_);
+  state_.AppendEntry({state_.term, EntryType::kCommand, command});
+}
+
+void Leader::StepTowardVoters(const std::vector<NodeId>& voters) {
+  // A single-server change is safe only after the last one and an entry of this term committed.
+  const MembershipRecord& latest = state_.log.GetLatestMembership();
+  if (state_.commit_index < std::max(latest.position.index, term_start_.index) ||
+      transfer_target_ != kNoNode) {
+    return;
+  }
+  const std::optional<Membership> next = PlanMembershipChange(
+      latest.membership, voters, state_.self, [&](NodeId node) { return IsCurrent(node); });
+  if (!next) {
+    const bool is_last_surplus_voter = latest.membership.learners.empty() &&
+                                       !ContainsNode(voters, state_.self) &&
+                                       latest.membership.voters.size() == voters.size() + 1;
+    if (is_last_surplus_voter) TransferLeadership(kNoNode);
+    return;
+  }
+  for (const Progress& follower : replicator_.GetFollowers()) {
+    if (!IsMember(*next, follower.node)) removed_member_ = follower.node;
+  }
+  state_.AppendEntry({state_.term, EntryType::kMembership, EncodeMembership(*next)});
+  replicator_.UpdateFollowers();
+}
+
+void Leader::TransferLeadership(NodeId target) {
+  if (transfer_target_ != kNoNode) return;
+  const Progress* follower =
+      target == kNoNode ? FindBestTransferTarget() : replicator_.FindFollower(target);
+  if (follower == nullptr || !IsTransferTarget(*follower)) return;
+  transfer_target_ = follower->node;
+  transfer_deadline_ = state_.environment.Now() + state_.options.election_timeout / 2;
+  is_timeout_now_sent_ = false;
+}
+
+void Leader::HandleAppendReply(NodeId sender, const Message& reply) {
+  Progress* follower = replicator_.FindFollower(sender);
+  if (follower == nullptr) return;
+  const LogIndex previous_quorum_index = follower->quorum_index;
+  follower->HandleReply(reply, state_.log);
+  follower->is_active = true;
+  follower->reply_time = state_.environment.Now();
+  if (reply.HasFlag(kRecovering)) return;
+  follower->quorum_time = follower->reply_time;
+  if (follower->quorum_index > previous_quorum_index) AdvanceCommitIndex();
+  if (reply.sequence > follower->read_round && reply.sequence <= read_rounds_.GetCurrentRound()) {
+    follower->read_round = reply.sequence;
+    read_rounds_.ConfirmRounds();
+  }
+}
+
+void Leader::HandlePeerDisconnected(NodeId peer) {
+  Progress* follower = replicator_.FindFollower(peer);
+  if (follower == nullptr) return;
+  follower->is_active = false;
+  follower->StartProbing();
+}
+
+void Leader::AdvanceCommitIndex() {
+  const LogIndex own_index = IsBugInjected("acknowledge_before_sync")
+                                 ? state_.log.GetLastIndex()
+                                 : state_.log.GetDurableIndex();
+  const LogIndex index = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) {
+    return voter == state_.self ? own_index : replicator_.FindFollower(voter)->quorum_index;
+  });
+  // A majority does not protect an entry of an earlier term from being overwritten.
+  if (index < term_start_.index && !IsBugInjected("commit_old_term")) return;
+  state_.AdvanceCommitIndex(index);
+  NotifyRemovedMember();
+}
+
+bool Leader::Tick() {
+  const TimePoint now = state_.environment.Now();
+  const bool may_suspect = now >= state_.conditions.suspicion_time;
+  const TimePoint silence_start = now - state_.options.election_timeout;
+  current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);
+  for (Progress& follower : replicator_.GetFollowers()) {
+    follower.is_reply_needed = true;
+    if (may_suspect && follower.reply_time < silence_start) HandlePeerDisconnected(follower.node);
+  }
+  // Only a follower that is ahead of this disk qualifies, so a stall of all disks moves nothing.
+  if (state_.conditions.is_disk_stalled) {
+    RIDGEWAY_COVER("raft.leader_disk_stalled");
+    TransferLeadership(kNoNode);
+  }
+  return !may_suspect || HasQuorum(state_.GetVoters(), [&](NodeId voter) {
+    return voter == state_.self || replicator_.FindFollower(voter)->quorum_time >= silence_start;
+  });
+}
+
+void Leader::Flush() {
+  if (transfer_target_ != kNoNode) AdvanceTransfer();
+  read_rounds_.Advance();
+  replicator_.Flush(read_rounds_.GetCurrentRound());
+}
+
+// A learner must also hold the entry that added it, or a delayed kRemoval could destroy a voter.
+bool Leader::IsCurrent(NodeId node) {
+  if (node == state_.self) return true;
+  const Progress* follower = replicator_.FindFollower(node);
+  return follower != nullptr && follower->is_active && !follower->HasFlag(kRecovering) &&
+         !follower->HasFlag(kNeedsSnapshot) &&
+         follower->quorum_index >=
+             std::max(current_threshold_index_, state_.log.GetLatestMembership().position.index);
+}
+
+bool Leader::IsTransferTarget(const Progress& follower) const {
+  return follower.is_active && follower.HasFlag(kCanLead) &&
+         follower.match_index >= current_threshold_index_ &&
+         ContainsNode(state_.GetVoters(), follower.node) &&
+         (!state_.conditions.is_disk_stalled ||
+          follower.match_index >=
+              std::min(state_.log.GetDurableIndex() + 1, state_.log.GetLastIndex()));
+}
+
+const Progress* Leader::FindBestTransferTarget() const {
+  const Progress* best = nullptr;
+  for (const Progress& follower : replicator_.GetFollowers()) {
+    if (!IsTransferTarget(follower)) continue;
+    if (best == nullptr || follower.match_index > best->match_index) best = &follower;
+  }
+  return best;
+}
+
+void Leader::AdvanceTransfer() {
+  if (state_.environment.Now() >= transfer_deadline_) {
+    RIDGEWAY_COVER("raft.transfer_aborted");
+    transfer_target_ = kNoNode;
+    const std::string commands = std::exchange(held_commands_, {});
+    for (ByteReader reader(commands); !reader.empty();) Propose(reader.ReadBytes());
+    return;
+  }
+  // Waiting for the commit too lets the leader answer every proposal that is in its log.
+  const LogIndex last_index = state_.log.GetLastIndex();
+  if (is_timeout_now_sent_ || state_.commit_index < last_index ||
+      replicator_.FindFollower(transfer_target_)->match_index < last_index) {
+    return;
+  }
+  is_timeout_now_sent_ = true;
+  read_rounds_.ForbidLease();
+  state_.Send(transfer_target_, {.type = MessageType::kTimeoutNow});
+}
+
+void Leader::NotifyRemovedMember() {
+  if (removed_member_ == kNoNode ||
+      state_.commit_index < state_.log.GetLatestMembership().position.index) {
+    return;
+  }
+  std::string payload;
+  AppendMembershipRecord(state_.GetCommittedMembership(), payload);
+  state_.Send(std::exchange(removed_member_, kNoNode),
+              {.type = MessageType::kRemoval, .payload = payload});
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raft/core/read_rounds.h"
+#include "raft/core/replicator.h"
+
+namespace ridgeway::raft {
+
+// The leadership of one term: proposals, commitment, membership changes and the handover.
+class Leader {
+ public:
+  // Appends the first entry of the term.
+  Leader(ReplicaState& state, ReadQueue& local_reads);
+
+  uint64_t GetTerm() const { return term_start_.term; }
+  LogIndex GetTermStartIndex() const { return term_start_.index; }
+  Replicator& GetReplicator() { return replicator_; }
+  ReadRounds& GetReadRounds() { return read_rounds_; }
+  TimePoint GetDeadline() const { return read_rounds_.GetDeadline(); }
+
+  // The size of the proposals that wait for the outcome of a transfer.
+  size_t GetHeldBytes() const { return held_commands_.size(); }
+
+  // These three have the contracts of Group.
+  void Propose(std::string_view command);
+  void StepTowardVoters(const std::vector<NodeId>& voters);
+  void TransferLeadership(NodeId target);
+
+  void HandleAppendReply(NodeId sender, const Message& reply);
+  void HandlePeerDisconnected(NodeId peer);
+  void AdvanceCommitIndex();
+
+  // Schedules the heartbeats. Returns false if a majority has been silent for too long.
+  bool Tick();
+
+  void Flush();
+
+ private:
+  bool IsCurrent(NodeId node);
+  bool IsTransferTarget(const Progress& follower) const;
+  const Progress* FindBestTransferTarget() const;
+  void AdvanceTransfer();
+  void NotifyRemovedMember();
+
+  ReplicaState& state_;
+  const LogPosition term_start_;
+  Replicator replicator_;
+  ReadRounds read_rounds_;
+
+  // The commit index at the last two ticks. A follower that has the older one is current.
+  LogIndex tick_commit_index_ = 0;
+  LogIndex current_threshold_index_ = 0;
+
+  NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
+
+  NodeId transfer_target_ = kNoNode;
+  TimePoint transfer_deadline_;
+  bool is_timeout_now_sent_ = false;
+  std::string held_commands_;  // Each with a length prefix.
+};
+
+}  // namespace ridgeway::raft

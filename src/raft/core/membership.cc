@@ -1,0 +1,64 @@
+#include "raft/core/membership.h"
+
+#include <limits>
+
+namespace ridgeway::raft {
+namespace {
+
+Membership ReadMembership(ByteReader& reader) {
+  return {.voters = ReadNodes(reader), .learners = ReadNodes(reader)};
+}
+
+}  // namespace
+
+void InsertNode(std::vector<NodeId>& nodes, NodeId node) {
+  const auto position = std::ranges::lower_bound(nodes, node);
+  if (position == nodes.end() || *position != node) nodes.insert(position, node);
+}
+
+std::vector<NodeId> ListMembers(const Membership& membership) {
+  std::vector<NodeId> members = membership.voters;
+  for (const NodeId learner : membership.learners) InsertNode(members, learner);
+  return members;
+}
+
+void AppendNodes(const std::vector<NodeId>& nodes, std::string& output) {
+  AppendVarint(nodes.size(), output);
+  for (const NodeId node : nodes) AppendVarint(node, output);
+}
+
+std::vector<NodeId> ReadNodes(ByteReader& reader) {
+  std::vector<NodeId> nodes(reader.ReadBoundedVarint(kMaxMemberCount));
+  NodeId previous_node = kNoNode;
+  for (NodeId& node : nodes) {
+    node = reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
+    if (node <= previous_node) reader.Fail();
+    previous_node = node;
+  }
+  return nodes;
+}
+
+std::string EncodeMembership(const Membership& membership) {
+  std::string bytes;
+  AppendNodes(membership.voters, bytes);
+  AppendNodes(membership.learners, bytes);
+  return bytes;
+}
+
+std::optional<Membership> DecodeMembership(std::string_view bytes) {
+  ByteReader reader(bytes);
+  Membership membership = ReadMembership(reader);
+  if (!reader.ok() || !reader.empty() || membership.voters.empty()) return std::nullopt;
+  return membership;
+}
+
+void AppendMembershipRecord(const MembershipRecord& record, std::string& output) {
+  AppendPosition(record.position, output);
+  output += EncodeMembership(record.membership);
+}
+
+MembershipRecord ReadMembershipRecord(ByteReader& reader) {
+  return {.position = ReadPosition(reader), .membership = ReadMembership(reader)};
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/coding.h"
+#include "base/ids.h"
+#include "raft/core/log_position.h"
+
+namespace ridgeway::raft {
+
+// Each comment names the fields that the type uses besides `group` and `term`. The numeric values
+// are part of the wire format.
+enum class MessageType : uint8_t {
+  // `position` precedes the entries in `payload`; `commit_index`; `sequence` is the read round.
+  // Without entries it is a heartbeat or a probe.
+  kAppend = 0,
+  // The log matches up to `position.index`, and durably up to `index`; `sequence` is the newest
+  // read round seen. If kRejected, `index` is the rejected index and `position` a possible match.
+  kAppendReply = 1,
+  // `position` is the sender's last; `sequence` is the campaign's term; `nonce` names the campaign.
+  kPreVote = 2,
+  kPreVoteReply = 3,  // Echoes `nonce`.
+  kVote = 4,          // `position`; `nonce`.
+  kVoteReply = 5,     // Echoes `nonce`.
+  kTimeoutNow = 6,
+  // `nonce` names the replica object, and `sequence` is its read ticket.
+  kReadRequest = 7,
+  // Echoes both. `index` is the read index; `position` is the leader's last; `commit_index`.
+  kReadReply = 8,
+  kRecoveryQuery = 9,  // `nonce` names the recovery.
+  // Echoes `nonce`. `position` is the sender's last, and `payload` lists the voters that it knows.
+  kRecoveryReply = 10,
+  kMembershipQuery = 11,
+  kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.
+  // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header.
+  kSnapshotBlock = 13,
+  kSnapshotReply = 14,  // Echoes `nonce` and `sequence`.
+};
+
+enum MessageFlag : uint8_t {
+  kRejected = 1 << 0,
+  kReplyRequested = 1 << 1,  // kAppend: reply without waiting for the disk.
+  kRecovering = 1 << 2,      // The sender counts toward no quorum.
+  kNeedsSnapshot = 1 << 3,   // kAppendReply: the sender's snapshot is damaged.
+  kCanLead = 1 << 4,         // kAppendReply: the sender accepts a leader transfer.
+  kTransfer = 1 << 5,        // kPreVote, kVote: the leader asked for this campaign.
+  kRollbackSeen = 1 << 6,    // kRecoveryReply: the sender saw a later state of the receiver's disk.
+  kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
+};
+
+constexpr uint8_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
+
+struct Message {
+  MessageType type = MessageType::kAppend;
+  uint8_t flags = 0;
+  GroupId group = 0;
+  uint64_t term = 0;
+  LogPosition position;
+  LogIndex index = 0;
+  LogIndex commit_index = 0;
+  uint64_t sequence = 0;
+  uint64_t nonce = 0;
+  std::string_view payload;
+
+  bool HasFlag(MessageFlag flag) const { return (flags & flag) != 0; }
+  bool operator==(const Message&) const = default;
+};
+
+// The numeric values are part of the wire and storage formats.
+enum class EntryType : uint8_t { kCommand = 0, kNoOp = 1, kMembership = 2 };
+
+struct EntryView {
+  uint64_t term = 0;
+  EntryType type = EntryType::kCommand;
+  std::string_view data;
+};
+
+void AppendMessage(const Message& message, std::string& output);
+
+// Fails `reader` if the message, or an entry of a kAppend, is malformed.
+Message ReadMessage(ByteReader& reader);
+
+void AppendEntry(const EntryView& entry, std::string& output);
+EntryView ReadEntry(ByteReader& reader);
+
+// Checks the type of `entry`, and the data of a membership entry.
+bool IsValidEntry(const EntryView& entry);
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,52 @@
+#include "raft/core/read_queue.h"
+
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+
+ReadQueue::ReadQueue(ReplicaState& state)
+    : state_(state), nonce_(state.environment.DrawRandom()), retry_timer_(state.options) {}
+
+std::optional<ReadTicket> ReadQueue::TakeRequest() {
+  const bool has_work = issued_ticket_ > indexed_ticket_ && state_.leader != kNoNode;
+  if (!has_work || request_term_ != state_.term) retry_timer_.Cancel();
+  if (!has_work) return std::nullopt;
+  const TimePoint now = state_.environment.Now();
+  if (retry_timer_.IsRunning() && !retry_timer_.IsOverdue(now)) return std::nullopt;
+  retry_timer_.RecordSend(now);
+  request_term_ = state_.term;
+  return requested_ticket_ = issued_ticket_;
+}
+
+void ReadQueue::HandleReadIndex(ReadTicket ticket, LogIndex read_index) {
+  if (ticket <= indexed_ticket_ || ticket > requested_ticket_) return;
+  indexed_ticket_ = ticket;
+  unapplied_reads_.push_back({ticket, read_index});
+  if (ticket == requested_ticket_) retry_timer_.RecordReply(state_.environment.Now());
+}
+
+std::optional<ReadTicket> ReadQueue::TakeConfirmed() {
+  std::optional<ReadTicket> ticket;
+  while (!unapplied_reads_.empty() &&
+         unapplied_reads_.front().read_index <= state_.conditions.applied_index) {
+    ticket = finished_ticket_ = unapplied_reads_.front().ticket;
+    unapplied_reads_.pop_front();
+  }
+  return ticket;
+}
+
+std::optional<ReadTicket> ReadQueue::TakeFailed(bool can_serve_reads) {
+  ReadTicket ticket = can_serve_reads ? 0 : issued_ticket_;
+  if (const TimePoint now = state_.environment.Now(); now >= expiry_time_) {
+    ticket = std::max(ticket, std::exchange(expiring_ticket_, issued_ticket_));
+    expiry_time_ = now + state_.options.read_timeout;
+  }
+  if (ticket <= finished_ticket_) return std::nullopt;
+  RIDGEWAY_COVER("raft.reads_failed");
+  requested_ticket_ = std::max(requested_ticket_, ticket);
+  indexed_ticket_ = std::max(indexed_ticket_, ticket);
+  std::erase_if(unapplied_reads_, [&](const IndexedRead& read) { return read.ticket <= ticket; });
+  return finished_ticket_ = ticket;
+}
+
+}  // namespace ridgeway::raft

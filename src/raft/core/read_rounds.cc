@@ -1,0 +1,91 @@
+#include "raft/core/read_rounds.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// A request beyond this is dropped, and its sender repeats it.
+constexpr size_t kMaxRequestCount = 1024;
+
+}  // namespace
+
+ReadRounds::ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& local_reads,
+                       LogIndex term_start_index)
+    : state_(state),
+      replicator_(replicator),
+      local_reads_(local_reads),
+      term_start_index_(term_start_index),
+      retry_timer_(state.options),
+      is_lease_allowed_(state.options.use_leader_leases) {}
+
+void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
+  // Earlier leaders may have committed anything below the first entry of this term.
+  const Request pending{sender, request.nonce, request.sequence,
+                        std::max(state_.commit_index, term_start_index_), started_round_ + 1};
+  if (IsConfirmedOnArrival(sender, request)) return SendReply(pending);
+  if (requests_.size() < kMaxRequestCount) requests_.push_back(pending);
+}
+
+// The sender was in this term after its reads arrived, and so is the leader. With three voters
+// these two are a quorum, so a follower's read costs one round trip and no round.
+bool ReadRounds::IsConfirmedOnArrival(NodeId sender, const Message& request) const {
+  if (IsBugInjected("skip_read_confirmation")) return true;
+  const bool sender_counts = !request.HasFlag(kRecovering);
+  if (sender_counts && is_lease_allowed_ && state_.environment.Now() < lease_end_time_) return true;
+  return HasQuorum(state_.GetVoters(), [&](NodeId voter) {
+    return voter == state_.self || (voter == sender && sender_counts);
+  });
+}
+
+void ReadRounds::ConfirmRounds() {
+  if (confirmed_round_ == started_round_) return;
+  const uint64_t round = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) {
+    return voter == state_.self ? started_round_ : replicator_.FindFollower(voter)->read_round;
+  });
+  if (round <= confirmed_round_) return;
+  confirmed_round_ = round;
+  for (; !requests_.empty() && requests_.front().round <= round; requests_.pop_front()) {
+    SendReply(requests_.front());
+  }
+  for (Progress& follower : replicator_.GetFollowers()) {
+    follower.is_read_target = follower.read_round >= round;
+  }
+  if (round < started_round_) return;
+  retry_timer_.RecordReply(state_.environment.Now());
+  lease_end_time_ = round_start_time_ + state_.options.election_timeout / 2;
+}
+
+void ReadRounds::Advance() {
+  if (requests_.empty()) return;
+  const TimePoint now = state_.environment.Now();
+  const bool is_overdue = retry_timer_.IsOverdue(now);
+  if (retry_timer_.IsRunning() && !is_overdue) return;
+  if (is_overdue) RIDGEWAY_COVER("raft.read_round_overdue");
+  if (requests_.back().round > started_round_) {
+    ++started_round_;
+    ++state_.read_round_count;
+    round_start_time_ = now;
+  }
+  retry_timer_.RecordSend(now);
+  for (Progress& follower : replicator_.GetFollowers()) {
+    follower.is_reply_needed |=
+        (is_overdue || follower.is_read_target) && ContainsNode(state_.GetVoters(), follower.node);
+  }
+  ConfirmRounds();  // The leader may have become the only voter.
+}
+
+void ReadRounds::SendReply(const Request& request) {
+  if (request.sender == state_.self) {
+    return local_reads_.HandleReadIndex(request.ticket, request.read_index);
+  }
+  state_.Send(request.sender, {.type = MessageType::kReadReply,
+                               .position = state_.log.GetLast(),
+                               .index = request.read_index,
+                               .commit_index = state_.commit_index,
+                               .sequence = request.ticket,
+                               .nonce = request.nonce});
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "raft/core/read_queue.h"
+#include "raft/core/replicator.h"
+
+namespace ridgeway::raft {
+
+// Confirms, for the read requests of all members, that the leader still leads (ReadIndex). Rounds
+// are numbered within the term, which has one leader, so a reply names its round unambiguously.
+class ReadRounds {
+ public:
+  // `term_start_index` is the leader's first entry.
+  ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& local_reads,
+             LogIndex term_start_index);
+
+  uint64_t GetCurrentRound() const { return started_round_; }
+  TimePoint GetDeadline() const { return retry_timer_.GetDeadline(); }
+
+  // `request` is a kReadRequest of the current term. `sender` may be the leader itself.
+  void HandleRequest(NodeId sender, const Message& request);
+
+  // Answers the requests whose round a quorum has confirmed.
+  void ConfirmRounds();
+
+  // Starts or repeats a round, by marking the followers that must reply.
+  void Advance();
+
+  // The target of a transfer is elected without regard to leases.
+  void ForbidLease() { is_lease_allowed_ = false; }
+
+ private:
+  struct Request {
+    NodeId sender = kNoNode;
+    uint64_t nonce = 0;
+    ReadTicket ticket = 0;
+    LogIndex read_index = 0;
+    uint64_t round = 0;
+  };
+
+  bool IsConfirmedOnArrival(NodeId sender, const Message& request) const;
+  void SendReply(const Request& request);
+
+  ReplicaState& state_;
+  Replicator& replicator_;
+  ReadQueue& local_reads_;
+  const LogIndex term_start_index_;
+  RetryTimer retry_timer_;
+  uint64_t started_round_ = 0;
+  uint64_t confirmed_round_ = 0;
+  std::deque<Request> requests_;
+  bool is_lease_allowed_;
+  TimePoint round_start_time_;
+  TimePoint lease_end_time_;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,98 @@
+#include "raft/core/recovery.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// An old disk may name its node as the only voter of a group that has grown since. The replica
+// listens for this many election timeouts, in which any newer member would contact it.
+constexpr int kSoleVoterTimeoutCount = 4;
+
+}  // namespace
+
+Recovery::Recovery(ReplicaState& state)
+    : state_(state), nonce_(state.environment.DrawRandom()), start_time_(state.environment.Now()) {
+  state_.is_recovering = !IsBugInjected("vote_from_old_disk");
+}
+
+void Recovery::Advance() {
+  if (!state_.is_recovering) return;
+  const TimePoint now = state_.environment.Now();
+  const Duration timeout = state_.options.election_timeout;
+  const std::vector<NodeId> peers = ListRequiredPeers();
+  const bool is_complete = !peers.empty() && std::ranges::all_of(peers, [&](NodeId peer) {
+    return peer == state_.self || ContainsNode(responders_, peer);
+  });
+  if (IsTrusted()) {
+    if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
+      state_.is_recovering = false;
+      return;
+    }
+  } else if (is_complete &&
+             (!responders_.empty() || now >= start_time_ + kSoleVoterTimeoutCount * timeout)) {
+    RIDGEWAY_COVER("raft.recovered_from_all_voters");
+    return Finish(std::max(max_term_, state_.term), max_position_);
+  }
+  if (now >= next_query_time_) SendQueries();
+}
+
+void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
+  ByteReader reader(reply.payload);
+  std::vector<NodeId> voters = ReadNodes(reader);
+  if (!reader.ok()) return;
+  if (reply.HasFlag(kRollbackSeen)) state_.environment.ReportRollback();
+  if (responders_.empty()) first_reply_time_ = state_.environment.Now();
+  InsertNode(responders_, sender);
+  max_term_ = std::max(max_term_, reply.term);
+  if (reply.position <= max_position_) return;
+  max_position_ = reply.position;
+  if (voters != ListRequiredPeers()) next_query_time_ = {};
+  newest_voters_ = std::move(voters);
+}
+
+// The confirming quorum had not left the leader's term, so no term beyond the next one existed.
+void Recovery::HandleLeaderConfirmation(const Message& reply) {
+  RIDGEWAY_COVER("raft.recovered_from_leader");
+  Finish(reply.term + 1, reply.position);
+}
+
+bool Recovery::IsTrusted() const {
+  return state_.metadata.trusted_epoch == state_.environment.GetDiskEpoch();
+}
+
+// The local membership may be as old as the disk, so the most up-to-date log decides.
+std::vector<NodeId> Recovery::ListRequiredPeers() const {
+  const bool is_local_log_newest = state_.log.GetLast() >= max_position_ || newest_voters_.empty();
+  return is_local_log_newest ? state_.ListPossibleVoters() : newest_voters_;
+}
+
+void Recovery::SendQueries() {
+  const TimePoint now = state_.environment.Now();
+  next_query_time_ = now + state_.options.tick_interval;
+  std::vector<NodeId> peers = ListRequiredPeers();
+  if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
+  for (const NodeId peer : peers) {
+    if (peer == state_.self || ContainsNode(responders_, peer)) continue;
+    state_.Send(peer, {.type = MessageType::kRecoveryQuery, .nonce = nonce_});
+  }
+  // The leader's confirmation costs a term of abstention, so the other voters get time to reply.
+  if (!IsTrusted() && state_.leader != kNoNode &&
+      now >= start_time_ + state_.options.election_timeout / 2) {
+    state_.Send(state_.leader,
+                {.type = MessageType::kReadRequest, .flags = kRecovering, .nonce = nonce_});
+  }
+}
+
+void Recovery::Finish(uint64_t abstention_term, LogPosition vote_floor) {
+  if (max_term_ > state_.term) state_.BecomeFollower(max_term_);
+  GroupMetadata& metadata = state_.metadata;
+  metadata.abstention_term = std::max(metadata.abstention_term, abstention_term);
+  metadata.vote_floor = std::max(metadata.vote_floor, vote_floor);
+  metadata.trusted_epoch = state_.environment.GetDiskEpoch();
+  state_.SaveMetadata();
+  state_.is_recovering = false;
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "raft/core/replica_state.h"
+
+namespace ridgeway::raft {
+
+// Every replica starts with a disk that may be old, and counts toward no quorum until one of these
+// holds:
+//
+// 1. Its disk epoch is unchanged, and no witness that it reaches (at least one) saw a later state.
+//    It has then forgotten nothing.
+// 2. Every other voter has reported its term and its last position. Their maxima bound what this
+//    replica may have voted for and acknowledged.
+// 3. A quorum without this replica has confirmed a leader, whose term and log give the same bounds.
+//
+// The bounds become GroupMetadata::abstention_term and vote_floor.
+class Recovery {
+ public:
+  explicit Recovery(ReplicaState& state);
+
+  uint64_t GetNonce() const { return nonce_; }
+  TimePoint GetDeadline() const { return next_query_time_; }
+
+  // Sends the queries that are due. Clears ReplicaState::is_recovering when the evidence suffices.
+  void Advance();
+
+  // Each requires a reply with this object's nonce; the second also one of the current term.
+  void HandleRecoveryReply(NodeId sender, const Message& reply);
+  void HandleLeaderConfirmation(const Message& reply);
+
+ private:
+  bool IsTrusted() const;
+  std::vector<NodeId> ListRequiredPeers() const;
+  void SendQueries();
+  void Finish(uint64_t abstention_term, LogPosition vote_floor);
+
+  ReplicaState& state_;
+  const uint64_t nonce_;
+  const TimePoint start_time_;
+  TimePoint next_query_time_;
+  TimePoint first_reply_time_;
+  std::vector<NodeId> responders_;
+  uint64_t max_term_ = 0;
+  LogPosition max_position_;
+  std::vector<NodeId> newest_voters_;  // From the reply with `max_position_`.
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,110 @@
+#include "raft/core/replica_state.h"
+
+#include "base/check.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr size_t kMaxHeldMessageCount = 256;
+
+}  // namespace
+
+ReplicaState::ReplicaState(NodeId self, GroupId group, const Options& options,
+                           Environment& environment, const PersistentState& persistent)
+    : self(self),
+      group(group),
+      options(options),
+      environment(environment),
+      term(persistent.hard_state.term),
+      vote(persistent.hard_state.vote),
+      commit_index(persistent.base.index),
+      log(persistent.base, persistent.metadata.membership),
+      metadata(persistent.metadata) {
+  for (const LogEntry& entry : persistent.entries) log.Append(ViewEntry(entry), 0);
+  log.MarkDurable(0);
+  AdvanceCommitIndex(std::min(persistent.hard_state.commit_index, log.GetLastIndex()));
+  saved_commit_index_ = commit_index;
+  if (log.GetLast().term > term) {  // A crash interrupted the bootstrap.
+    term = log.GetLast().term;
+    vote = kNoNode;
+  }
+}
+
+bool ReplicaState::CanCampaign() const {
+  return !is_recovering && conditions.can_lead && !conditions.is_disk_stalled && IsVoter() &&
+         log.GetLast() >= metadata.vote_floor;
+}
+
+MembershipRecord ReplicaState::GetCommittedMembership() const {
+  MembershipRecord record = log.GetMembershipAt(commit_index);
+  record.position = std::max(record.position, log.GetPosition(commit_index));
+  return record;
+}
+
+std::vector<NodeId> ReplicaState::ListPossibleVoters() const {
+  std::vector<NodeId> voters = GetVoters();
+  for (const NodeId voter : log.GetMembershipAt(commit_index).membership.voters) {
+    InsertNode(voters, voter);
+  }
+  return voters;
+}
+
+void ReplicaState::Send(NodeId peer, Message message) {
+  message.group = group;
+  message.term = term;
+  environment.Send(peer, message);
+}
+
+void ReplicaState::SendWhenDurable(NodeId peer, Message message) {
+  RIDGEWAY_CHECK(message.payload.empty());
+  if (IsHardStateDurable()) return Send(peer, message);
+  message.group = group;
+  message.term = term;
+  if (held_messages_.size() < kMaxHeldMessageCount) {
+    held_messages_.push_back({required_sequence_, peer, message});
+  }
+}
+
+void ReplicaState::BecomeFollower(uint64_t new_term) {
+  RIDGEWAY_CHECK(new_term >= term);
+  role = Role::kFollower;
+  leader = kNoNode;
+  if (new_term == term) return;
+  term = new_term;
+  vote = kNoNode;
+  SaveHardState();
+}
+
+void ReplicaState::AppendEntry(const EntryView& entry) {
+  log.Append(entry, environment.WriteEntry(log.GetLastIndex() + 1, entry));
+}
+
+void ReplicaState::AdvanceCommitIndex(LogIndex index) {
+  RIDGEWAY_CHECK(index <= log.GetLastIndex());
+  commit_index = std::max(commit_index, index);
+}
+
+void ReplicaState::SaveHardState() {
+  saved_commit_index_ = commit_index;
+  required_sequence_ = environment.WriteHardState({term, vote, commit_index});
+}
+
+// Nothing waits for this write. It lets a restarted replica replay its log before a leader exists.
+void ReplicaState::SaveCommitIndex() {
+  if (saved_commit_index_ == commit_index || conditions.is_disk_stalled) return;
+  saved_commit_index_ = commit_index;
+  environment.WriteHardState({term, vote, commit_index});
+}
+
+void ReplicaState::SaveMetadata() { required_sequence_ = environment.WriteMetadata(metadata); }
+
+void ReplicaState::HandleDurable(LogSequence sequence) {
+  durable_sequence_ = std::max(durable_sequence_, sequence);
+  log.MarkDurable(sequence);
+  while (!held_messages_.empty() && held_messages_.front().sequence <= sequence) {
+    environment.Send(held_messages_.front().peer, held_messages_.front().message);
+    held_messages_.pop_front();
+  }
+}
+
+}  // namespace ridgeway::raft

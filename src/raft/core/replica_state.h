@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "raft/core/entry_log.h"
+#include "raft/core/environment.h"
+#include "raft/group_status.h"
+#include "raft/options.h"
+
+namespace ridgeway::raft {
+
+// What a replica has on disk.
+struct PersistentState {
+  LogHardState hard_state;
+  GroupMetadata metadata;
+  LogPosition base;
+  std::vector<LogEntry> entries;
+};
+
+// Facts from outside the core. The owner keeps them current.
+struct Conditions {
+  LogIndex applied_index = 0;
+  bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
+  bool needs_snapshot = false;
+  bool is_disk_stalled = false;
+
+  // Until this time silence proves nothing, since the local event loop itself was delayed.
+  TimePoint suspicion_time;
+};
+
+inline EntryView ViewEntry(const LogEntry& entry) {
+  return {entry.term, static_cast<EntryType>(entry.type), entry.data};
+}
+
+// The variables of the Raft paper, which the parts of Consensus share, and their persistence.
+class ReplicaState {
+ public:
+  ReplicaState(NodeId self, GroupId group, const Options& options, Environment& environment,
+               const PersistentState& persistent);
+
+  const Membership& GetMembership() const { return log.GetLatestMembership().membership; }
+  const std::vector<NodeId>& GetVoters() const { return GetMembership().voters; }
+  bool IsVoter() const { return ContainsNode(GetVoters(), self); }
+  bool CanCampaign() const;
+
+  // The membership at the commit index, with the newest position at which it is known to hold.
+  MembershipRecord GetCommittedMembership() const;
+
+  // The voters of the latest and of the committed membership.
+  std::vector<NodeId> ListPossibleVoters() const;
+
+  // Each fills in the group and the term. The second waits until the hard state and the metadata
+  // are durable, and drops the message if too many wait.
+  void Send(NodeId peer, Message message);
+  void SendWhenDurable(NodeId peer, Message message);
+
+  // Requires `new_term` >= term. Forgets the leader.
+  void BecomeFollower(uint64_t new_term);
+
+  void AppendEntry(const EntryView& entry);
+  void AdvanceCommitIndex(LogIndex index);
+
+  void SaveHardState();
+  void SaveCommitIndex();
+  void SaveMetadata();
+  bool IsHardStateDurable() const { return durable_sequence_ >= required_sequence_; }
+  void HandleDurable(LogSequence sequence);
+
+  const NodeId self;
+  const GroupId group;
+  const Options& options;
+  Environment& environment;
+
+  Role role = Role::kFollower;
+  uint64_t term;
+  NodeId vote;
+  NodeId leader = kNoNode;
+  LogIndex commit_index;
+  EntryLog log;
+  GroupMetadata metadata;
+  Conditions conditions;
+
+  bool is_recovering = true;
+  NodeId last_contact = kNoNode;  // The last leader or candidate that addressed this replica.
+  uint64_t election_count = 0;
+  uint64_t read_round_count = 0;
+
+ private:
+  struct HeldMessage {
+    LogSequence sequence = 0;
+    NodeId peer = kNoNode;
+    Message message;
+  };
+
+  LogSequence required_sequence_ = 0;
+  LogSequence durable_sequence_ = 0;
+  LogIndex saved_commit_index_ = 0;
+  std::deque<HeldMessage> held_messages_;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,123 @@
+#include "raft/core/replicator.h"
+
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// A batch of this size is worth a message of its own, whatever is in flight.
+constexpr size_t kFullBatchBytes = 32 << 10;
+
+}  // namespace
+
+Progress* Replicator::FindFollower(NodeId node) {
+  const auto follower = std::ranges::find(followers_, node, &Progress::node);
+  return follower == followers_.end() ? nullptr : &*follower;
+}
+
+void Replicator::UpdateFollowers() {
+  const Membership& membership = state_.GetMembership();
+  std::erase_if(followers_,
+                [&](const Progress& follower) { return !IsMember(membership, follower.node); });
+  for (const NodeId member : ListMembers(membership)) {
+    if (member == state_.self || FindFollower(member) != nullptr) continue;
+    Progress& follower = followers_.emplace_back();
+    follower.node = member;
+    follower.next_index = state_.log.GetLastIndex();
+    follower.quorum_time = follower.reply_time = state_.environment.Now();
+  }
+}
+
+void Replicator::Flush(uint64_t read_round) {
+  read_round_ = read_round;
+  for (Progress& follower : followers_) Replicate(follower);
+}
+
+void Replicator::Replicate(Progress& follower) {
+  const bool lacks_entries =
+      follower.next_index <= state_.log.GetBase().index || follower.has_unreadable_entries;
+  if ((lacks_entries || follower.HasFlag(kNeedsSnapshot)) && follower.is_active &&
+      !follower.is_receiving_snapshot && state_.environment.Now() >= follower.next_snapshot_time) {
+    follower.is_receiving_snapshot = true;
+    state_.environment.SendSnapshot(follower.node);
+  }
+  while (!lacks_entries && ShouldSendEntries(follower)) {
+    const LogIndex first_cached_index = state_.log.GetCache().GetFirstIndex();
+    if (follower.next_index >= first_cached_index) {
+      SendCachedEntries(follower);
+    } else {
+      RIDGEWAY_COVER("raft.entries_read_from_disk");
+      follower.is_loading_entries = true;
+      state_.environment.LoadEntries(follower.node, follower.next_index, first_cached_index - 1);
+    }
+  }
+  if (follower.is_reply_needed) SendAppend(follower, 0);
+}
+
+bool Replicator::ShouldSendEntries(const Progress& follower) const {
+  if (follower.next_index > state_.log.GetLastIndex() || follower.is_probing ||
+      follower.is_loading_entries ||
+      follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
+    return false;
+  }
+  // The follower syncs in batches anyway, so further small appends would only cost messages.
+  return follower.is_reply_needed ||
+         follower.inflights.GetCount() < state_.options.max_small_inflight_appends ||
+         state_.log.GetCache().GetBytesAfter(follower.next_index - 1) >= kFullBatchBytes;
+}
+
+void Replicator::SendCachedEntries(Progress& follower) {
+  const EntryCache& cache = state_.log.GetCache();
+  LogIndex index = follower.next_index;
+  while (index <= cache.GetLastIndex() && payload_.size() < state_.options.max_append_bytes) {
+    AppendEntry(cache.GetEntry(index++), payload_);
+  }
+  SendAppend(follower, index - follower.next_index);
+}
+
+void Replicator::SendAppend(Progress& follower, size_t entry_count) {
+  const LogIndex previous_index = std::max(follower.next_index - 1, state_.log.GetBase().index);
+  state_.Send(follower.node, {.type = MessageType::kAppend,
+                              .flags = GetFlagIf(follower.is_reply_needed, kReplyRequested),
+                              .position = state_.log.GetPosition(previous_index),
+                              .commit_index = state_.commit_index,
+                              .sequence = read_round_,
+                              .payload = payload_});
+  follower.is_reply_needed = false;
+  follower.next_index += entry_count;
+  if (entry_count > 0) follower.inflights.Add(follower.next_index - 1, payload_.size());
+  payload_.clear();
+}
+
+void Replicator::SendLoadedEntries(NodeId peer, std::span<const LogEntry> entries) {
+  Progress* follower = FindFollower(peer);
+  if (follower == nullptr) return;
+  follower->is_loading_entries = false;
+  follower->has_unreadable_entries = entries.empty();
+  if (entries.empty() || follower->is_probing || entries.front().index != follower->next_index ||
+      follower->next_index <= state_.log.GetBase().index) {
+    return;
+  }
+  for (const LogEntry& entry : entries) AppendEntry(ViewEntry(entry), payload_);
+  SendAppend(*follower, entries.size());
+}
+
+void Replicator::FinishSnapshot(NodeId peer, LogIndex index) {
+  Progress* follower = FindFollower(peer);
+  if (follower == nullptr) return;
+  follower->is_receiving_snapshot = false;
+  follower->has_unreadable_entries = false;
+  follower->next_snapshot_time = state_.environment.Now() + state_.options.election_timeout;
+  if (index < follower->next_index) return;
+  follower->next_index = index + 1;
+  follower->is_reply_needed = true;
+  follower->StartProbing();
+}
+
+bool Replicator::IsEntryNeeded(LogIndex index) const {
+  return std::ranges::any_of(followers_, [&](const Progress& follower) {
+    return follower.is_active && follower.match_index < index;
+  });
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace ridgeway::raft {
+
+enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+struct GroupStatus {
+  GroupId group = 0;
+  Role role = Role::kFollower;
+  uint64_t term = 0;
+  NodeId leader = kNoNode;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  LogIndex applied_index = 0;
+  LogIndex snapshot_index = 0;
+
+  // The replica is new or may have lost state, and neither votes nor confirms reads yet.
+  bool is_recovering = false;
+
+  // Counted since the replica object was created.
+  uint64_t election_count = 0;  // Campaigns that raised the term.
+  uint64_t snapshot_count = 0;  // Snapshots written or received.
+  uint64_t read_round_count = 0;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,254 @@
+#include "raft/host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+#include "raft/hosting/replica_directory.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// Followers exchange no messages, so each reports its disk stamp to all members this often. That
+// also keeps open the connections that an election needs.
+constexpr uint64_t kTicksPerStamp = 5;
+
+class HostImpl final : public Host, private HostContext, private SharedLog::Handler {
+ public:
+  using HostContext::HostContext;
+
+  Status Restore(RecoveredLog recovered) {
+    RIDGEWAY_RETURN_IF_ERROR(witness.Restore(recovered));
+    return directory_.Restore(std::move(recovered.groups));
+  }
+
+  void Start() override;
+  void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) override {
+    if (!has_failed_) directory_.Bootstrap(id, voters);
+  }
+  void HandleMessage(NodeId sender, std::string_view message) override;
+  void HandlePeerDisconnected(NodeId peer) override;
+  Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
+  std::vector<GroupStatus> GetGroupStatuses() const override;
+  bool IsDiskNearlyFull() const override { return log->IsNearlyFull(); }
+  uint64_t GetRetainedLogBytes() const override { return log->GetRetainedBytes(); }
+  void HandOverLeadership(Duration timeout, Task done) override;
+
+ private:
+  void ScheduleFlush(GroupId group) override;
+  void ReportRollback() override;
+  void Fail(const Status& error) override;
+  void OnLogDurable(GroupId group, LogSequence sequence) override;
+  void OnLogFailure(const Status& error) override { Fail(error); }
+
+  void DeferFlush();
+  void Flush();
+  void Tick();
+  void DetectLoopDelay();
+  void ScheduleWakeUp(TimePoint deadline);
+  void StartDueSnapshot(const std::vector<GroupId>& pinning_groups);
+  void SendStamps();
+  void AdvanceHandover();
+
+  ReplicaDirectory directory_{*this};
+  bool has_failed_ = false;
+
+  std::vector<GroupId> dirty_groups_;
+  std::vector<GroupId> flushing_groups_;
+  bool is_flush_deferred_ = false;
+
+  Timer tick_timer_{loop};
+  uint64_t tick_count_ = 0;
+  TimePoint tick_time_;
+  bool is_tick_delayed_ = false;
+  bool was_last_tick_delayed_ = false;
+  Timer wake_up_timer_{loop};
+  TimePoint wake_up_time_;
+  GroupId last_snapshot_group_ = 0;
+
+  std::vector<Task> handover_callbacks_;
+  TimePoint handover_deadline_;
+
+  CallbackGuard guard_;
+};
+
+void HostImpl::Start() {
+  log->SetHandler(this);
+  witness.SaveIfDue();
+  directory_.StartRecoveredReplicas();
+  tick_time_ = loop.Now();
+  tick_timer_.Start(options.tick_interval, [this] { Tick(); });
+}
+
+void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
+  if (has_failed_ || sender == kNoNode || sender == node) return;
+  ByteReader reader(message);
+  if (reader.ReadFixed<uint8_t>() != kPacketVersion) reader.Fail();
+  const DiskStamp stamp = ReadDiskStamp(reader);
+  if (reader.ok()) witness.RecordStamp(sender, stamp);
+  while (!reader.empty()) {
+    const Message decoded = ReadMessage(reader);
+    if (reader.ok()) directory_.HandleMessage(sender, stamp, decoded);
+  }
+  if (!reader.ok()) spdlog::debug("dropped a malformed Raft packet from node {}", sender);
+  DeferFlush();
+}
+
+void HostImpl::HandlePeerDisconnected(NodeId peer) {
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    replica.UpdateConsensus().HandlePeerDisconnected(peer);
+  }
+}
+
+std::vector<GroupStatus> HostImpl::GetGroupStatuses() const {
+  std::vector<GroupStatus> statuses;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    statuses.push_back(replica.GetStatus());
+  }
+  return statuses;
+}
+
+void HostImpl::HandOverLeadership(Duration timeout, Task done) {
+  is_stopping = true;
+  handover_deadline_ = loop.Now() + timeout;
+  handover_callbacks_.push_back(std::move(done));
+  loop.Defer(guard_.Wrap([this] { AdvanceHandover(); }));
+}
+
+void HostImpl::ScheduleFlush(GroupId group) {
+  dirty_groups_.push_back(group);
+  DeferFlush();
+}
+
+void HostImpl::ReportRollback() {
+  if (!witness.RecordOwnRollback()) return;
+  RIDGEWAY_COVER("raft.rollback_detected");
+  spdlog::warn("node {}: a peer has seen a later state of this disk; recovering every replica",
+               node);
+  for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
+}
+
+void HostImpl::Fail(const Status& error) {
+  if (std::exchange(has_failed_, true)) return;
+  tick_timer_.Cancel();
+  handler.OnFatalError(error);
+}
+
+void HostImpl::OnLogDurable(GroupId group, LogSequence sequence) {
+  HostedReplica* replica = directory_.FindReplica(group);
+  if (replica != nullptr) replica->UpdateConsensus().HandleDurable(sequence);
+}
+
+void HostImpl::DeferFlush() {
+  if (!std::exchange(is_flush_deferred_, true)) loop.Defer(guard_.Wrap([this] { Flush(); }));
+}
+
+void HostImpl::Flush() {
+  is_flush_deferred_ = false;
+  if (has_failed_) return;
+  DetectLoopDelay();
+  flushing_groups_.swap(dirty_groups_);
+  TimePoint deadline = TimePoint::max();
+  for (const GroupId id : flushing_groups_) {
+    HostedReplica* replica = directory_.FindReplica(id);
+    if (replica != nullptr) deadline = std::min(deadline, replica->Flush());
+  }
+  flushing_groups_.clear();
+  outbox.Flush();
+  ScheduleWakeUp(deadline);
+}
+
+// Ticks all groups together, so that their heartbeats share one packet for each peer.
+void HostImpl::Tick() {
+  DetectLoopDelay();
+  was_last_tick_delayed_ = std::exchange(is_tick_delayed_, false);
+  tick_time_ = loop.Now();
+  tick_timer_.Start(options.tick_interval, [this] { Tick(); });
+  is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout;
+  const std::vector<GroupId> pinning_groups = log->GetPinningGroups();
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    replica.Tick(std::ranges::binary_search(pinning_groups, id));
+  }
+  StartDueSnapshot(pinning_groups);
+  witness.SaveIfDue();
+  if (++tick_count_ % kTicksPerStamp == 0) SendStamps();
+  if (is_stopping) AdvanceHandover();
+}
+
+// After a pause, this node's sockets may hold unread heartbeats, and its peers may have been paused
+// with it. A loop that is always late gets the grace period only once, or it would never elect.
+void HostImpl::DetectLoopDelay() {
+  const TimePoint now = loop.Now();
+  if (is_tick_delayed_ || now < tick_time_ + 2 * options.tick_interval) return;
+  RIDGEWAY_COVER("raft.loop_delayed");
+  is_tick_delayed_ = true;
+  if (!was_last_tick_delayed_) suspicion_time = now + 2 * options.tick_interval;
+}
+
+// One timer serves all groups, and it is left running when a deadline moves later, so a read round
+// costs no timer operation. Each tick flushes every group, and so covers the later deadlines.
+void HostImpl::ScheduleWakeUp(TimePoint deadline) {
+  if (deadline >= tick_time_ + options.tick_interval) return;
+  if (wake_up_timer_.IsRunning() && wake_up_time_ <= deadline) return;
+  wake_up_time_ = deadline;
+  wake_up_timer_.Start(std::max(deadline - loop.Now(), Duration::zero()), [this] {
+    for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus();
+  });
+}
+
+// One snapshot is written at a time, and the groups take turns.
+void HostImpl::StartDueSnapshot(const std::vector<GroupId>& pinning_groups) {
+  auto& replicas = directory_.GetReplicas();
+  HostedReplica* last_writer = directory_.FindReplica(last_snapshot_group_);
+  if (last_writer != nullptr && last_writer->GetSnapshots().IsWriting()) return;
+  auto next = replicas.upper_bound(last_snapshot_group_);
+  for (size_t count = 0; count < replicas.size(); ++count, ++next) {
+    if (next == replicas.end()) next = replicas.begin();
+    ReplicaSnapshots& snapshots = next->second.GetSnapshots();
+    snapshots.WriteIfDue(std::ranges::binary_search(pinning_groups, next->first));
+    if (!snapshots.IsWriting()) continue;
+    last_snapshot_group_ = next->first;
+    return;
+  }
+}
+
+void HostImpl::SendStamps() {
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    for (const NodeId member : ListMembers(replica.GetState().GetMembership())) {
+      if (member != node) outbox.AddStamp(member);
+    }
+  }
+}
+
+void HostImpl::AdvanceHandover() {
+  bool is_complete = true;
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    const ReplicaState& state = replica.GetState();
+    if (state.role == Role::kFollower || state.GetVoters().size() == 1) continue;
+    is_complete = false;
+    replica.TransferLeadership(kNoNode);
+  }
+  if (!is_complete && loop.Now() < handover_deadline_) return;
+  // A callback may destroy the host.
+  for (Task& done : std::exchange(handover_callbacks_, {})) loop.Yield(std::move(done));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Host>> Host::Open(EventLoop& loop, FileSystem& file_system,
+                                         Transport& transport, Handler& handler,
+                                         const HostOptions& options) {
+  if (options.node == kNoNode) {
+    return Status(ErrorCode::kInvalidArgument, "HostOptions::node must not be kNoNode");
+  }
+  RecoveredLog recovered;
+  auto log = SharedLog::Open(loop, file_system, options.log, recovered);
+  if (!log.ok()) return log.status();
+  RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system));
+  auto host =
+      std::make_unique<HostImpl>(loop, file_system, transport, handler, options, *std::move(log));
+  RIDGEWAY_RETURN_IF_ERROR(host->Restore(std::move(recovered)));
+  return std::unique_ptr<Host>(std::move(host));
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "raft/host.h"
+#include "raft/hosting/disk_witness.h"
+#include "raft/hosting/outbox.h"
+
+namespace ridgeway::raft {
+
+// What the replicas of a host share, and what they ask of it.
+class HostContext {
+ public:
+  HostContext(EventLoop& loop, FileSystem& file_system, Transport& transport,
+              Host::Handler& handler, const HostOptions& host_options,
+              std::unique_ptr<SharedLog> shared_log)
+      : loop(loop),
+        file_system(file_system),
+        handler(handler),
+        node(host_options.node),
+        options(host_options.raft),
+        log(std::move(shared_log)),
+        witness(loop, *log),
+        outbox(transport, witness) {}
+  virtual ~HostContext() = default;
+
+  // Flushes the replica of `group`, and then the outbox, later in this loop iteration.
+  virtual void ScheduleFlush(GroupId group) = 0;
+
+  // See Environment::ReportRollback.
+  virtual void ReportRollback() = 0;
+
+  // Stops the host for good, and tells the handler.
+  virtual void Fail(const Status& error) = 0;
+
+  EventLoop& loop;
+  FileSystem& file_system;
+  Host::Handler& handler;
+  const NodeId node;
+  const Options options;
+  const std::unique_ptr<SharedLog> log;
+  DiskWitness witness;
+  Outbox outbox;
+
+  bool is_stopping = false;
+  bool is_disk_stalled = false;
+  TimePoint suspicion_time;  // See Conditions.
+};
+
+}  // namespace ridgeway::raft

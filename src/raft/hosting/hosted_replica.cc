@@ -1,0 +1,193 @@
+#include "raft/hosting/hosted_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// A turn grows with the backlog, so that apply keeps up when loop iterations are long.
+constexpr size_t kBacklogTurnCount = 16;
+constexpr size_t kMaxTurnFactor = 4;
+
+}  // namespace
+
+HostedReplica::HostedReplica(HostContext& host, GroupId id, const PersistentState& persistent)
+    : ReplicaEnvironment(host, id),
+      consensus_(host.node, id, host.options, *this, persistent),
+      state_machine_(host.handler.CreateStateMachine(id, *this)),
+      snapshots_(host, consensus_, state_machine_, [this] { UpdateConsensus(); }) {
+  UpdateConsensus();
+}
+
+GroupStatus HostedReplica::GetStatus() const {
+  const ReplicaState& state = GetState();
+  return {.group = state.group,
+          .role = state.role,
+          .term = state.term,
+          .leader = state.leader,
+          .last_index = state.log.GetLastIndex(),
+          .commit_index = state.commit_index,
+          .applied_index = state.conditions.applied_index,
+          .snapshot_index = state.log.GetBase().index,
+          .is_recovering = state.is_recovering || !snapshots_.HasState(),
+          .election_count = state.election_count,
+          .snapshot_count = snapshots_.GetSnapshotCount(),
+          .read_round_count = state.read_round_count};
+}
+
+Consensus& HostedReplica::UpdateConsensus() {
+  if (!std::exchange(is_flush_scheduled_, true)) GetHost().ScheduleFlush(GetState().group);
+  return consensus_;
+}
+
+void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
+  if (message.type == MessageType::kSnapshotBlock || message.type == MessageType::kSnapshotReply) {
+    return snapshots_.HandleMessage(sender, message);
+  }
+  UpdateConditions();
+  UpdateConsensus().HandleMessage(sender, message);
+  if (IsLeader() && FindStartedLeader() == nullptr) ReportLeadership();
+}
+
+void HostedReplica::Tick(bool is_pinning) {
+  UpdateConditions();
+  UpdateConsensus().Tick();
+  snapshots_.Tick(is_pinning);
+}
+
+TimePoint HostedReplica::Flush() {
+  // What the state machine proposes or requests in these calls is sent by this same flush.
+  ReportLeadership();
+  ApplyTurn();
+  ReportLeadership();
+  ReportReads();
+  is_flush_scheduled_ = false;
+  UpdateConditions();
+  consensus_.Flush();
+  snapshots_.CancelObsoleteTransfers();
+  ReportReads();
+  ReportGroupChange();
+  return consensus_.GetDeadline();
+}
+
+void HostedReplica::Retire() {
+  consensus_.StepDown();
+  ReportLeadership();
+  snapshots_.RemoveFile();
+}
+
+bool HostedReplica::Propose(std::string_view command) {
+  RIDGEWAY_CHECK(command.size() <= kMaxCommandBytes);
+  if (Leader* leader = FindStartedLeader()) {
+    leader->Propose(command);
+    UpdateConsensus();
+  }
+  return IsLeader();
+}
+
+size_t HostedReplica::GetUnappliedBytes() const {
+  const Leader* leader = consensus_.GetLeader();
+  return GetState().log.GetCache().GetBytesAfter(GetAppliedIndex()) +
+         (leader == nullptr ? 0 : leader->GetHeldBytes());
+}
+
+ReadTicket HostedReplica::RequestRead() { return UpdateConsensus().GetReads().RequestRead(); }
+
+void HostedReplica::StepTowardVoters(const std::vector<NodeId>& voters) {
+  std::vector<NodeId> target;
+  for (const NodeId voter : voters) InsertNode(target, voter);
+  // During a change the group has the members of both the old and the new set.
+  if (target.empty() || target.front() == kNoNode || target.size() > kMaxMemberCount / 2) return;
+  if (Leader* leader = UpdateConsensus().GetLeader()) leader->StepTowardVoters(target);
+}
+
+void HostedReplica::TransferLeadership(NodeId target) {
+  if (Leader* leader = UpdateConsensus().GetLeader()) leader->TransferLeadership(target);
+}
+
+void HostedReplica::LoadEntries(NodeId peer, LogIndex first_index, LogIndex last_index) {
+  const auto send_entries = [this, peer, term = GetTerm()](Result<std::vector<LogEntry>> entries) {
+    Leader* leader = UpdateConsensus().GetLeader();
+    if (leader == nullptr || leader->GetTerm() != term) return;
+    if (entries.ok()) return leader->GetReplicator().SendLoadedEntries(peer, *entries);
+    if (entries.code() != ErrorCode::kNotFound) {
+      spdlog::error("group {}: cannot read the log: {}", GetState().group,
+                    entries.status().ToString());
+    }
+    leader->GetReplicator().SendLoadedEntries(peer, {});
+  };
+  GetHost().log->ReadEntries(GetState().group, first_index, last_index,
+                             GetHost().options.max_append_bytes, guard_.Wrap(send_entries));
+}
+
+// Returns nullptr unless the leadership that the state machine knows of still lasts.
+Leader* HostedReplica::FindStartedLeader() {
+  Leader* leader = consensus_.GetLeader();
+  return leader != nullptr && leader->GetTerm() == leading_term_ ? leader : nullptr;
+}
+
+void HostedReplica::UpdateConditions() {
+  Conditions& conditions = consensus_.GetConditions();
+  conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
+  conditions.is_disk_stalled = GetHost().is_disk_stalled;
+  conditions.suspicion_time = GetHost().suspicion_time;
+}
+
+void HostedReplica::ApplyTurn() {
+  const ReplicaState& state = GetState();
+  LogIndex& applied_index = consensus_.GetConditions().applied_index;
+  if (is_apply_yielded_ || applied_index >= state.commit_index || !snapshots_.HasState()) return;
+  const EntryCache& cache = state.log.GetCache();
+  const size_t base_bytes = GetHost().options.apply_turn_bytes;
+  const size_t budget_bytes = std::clamp(cache.GetBytesAfter(applied_index) / kBacklogTurnCount,
+                                         base_bytes, kMaxTurnFactor * base_bytes);
+  size_t turn_bytes = 0;
+  while (applied_index < state.commit_index && turn_bytes < budget_bytes) {
+    const EntryView entry = cache.GetEntry(++applied_index);
+    turn_bytes += EntryCache::GetCost(entry);
+    if (entry.type == EntryType::kCommand) state_machine_.Apply(applied_index, entry.data);
+  }
+  snapshots_.CountAppliedBytes(turn_bytes);
+  if (applied_index >= state.commit_index) return;
+  is_apply_yielded_ = true;
+  GetHost().loop.Yield(guard_.Wrap([this] {
+    is_apply_yielded_ = false;
+    UpdateConsensus();
+  }));
+}
+
+void HostedReplica::ReportLeadership() {
+  if (IsLeader() && FindStartedLeader() == nullptr) {
+    leading_term_ = 0;
+    state_machine_.OnLeadershipEnded();
+  }
+  const Leader* leader = consensus_.GetLeader();
+  if (!IsLeader() && leader != nullptr && GetAppliedIndex() >= leader->GetTermStartIndex()) {
+    leading_term_ = leader->GetTerm();
+    spdlog::info("group {}: node {} leads term {}", GetState().group, GetState().self,
+                 leading_term_);
+    state_machine_.OnLeadershipStarted();
+  }
+}
+
+void HostedReplica::ReportReads() {
+  ReadQueue& reads = consensus_.GetReads();
+  const bool can_serve_reads = snapshots_.HasState() && !GetState().is_recovering;
+  if (can_serve_reads) {
+    if (const auto ticket = reads.TakeConfirmed()) state_machine_.OnReadsConfirmed(*ticket);
+  }
+  if (const auto ticket = reads.TakeFailed(can_serve_reads)) state_machine_.OnReadsFailed(*ticket);
+}
+
+void HostedReplica::ReportGroupChange() {
+  const ReplicaState& state = GetState();
+  const Membership& membership = state.log.GetMembershipAt(state.commit_index).membership;
+  if (state.leader == reported_leader_ && membership == committed_membership_) return;
+  reported_leader_ = state.leader;
+  committed_membership_ = membership;
+  GetHost().handler.OnGroupChanged(state.group);
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "raft/core/consensus.h"
+#include "raft/hosting/replica_environment.h"
+#include "raft/hosting/replica_snapshots.h"
+
+namespace ridgeway::raft {
+
+// Drives one Consensus and its state machine on the event loop of a host.
+class HostedReplica final : public Group, private ReplicaEnvironment {
+ public:
+  // Asks the host's handler for the state machine.
+  HostedReplica(HostContext& host, GroupId id, const PersistentState& persistent);
+
+  const ReplicaState& GetState() const { return consensus_.GetState(); }
+  ReplicaSnapshots& GetSnapshots() { return snapshots_; }
+  GroupStatus GetStatus() const;
+
+  // Schedules a flush, which sees the effects of the caller's use of the result.
+  Consensus& UpdateConsensus();
+
+  void HandleMessage(NodeId sender, const Message& message);
+  void Tick(bool is_pinning);
+
+  // Applies one turn of entries, reports to the state machine and sends what is due. Returns the
+  // time of the next flush, unless an input comes first.
+  TimePoint Flush();
+
+  // Ends any leadership and removes the snapshot file. The destruction of the replica follows.
+  void Retire();
+
+  bool IsLeader() const override { return leading_term_ != 0; }
+  NodeId GetLeader() const override { return GetState().leader; }
+  uint64_t GetTerm() const override { return GetState().term; }
+  LogIndex GetAppliedIndex() const override { return GetState().conditions.applied_index; }
+  const Membership& GetMembership() const override { return committed_membership_; }
+  bool Propose(std::string_view command) override;
+  size_t GetUnappliedBytes() const override;
+  ReadTicket RequestRead() override;
+  void StepTowardVoters(const std::vector<NodeId>& voters) override;
+  void TransferLeadership(NodeId target) override;
+
+ private:
+  void LoadEntries(NodeId peer, LogIndex first_index, LogIndex last_index) override;
+  void SendSnapshot(NodeId peer) override { snapshots_.SendTo(peer); }
+
+  Leader* FindStartedLeader();
+  void UpdateConditions();
+  void ApplyTurn();
+  void ReportLeadership();
+  void ReportReads();
+  void ReportGroupChange();
+
+  Consensus consensus_;
+  Membership committed_membership_;
+  uint64_t leading_term_ = 0;
+  NodeId reported_leader_ = kNoNode;
+  bool is_flush_scheduled_ = false;
+  bool is_apply_yielded_ = false;
+  StateMachine& state_machine_;
+  ReplicaSnapshots snapshots_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway::raft

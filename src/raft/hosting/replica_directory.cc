@@ -1,0 +1,164 @@
+#include "raft/hosting/replica_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+
+Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup> groups) {
+  for (auto& [id, group] : groups) {
+    std::optional<GroupMetadata> metadata = DecodeGroupMetadata(group.metadata);
+    if (!metadata || !std::ranges::all_of(group.entries, IsValidEntry, ViewEntry)) {
+      return Status(ErrorCode::kVersionMismatch,
+                    fmt::format("the log of group {} has an unknown format", id));
+    }
+    if (metadata->is_removed) {
+      tombstones_[id] = {group.hard_state, *std::move(metadata)};
+      // A crash may have interrupted the removal.
+      const Status status = host_.file_system.Remove(GetSnapshotFileName(id));
+      if (!status.ok() && status.code() != ErrorCode::kNotFound) return status;
+      if (!group.entries.empty()) uncleared_tombstones_.push_back(id);
+    } else {
+      recovered_groups_[id] = {group.hard_state, *std::move(metadata),
+                               LogPosition{group.base_term, group.base_index},
+                               std::move(group.entries)};
+    }
+  }
+  return Status();
+}
+
+void ReplicaDirectory::StartRecoveredReplicas() {
+  for (const GroupId id : std::exchange(uncleared_tombstones_, {})) host_.log->Reset(id, 0, 0);
+  // Nothing else uses the scan lane yet, so two snapshots load at a time.
+  bool uses_scan_lane = false;
+  for (auto& [id, group] : std::exchange(recovered_groups_, {})) {
+    HostedReplica& replica = replicas_.try_emplace(id, host_, id, group).first->second;
+    group = {};
+    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundLane::kScan : BackgroundLane::kBulk);
+    uses_scan_lane = !uses_scan_lane;
+  }
+}
+
+HostedReplica* ReplicaDirectory::FindReplica(GroupId id) {
+  const auto replica = replicas_.find(id);
+  return replica == replicas_.end() ? nullptr : &replica->second;
+}
+
+void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters) {
+  RIDGEWAY_CHECK(id <= kMaxShard && voters.size() <= kMaxMemberCount / 2);
+  RIDGEWAY_CHECK(ContainsNode(voters, host_.node) && !ContainsNode(voters, kNoNode));
+  if (tombstones_.contains(id)) return;
+  HostedReplica* replica = FindReplica(id);
+  (replica == nullptr ? CreateReplica(id) : *replica).UpdateConsensus().Bootstrap(voters);
+}
+
+void ReplicaDirectory::HandleMessage(NodeId sender, const DiskStamp& stamp,
+                                     const Message& message) {
+  if (message.type == MessageType::kRecoveryQuery) {
+    return AnswerRecoveryQuery(sender, stamp, message);
+  }
+  if (message.type == MessageType::kMembershipQuery || message.type == MessageType::kPreVote) {
+    NotifyIfRemoved(sender, message.group);
+  }
+  HostedReplica* replica = FindReplica(message.group);
+  if (replica == nullptr) {
+    if (!ShouldCreateReplica(message)) return;
+    RIDGEWAY_COVER("raft.replica_created_by_peer");
+    replica = &CreateReplica(message.group);
+  }
+  if (message.type == MessageType::kRemoval) return HandleRemoval(*replica, message);
+  replica->HandleMessage(sender, message);
+}
+
+HostedReplica& ReplicaDirectory::CreateReplica(GroupId id) {
+  PersistentState persistent{.metadata = {.trusted_epoch = host_.witness.GetFirstEpoch()}};
+  if (auto tombstone = tombstones_.extract(id)) {
+    RIDGEWAY_COVER("raft.replica_added_again");
+    persistent = std::move(tombstone.mapped());
+    persistent.hard_state.commit_index = 0;
+    persistent.metadata.is_removed = false;
+    persistent.metadata.membership = {};
+    host_.log->Reset(id, 0, 0);
+    host_.log->SetHardState(id, persistent.hard_state);
+  }
+  host_.log->SetGroupMetadata(id, EncodeGroupMetadata(persistent.metadata));
+  return replicas_.try_emplace(id, host_, id, persistent).first->second;
+}
+
+// A pre-vote creates the voter that missed the bootstrap, if the leader is gone by then.
+bool ReplicaDirectory::ShouldCreateReplica(const Message& message) const {
+  const bool is_append = message.type == MessageType::kAppend;
+  if (!is_append && message.type != MessageType::kPreVote) return false;
+  const auto tombstone = tombstones_.find(message.group);
+  if (tombstone == tombstones_.end()) return true;
+  // Only a sender that knows of the removal can have added this node again.
+  const LogPosition removal = tombstone->second.metadata.membership.position;
+  return is_append ? message.commit_index > removal.index : message.position > removal;
+}
+
+void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp,
+                                           const Message& query) {
+  Message reply{.type = MessageType::kRecoveryReply,
+                .flags = GetFlagIf(host_.witness.HasRolledBack(sender, stamp), kRollbackSeen),
+                .group = query.group,
+                .nonce = query.nonce};
+  std::vector<NodeId> voters;
+  if (const HostedReplica* replica = FindReplica(query.group)) {
+    const ReplicaState& state = replica->GetState();
+    reply.term = state.term;
+    reply.position = state.log.GetLast();
+    voters = state.ListPossibleVoters();
+  } else if (const auto tombstone = tombstones_.find(query.group); tombstone != tombstones_.end()) {
+    const MembershipRecord& removal = tombstone->second.metadata.membership;
+    reply.term = std::max(tombstone->second.hard_state.term, removal.position.term);
+    reply.position = removal.position;
+    voters = removal.membership.voters;
+  }
+  std::string payload;
+  AppendNodes(voters, payload);
+  reply.payload = payload;
+  host_.outbox.Add(sender, reply);
+}
+
+void ReplicaDirectory::NotifyIfRemoved(NodeId sender, GroupId id) {
+  MembershipRecord record;
+  if (const HostedReplica* replica = FindReplica(id)) {
+    if (IsMember(replica->GetState().GetMembership(), sender)) return;
+    record = replica->GetState().GetCommittedMembership();
+  } else if (const auto tombstone = tombstones_.find(id); tombstone != tombstones_.end()) {
+    record = tombstone->second.metadata.membership;
+  }
+  if (record.membership.voters.empty() || IsMember(record.membership, sender)) return;
+  std::string payload;
+  AppendMembershipRecord(record, payload);
+  host_.outbox.Add(sender, {.type = MessageType::kRemoval, .group = id, .payload = payload});
+}
+
+void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& removal) {
+  ByteReader reader(removal.payload);
+  MembershipRecord record = ReadMembershipRecord(reader);
+  const ReplicaState& state = replica.GetState();
+  // A newer membership in the local log means that this node may have been added since.
+  if (!reader.ok() || IsMember(record.membership, host_.node) ||
+      state.log.GetLatestMembership().position > record.position) {
+    return;
+  }
+  RIDGEWAY_COVER("raft.replica_removed");
+  const GroupId id = state.group;
+  spdlog::info("group {}: node {} is no longer a member", id, host_.node);
+  GroupMetadata metadata = state.metadata;
+  metadata.is_removed = true;
+  // If the node is added again, its empty log must not elect a candidate from before the removal.
+  metadata.vote_floor = std::max(metadata.vote_floor, record.position);
+  metadata.membership = std::move(record);
+  host_.log->SetGroupMetadata(id, EncodeGroupMetadata(metadata));
+  host_.log->Reset(id, 0, 0);
+  tombstones_[id] = {{state.term, state.vote}, std::move(metadata)};
+  replica.Retire();
+  const auto detached_replica = replicas_.extract(id);  // Outlives its state machine.
+  host_.handler.OnReplicaRemoved(id);
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "raft/hosting/hosted_replica.h"
+
+namespace ridgeway::raft {
+
+// The replicas and tombstones of a host: creates and destroys replicas, routes messages to them,
+// and answers the queries that a node must answer even without a replica.
+class ReplicaDirectory {
+ public:
+  explicit ReplicaDirectory(HostContext& host) : host_(host) {}
+
+  // Validates and keeps the groups on disk, for StartRecoveredReplicas.
+  Status Restore(std::map<GroupId, RecoveredGroup> groups);
+  void StartRecoveredReplicas();
+
+  std::map<GroupId, HostedReplica>& GetReplicas() { return replicas_; }
+  const std::map<GroupId, HostedReplica>& GetReplicas() const { return replicas_; }
+
+  // Returns nullptr if there is none.
+  HostedReplica* FindReplica(GroupId id);
+
+  // See Host::BootstrapGroup.
+  void Bootstrap(GroupId id, const std::vector<NodeId>& voters);
+
+  // `stamp` is from the packet that carried `message`.
+  void HandleMessage(NodeId sender, const DiskStamp& stamp, const Message& message);
+
+ private:
+  HostedReplica& CreateReplica(GroupId id);
+  bool ShouldCreateReplica(const Message& message) const;
+  void AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp, const Message& query);
+  void NotifyIfRemoved(NodeId sender, GroupId id);
+  void HandleRemoval(HostedReplica& replica, const Message& removal);
+
+  HostContext& host_;
+  std::map<GroupId, PersistentState> recovered_groups_;
+  std::map<GroupId, HostedReplica> replicas_;
+  std::map<GroupId, PersistentState> tombstones_;  // Each has an empty log.
+  std::vector<GroupId> uncleared_tombstones_;      // Their entries are still in the shared log.
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,176 @@
+#include "raft/hosting/replica_snapshots.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 2s;
+constexpr Duration kMaxCompactionDelay = 60s;
+
+}  // namespace
+
+ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
+                                   StateMachine& state_machine, Task on_changed)
+    : host_(host),
+      consensus_(consensus),
+      state_(consensus.GetState()),
+      state_machine_(state_machine),
+      on_changed_(std::move(on_changed)),
+      store_(host.loop, host.file_system, host.options, state_.group, *this) {
+  RestartLogCount();
+}
+
+void ReplicaSnapshots::Load(BackgroundLane lane) {
+  store_.Load(state_machine_.CreateLoader(), lane);
+}
+
+void ReplicaSnapshots::WriteIfDue(bool is_pinning) {
+  const double threshold_bytes =
+      threshold_factor_ *
+      std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
+               static_cast<double>(store_.GetFileBytes()) * host_.options.snapshot_log_ratio);
+  if ((!is_pinning && static_cast<double>(log_bytes_) < threshold_bytes) || !store_.IsIdle() ||
+      !HasState() || pending_base_ || host_.loop.Now() < next_write_time_ ||
+      state_.conditions.applied_index <= state_.log.GetBase().index) {
+    return;
+  }
+  store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
+}
+
+void ReplicaSnapshots::Tick(bool is_pinning) {
+  store_.Tick();
+  if (!pending_base_) return;
+  Leader* leader = consensus_.GetLeader();
+  if (leader != nullptr && leader->GetReplicator().IsEntryNeeded(pending_base_->position.index) &&
+      !is_pinning && host_.loop.Now() < compaction_deadline_) {
+    return;
+  }
+  consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
+  pending_base_.reset();
+}
+
+void ReplicaSnapshots::SendTo(NodeId peer) {
+  RIDGEWAY_CHECK(HasState());
+  CancelObsoleteTransfers();
+  sending_term_ = state_.term;
+  senders_.erase(peer);
+  spdlog::info("group {}: sending the snapshot at index {} to node {}", state_.group,
+               state_.conditions.applied_index, peer);
+  senders_.try_emplace(
+      peer, host_.loop, host_.options, DescribeAppliedState(), state_machine_.PinSnapshot(),
+      [this, peer](Message block) { SendBulk(peer, block); },
+      [this, peer](LogIndex index) {
+        senders_.erase(peer);
+        Leader* leader = consensus_.GetLeader();
+        if (leader != nullptr) leader->GetReplicator().FinishSnapshot(peer, index);
+        on_changed_();
+      });
+}
+
+void ReplicaSnapshots::CancelObsoleteTransfers() {
+  std::erase_if(senders_, [&](const auto& sender) {
+    return state_.role != Role::kLeader || state_.term != sending_term_ ||
+           !IsMember(state_.GetMembership(), sender.first);
+  });
+}
+
+// A snapshot holds only committed state, so its installation is safe whoever sent it.
+void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
+  if (message.type == MessageType::kSnapshotReply) {
+    const auto transfer = senders_.find(sender);
+    if (transfer != senders_.end()) transfer->second.HandleReply(message);
+  } else if (message.term >= state_.term) {
+    const LogIndex min_index =
+        std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
+    store_.HandleBlock(sender, message, min_index, state_machine_);
+  }
+}
+
+void ReplicaSnapshots::OnSnapshotLoaded(const Status& status, SnapshotImage& image) {
+  Status outcome = status;
+  if (outcome.ok() && image.GetHeader().position.index < state_.log.GetBase().index) {
+    outcome = Status(ErrorCode::kCorruption, "the snapshot is older than the base of the log");
+  }
+  if (outcome.ok()) outcome = Install(image);
+  if (!outcome.ok()) HandleLoadFailure(outcome);
+  on_changed_();
+}
+
+void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
+  const bool is_damaged = error.code() == ErrorCode::kCorruption;
+  const bool is_missing = error.code() == ErrorCode::kNotFound;
+  const bool has_whole_log = state_.log.GetBase().index == 0;
+  if (is_missing && has_whole_log) return;
+  const std::string description =
+      fmt::format("group {}: cannot load the snapshot: {}", state_.group, error.ToString());
+  if ((!is_damaged && !is_missing) ||
+      (!has_whole_log && ListMembers(state_.GetMembership()) == std::vector{state_.self})) {
+    return host_.Fail(Status(error.code(), description));
+  }
+  RIDGEWAY_COVER("raft.snapshot_damaged");
+  spdlog::error("{}; rebuilding it from {}", description, has_whole_log ? "the log" : "the leader");
+  // The log is intact, so the replica keeps voting and acknowledging.
+  consensus_.GetConditions().needs_snapshot = !has_whole_log;
+}
+
+void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
+  ++snapshot_count_;
+  RestartLogCount();
+  pending_base_ = header;
+  compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
+}
+
+Status ReplicaSnapshots::OnSnapshotReceived(SnapshotImage& image) {
+  RIDGEWAY_COVER("raft.snapshot_received");
+  RIDGEWAY_RETURN_IF_ERROR(Install(image));
+  ++snapshot_count_;
+  on_changed_();
+  return Status();
+}
+
+void ReplicaSnapshots::OnSnapshotFailed(const Status& error) {
+  if (error.code() == ErrorCode::kIoError) return host_.Fail(error);
+  spdlog::warn("group {}: cannot store a snapshot: {}", state_.group, error.ToString());
+  next_write_time_ = host_.loop.Now() + kWriteRetryDelay;
+}
+
+void ReplicaSnapshots::SendSnapshotReply(NodeId peer, const Message& reply) {
+  SendBulk(peer, reply);
+}
+
+SnapshotHeader ReplicaSnapshots::DescribeAppliedState() const {
+  const LogIndex index = state_.conditions.applied_index;
+  return {state_.group, state_.log.GetPosition(index), state_.log.GetMembershipAt(index)};
+}
+
+Status ReplicaSnapshots::Install(SnapshotImage& image) {
+  const SnapshotHeader& header = image.GetHeader();
+  Conditions& conditions = consensus_.GetConditions();
+  // The log may have overtaken the transfer.
+  if (header.position.index > conditions.applied_index) {
+    RIDGEWAY_RETURN_IF_ERROR(image.GetLoader().Install());
+    conditions.applied_index = header.position.index;
+    conditions.needs_snapshot = false;
+  }
+  consensus_.AdoptSnapshot(header.position, header.membership);
+  RestartLogCount();
+  return Status();
+}
+
+void ReplicaSnapshots::SendBulk(NodeId peer, Message message) {
+  message.group = state_.group;
+  message.term = state_.term;
+  host_.outbox.SendBulk(peer, message);
+}
+
+// The random factor makes the replicas of a group take their snapshots at different times.
+void ReplicaSnapshots::RestartLogCount() {
+  log_bytes_ = 0;
+  threshold_factor_ = 1 + static_cast<double>(host_.loop.DrawRandom() % 512) / 1024;
+}
+
+}  // namespace ridgeway::raft

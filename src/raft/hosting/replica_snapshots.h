@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "raft/core/consensus.h"
+#include "raft/hosting/host_context.h"
+#include "raft/snapshot/snapshot_sender.h"
+#include "raft/snapshot/snapshot_store.h"
+
+namespace ridgeway::raft {
+
+// Ties the snapshots of one replica to its log and its state machine: when to take one, when to
+// compact the log, and what a loaded, received or damaged snapshot means.
+class ReplicaSnapshots final : private SnapshotStore::Handler {
+ public:
+  // Runs `on_changed` after each change to the consensus state.
+  ReplicaSnapshots(HostContext& host, Consensus& consensus, StateMachine& state_machine,
+                   Task on_changed);
+
+  // False while the state machine lacks the state at the base of the log.
+  bool HasState() const { return !store_.IsLoading() && !state_.conditions.needs_snapshot; }
+
+  bool IsWriting() const { return store_.IsWriting(); }
+  uint64_t GetSnapshotCount() const { return snapshot_count_; }
+
+  void Load(BackgroundLane lane);
+  void RemoveFile() { store_.RemoveFile(); }
+
+  void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
+
+  // Starts a snapshot if the log has grown enough, or if it `is_pinning` the shared log.
+  void WriteIfDue(bool is_pinning);
+
+  void Tick(bool is_pinning);
+
+  void SendTo(NodeId peer);
+
+  // Cancels the transfers of an ended leadership, and those to nodes that have left the group.
+  void CancelObsoleteTransfers();
+
+  // Accepts kSnapshotBlock and kSnapshotReply.
+  void HandleMessage(NodeId sender, const Message& message);
+
+ private:
+  void OnSnapshotLoaded(const Status& status, SnapshotImage& image) override;
+  void OnSnapshotWritten(const SnapshotHeader& header) override;
+  Status OnSnapshotReceived(SnapshotImage& image) override;
+  void OnSnapshotFailed(const Status& error) override;
+  void SendSnapshotReply(NodeId peer, const Message& reply) override;
+
+  SnapshotHeader DescribeAppliedState() const;
+  Status Install(SnapshotImage& image);
+  void HandleLoadFailure(const Status& error);
+  void SendBulk(NodeId peer, Message message);
+  void RestartLogCount();
+
+  HostContext& host_;
+  Consensus& consensus_;
+  const ReplicaState& state_;
+  StateMachine& state_machine_;
+  Task on_changed_;
+  SnapshotStore store_;
+  std::map<NodeId, SnapshotSender> senders_;
+  uint64_t sending_term_ = 0;
+
+  uint64_t log_bytes_ = 0;  // Applied since the last snapshot.
+  double threshold_factor_ = 1;
+  TimePoint next_write_time_;
+  uint64_t snapshot_count_ = 0;
+
+  // A written snapshot whose entries stay in the log while a follower catches up on them.
+  std::optional<SnapshotHeader> pending_base_;
+  TimePoint compaction_deadline_;
+};
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "ridgeway/status.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway::raft {
+
+// Runs long blocking work as a sequence of short steps, so that it shares its lane with other work
+// and can be cancelled. Destruction cancels it; a step that is already queued still runs.
+class BackgroundSteps {
+ public:
+  // Runs in the background and owns its data. Returns true while further steps remain.
+  using Step = absl::AnyInvocable<Result<bool>()>;
+  using Callback = absl::AnyInvocable<void(const Status&)>;
+
+  BackgroundSteps(EventLoop& loop, BackgroundLane lane) : loop_(loop), lane_(lane) {}
+
+  // Runs `done` on the loop after the last step or the first error. It may destroy this object.
+  void Run(Step step, Callback done);
+
+ private:
+  struct Job;
+
+  void QueueStep(const std::shared_ptr<Job>& job);
+
+  EventLoop& loop_;
+  const BackgroundLane lane_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway::raft

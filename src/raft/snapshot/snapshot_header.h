@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "raft/core/membership.h"
+
+namespace ridgeway::raft {
+
+// Starts each snapshot, in a file and in a transfer.
+struct SnapshotHeader {
+  GroupId group = 0;
+  LogPosition position;  // The last applied entry.
+  MembershipRecord membership;
+};
+
+std::string GetSnapshotFileName(GroupId group);
+
+std::string EncodeSnapshotHeader(const SnapshotHeader& header);
+
+// Fails if `bytes` are malformed or belong to a group other than `expected_group`.
+std::optional<SnapshotHeader> DecodeSnapshotHeader(std::string_view bytes, GroupId expected_group);
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,144 @@
+#include "raft/snapshot/snapshot_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/coverage.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// A reception is cancelled after this many election timeouts without a block.
+constexpr int kReceptionTimeoutCount = 40;
+
+}  // namespace
+
+void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane lane) {
+  StartJob(Job::kLoad, lane, {.group = group_}, std::move(loader));
+  steps_->Run([image = image_] { return image->LoadNextBlock(); },
+              [this](const Status& status) { handler_.OnSnapshotLoaded(status, *EndJob()); });
+}
+
+void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source) {
+  StartJob(Job::kWrite, BackgroundLane::kBulk, header, nullptr);
+  steps_->Run(
+      [image = image_, source = std::move(source),
+       block = std::string()]() mutable -> Result<bool> {
+        const bool has_block = source->ReadBlock(block);
+        RIDGEWAY_RETURN_IF_ERROR(has_block ? image->AppendBlock(block) : image->Publish());
+        return has_block;
+      },
+      [this](const Status& status) {
+        if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
+        CancelJob();
+        handler_.OnSnapshotFailed(status);
+      });
+}
+
+void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
+                                StateMachine& state_machine) {
+  const bool is_known = sender == reception_.sender && block.nonce == reception_.nonce;
+  if (!is_known && block.sequence == 0) {
+    StartReception(sender, block, min_index, state_machine);
+  } else if (is_known && block.sequence < reception_.stored_count) {
+    SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/true);
+  } else if (!is_known || job_ != Job::kReceive || block.sequence > reception_.stored_count) {
+    SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/false);
+  } else if (!reception_.is_storing) {
+    StoreBlock(block);
+  }
+}
+
+void SnapshotStore::Tick() {
+  if (job_ == Job::kReceive && !reception_.is_storing &&
+      loop_.Now() > reception_.block_time + kReceptionTimeoutCount * options_.election_timeout) {
+    CancelJob();
+  }
+}
+
+// A file that a crash brings back is harmless: it holds committed state of the same group.
+void SnapshotStore::RemoveFile() {
+  CancelJob();
+  loop_.RunInBackground(
+      BackgroundLane::kBulk,
+      [&file_system = file_system_, name = GetSnapshotFileName(group_)] {
+        const Status status = file_system.Remove(name);
+        if (status.ok() || status.code() == ErrorCode::kNotFound) return;
+        spdlog::warn("cannot remove {}: {}", name, status.ToString());
+      },
+      [] {});
+}
+
+void SnapshotStore::StartJob(Job job, BackgroundLane lane, const SnapshotHeader& header,
+                             std::unique_ptr<SnapshotLoader> loader) {
+  RIDGEWAY_CHECK(IsIdle());
+  job_ = job;
+  image_ = std::make_shared<SnapshotImage>(file_system_, header, std::move(loader));
+  steps_ = std::make_unique<BackgroundSteps>(loop_, lane);
+}
+
+std::shared_ptr<SnapshotImage> SnapshotStore::EndJob() {
+  file_bytes_ = image_->GetSizeBytes();
+  job_ = Job::kNone;
+  steps_.reset();
+  return std::move(image_);
+}
+
+// All writes use one lane, so the steps that are still queued run before this and any later job.
+void SnapshotStore::CancelJob() {
+  if (job_ == Job::kWrite || job_ == Job::kReceive) {
+    RIDGEWAY_COVER("raft.snapshot_cancelled");
+    loop_.RunInBackground(
+        BackgroundLane::kBulk, [image = image_] { image->Abandon(); }, [] {});
+  }
+  job_ = Job::kNone;
+  steps_.reset();
+  image_.reset();
+}
+
+void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex min_index,
+                                   StateMachine& state_machine) {
+  const std::optional<SnapshotHeader> header = DecodeSnapshotHeader(block.payload, group_);
+  if (!header || IsLoading() || header->position.index < min_index ||
+      header->position.term > block.term) {
+    return SendReply(sender, block.nonce, 0, /*is_accepted=*/false);
+  }
+  CancelJob();
+  StartJob(Job::kReceive, BackgroundLane::kBulk, *header, state_machine.CreateLoader());
+  reception_ = {
+      .sender = sender, .nonce = block.nonce, .stored_count = 1, .block_time = loop_.Now()};
+  SendReply(sender, block.nonce, 0, /*is_accepted=*/true);
+}
+
+void SnapshotStore::StoreBlock(const Message& block) {
+  const bool is_last = block.HasFlag(kLastBlock);
+  reception_.is_storing = true;
+  steps_->Run(
+      [image = image_, is_last, bytes = std::string(block.payload)]() -> Result<bool> {
+        RIDGEWAY_RETURN_IF_ERROR(is_last ? image->Publish() : image->AppendBlock(bytes));
+        return false;
+      },
+      [this, is_last](const Status& status) { FinishBlock(status, is_last); });
+}
+
+void SnapshotStore::FinishBlock(Status status, bool is_last) {
+  reception_.is_storing = false;
+  reception_.block_time = loop_.Now();
+  if (status.ok() && is_last) status = handler_.OnSnapshotReceived(*EndJob());
+  SendReply(reception_.sender, reception_.nonce, reception_.stored_count, status.ok());
+  if (status.ok()) {
+    ++reception_.stored_count;
+  } else {
+    CancelJob();
+    handler_.OnSnapshotFailed(status);
+  }
+}
+
+void SnapshotStore::SendReply(NodeId peer, uint64_t nonce, uint64_t sequence, bool is_accepted) {
+  handler_.SendSnapshotReply(peer, {.type = MessageType::kSnapshotReply,
+                                    .flags = GetFlagIf(!is_accepted, kRejected),
+                                    .sequence = sequence,
+                                    .nonce = nonce});
+}
+
+}  // namespace ridgeway::raft

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+
+#include "raft/core/message.h"
+#include "raft/options.h"
+#include "raft/snapshot/background_steps.h"
+#include "raft/snapshot/snapshot_image.h"
+
+namespace ridgeway::raft {
+
+// The snapshot file of one replica. Runs at most one job at a time: the load at start-up, the write
+// of the local state, or the reception of the leader's state, which cancels a write.
+class SnapshotStore {
+ public:
+  // Never called from inside a method of the store, except for SendSnapshotReply.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `image` is complete if `status` is ok. Its loader is not installed yet.
+    virtual void OnSnapshotLoaded(const Status& status, SnapshotImage& image) = 0;
+
+    // The file is durable.
+    virtual void OnSnapshotWritten(const SnapshotHeader& header) = 0;
+    virtual Status OnSnapshotReceived(SnapshotImage& image) = 0;
+
+    virtual void OnSnapshotFailed(const Status& error) = 0;
+    virtual void SendSnapshotReply(NodeId peer, const Message& reply) = 0;
+  };
+
+  SnapshotStore(EventLoop& loop, FileSystem& file_system, const Options& options, GroupId group,
+                Handler& handler)
+      : loop_(loop),
+        file_system_(file_system),
+        options_(options),
+        group_(group),
+        handler_(handler) {}
+
+  bool IsIdle() const { return job_ == Job::kNone; }
+  bool IsLoading() const { return job_ == Job::kLoad; }
+  bool IsWriting() const { return job_ == Job::kWrite; }
+  uint64_t GetFileBytes() const { return file_bytes_; }
+
+  // Each requires IsIdle.
+  void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane lane);
+  void Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source);
+
+  // Accepts a kSnapshotBlock. Rejects a transfer whose index is below `min_index`.
+  void HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
+                   StateMachine& state_machine);
+
+  // Cancels a reception whose sender has gone silent.
+  void Tick();
+
+  // Cancels the job and removes the file.
+  void RemoveFile();
+
+ private:
+  enum class Job : uint8_t { kNone, kLoad, kWrite, kReceive };
+
+  // Outlives its job, so that a lost final reply can be repeated.
+  struct Reception {
+    NodeId sender = kNoNode;
+    uint64_t nonce = 0;
+    uint64_t stored_count = 0;  // Blocks, the header included.
+    bool is_storing = false;
+    TimePoint block_time;
+  };
+
+  void StartJob(Job job, BackgroundLane lane, const SnapshotHeader& header,
+                std::unique_ptr<SnapshotLoader> loader);
+  std::shared_ptr<SnapshotImage> EndJob();
+  void CancelJob();
+  void StartReception(NodeId sender, const Message& block, LogIndex min_index,
+                      StateMachine& state_machine);
+  void StoreBlock(const Message& block);
+  void FinishBlock(Status status, bool is_last);
+  void SendReply(NodeId peer, uint64_t nonce, uint64_t sequence, bool is_accepted);
+
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const Options& options_;
+  const GroupId group_;
+  Handler& handler_;
+  Job job_ = Job::kNone;
+  std::shared_ptr<SnapshotImage> image_;
+  std::unique_ptr<BackgroundSteps> steps_;
+  Reception reception_;
+  uint64_t file_bytes_ = 0;
+};
+
+}  // namespace ridgeway::raft
