@@ -1,0 +1,211 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "base/path.h"
+#include "cli/commands/command.h"
+#include "cli/output.h"
+#include "cli/transfer/json_string.h"
+#include "cli/wait.h"
+#include "client/control.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kPartitionChangeTimeout = 10min;
+constexpr Duration kDrainTimeout = 1h;
+
+using Routes = google::protobuf::RepeatedPtrField<pb::Route>;
+
+struct AdminArguments {
+  std::string path;
+  uint32_t shard = 0;
+  uint32_t fragment_count = 0;
+  uint32_t node = 0;
+  std::string balancer_state;
+  bool cancel = false;
+  bool no_wait = false;
+  uint64_t after_sequence = 0;
+  uint64_t limit = std::numeric_limits<uint64_t>::max();
+  std::vector<std::string> event_kinds;
+};
+
+std::string FormatShards(const Routes& routes) {
+  std::vector<uint32_t> shards;
+  for (const pb::Route& route : routes) shards.push_back(route.shard());
+  return fmt::to_string(shards);
+}
+
+Status RunRoute(Session& session, const AdminArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
+  pb::ControlRequest request;
+  request.mutable_locate()->set_path(path);
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+  const pb::Route& owner = reply.locate().owner();
+  const std::string fragment_shards = FormatShards(reply.locate().fragments());
+  return session.PrintResult(
+      fmt::format(R"({{"prefix": {}, "shard": {}, "version": {}, "fragment_shards": {}}})",
+                  FormatJsonString(owner.prefix()), owner.shard(), owner.version(),
+                  fragment_shards),
+      fmt::format("prefix:          {}\nshard:           {}\nversion:         {}\n"
+                  "fragment_shards: {}\n",
+                  FormatName(owner.prefix()), owner.shard(), owner.version(), fragment_shards));
+}
+
+// A later `route` command asks one of the seeds, whose copy of the route table may lag. Waits for
+// each only briefly: it may be down, or the balancer may have changed the directory again.
+void WaitForSeedRoutes(ClientConfig config, const std::string& path, bool is_boundary,
+                       const std::string& expected_shards) {
+  constexpr Duration kMaxWait = 2s;
+  pb::ControlRequest request;
+  request.mutable_locate()->set_path(path);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kMaxWait;
+  for (const std::string& seed : std::exchange(config.seeds, {})) {
+    config.seeds = {seed};
+    const Result<std::unique_ptr<Client>> client = Client::Open(config);
+    const auto is_current_or_down = [&] {
+      const Result<pb::ControlReply> reply = SendControlRequest(**client, request, kMaxWait / 8);
+      if (!reply.ok()) return true;
+      if ((reply->locate().owner().prefix() == path) != is_boundary) return false;
+      return !is_boundary || FormatShards(reply->locate().fragments()) == expected_shards;
+    };
+    const Duration remaining = deadline - std::chrono::steady_clock::now();
+    if (client.ok() && remaining > 0s) WaitUntil(is_current_or_down, remaining);
+  }
+}
+
+// `change` is the part of `request` that takes the path.
+template <typename Change>
+Status ChangePartitions(Session& session, const AdminArguments& arguments,
+                        const pb::ControlRequest& request, Change& change) {
+  RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
+  change.set_path(path);
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request, kPartitionChangeTimeout));
+  const std::string shards = FormatShards(reply.partition_change().routes());
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  WaitForSeedRoutes(config, path, !request.has_merge() || IsRootPath(path), shards);
+  const double pause_ms = reply.partition_change().max_write_pause_ms();
+  return session.PrintResult(
+      fmt::format(R"({{"fragment_shards": {}, "max_write_pause_ms": {}}})", shards, pause_ms),
+      fmt::format("{} is on shards {}; longest write pause {:.1f} ms\n", FormatName(path), shards,
+                  pause_ms));
+}
+
+Status RunMigrate(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_destination(arguments.shard);
+  return ChangePartitions(session, arguments, request, *request.mutable_migrate());
+}
+
+Status RunSplit(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_split()->set_fragment_count(arguments.fragment_count);
+  return ChangePartitions(session, arguments, request, *request.mutable_split());
+}
+
+Status RunMerge(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  return ChangePartitions(session, arguments, request, *request.mutable_merge());
+}
+
+Status RunBalancer(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(arguments.balancer_state == "on");
+  return session.RunRequest(request);
+}
+
+Status WaitUntilDrained(Session& session, NodeId node_id) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kDrainTimeout);
+  uint32_t reported_count = 0;
+  while (std::chrono::steady_clock::now() < deadline) {
+    RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+    const auto node = std::ranges::find(status.nodes(), node_id, &pb::NodeStatus::id);
+    if (node == status.nodes().end() || node->replica_count() == 0) return Status();
+    if (std::exchange(reported_count, node->replica_count()) != node->replica_count()) {
+      PrintMessage(fmt::format("node {} has {} replicas left", node_id, reported_count));
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("node {} still has {} replicas; the drain continues if other nodes can "
+                            "take them",
+                            node_id, reported_count));
+}
+
+Status RunDrain(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_drain_node()->set_node(arguments.node);
+  request.mutable_drain_node()->set_cancel(arguments.cancel);
+  RIDGEWAY_RETURN_IF_ERROR(session.SendRequest(request).status());
+  if (!arguments.cancel && !arguments.no_wait) {
+    RIDGEWAY_RETURN_IF_ERROR(WaitUntilDrained(session, arguments.node));
+  }
+  return session.PrintResult();
+}
+
+Status RunRemove(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_remove_node()->set_node(arguments.node);
+  return session.RunRequest(request);
+}
+
+Status RunEvents(Session& session, const AdminArguments& arguments) {
+  pb::ControlRequest request;
+  request.mutable_events()->set_after_sequence(arguments.after_sequence);
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+  std::vector<pb::Event> events(reply.events().events().begin(), reply.events().events().end());
+  std::erase_if(events, [&kinds = arguments.event_kinds](const pb::Event& event) {
+    return !kinds.empty() && std::ranges::count(kinds, event.kind()) == 0;
+  });
+  if (events.size() > arguments.limit) events.erase(events.begin(), events.end() - arguments.limit);
+
+  std::vector<std::string> objects;
+  std::vector<std::vector<std::string>> rows = {{"SEQUENCE", "TIME", "KIND", "DESCRIPTION"}};
+  for (const pb::Event& event : events) {
+    objects.push_back(fmt::format(
+        R"({{"sequence": {}, "wall_time_us": {}, "kind": {}, "description": {}, "reason": {}}})",
+        event.sequence(), event.wall_time_us(), FormatJsonString(event.kind()),
+        FormatJsonString(event.description()), FormatJsonString(event.reason())));
+    rows.push_back({fmt::to_string(event.sequence()),
+                    FormatUtcTime(event.wall_time_us() / 1'000'000), event.kind(),
+                    event.description() + (event.reason().empty() ? "" : ": " + event.reason())});
+  }
+  return session.PrintResult(fmt::format("[{}]", fmt::join(objects, ",\n ")), FormatTable(rows));
+}
+
+}  // namespace
+
+void AddAdminCommands(Command& root) {
+  const auto arguments = std::make_shared<AdminArguments>();
+  root.AddCommand("route", "Print the shard that owns a path", arguments, RunRoute)
+      .AddText("path", arguments->path, "An absolute path", Presence::kRequired);
+
+  Command admin = root.AddGroup("admin", "Change partitions, nodes and the balancer");
+  const auto add_path_command = [&](const std::string& name, const std::string& text, auto run) {
+    return admin.AddCommand(name, text, arguments, run)
+        .AddText("path", arguments->path, "A directory", Presence::kRequired);
+  };
+  add_path_command("migrate", "Move a directory's subtree to a shard", RunMigrate)
+      .AddInteger<uint32_t>("--to", arguments->shard, "The destination shard", Presence::kRequired);
+  add_path_command("split", "Cut a directory into fragments, spread over the shards", RunSplit)
+      .AddInteger<uint32_t>("--fragments", arguments->fragment_count, "The number of fragments",
+                            Presence::kRequired, {.minimum = 1});
+  add_path_command("merge", "Join a directory's fragments with its parent's partition", RunMerge);
+  admin.AddCommand("balancer", "Turn the balancer on or off", arguments, RunBalancer)
+      .AddChoice("state", arguments->balancer_state, {"on", "off"}, "", Presence::kRequired);
+  admin.AddCommand("drain", "Move all replicas off a node", arguments, RunDrain)
+      .AddInteger<uint32_t>("node", arguments->node, "A node id", Presence::kRequired)
+      .AddFlag("--no-wait", arguments->no_wait, "Return before the replicas have moved")
+      .AddFlag("--cancel", arguments->cancel, "Put the node back in service");
+  admin.AddCommand("remove", "Retire the id of a drained or dead node", arguments, RunRemove)
+      .AddInteger<uint32_t>("node", arguments->node, "A node id", Presence::kRequired);
+  admin.AddCommand("events", "Print the controller's actions and reasons", arguments, RunEvents)
+      .AddInteger<uint64_t>("--after", arguments->after_sequence, "Start after this sequence")
+      .AddTextList("--kind", arguments->event_kinds, "Only events of this kind")
+      .AddInteger<uint64_t>("--limit", arguments->limit, "Only this many of the newest events");
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,176 @@
+#include <fmt/ranges.h>
+
+#include <filesystem>
+
+#include "base/check.h"
+#include "cli/commands/command.h"
+#include "cli/deployment/config_files.h"
+#include "cli/output.h"
+#include "cli/transfer/json_string.h"
+#include "runtime/security/certificate_authority.h"
+
+namespace ridgeway {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CredentialArguments {
+  std::string authority_path;
+  std::string credentials_path;
+  std::string name;
+  std::string role = "client";
+  std::vector<std::string> read_prefixes;
+  std::vector<std::string> write_prefixes;
+  std::optional<uint32_t> lifetime_days;
+  std::string client_config_path;
+  std::vector<std::string> seeds;
+  std::optional<uint64_t> serial;
+  bool retire_previous = false;
+  bool overwrite = false;
+};
+
+Status CheckFileIsAbsent(const std::string& path) {
+  if (!fs::exists(path)) return Status();
+  return Status(ErrorCode::kExists, QuoteText(path) + " already exists");
+}
+
+Status PrintIdentity(const Session& session, const Identity& identity) {
+  const Principal& principal = identity.principal;
+  std::vector<std::string> grant_objects;
+  std::string grant_lines;
+  for (const Grant& grant : principal.grants) {
+    const std::string_view access = grant.access == Access::kWrite ? "write" : "read";
+    grant_objects.push_back(
+        fmt::format(R"({{"prefix": {}, "access": "{}"}})", FormatJsonString(grant.prefix), access));
+    grant_lines += fmt::format("grant:   {} {}\n", access, FormatName(grant.prefix));
+  }
+  // The serial is a JSON string, because many readers round integers above 2^53.
+  return session.PrintResult(
+      fmt::format(
+          R"({{"name": {}, "role": "{}", "serial": "{}", "expires_at_s": {}, "grants": [{}]}})",
+          FormatJsonString(principal.name), GetRoleName(principal.role), identity.serial,
+          identity.expires_at_s, fmt::join(grant_objects, ", ")),
+      fmt::format("name:    {}\nrole:    {}\nserial:  {}\nexpires: {}\n{}",
+                  FormatName(principal.name), GetRoleName(principal.role), identity.serial,
+                  FormatUtcTime(identity.expires_at_s), grant_lines));
+}
+
+Status RunCreateAuthority(Session& session, const CredentialArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.authority_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(authority, CertificateAuthority::Create());
+  RIDGEWAY_RETURN_IF_ERROR(authority.Save(arguments.authority_path));
+  return session.PrintResult();
+}
+
+Result<Principal> GetPrincipal(Session& session, const CredentialArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(role, ParseRole(arguments.role));
+  Principal principal{.name = arguments.name, .role = role};
+  for (const std::string& prefix : arguments.read_prefixes) {
+    principal.grants.push_back({prefix, Access::kRead});
+  }
+  for (const std::string& prefix : arguments.write_prefixes) {
+    principal.grants.push_back({prefix, Access::kWrite});
+  }
+  if ((role == Role::kClient) == principal.grants.empty()) {
+    return session.ReportUsageError("the client role, and no other, needs --read or --write");
+  }
+  return principal;
+}
+
+Status RunIssue(Session& session, const CredentialArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(principal, GetPrincipal(session, arguments));
+  if (arguments.client_config_path.empty() != arguments.seeds.empty()) {
+    return session.ReportUsageError("--client-config and --seed need each other");
+  }
+  if (!arguments.overwrite) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.credentials_path));
+    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.client_config_path));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(authority, CertificateAuthority::Load(arguments.authority_path));
+  const std::chrono::seconds lifetime = arguments.lifetime_days
+                                            ? std::chrono::days(*arguments.lifetime_days)
+                                            : kDefaultCredentialLifetime;
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, authority.Issue(principal, lifetime));
+  RIDGEWAY_RETURN_IF_ERROR(SaveCredentials(credentials, arguments.credentials_path));
+  if (!arguments.client_config_path.empty()) {
+    // Relative, so that the two files can be copied to another host together.
+    const fs::path credential_path = fs::relative(
+        arguments.credentials_path, fs::absolute(arguments.client_config_path).parent_path());
+    RIDGEWAY_RETURN_IF_ERROR(WriteTextFile(arguments.client_config_path,
+                                           FormatClientConfig(arguments.seeds, credential_path)));
+  }
+  return PrintIdentity(session, credentials.identity);
+}
+
+Status RunShow(Session& session, const CredentialArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
+  return PrintIdentity(session, credentials.identity);
+}
+
+Status RunRevoke(Session& session, const CredentialArguments& arguments) {
+  if (arguments.credentials_path.empty() != arguments.serial.has_value()) {
+    return session.ReportUsageError("pass either a credentials file or --serial");
+  }
+  pb::ControlRequest request;
+  if (arguments.serial) {
+    request.mutable_revoke_credential()->set_serial(*arguments.serial);
+  } else {
+    RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
+    request.mutable_revoke_credential()->set_serial(credentials.identity.serial);
+  }
+  return session.RunRequest(request);
+}
+
+Status RunRotateTicketKeys(Session& session) {
+  pb::ControlRequest request;
+  request.mutable_rotate_ticket_keys();
+  return session.RunRequest(request);
+}
+
+Status RunRotateAuthority(Session& session, const CredentialArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(authority, CertificateAuthority::Load(arguments.authority_path));
+  if (arguments.retire_previous) {
+    authority.RetirePreviousKeys();
+  } else {
+    RIDGEWAY_RETURN_IF_ERROR(authority.Rotate());
+  }
+  RIDGEWAY_RETURN_IF_ERROR(authority.Save(arguments.authority_path));
+  return session.PrintResult();
+}
+
+}  // namespace
+
+void AddCredentialCommands(Command& root) {
+  const auto arguments = std::make_shared<CredentialArguments>();
+  Command group = root.AddGroup("credentials", "Issue, revoke and rotate credentials");
+  const auto add_authority_command = [&](const std::string& name, const std::string& text,
+                                         auto run) {
+    return group.AddCommand(name, text, arguments, run)
+        .AddText("--ca", arguments->authority_path, "The certificate authority's file",
+                 Presence::kRequired);
+  };
+  add_authority_command("create-ca", "Create a certificate authority", RunCreateAuthority);
+  add_authority_command("issue", "Issue credentials", RunIssue)
+      .AddText("--name", arguments->name, "The holder's name", Presence::kRequired)
+      .AddText("--output", arguments->credentials_path, "The new file", Presence::kRequired)
+      .AddChoice("--role", arguments->role, {"client", "admin", "node"}, "Default: client")
+      .AddTextList("--read", arguments->read_prefixes, "A path prefix that the client may read")
+      .AddTextList("--write", arguments->write_prefixes, "A prefix that it may read and write")
+      .AddInteger<uint32_t>("--days", arguments->lifetime_days, "The lifetime; default: 3650",
+                            Presence::kOptional, {1, 36500})
+      .AddText("--client-config", arguments->client_config_path, "Write this client.toml too")
+      .AddTextList("--seed", arguments->seeds, "A node's HOST:PORT, for --client-config")
+      .AddFlag("--overwrite", arguments->overwrite, "Replace existing files");
+  group.AddCommand("show", "Print what a credentials file states", arguments, RunShow)
+      .AddText("file", arguments->credentials_path, "A credentials file", Presence::kRequired);
+  group.AddCommand("revoke", "Make the cluster refuse credentials", arguments, RunRevoke)
+      .AddText("file", arguments->credentials_path, "The credentials file")
+      .AddInteger<uint64_t>("--serial", arguments->serial, "Or its serial number");
+  group.AddCommand("rotate-ticket-keys", "Replace the key that seals the clients' tickets",
+                   RunRotateTicketKeys);
+  add_authority_command("rotate-ca", "Replace the authority's signing key", RunRotateAuthority)
+      .AddFlag("--retire-previous", arguments->retire_previous,
+               "Instead, make new credentials refuse those from before the last rotation");
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,69 @@
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "cli/commands/command.h"
+#include "cli/output.h"
+#include "cli/transfer/entry_json.h"
+#include "cli/transfer/importer.h"
+
+namespace ridgeway {
+namespace {
+
+struct ImportArguments {
+  std::string file_path;
+  ImportOptions options{.thread_count =
+                            std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U)};
+  bool dry_run = false;
+};
+
+Status PrintRecords(const ImportSource& source) {
+  RecordReader reader = source.CreateReader();
+  std::string line;
+  while (true) {
+    RIDGEWAY_ASSIGN_OR_RETURN(record, reader.ReadRecord());
+    if (!record) return Status();
+    line.clear();
+    AppendRecordJson(*record, line);
+    line += '\n';
+    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(line));
+  }
+}
+
+Status RunImport(Session& session, const ImportArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path));
+  if (arguments.dry_run) return PrintRecords(source);
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, source, arguments.options));
+  const uint64_t entry_count =
+      summary.created_file_count + summary.existing_file_count + summary.directory_count;
+  PrintMessage(fmt::format(
+      "imported {} entries in {:.1f} s: {} new files, {} existing files, {} directories",
+      entry_count, summary.elapsed_s, summary.created_file_count, summary.existing_file_count,
+      summary.directory_count));
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(
+      fmt::format(R"({{"entry_count": {}, "created_file_count": {}, "existing_file_count": {}, )"
+                  R"("directory_count": {}, "elapsed_s": {:.3f}}})",
+                  entry_count, summary.created_file_count, summary.existing_file_count,
+                  summary.directory_count, summary.elapsed_s)));
+  return summary.status;
+}
+
+}  // namespace
+
+void AddImportCommand(Command& root) {
+  const auto arguments = std::make_shared<ImportArguments>();
+  root.AddCommand("import", "Create entries and their parents from JSON Lines or CSV", arguments,
+                  RunImport)
+      .AddText("file", arguments->file_path, "The input, or - for standard input",
+               Presence::kRequired)
+      .AddFlag("--keep-going", arguments->options.keep_going,
+               "Report each failed line and continue")
+      .AddFlag("--dry-run", arguments->dry_run,
+               "Only parse the input, and print its records as JSON Lines")
+      .AddInteger<uint32_t>("--threads", arguments->options.thread_count,
+                            "The number of clients that create files", Presence::kOptional,
+                            {1, 256});
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,161 @@
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands/command.h"
+#include "cli/output.h"
+
+namespace ridgeway {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string GetStateName(pb::NodeState state) {
+  switch (state) {
+    case pb::NODE_STATE_UP:
+      return "up";
+    case pb::NODE_STATE_DRAINING:
+      return "draining";
+    case pb::NODE_STATE_DRAINED:
+      return "drained";
+    default:
+      return "down";
+  }
+}
+
+double GetMaxWritePauseMs(const pb::ShardCounters& counters) {
+  return static_cast<double>(counters.max_write_pause_us()) / 1e3;
+}
+
+Json ConvertNode(const pb::NodeStatus& node) {
+  const pb::NodeLoad& load = node.load();
+  return {{"id", node.id()},
+          {"state", GetStateName(node.state())},
+          {"address", node.address()},
+          {"failure_domain", node.failure_domain()},
+          {"pid", node.process().pid()},
+          {"data_directory", node.process().data_directory()},
+          {"metrics_url", node.process().metrics_url()},
+          {"replica_count", node.replica_count()},
+          {"leader_count", node.leader_count()},
+          {"cpu_utilization", load.cpu_utilization()},
+          {"lookups_per_second", load.lookups_per_second()},
+          {"writes_per_second", load.writes_per_second()},
+          {"resident_bytes", load.resident_bytes()},
+          {"memory_limit_bytes", load.memory_limit_bytes()},
+          {"free_disk_bytes", load.free_disk_bytes()},
+          {"space_exhausted", load.space_exhausted()}};
+}
+
+Json ConvertGroup(const pb::GroupStatus& group) {
+  return {{"id", group.id()},
+          {"leader", group.leader() == 0 ? Json() : Json(group.leader())},
+          {"replicas", group.replicas()},
+          {"learners", group.learners()}};
+}
+
+Json ConvertShard(const pb::GroupStatus& shard) {
+  Json result = ConvertGroup(shard);
+  result["entry_count"] = shard.summary().entry_count();
+  result["partition_count"] = shard.summary().partition_count();
+  result["memory_bytes"] = shard.summary().memory_bytes();
+  result["intent_count"] = shard.summary().intent_count();
+  result["transaction_count"] = shard.summary().transaction_count();
+  return result;
+}
+
+std::string FormatStatusJson(const pb::StatusReply& status) {
+  const pb::ShardCounters& counters = status.counters();
+  Json result = {
+      {"cluster_id", fmt::format("{:016x}", status.cluster_id())},
+      {"serving", status.serving()},
+      {"settled", status.settled()},
+      {"balancer_enabled", status.balancer_enabled()},
+      {"nodes", Json::array()},
+      {"shards", Json::array()},
+      {"controller", ConvertGroup(status.controller())},
+      {"counters",
+       {{"splits", counters.splits()},
+        {"merges", counters.merges()},
+        {"migrations", counters.migrations()},
+        {"aborted_migrations", counters.aborted_migrations()},
+        {"max_write_pause_ms", GetMaxWritePauseMs(counters)},
+        {"total_write_pause_ms", static_cast<double>(counters.total_write_pause_us()) / 1e3},
+        {"committed_transactions", counters.committed_transactions()},
+        {"aborted_transactions", counters.aborted_transactions()}}},
+      {"warnings", status.warnings()}};
+  result["controller"]["available"] = status.controller_available();
+  for (const pb::NodeStatus& node : status.nodes()) result["nodes"].push_back(ConvertNode(node));
+  for (const pb::GroupStatus& shard : status.shards()) {
+    result["shards"].push_back(ConvertShard(shard));
+  }
+  return result.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+}
+
+std::string FormatNodeTable(const pb::StatusReply& status) {
+  std::vector<std::vector<std::string>> rows = {{"NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS",
+                                                 "LEADERS", "CPU", "LOOKUPS/S", "WRITES/S",
+                                                 "MEMORY"}};
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const pb::NodeLoad& load = node.load();
+    rows.push_back(
+        {fmt::to_string(node.id()), GetStateName(node.state()), QuoteIfNeeded(node.address()),
+         QuoteIfNeeded(node.failure_domain()), fmt::to_string(node.replica_count()),
+         fmt::to_string(node.leader_count()), fmt::format("{:.0f}%", 100 * load.cpu_utilization()),
+         fmt::format("{:.0f}", load.lookups_per_second()),
+         fmt::format("{:.0f}", load.writes_per_second()), FormatByteCount(load.resident_bytes())});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatLeader(const pb::GroupStatus& group) {
+  return group.leader() == 0 ? "none" : fmt::to_string(group.leader());
+}
+
+std::string FormatReplicas(const pb::GroupStatus& group) {
+  std::string text = fmt::to_string(fmt::join(group.replicas(), ","));
+  if (!group.learners().empty()) text += fmt::format(" +{}", fmt::join(group.learners(), ","));
+  return text;
+}
+
+std::string FormatShardTable(const pb::StatusReply& status) {
+  std::vector<std::vector<std::string>> rows = {
+      {"SHARD", "LEADER", "REPLICAS", "ENTRIES", "PARTITIONS", "MEMORY"}};
+  for (const pb::GroupStatus& shard : status.shards()) {
+    const pb::ShardSummary& summary = shard.summary();
+    rows.push_back({fmt::to_string(shard.id()), FormatLeader(shard), FormatReplicas(shard),
+                    fmt::to_string(summary.entry_count()),
+                    fmt::to_string(summary.partition_count()),
+                    FormatByteCount(summary.memory_bytes())});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatStatusText(const pb::StatusReply& status) {
+  const pb::ShardCounters& counters = status.counters();
+  std::string text = fmt::format(
+      "cluster {:016x}: {}, {}; balancer {}\ncontroller: leader {}, replicas {}\n"
+      "{} splits, {} migrations, {} merges; longest write pause {:.1f} ms\n\n{}\n{}",
+      status.cluster_id(), status.serving() ? "serving" : "NOT SERVING",
+      status.settled() ? "settled" : "not settled", status.balancer_enabled() ? "on" : "off",
+      FormatLeader(status.controller()), FormatReplicas(status.controller()), counters.splits(),
+      counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
+      FormatNodeTable(status), FormatShardTable(status));
+  for (const std::string& warning : status.warnings()) {
+    text += fmt::format("warning: {}\n", QuoteIfNeeded(warning));
+  }
+  return text;
+}
+
+Status RunStatus(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  return session.PrintResult(FormatStatusJson(status), FormatStatusText(status));
+}
+
+}  // namespace
+
+void AddStatusCommand(Command& root) {
+  root.AddCommand("status", "Print the nodes, the shards and the counters", RunStatus);
+}
+
+}  // namespace ridgeway

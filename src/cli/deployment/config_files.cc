@@ -1,0 +1,106 @@
+#include "cli/deployment/config_files.h"
+
+#include <fcntl.h>
+#include <toml++/toml.h>
+
+#include <cerrno>
+#include <fstream>
+#include <sstream>
+
+#include "base/path.h"
+#include "cli/deployment/file_descriptor.h"
+#include "cli/errors.h"
+
+namespace ridgeway {
+namespace {
+
+toml::array ConvertStrings(const std::vector<std::string>& strings) {
+  toml::array array;
+  for (const std::string& text : strings) array.push_back(text);
+  return array;
+}
+
+std::string FormatToml(const toml::table& table) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(table, toml::format_flags::indentation) << '\n';
+  return stream.str();
+}
+
+Result<toml::table> ParseTomlFile(const std::filesystem::path& file_path) {
+  try {
+    return toml::parse_file(file_path.native());
+  } catch (const toml::parse_error& error) {
+    return MakeArgumentError("{}, line {}: {}", QuoteText(file_path.native()),
+                             error.source().begin.line, error.description());
+  }
+}
+
+}  // namespace
+
+std::string JoinHostAndPort(std::string_view host, uint32_t port) {
+  const bool needs_brackets = host.find(':') != std::string_view::npos && !host.starts_with('[');
+  return needs_brackets ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+std::string FormatNodeConfig(const NodeSettings& settings) {
+  toml::table table{{"data_directory", "data"}, {"seeds", ConvertStrings(settings.seeds)}};
+  const auto insert_if_set = [&table]<typename Value>(std::string_view key, const Value& value) {
+    if (value != Value()) table.insert(key, value);
+  };
+  insert_if_set("credentials_file", settings.credentials_file);
+  insert_if_set("listen_address", settings.listen_address);
+  insert_if_set("advertise_address", settings.advertise_address);
+  insert_if_set("metrics_address", settings.metrics_address);
+  insert_if_set("failure_domain", settings.failure_domain);
+  insert_if_set("nodes_per_host", settings.nodes_per_host);
+  insert_if_set("memory_limit_mib", settings.memory_limit_mib);
+  return FormatToml(table);
+}
+
+std::string FormatClientConfig(const std::vector<std::string>& seeds,
+                               const std::string& credential_path) {
+  return FormatToml(
+      toml::table{{"seeds", ConvertStrings(seeds)}, {"credentials", credential_path}});
+}
+
+Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std::string_view key) {
+  RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
+  return table[key].value_or(std::string());
+}
+
+Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key) {
+  RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
+  if (const std::optional<uint16_t> port = table[key].value<uint16_t>()) return *port;
+  return MakeArgumentError("{}: {} is not a port number", QuoteText(file_path.native()), key);
+}
+
+Status WriteTextFile(const std::filesystem::path& file_path, std::string_view contents) {
+  const std::string temporary_path = file_path.native() + ".tmp";
+  const ScopedDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file.is_open()) return MakeFileError("create", temporary_path, errno);
+  errno = ENOSPC;  // The cause of a short write.
+  if (write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
+      fsync(file.get()) != 0 || rename(temporary_path.c_str(), file_path.c_str()) != 0) {
+    return MakeFileError("write", file_path.native(), errno);
+  }
+  const std::filesystem::path parent_path = file_path.parent_path() / ".";
+  const ScopedDescriptor parent(open(parent_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!parent.is_open() || fsync(parent.get()) != 0) {
+    return MakeFileError("sync", parent_path.native(), errno);
+  }
+  return Status();
+}
+
+std::string ReadFileTail(const std::filesystem::path& file_path, size_t max_bytes) {
+  std::error_code error;
+  const uintmax_t size_bytes = std::filesystem::file_size(file_path, error);
+  std::ifstream file(file_path, std::ios::binary);
+  if (!error && size_bytes > max_bytes) file.seekg(size_bytes - max_bytes);
+  std::string contents(max_bytes, '\0');
+  file.read(contents.data(), std::ssize(contents));
+  contents.resize(file.gcount());
+  return contents;
+}
+
+}  // namespace ridgeway

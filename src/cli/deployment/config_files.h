@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ridgeway/status.h"
+
+// Writes and reads the TOML files of a deployment. The node and the client validate them.
+namespace ridgeway {
+
+// The keys of node.toml that the commands set. An empty or zero member is left out.
+struct NodeSettings {
+  std::string credentials_file;
+  std::string listen_address;
+  std::string advertise_address;
+  std::string metrics_address;
+  std::vector<std::string> seeds;
+  std::string failure_domain;
+  uint32_t nodes_per_host = 0;
+  uint32_t memory_limit_mib = 0;
+};
+
+// Returns "HOST:PORT", with an IPv6 address in brackets.
+std::string JoinHostAndPort(std::string_view host, uint32_t port);
+
+std::string FormatNodeConfig(const NodeSettings& settings);
+std::string FormatClientConfig(const std::vector<std::string>& seeds,
+                               const std::string& credential_path);
+
+// Return the top-level `key` of the TOML file. The string is empty if the key is absent.
+Result<std::string> ReadConfigString(const std::filesystem::path& file_path, std::string_view key);
+Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::string_view key);
+
+// Atomically and durably replaces the file.
+Status WriteTextFile(const std::filesystem::path& file_path, std::string_view contents);
+
+// Returns at most the last `max_bytes` of the file, and nothing if it cannot be read.
+std::string ReadFileTail(const std::filesystem::path& file_path, size_t max_bytes = 64 << 10);
+
+}  // namespace ridgeway

@@ -1,0 +1,134 @@
+#include "cli/deployment/host.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "cli/deployment/port_probe.h"
+#include "cli/errors.h"
+#include "cli/output.h"
+#include "cli/wait.h"
+#include "runtime/linux/resolver.h"
+#include "runtime/security/credentials.h"
+
+namespace ridgeway {
+namespace {
+
+uint32_t GetUsableCoreCount() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+std::string GetAdvertiseHost(const HostOptions& options) {
+  if (!options.advertise_host.empty()) return options.advertise_host;
+  const std::string& host = options.listen_host;
+  return host == "0.0.0.0" || host == "::" || host == "[::]" ? GetHostName() : host;
+}
+
+NodeSettings GetNodeSettings(const HostOptions& options, uint32_t number, uint32_t node_count) {
+  const std::string advertise_host = GetAdvertiseHost(options);
+  const uint32_t port = GetListenPort(options.base_port, number);
+  return {.credentials_file = std::filesystem::absolute(options.credentials_file),
+          .listen_address = JoinHostAndPort(options.listen_host, port),
+          .advertise_address = JoinHostAndPort(advertise_host, port),
+          .metrics_address = JoinHostAndPort(options.metrics_host, port + 1),
+          .seeds = options.seeds.empty()
+                       ? std::vector({JoinHostAndPort(advertise_host, options.base_port)})
+                       : options.seeds,
+          .failure_domain = options.failure_domain,
+          .nodes_per_host = node_count,
+          .memory_limit_mib = options.memory_limit_mib};
+}
+
+Status CheckAddresses(const HostOptions& options) {
+  for (const std::string& seed : options.seeds) {
+    // Only the syntax: another host's name may not resolve yet.
+    const Status status = ResolveAddress(seed).status();
+    if (status.code() == ErrorCode::kInvalidArgument) return AddContext("--seed", status);
+  }
+  const std::string host = GetAdvertiseHost(options);
+  const auto addresses = ResolveAddress(JoinHostAndPort(host, options.base_port));
+  RIDGEWAY_RETURN_IF_ERROR(AddContext("--advertise-host", addresses.status()));
+  if (options.advertise_host.empty() && host != options.listen_host &&
+      addresses->front().IsLoopback()) {
+    return MakeArgumentError("the host name {} resolves to loopback; pass --advertise-host",
+                             QuoteText(host));
+  }
+  return Status();
+}
+
+Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
+  if (options.credentials_file.empty()) return MakeArgumentError("new nodes need --credentials");
+  if (options.seeds.empty() && !options.bootstrap) {
+    return MakeArgumentError("new nodes need --seed, or --bootstrap on the first host");
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(options.credentials_file));
+  if (const Role role = credentials.identity.principal.role; role != Role::kNode) {
+    return MakeArgumentError("--credentials {} has the role {}; nodes need the role node",
+                             QuoteText(options.credentials_file), GetRoleName(role));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(options.base_port, node_count));
+  return CheckAddresses(options);
+}
+
+// Checks the ports of all new nodes first, so that the command can be repeated with other ones.
+Status ConfigureNewNodes(const NodeSet& nodes, const HostOptions& options, uint32_t node_count) {
+  std::map<uint32_t, NodeSettings> new_nodes;
+  for (uint32_t number = 1; number <= node_count; ++number) {
+    if (nodes.GetNode(number).IsConfigured()) continue;
+    if (new_nodes.empty()) RIDGEWAY_RETURN_IF_ERROR(CheckNewNodeOptions(options, node_count));
+    const NodeSettings& settings = new_nodes[number] = GetNodeSettings(options, number, node_count);
+    RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.listen_address));
+    RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.metrics_address));
+  }
+  for (const auto& [number, settings] : new_nodes) {
+    RIDGEWAY_RETURN_IF_ERROR(nodes.GetNode(number).Configure(settings));
+  }
+  return Status();
+}
+
+Status CheckListening(const NodeSet& nodes) {
+  for (const NodeDirectory& node : nodes.ListNodes()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(address, ReadConfigString(node.GetConfigPath(), "listen_address"));
+    if (!IsAcceptingConnections(address)) {
+      return node.DescribeFailure("does not listen on " + address);
+    }
+  }
+  return Status();
+}
+
+}  // namespace
+
+Result<NodeSet> ConfigureHost(const HostOptions& options) {
+  std::filesystem::create_directories(options.directory);
+  RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
+  const size_t existing_count = nodes.ListNodes().size();
+  if (existing_count > 0 && !options.credentials_file.empty()) {
+    PrintMessage(fmt::format("{} existing nodes keep their node.toml", existing_count));
+  }
+  const uint32_t node_count =
+      options.node_count.value_or(existing_count == 0 ? GetUsableCoreCount() : 0);
+  RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
+  if (options.bootstrap) {
+    RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(
+        options.initial_node_count.value_or(nodes.ListNodes().size()), options.replica_count));
+  }
+  return std::move(nodes);
+}
+
+Status StartHost(NodeSet& nodes, Duration timeout) {
+  Status status;
+  WaitUntil(
+      [&] {
+        status = nodes.StartNodes();
+        if (!status.ok()) return true;
+        status = CheckListening(nodes);
+        return status.ok();
+      },
+      timeout);
+  return status;
+}
+
+}  // namespace ridgeway

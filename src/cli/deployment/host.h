@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cli/deployment/node_set.h"
+
+// The nodes of one host in a cluster of several hosts.
+namespace ridgeway {
+
+struct HostOptions {
+  std::string directory = "/var/lib/ridgeway";
+  std::string credentials_file;  // With the node role.
+  std::vector<std::string> seeds;
+  std::optional<uint32_t> node_count;  // Default: one for each core, or the existing nodes.
+  uint16_t base_port = kDefaultBasePort;
+  std::string listen_host = "0.0.0.0";
+  std::string advertise_host;  // Default: `listen_host`, or the host name if that is a wildcard.
+  std::string metrics_host = "127.0.0.1";
+  std::string failure_domain;     // Default: the host name.
+  uint32_t memory_limit_mib = 0;  // For each node. 0: the node's default.
+
+  bool bootstrap = false;                      // For the first host of a new cluster only.
+  std::optional<uint32_t> initial_node_count;  // Default: `node_count`.
+  uint32_t replica_count = 3;
+};
+
+// Writes the configuration of the nodes that have none, and bootstraps if `options` says so.
+Result<NodeSet> ConfigureHost(const HostOptions& options);
+
+// Starts the nodes that are down, and waits until each accepts connections. They join in the
+// background, so the hosts may start in any order.
+Status StartHost(NodeSet& nodes, Duration timeout);
+
+}  // namespace ridgeway

@@ -1,0 +1,94 @@
+#include "cli/deployment/node_directory.h"
+
+#include <csignal>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "cli/deployment/port_probe.h"
+#include "cli/deployment/process.h"
+#include "cli/errors.h"
+#include "cli/transfer/entry_record.h"
+#include "cli/wait.h"
+
+namespace ridgeway {
+
+namespace fs = std::filesystem;
+
+NodeDirectory::NodeDirectory(const fs::path& parent_path, uint32_t number)
+    : path_(parent_path / fmt::format("node-{}", number)), number_(number) {}
+
+bool NodeDirectory::IsConfigured() const { return fs::exists(GetConfigPath()); }
+
+bool NodeDirectory::HasData() const {
+  return fs::exists(path_ / "data") && !fs::is_empty(path_ / "data");
+}
+
+Status NodeDirectory::Configure(const NodeSettings& settings) const {
+  if (IsConfigured()) return Status();
+  fs::create_directories(path_);
+  return WriteTextFile(GetConfigPath(), FormatNodeConfig(settings));
+}
+
+Status NodeDirectory::Bootstrap(uint32_t initial_node_count, uint32_t replica_count) const {
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      pid, SpawnServer({"--bootstrap", "--initial-nodes", fmt::to_string(initial_node_count),
+                        "--replicas", fmt::to_string(replica_count)}));
+  const Status status = WaitForChild(pid);
+  return status.ok() ? status : DescribeFailure(status.message() + " while bootstrapping");
+}
+
+std::optional<pid_t> NodeDirectory::FindProcess() const {
+  const std::optional<pid_t> pid = ReadRecordedPid();
+  if (!pid) return std::nullopt;
+  const std::vector<std::string> arguments = ReadProcessArguments(*pid);
+  if (arguments.size() != 3 || fs::path(arguments[0]).filename() != "ridgewayd" ||
+      arguments[2] != GetConfigPath().native()) {
+    return std::nullopt;
+  }
+  return pid;
+}
+
+Status NodeDirectory::CheckPorts() const {
+  if (const std::optional<pid_t> pid = ReadRecordedPid()) {
+    WaitUntil([&] { return HasProcessExited(*pid) || !ReadProcessArguments(*pid).empty(); }, 30s);
+  }
+  for (const std::string_view key : {"listen_address", "metrics_address"}) {
+    RIDGEWAY_ASSIGN_OR_RETURN(address, ReadConfigString(GetConfigPath(), key));
+    if (address.empty() || address.ends_with(":0")) continue;
+    RIDGEWAY_RETURN_IF_ERROR(
+        AddContext(fmt::format("node {}, {}", number_, key), CheckAddressIsFree(address)));
+  }
+  return Status();
+}
+
+Result<pid_t> NodeDirectory::Spawn() const {
+  RIDGEWAY_ASSIGN_OR_RETURN(pid, SpawnServer({}));
+  const Status status = WriteTextFile(GetPidPath(), fmt::format("{}\n", pid));
+  if (status.ok()) return pid;
+  kill(pid, SIGKILL);  // Nothing could find it later.
+  return status;
+}
+
+Status NodeDirectory::DescribeFailure(std::string_view cause) const {
+  constexpr size_t kLogTailBytes = 800;
+  std::string log_tail = ReadFileTail(GetLogPath(), kLogTailBytes);
+  if (log_tail.size() == kLogTailBytes) log_tail.erase(0, log_tail.find('\n'));
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("node {} {}; {} ends with:\n{}", number_, cause,
+                            QuoteText(GetLogPath().native()), TrimSpace(log_tail)));
+}
+
+std::optional<pid_t> NodeDirectory::ReadRecordedPid() const {
+  const Result<uint32_t> pid = ParseInteger<uint32_t>("pid", ReadFileTail(GetPidPath()));
+  return pid.ok() ? std::optional<pid_t>(*pid) : std::nullopt;
+}
+
+Result<pid_t> NodeDirectory::SpawnServer(const std::vector<std::string>& extra_arguments) const {
+  std::vector<std::string> arguments = {
+      fs::read_symlink("/proc/self/exe").replace_filename("ridgewayd"), "--config",
+      GetConfigPath()};
+  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  return SpawnDetachedProcess(arguments, GetLogPath());
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,63 @@
+#include "cli/transfer/entry_json.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+#include "cli/transfer/json_string.h"
+
+namespace ridgeway {
+namespace {
+
+template <typename Integer>
+void AppendInteger(std::string_view prefix, Integer value, std::string& output) {
+  const fmt::format_int digits(value);
+  output.append(prefix).append(digits.data(), digits.size());
+}
+
+void AppendPathAndType(std::string_view path, EntryType type, std::string& output) {
+  output += R"({"path": )";
+  AppendJsonString(path, output);
+  output += type == EntryType::kDirectory ? R"(, "type": "directory")" : R"(, "type": "file")";
+}
+
+void AppendSizeAndLocations(uint64_t size, const std::vector<Location>& locations,
+                            std::string& output) {
+  AppendInteger(R"(, "size": )", size, output);
+  output += R"(, "locations": [)";
+  for (const Location& location : locations) {
+    if (&location != locations.data()) output += ", ";
+    AppendInteger(R"({"server": )", location.server, output);
+    AppendInteger(R"(, "object": )", location.object, output);
+    output += '}';
+  }
+  output += ']';
+}
+
+}  // namespace
+
+void AppendEntryJson(std::string_view path, const Entry& entry, EntryDetail detail,
+                     std::string& output) {
+  AppendPathAndType(path, entry.type, output);
+  if (!entry.is_directory() || detail == EntryDetail::kFull) {
+    AppendSizeAndLocations(entry.size, entry.locations, output);
+  }
+  AppendInteger(R"(, "mtime_ns": )", entry.mtime_ns, output);
+  if (detail == EntryDetail::kFull) {
+    AppendInteger(R"(, "id": )", entry.id, output);
+    AppendInteger(R"(, "version": )", entry.version, output);
+    output += R"(, "name": )";
+    AppendJsonString(GetBaseName(path), output);
+  }
+  output += '}';
+}
+
+void AppendRecordJson(const EntryRecord& record, std::string& output) {
+  AppendPathAndType(record.path, record.type, output);
+  if (record.type == EntryType::kFile) {
+    AppendSizeAndLocations(record.size, record.locations, output);
+  }
+  if (record.mtime_ns) AppendInteger(R"(, "mtime_ns": )", *record.mtime_ns, output);
+  output += '}';
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,174 @@
+#include "cli/transfer/entry_record.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <limits>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "cli/errors.h"
+
+namespace ridgeway {
+namespace {
+
+// Indexed by RecordField.
+constexpr std::array<std::string_view, 7> kFieldNames = {"path",      "type",   "size",  "mtime_ns",
+                                                         "locations", "server", "object"};
+
+std::string GetLowerCaseLettersAndDigits(std::string_view text) {
+  std::string result;
+  for (const char character : text) {
+    if (absl::ascii_isalnum(character)) result.push_back(absl::ascii_tolower(character));
+  }
+  return result;
+}
+
+Result<EntryType> ParseEntryType(std::string_view text) {
+  const std::string name = GetLowerCaseLettersAndDigits(text);
+  if (name == "file" || name == "f") return EntryType::kFile;
+  if (name == "directory" || name == "dir" || name == "d") return EntryType::kDirectory;
+  return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
+}
+
+// Converts "1.2340e+03" to "1234". Returns nothing unless the text spells every digit of an
+// integer: "1.2E+15" is how spreadsheets write the numbers that they have rounded.
+std::optional<std::string> ExpandExponent(std::string_view text) {
+  const size_t point = text.find('.');
+  const size_t marker = text.find_first_of("eE");
+  size_t exponent = 0;
+  if (marker == std::string_view::npos || point > marker ||
+      !absl::SimpleAtoi(std::string(text.substr(marker + 1)), &exponent)) {
+    return std::nullopt;
+  }
+  const std::string_view fraction = text.substr(point + 1, marker - point - 1);
+  if (exponent > fraction.size() ||
+      fraction.find_first_not_of('0', exponent) != std::string_view::npos) {
+    return std::nullopt;
+  }
+  return std::string(text.substr(0, point)).append(fraction.substr(0, exponent));
+}
+
+template <typename Value, typename Target>
+Status AssignResult(const Result<Value>& result, Target& target) {
+  if (result.ok()) target = *result;
+  return result.status();
+}
+
+}  // namespace
+
+RecordField ParseFieldName(std::string_view name) {
+  const auto* exact_match = std::ranges::find(kFieldNames, name);
+  if (exact_match != kFieldNames.end()) {
+    return static_cast<RecordField>(exact_match - kFieldNames.begin());
+  }
+  const std::string key = GetLowerCaseLettersAndDigits(name);
+  for (size_t index = 0; index < kFieldNames.size(); ++index) {
+    if (key == GetLowerCaseLettersAndDigits(kFieldNames[index])) {
+      return static_cast<RecordField>(index);
+    }
+  }
+  return key == "id" || key == "version" ? RecordField::kAssigned : RecordField::kUnknown;
+}
+
+std::string_view TrimSpace(std::string_view text) {
+  const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {trimmed.data(), trimmed.size()};
+}
+
+template <typename Integer>
+Result<Integer> ParseInteger(std::string_view field_name, std::string_view text) {
+  std::string_view digits = TrimSpace(text);
+  if (digits.starts_with('+')) digits.remove_prefix(1);
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+  const std::string_view suffix = digits.substr(end - digits.data());
+  // ".000" is refused: it is a thousands group in many locales.
+  if (error == std::errc() && (suffix.empty() || suffix == ".0" || suffix == ".00")) return value;
+  if (const std::optional<std::string> expanded = ExpandExponent(digits)) {
+    return ParseInteger<Integer>(field_name, *expanded);
+  }
+  return MakeArgumentError(
+      "{} {} is not an integer from {} to {}, with all its digits and no separator or unit",
+      field_name, QuoteExcerpt(text), std::numeric_limits<Integer>::min(),
+      std::numeric_limits<Integer>::max());
+}
+
+template Result<uint32_t> ParseInteger(std::string_view, std::string_view);
+template Result<uint64_t> ParseInteger(std::string_view, std::string_view);
+template Result<int64_t> ParseInteger(std::string_view, std::string_view);
+
+Status AppendLocations(std::string_view text, std::vector<Location>& locations) {
+  const auto is_separator = [](char character) {
+    return character == ',' || character == ';' || character == '|' ||
+           absl::ascii_isspace(character);
+  };
+  while (!text.empty()) {
+    const std::string_view pair(text.begin(), std::ranges::find_if(text, is_separator));
+    text.remove_prefix(std::min(pair.size() + 1, text.size()));
+    if (pair.empty()) continue;
+    const size_t colon = pair.find(':');
+    if (colon == std::string_view::npos) {
+      return MakeArgumentError("location {} is not SERVER:OBJECT", QuoteExcerpt(pair));
+    }
+    Location& location = locations.emplace_back();
+    RIDGEWAY_RETURN_IF_ERROR(
+        AssignResult(ParseInteger<uint32_t>("server", pair.substr(0, colon)), location.server));
+    RIDGEWAY_RETURN_IF_ERROR(
+        AssignResult(ParseInteger<uint64_t>("object", pair.substr(colon + 1)), location.object));
+  }
+  return Status();
+}
+
+Status RecordBuilder::SetField(RecordField field, std::string_view text) {
+  if (field >= RecordField::kAssigned || text.empty()) return Status();
+  const std::string_view name = kFieldNames[static_cast<size_t>(field)];
+  if (HasField(field)) return MakeArgumentError("{} is given twice", name);
+  set_fields_ |= 1U << static_cast<int>(field);
+  switch (field) {
+    case RecordField::kPath:
+      record_.path = text;
+      return Status();
+    case RecordField::kType:
+      return AssignResult(ParseEntryType(text), record_.type);
+    case RecordField::kSize:
+      return AssignResult(ParseInteger<uint64_t>(name, text), record_.size);
+    case RecordField::kMtimeNs:
+      return AssignResult(ParseInteger<int64_t>(name, text), record_.mtime_ns);
+    case RecordField::kServer:
+      return AssignResult(ParseInteger<uint32_t>(name, text), single_location_.server);
+    case RecordField::kObject:
+      return AssignResult(ParseInteger<uint64_t>(name, text), single_location_.object);
+    default:
+      return AppendLocations(text, record_.locations);
+  }
+}
+
+Result<EntryRecord> RecordBuilder::Build() && {
+  if (!HasField(RecordField::kPath)) return MakeArgumentError("path is missing or empty");
+  if (HasField(RecordField::kServer) != HasField(RecordField::kObject)) {
+    return MakeArgumentError("a location needs both server and object");
+  }
+  if (HasField(RecordField::kServer)) record_.locations.push_back(single_location_);
+  if (record_.locations.size() > kMaxLocationCount) {
+    return MakeArgumentError("there are {} locations; the limit is {}", record_.locations.size(),
+                             kMaxLocationCount);
+  }
+  if (!HasField(RecordField::kType) && record_.path.ends_with('/') && record_.size == 0 &&
+      record_.locations.empty()) {
+    record_.type = EntryType::kDirectory;
+  }
+  if (record_.path.size() > kMaxPathBytes || !IsCanonicalPath(record_.path)) {
+    RIDGEWAY_RETURN_IF_ERROR(AssignResult(NormalizePath(record_.path), record_.path));
+  }
+  if (record_.type == EntryType::kDirectory) {
+    if (!record_.locations.empty()) return MakeArgumentError("a directory cannot have locations");
+    record_.size = 0;
+  }
+  return std::move(record_);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ridgeway/entry.h"
+#include "ridgeway/status.h"
+
+// The parts of an import record that JSON Lines, CSV and the command line have in common. Every
+// failure is invalid_argument or name_too_long, with a message that names the field and the value.
+namespace ridgeway {
+
+struct EntryRecord {
+  uint64_t line_number = 0;
+  std::string path;
+  EntryType type = EntryType::kFile;
+  uint64_t size = 0;
+  std::optional<int64_t> mtime_ns;
+  std::vector<Location> locations;
+
+  bool operator==(const EntryRecord&) const = default;
+};
+
+enum class RecordField : uint8_t {
+  kPath,
+  kType,
+  kSize,
+  kMtimeNs,
+  kLocations,
+  kServer,  // With kObject, one location.
+  kObject,
+  kAssigned,  // An attribute that the cluster assigns: `id` or `version`.
+  kUnknown,
+};
+
+// Identifies a JSON key or a CSV column. Ignores letter case, spaces and punctuation.
+RecordField ParseFieldName(std::string_view name);
+
+// Removes the ASCII white space at both ends.
+std::string_view TrimSpace(std::string_view text);
+
+// Accepts decimal digits with an optional sign, a fraction of ".0" or ".00", and an exponent that
+// hides no digit. Instantiated for uint32_t, uint64_t and int64_t.
+template <typename Integer>
+Result<Integer> ParseInteger(std::string_view field_name, std::string_view text);
+
+// Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.
+Status AppendLocations(std::string_view text, std::vector<Location>& locations);
+
+// Assembles one record from its fields.
+class RecordBuilder {
+ public:
+  // An empty `text` is an absent value. Fails if `field` was set before.
+  Status SetField(RecordField field, std::string_view text);
+
+  std::vector<Location>& locations() { return record_.locations; }
+
+  // Normalizes the path and checks that the fields agree. A path with a trailing slash and no type
+  // is a directory. Drops a directory's size, which file system listings usually have.
+  Result<EntryRecord> Build() &&;
+
+ private:
+  bool HasField(RecordField field) const { return (set_fields_ >> static_cast<int>(field)) & 1; }
+
+  EntryRecord record_;
+  Location single_location_;
+  uint32_t set_fields_ = 0;
+};
+
+}  // namespace ridgeway

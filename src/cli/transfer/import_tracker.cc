@@ -1,0 +1,35 @@
+#include "cli/transfer/import_tracker.h"
+
+#include "cli/errors.h"
+#include "cli/output.h"
+
+namespace ridgeway {
+
+void ImportTracker::AddFailure(uint64_t line_number, const Status& error) {
+  const bool is_cluster_failure = error.code() == ErrorCode::kUnavailable ||
+                                  error.code() == ErrorCode::kOutcomeUnknown ||
+                                  error.code() == ErrorCode::kNoSpace;
+  const std::lock_guard lock(mutex_);
+  if (keep_going_ && !is_cluster_failure) {
+    ++skipped_line_count_;
+    PrintMessage(error.ToString());
+    return;
+  }
+  should_stop_ = true;
+  if (is_cluster_failure) should_abort_ = true;
+  if (first_error_.ok() || line_number < first_error_line_number_) {
+    first_error_line_number_ = line_number;
+    first_error_ = error;
+  }
+}
+
+void ImportTracker::AddRecordFailure(const EntryRecord& record, const Status& error) {
+  AddFailure(record.line_number, AddContext(fmt::format("line {}", record.line_number), error));
+}
+
+Status ImportTracker::GetStatus() const {
+  if (!first_error_.ok() || skipped_line_count_ == 0) return first_error_;
+  return MakeArgumentError("{} lines were not imported", skipped_line_count_);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,176 @@
+#include "cli/transfer/importer.h"
+
+#include <span>
+#include <thread>
+
+#include "base/path.h"
+#include "cli/errors.h"
+#include "cli/transfer/bounded_queue.h"
+#include "cli/transfer/directory_creator.h"
+#include "cli/transfer/import_tracker.h"
+#include "cli/transfer/progress_bar.h"
+#include "ridgeway/client.h"
+
+// A pipeline of three stages: the calling thread parses chunks of records, one thread creates each
+// chunk's directories, and a pool creates its files in batches.
+namespace ridgeway {
+namespace {
+
+// A chunk costs one commit for each depth of its directories, so it is large.
+constexpr size_t kMaxChunkRecordCount = 64 << 10;
+constexpr size_t kMaxChunkBytes = 16 << 20;
+constexpr size_t kMaxBatchRecordCount = 4096;
+
+struct Chunk {
+  std::vector<EntryRecord> records;
+  uint64_t end_offset = 0;
+};
+
+struct Batch {
+  std::shared_ptr<const Chunk> chunk;
+  std::vector<const EntryRecord*> files;
+};
+
+Status CheckIdentical(const EntryRecord& record, const Entry& entry) {
+  std::string difference;
+  if (entry.is_directory()) {
+    difference = "as a directory";
+  } else if (entry.size != record.size) {
+    difference = fmt::format("with size {} instead of {}", entry.size, record.size);
+  } else if (entry.locations != record.locations) {
+    difference = "with other locations";
+  } else if (record.mtime_ns && *record.mtime_ns != entry.mtime_ns) {
+    difference = fmt::format("with mtime_ns {} instead of {}", entry.mtime_ns, *record.mtime_ns);
+  } else {
+    return Status();
+  }
+  return Status(ErrorCode::kExists,
+                fmt::format("{} already exists {}", QuoteText(record.path), difference));
+}
+
+void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> records,
+                         ImportTracker& tracker) {
+  std::vector<std::string> paths;
+  paths.reserve(records.size());
+  for (const EntryRecord* record : records) paths.push_back(record->path);
+  const std::vector<Result<Entry>> entries = client.LookupMany(std::move(paths));
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Status status = entries[index].ok() ? CheckIdentical(*records[index], *entries[index])
+                                              : entries[index].status();
+    if (status.ok()) {
+      ++tracker.existing_file_count;
+    } else {
+      tracker.AddRecordFailure(*records[index], status);
+    }
+  }
+}
+
+void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
+                 ImportTracker& tracker) {
+  std::vector<NewFile> files;
+  files.reserve(records.size());
+  for (const EntryRecord* record : records) {
+    files.push_back({record->path, {record->size, record->locations, record->mtime_ns}});
+  }
+  const std::vector<Result<Entry>> results = client.CreateMany(std::move(files));
+  std::vector<const EntryRecord*> existing_records;
+  uint64_t created_count = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (results[index].ok()) {
+      ++created_count;
+    } else if (results[index].code() == ErrorCode::kExists) {
+      existing_records.push_back(records[index]);
+    } else {
+      tracker.AddRecordFailure(*records[index], results[index].status());
+    }
+  }
+  tracker.created_file_count += created_count;
+  if (!existing_records.empty()) VerifyExistingFiles(client, existing_records, tracker);
+}
+
+void RunParserStage(const ImportSource& source, BoundedQueue<Chunk>& chunks,
+                    ImportTracker& tracker) {
+  RecordReader reader = source.CreateReader();
+  Chunk chunk;
+  uint64_t start_offset = 0;
+  while (!tracker.should_stop()) {
+    Result<std::optional<EntryRecord>> result = reader.ReadRecord();
+    if (!result.ok()) {
+      tracker.AddFailure(reader.record_line_number(), result.status());
+      continue;
+    }
+    std::optional<EntryRecord>& record = *result;
+    if (!record) break;
+    chunk.records.push_back(std::move(*record));
+    chunk.end_offset = reader.consumed_bytes();
+    if (chunk.records.size() == kMaxChunkRecordCount ||
+        chunk.end_offset - start_offset > kMaxChunkBytes) {
+      start_offset = chunk.end_offset;
+      chunks.Push(std::exchange(chunk, {}));
+      chunk.records.reserve(kMaxChunkRecordCount);
+    }
+  }
+  if (!chunk.records.empty()) chunks.Push(std::move(chunk));
+  chunks.Close();
+}
+
+void RunDirectoryStage(DirectoryCreator& creator, BoundedQueue<Chunk>& chunks,
+                       BoundedQueue<Batch>& batches, ProgressBar& progress) {
+  while (std::optional<Chunk> next_chunk = chunks.Pop()) {
+    const auto chunk = std::make_shared<const Chunk>(std::move(*next_chunk));
+    creator.CreateDirectories(chunk->records);
+    std::vector<const EntryRecord*> files;
+    for (const EntryRecord& record : chunk->records) {
+      if (record.type == EntryType::kDirectory) {
+        progress.AddEntries(1);
+        continue;
+      }
+      files.push_back(&record);
+      if (files.size() == kMaxBatchRecordCount) batches.Push({chunk, std::exchange(files, {})});
+    }
+    if (!files.empty()) batches.Push({chunk, std::move(files)});
+    progress.SetCompletedBytes(chunk->end_offset);
+  }
+  batches.Close();
+}
+
+void RunFileStage(Client& client, BoundedQueue<Batch>& batches, ImportTracker& tracker,
+                  ProgressBar& progress) {
+  while (const std::optional<Batch> batch = batches.Pop()) {
+    if (tracker.should_abort()) continue;
+    CreateFiles(client, batch->files, tracker);
+    progress.AddEntries(batch->files.size());
+  }
+}
+
+}  // namespace
+
+Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSource& source,
+                                    const ImportOptions& options) {
+  ImportTracker tracker(options.keep_going);
+  RIDGEWAY_ASSIGN_OR_RETURN(creator, DirectoryCreator::Open(config, source, tracker));
+  std::vector<std::unique_ptr<Client>> clients;
+  while (clients.size() < options.thread_count) {
+    RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
+    clients.push_back(std::move(client));
+  }
+
+  ProgressBar progress("import", source.size_bytes());
+  BoundedQueue<Chunk> chunks(2);
+  BoundedQueue<Batch> batches(2 * kMaxChunkRecordCount / kMaxBatchRecordCount);
+  {
+    std::vector<std::jthread> threads;
+    threads.emplace_back([&] { RunDirectoryStage(*creator, chunks, batches, progress); });
+    for (const auto& client : clients) {
+      threads.emplace_back([&] { RunFileStage(*client, batches, tracker, progress); });
+    }
+    RunParserStage(source, chunks, tracker);
+  }
+  return ImportSummary{.status = tracker.GetStatus(),
+                       .created_file_count = tracker.created_file_count,
+                       .existing_file_count = tracker.existing_file_count,
+                       .directory_count = tracker.directory_count,
+                       .elapsed_s = progress.GetElapsedSeconds()};
+}
+
+}  // namespace ridgeway

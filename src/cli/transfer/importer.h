@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "cli/transfer/import_source.h"
+#include "ridgeway/client_config.h"
+#include "ridgeway/status.h"
+
+namespace ridgeway {
+
+struct ImportOptions {
+  size_t thread_count = 1;  // Each has a client of its own that creates files.
+  bool keep_going = false;  // Report each failed line and continue.
+};
+
+struct ImportSummary {
+  Status status;  // The counts hold after a failure too.
+  uint64_t created_file_count = 0;
+  uint64_t existing_file_count = 0;
+  uint64_t directory_count = 0;
+  double elapsed_s = 0;
+};
+
+// Creates the entries of `source` and their parents. A file that exists with the record's
+// attributes is a success, so an interrupted import resumes when it is run again. After a bad line,
+// all lines before it have been imported, and possibly some after it.
+Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSource& source,
+                                    const ImportOptions& options);
+
+}  // namespace ridgeway

@@ -1,0 +1,153 @@
+#include <simdjson.h>
+
+#include "base/check.h"
+#include "cli/errors.h"
+#include "cli/transfer/json_string.h"
+#include "cli/transfer/record_parser.h"
+
+// simdjson reports malformed input by throwing simdjson_error from any access.
+namespace ridgeway {
+namespace {
+
+namespace json = simdjson::ondemand;
+
+static_assert(RecordParser::kPaddingBytes >= simdjson::SIMDJSON_PADDING);
+
+Status MakeJsonError(const simdjson::simdjson_error& error) {
+  if (error.error() == simdjson::UTF8_ERROR) {
+    return MakeArgumentError(
+        "the line is not valid UTF-8; save the file as UTF-8, and write a name's other bytes as "
+        "\\udc80 to \\udcff");
+  }
+  return MakeArgumentError("the line is not one complete JSON object: {}", error.what());
+}
+
+// Returns the digits of a number, the still escaped contents of a string, or nothing for null.
+Result<std::string_view> GetScalarText(std::string_view name, json::value value) {
+  const json::json_type type = value.type();
+  const std::string_view token = TrimSpace(value.raw_json_token());
+  if (type == json::json_type::number) return token;
+  if (type == json::json_type::string) {
+    value.get_raw_json_string().value();  // Consumes the value.
+    return token.substr(1, token.size() - 2);
+  }
+  if (token == "null") return std::string_view();
+  return MakeArgumentError("{} is neither a string nor a number", QuoteExcerpt(name));
+}
+
+Result<Location> ParseLocationFields(json::value value) {
+  std::string_view server_text;
+  std::string_view object_text;
+  if (value.type() == json::json_type::array) {
+    size_t index = 0;
+    for (json::value element : value.get_array()) {
+      if (index == 2) return MakeArgumentError("a location array is not [SERVER, OBJECT]");
+      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element));
+      (index++ == 0 ? server_text : object_text) = text;
+    }
+  } else {
+    for (json::field member : value.get_object()) {
+      const std::string_view key = member.unescaped_key();
+      const RecordField field = ParseFieldName(key);
+      if (field != RecordField::kServer && field != RecordField::kObject) {
+        return MakeArgumentError("a location has the unknown key {}", QuoteExcerpt(key));
+      }
+      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, member.value()));
+      (field == RecordField::kServer ? server_text : object_text) = text;
+    }
+  }
+  if (server_text.empty() || object_text.empty()) {
+    return MakeArgumentError("a location needs both server and object");
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(server, ParseInteger<uint32_t>("server", server_text));
+  RIDGEWAY_ASSIGN_OR_RETURN(object, ParseInteger<uint64_t>("object", object_text));
+  return Location{server, object};
+}
+
+Status AppendLocationArray(json::array array, std::vector<Location>& locations) {
+  constexpr size_t kTypicalLocationCount = 3;
+  locations.reserve(kTypicalLocationCount);
+  for (json::value element : array) {
+    if (element.is_scalar()) {
+      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element));
+      RIDGEWAY_RETURN_IF_ERROR(AppendLocations(text, locations));
+    } else {
+      RIDGEWAY_ASSIGN_OR_RETURN(location, ParseLocationFields(element));
+      locations.push_back(location);
+    }
+  }
+  return Status();
+}
+
+Status CheckEndOfDocument(json::document& document) {
+  if (document.current_location().error() == simdjson::OUT_OF_BOUNDS) return Status();
+  return MakeArgumentError("there is text after the JSON value; write one object on each line");
+}
+
+class JsonLinesParser : public RecordParser {
+ public:
+  explicit JsonLinesParser(UnknownFieldHandler on_unknown_field)
+      : on_unknown_field_(std::move(on_unknown_field)) {}
+
+  std::unique_ptr<RecordParser> Clone() const override {
+    return std::make_unique<JsonLinesParser>(on_unknown_field_);
+  }
+
+  Result<std::optional<EntryRecord>> ParseLine(std::string_view line) override {
+    line = TrimSpace(line);
+    if (line.empty()) return std::optional<EntryRecord>();
+    try {
+      json::document document =
+          parser_.iterate(line.data(), line.size(), line.size() + RecordParser::kPaddingBytes);
+      RecordBuilder builder;
+      for (json::field member : document.get_object()) {
+        RIDGEWAY_RETURN_IF_ERROR(ParseMember(member, builder));
+      }
+      RIDGEWAY_RETURN_IF_ERROR(CheckEndOfDocument(document));
+      RIDGEWAY_ASSIGN_OR_RETURN(record, std::move(builder).Build());
+      return std::optional(std::move(record));
+    } catch (const simdjson::simdjson_error& error) {
+      return MakeJsonError(error);
+    }
+  }
+
+ private:
+  Status ParseMember(json::field& member, RecordBuilder& builder) {
+    const std::string_view key = member.unescaped_key();
+    const RecordField field = ParseFieldName(key);
+    if (field == RecordField::kUnknown) on_unknown_field_(key);
+    if (field >= RecordField::kAssigned) return Status();
+    json::value value = member.value();
+    if (field == RecordField::kLocations && value.type() == json::json_type::array) {
+      return AppendLocationArray(value.get_array(), builder.locations());
+    }
+    RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value));
+    if (text.find('\\') == std::string_view::npos) return builder.SetField(field, text);
+    RIDGEWAY_ASSIGN_OR_RETURN(bytes, UnescapeJsonString(text));
+    return builder.SetField(field, bytes);
+  }
+
+  UnknownFieldHandler on_unknown_field_;
+  json::parser parser_;
+};
+
+}  // namespace
+
+std::unique_ptr<RecordParser> CreateJsonLinesParser(UnknownFieldHandler on_unknown_field) {
+  return std::make_unique<JsonLinesParser>(std::move(on_unknown_field));
+}
+
+Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& locations) {
+  try {
+    json::parser parser;
+    const simdjson::padded_string padded_text(json_text);
+    json::document document = parser.iterate(padded_text);
+    RIDGEWAY_RETURN_IF_ERROR(AppendLocationArray(document.get_array(), locations));
+    return CheckEndOfDocument(document);
+  } catch (const simdjson::simdjson_error& error) {
+    return MakeArgumentError("locations {} is not a JSON array: {}", QuoteExcerpt(json_text),
+                             error.what());
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cli/transfer/entry_record.h"
+
+namespace ridgeway {
+
+// Turns the lines of one input format into records.
+class RecordParser {
+ public:
+  static constexpr size_t kPaddingBytes = 64;  // For simdjson.
+
+  virtual ~RecordParser() = default;
+
+  // Returns a parser for the same input that is at the start of a record.
+  virtual std::unique_ptr<RecordParser> Clone() const = 0;
+
+  // `line` has its terminator, and kPaddingBytes readable bytes after it. Returns
+  // nothing if it completes no record. After a failure the parser continues with the next line.
+  virtual Result<std::optional<EntryRecord>> ParseLine(std::string_view line) = 0;
+
+  // Has the effect of ParseLine on HasPartialRecord, and is much faster.
+  virtual void SkipLine(std::string_view /*line*/) {}
+
+  // True if the last line ended inside a record.
+  virtual bool HasPartialRecord() const { return false; }
+};
+
+// Receives the name of a key or column that is ignored, on any thread.
+using UnknownFieldHandler = std::function<void(std::string_view name)>;
+
+std::unique_ptr<RecordParser> CreateJsonLinesParser(UnknownFieldHandler on_unknown_field);
+
+// Returns null unless `line` is a CSV header with a `path` column, separated by commas, semicolons,
+// tabs or vertical bars.
+std::unique_ptr<RecordParser> CreateCsvParser(std::string_view line,
+                                              const UnknownFieldHandler& on_unknown_field);
+
+// Appends the locations of a JSON array: of {"server": S, "object": O}, of [S, O] or of "S:O".
+Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& locations);
+
+}  // namespace ridgeway

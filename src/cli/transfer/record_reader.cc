@@ -1,0 +1,118 @@
+#include "cli/transfer/record_reader.h"
+
+#include "cli/errors.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxTitleLineCount = 20;
+constexpr size_t kBlockBytes = 1 << 20;
+constexpr size_t kMaxPendingBlockCount = 8;
+
+// A line that looks like data is never skipped as a title.
+bool IsTitleLine(std::string_view text) {
+  const size_t index = text.find_first_not_of("\" \t,;|");
+  return index == std::string_view::npos ||
+         (text[index] != '/' && text.find('{') == std::string_view::npos);
+}
+
+Status AddLineNumber(uint64_t line_number, const Status& status) {
+  return AddContext(fmt::format("line {}", line_number), status);
+}
+
+}  // namespace
+
+RecordReader::RecordReader(int descriptor, UnknownFieldHandler on_unknown_field)
+    : lines_(descriptor), on_unknown_field_(std::move(on_unknown_field)) {}
+
+Result<std::optional<EntryRecord>> RecordReader::ReadRecord() {
+  while (next_outcome_index_ == outcomes_.size()) {
+    while (!at_end_of_input_ && pending_blocks_.size() < kMaxPendingBlockCount) StartNextBlock();
+    if (pending_blocks_.empty()) {
+      if (input_error_.ok()) return std::optional<EntryRecord>();
+      record_line_number_ = error_line_number_;
+      return AddLineNumber(record_line_number_, std::exchange(input_error_, Status()));
+    }
+    outcomes_ = pending_blocks_.front().get();
+    pending_blocks_.pop_front();
+    next_outcome_index_ = 0;
+  }
+  auto& [line_number, record] = outcomes_[next_outcome_index_++];
+  record_line_number_ = line_number;
+  if (!record.ok()) return AddLineNumber(line_number, record.status());
+  record->line_number = line_number;
+  return std::optional(*std::move(record));
+}
+
+std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
+                                                            std::unique_ptr<RecordParser> parser) {
+  block.text.append(RecordParser::kPaddingBytes, '\0');
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(block.line_sizes.size());
+  std::string_view text = block.text;
+  uint64_t line_number = 0;
+  for (size_t index = 0; index < block.line_sizes.size(); ++index) {
+    if (!parser->HasPartialRecord()) line_number = block.first_line_number + index;
+    Result<std::optional<EntryRecord>> result =
+        parser->ParseLine(text.substr(0, block.line_sizes[index]));
+    text.remove_prefix(block.line_sizes[index]);
+    if (!result.ok()) {
+      outcomes.push_back({line_number, result.status()});
+    } else if (std::optional<EntryRecord>& record = *result) {
+      outcomes.push_back({line_number, std::move(*record)});
+    }
+  }
+  if (parser->HasPartialRecord()) {
+    outcomes.push_back({line_number, MakeArgumentError("a quote is never closed")});
+  }
+  return outcomes;
+}
+
+void RecordReader::StartNextBlock() {
+  Block block;
+  block.text.reserve(2 * kBlockBytes);
+  while (block.text.size() < kBlockBytes || parser_->HasPartialRecord()) {
+    const Result<std::string_view> line = ReadDataLine();
+    if (!line.ok() || line->empty()) {
+      input_error_ = line.status();
+      at_end_of_input_ = true;
+      break;
+    }
+    if (block.line_sizes.empty()) block.first_line_number = lines_.line_number();
+    block.text.append(*line);
+    block.line_sizes.push_back(line->size());
+    parser_->SkipLine(*line);
+  }
+  if (block.line_sizes.empty()) return;
+  pending_blocks_.push_back(
+      std::async(std::launch::async, ParseBlock, std::move(block), parser_->Clone()));
+}
+
+Result<std::string_view> RecordReader::ReadDataLine() {
+  size_t title_line_count = 0;
+  uint64_t first_title_line_number = 0;
+  while (title_line_count <= kMaxTitleLineCount) {
+    error_line_number_ = lines_.line_number() + 1;
+    RIDGEWAY_ASSIGN_OR_RETURN(line, lines_.ReadLine());
+    if (parser_ || (line.empty() && title_line_count == 0)) return line;
+    const std::string_view text = TrimSpace(line);
+    if (text.empty() && !line.empty()) continue;
+    if (text.starts_with('{')) {
+      if (title_line_count > 0) break;
+      parser_ = CreateJsonLinesParser(on_unknown_field_);
+      return line;
+    }
+    if (text == "[" || text.starts_with("[{")) {
+      return MakeArgumentError("the input is a JSON array; convert it with: jq -c '.[]'");
+    }
+    parser_ = CreateCsvParser(line, on_unknown_field_);
+    if (parser_) continue;
+    if (title_line_count++ == 0) first_title_line_number = error_line_number_;
+    if (line.empty() || !IsTitleLine(text)) break;
+  }
+  error_line_number_ = first_title_line_number;
+  return MakeArgumentError(
+      "expected a JSON object on each line, or a CSV header with a \"path\" column");
+}
+
+}  // namespace ridgeway

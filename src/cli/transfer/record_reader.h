@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <future>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/transfer/entry_record.h"
+#include "cli/transfer/line_reader.h"
+#include "cli/transfer/record_parser.h"
+
+namespace ridgeway {
+
+// Streams the records of JSON Lines or CSV input. The first JSON object or CSV header decides the
+// format; a title may stand above it. Parses a bounded number of blocks ahead, on other threads.
+class RecordReader {
+ public:
+  // Does not own `descriptor`.
+  RecordReader(int descriptor, UnknownFieldHandler on_unknown_field);
+
+  // Returns nothing at the end of the input. An error message starts with "line N: ". After an
+  // error, the next call continues with the next line, or reports the end if it cannot.
+  Result<std::optional<EntryRecord>> ReadRecord();
+
+  // The first line of what the last call returned or failed on.
+  uint64_t record_line_number() const { return record_line_number_; }
+
+  // Includes the bytes that were read ahead.
+  uint64_t consumed_bytes() const { return lines_.consumed_bytes(); }
+
+ private:
+  // Consecutive lines that hold whole records.
+  struct Block {
+    uint64_t first_line_number = 0;
+    std::string text;
+    std::vector<uint32_t> line_sizes;
+  };
+
+  struct Outcome {
+    uint64_t line_number;
+    Result<EntryRecord> record;
+  };
+
+  static std::vector<Outcome> ParseBlock(Block block, std::unique_ptr<RecordParser> parser);
+  void StartNextBlock();
+
+  // Returns the next line after the title and the header. On failure, sets `error_line_number_`.
+  Result<std::string_view> ReadDataLine();
+
+  LineReader lines_;
+  UnknownFieldHandler on_unknown_field_;
+  std::unique_ptr<RecordParser> parser_;  // Only finds where records end.
+  bool at_end_of_input_ = false;
+  Status input_error_;  // Reported after the last block.
+  uint64_t error_line_number_ = 0;
+  std::deque<std::future<std::vector<Outcome>>> pending_blocks_;
+  std::vector<Outcome> outcomes_;
+  size_t next_outcome_index_ = 0;
+  uint64_t record_line_number_ = 0;
+};
+
+}  // namespace ridgeway
