@@ -215,7 +215,7 @@ void PartitionExecutor::CallShard(ShardId shard, const pb::ShardAdminRequest& re
   pb::ShardRequest call;
   *call.mutable_admin() = request;
   caller_.Call(shard, call.SerializeAsString(), PeerLane::kUrgent, timeout,
-               [done = std::move(done)](Result<std::string_view> bytes) mutable {
+               [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                  Result<pb::ShardReply> reply = ParseCallReply<pb::ShardReply>(bytes);
                  if (!reply.ok()) return done(reply.status());
                  done(std::move(*reply->mutable_admin()));

@@ -1,5 +1,6 @@
 #include "node/call_client.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -83,7 +84,7 @@ NodeId CallClient::GetNextReplica(GroupId group, NodeId after, uint32_t skip_cou
   const pb::GroupRecord* record = map_.FindGroup(group);
   if (record == nullptr) return after;
   std::vector<NodeId> nodes = GetReplicaNodes(*record);
-  std::ranges::rotate(nodes, std::ranges::find(nodes, after));
+  absl::c_rotate(nodes, absl::c_find(nodes, after));
   std::erase(nodes, after);
   return nodes.empty() ? after : nodes[skip_count % nodes.size()];
 }

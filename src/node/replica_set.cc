@@ -101,7 +101,7 @@ void ReplicaSet::BootstrapIfNew(const pb::GroupRecord& record) {
     return;
   }
   std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());
-  std::ranges::rotate(voters, std::ranges::find(voters, record.preferred_leader()));
+  absl::c_rotate(voters, absl::c_find(voters, record.preferred_leader()));
   host_->BootstrapGroup(record.id(), voters);
 }
 

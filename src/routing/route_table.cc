@@ -64,11 +64,6 @@ bool MayRoute(uint64_t hash_seed, const RouteKey& key, const Principal& principa
 
 }  // namespace
 
-NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix) {
-  if (prefix.size() == key.directory.size()) return key.hash;
-  return HashName(hash_seed, GetFirstComponent(GetRelativePath(key.directory, prefix)));
-}
-
 void RouteTable::SetHashSeed(uint64_t hash_seed) {
   if (std::exchange(hash_seed_, hash_seed) != hash_seed) scope_encoders_.clear();
 }

@@ -87,7 +87,4 @@ class RouteTable {
   mutable std::map<std::string, ScopeEncoder, std::less<>> scope_encoders_;
 };
 
-// Returns the hash that selects a fragment of `prefix`, which must be a prefix of key.directory.
-NameHash GetFragmentHash(uint64_t hash_seed, const RouteKey& key, std::string_view prefix);
-
 }  // namespace ridgeway

@@ -1,0 +1,51 @@
+# The cluster map and its distribution
+
+Every node needs the nodes' addresses, the placement, the leaders, the routes and the ticket keys, and has to keep
+serving from them while the controller is down. A cluster may have 1,000 nodes.
+
+## One versioned map
+
+Considered, on paper only:
+
+| Option | Why not |
+| --- | --- |
+| Routes and leaders as soft state on the controller's leader, membership in its log | Two distribution mechanisms, and versions that restart with each leader: a node cannot tell whether its copy is old |
+| Gossip between nodes | No total order, so merging needs a version for each record and tombstones for routes; convergence takes several rounds |
+| Every node as a Raft learner of the controller | The leader would send to 1,000 followers |
+
+Chosen: the map *is* the controller's state machine, and a log entry is a delta of it. Any holder of version N can serve
+any other node, with deltas from its history or with a snapshot. Load reports stay out of the log; only changes of
+leaders, members, liveness and routes go in. The leader edits a speculative copy (`MapEditor`), so commands are plain
+upserts that need no validation when applied, and two requests in one batch cannot undo each other.
+
+A shard's leader computes its route delta against *its own copy of the map*, not against what it last sent. That needs no
+acknowledgement state, and survives a change of either leader: a delta with the wrong base is ignored, and is computed again
+when the copy catches up.
+
+## Relay
+
+The nodes that are up form a tree of fan-out 16 in id order: three levels for 1,000 nodes. Nothing repairs the tree. A node
+below a dead relay learns from the reply to its next report that it is behind, and fetches from the controller. The interval
+between deltas grows by 0.2 ms for each node (3 ms at 16 nodes, 200 ms at 1,000), which bounds each node's traffic.
+
+## Storing the copy
+
+Serializing the map on the event loop would stall lookups for a time that grows with the route table. A second copy for a
+background thread would double the memory. The background task instead reads the file, applies the deltas and rewrites it.
+
+A stored map may come from an old disk. A node therefore serves from it at once, but creates groups and changes memberships
+only after the controller has confirmed that the copy is as new as the process.
+
+## Identity
+
+- `--bootstrap` writes the identity and exits. As a flag of the running daemon it would end up in a unit file, and an emptied
+  disk would then start a second cluster.
+- The first design retired the old node at an address when a join request came from there. A delayed request from a dead
+  process would then retire its live successor. The old node is now retired by the successor's first *report*, which proves
+  that the new identity is on disk, and the higher id wins.
+
+## Calls to leaders
+
+A retransmitted call would pile up callbacks in a long handler, such as a migration. The receiving node keeps the calls in
+progress and acknowledges duplicates itself. That acknowledgement also tells a slow leader from a paused one: only without
+it does the caller probe another replica.

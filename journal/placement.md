@@ -1,0 +1,31 @@
+# Placement
+
+`PlanPlacement` is a pure function from the map and the reports to new target memberships. The controller only records
+targets; each group's leader steps toward its target, so a move needs no state on the controller and survives its failover.
+
+## Leaders
+
+With as many shards as nodes, an even spread of leaders is a perfect matching. Moving a leadership whenever two replicas of
+one shard differ by two gets stuck on chains (2, 1, 0). So each shard has a *preferred* leader in the map, set when the shard
+is created and inherited by a replacement. Restoring the spread after a restart is then a lookup. The balancer has a separate
+override, so the two never undo each other.
+
+The controller triggers the transfer, and not the current leader, because only the controller knows that the target is
+reporting. A transfer to a dead node stalls writes. Repeated transfers back off, from 250 ms to 60 s.
+
+## Replicas
+
+Greedy: fewest domain conflicts, then fewest replicas. With 48 nodes in 4 domains this leaves one node with 4 replicas and one
+with 2, and no single move fixes it without a shared domain. I guessed that the last free slots gathered in one domain, and added
+a tie-break on each domain's mean load. It changed nothing in that case and was removed. An exchange of two replicas would
+fix it; it is not worth two rebuilds.
+
+Hysteresis: a balancing move needs a difference of two, waits until no node has changed state for 3 s, and at most an eighth
+of the nodes receive one at a time. A group without a leader is left alone, since its members may all return.
+
+## Memory limit
+
+The resident size alone is a bad signal: the allocator keeps freed pages, so a node would refuse creates for ever after one
+peak. `SpaceGuard` records the size of the shards' state when the resident size reaches 85% of the limit, and lets the state
+grow back to that size. Followers store as much as leaders, so the flag is in the cluster map and stops creates on every shard
+with a replica on that node. With the controller down, only the leader's own limit is enforced.
