@@ -1,0 +1,306 @@
+// Scenarios of whole hosts in the simulator. All durations are virtual time.
+
+#include <gmock/gmock.h>
+
+#include "unit/raft/simulated_cluster.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr GroupId kGroup = 1;
+
+Options MakeSmallLogOptions() {
+  Options options;
+  options.min_snapshot_log_bytes = 32 << 10;
+  options.max_cached_bytes = 1 << 10;
+  return options;
+}
+
+// Four nodes, and one group on the first three that node 1 leads.
+class HostTest : public testing::Test {
+ protected:
+  explicit HostTest(const Options& options = MakeSmallLogOptions()) : cluster(1, 4, options) {}
+
+  void SetUp() override {
+    cluster.Bootstrap(kGroup, {1, 2, 3});
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    RunFor(100ms);
+    cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(1);
+    RunFor(100ms);
+    ASSERT_EQ(cluster.FindLeader(kGroup), 1);
+  }
+
+  void RunFor(Duration duration) { cluster.GetSimulator().RunFor(duration); }
+  simulation::Disk& GetDisk(NodeId node) { return cluster.GetMachine(node).GetDisk(); }
+  void StartNode(NodeId node) { ASSERT_TRUE(cluster.StartNode(node).ok()); }
+  void Isolate(NodeId node) { cluster.GetNetwork().Isolate(cluster.GetAddress(node)); }
+
+  void WriteUntilCompacted() {
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1000));
+    RunFor(500ms);
+    ASSERT_GT(cluster.GetStatus(1, kGroup).snapshot_index, 0);
+  }
+
+  // Commits entries on nodes 1 and 2 only, then takes both down. Returns an earlier disk of node 2.
+  simulation::DiskImage CommitWithoutThirdNode() {
+    simulation::DiskImage old_disk = GetDisk(2).CopyImage();
+    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(1), cluster.GetAddress(3));
+    EXPECT_TRUE(cluster.CommitCommands(kGroup, 5));
+    RunFor(220ms);  // Node 3 witnesses the new position of node 2.
+    cluster.GetMachine(1).LosePower();
+    cluster.GetMachine(2).LosePower();
+    cluster.GetNetwork().Heal();
+    return old_disk;
+  }
+
+  void ExpectNoProgressUntilFirstNodeReturns() {
+    StartNode(2);
+    EXPECT_FALSE(cluster.CommitCommands(kGroup, 1));
+    EXPECT_FALSE(cluster.ConfirmRead(2, kGroup, 1s));
+    StartNode(1);
+    EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+    EXPECT_TRUE(cluster.ConfirmRead(2, kGroup));
+  }
+
+  SimulatedCluster cluster;
+};
+
+TEST_F(HostTest, FirstVoterLeadsANewGroupWithoutWaitingForTheTimeout) {
+  cluster.Bootstrap(2, {4, 2, 3});
+  EXPECT_TRUE(cluster.CommitCommands(2, 1, 20ms));
+  EXPECT_EQ(cluster.FindLeader(2), 4);
+}
+
+TEST_F(HostTest, KilledLeaderIsReplacedWithoutWaitingForTheTimeout) {
+  cluster.GetMachine(1).Kill();
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 50ms));
+}
+
+TEST_F(HostTest, PausedLeaderIsReplacedAndServesNoStaleRead) {
+  cluster.GetMachine(1).Pause();
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 320ms));
+  Isolate(1);
+  cluster.GetMachine(1).Resume();
+  EXPECT_FALSE(cluster.ConfirmRead(1, kGroup, 1s));
+  EXPECT_GT(cluster.GetHistory(kGroup).failed_read_count, 0);
+}
+
+// The followers still hear the leader, so only its check-quorum can end the outage.
+TEST_F(HostTest, LeaderThatReceivesNothingIsReplaced) {
+  for (const NodeId node : {2, 3}) {
+    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(node), cluster.GetAddress(1));
+  }
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 350ms));
+}
+
+TEST_F(HostTest, LeaderWithStalledDiskKeepsServingAndHandsOver) {
+  GetDisk(1).GetConditions().is_stalled = true;
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 10ms));
+  RunFor(350ms);
+  EXPECT_THAT(cluster.FindLeader(kGroup), testing::AnyOf(2, 3));
+}
+
+TEST_F(HostTest, ReadsWaitForNoDiskAndACommonStallCausesNoElection) {
+  for (const NodeId node : {1, 2, 3}) GetDisk(node).GetConditions().is_stalled = true;
+  EXPECT_FALSE(cluster.CommitCommands(kGroup, 1, 1s));
+  for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup, 2ms));
+  EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
+}
+
+// Nodes that share a machine are descheduled together.
+TEST_F(HostTest, PauseOfAllNodesCausesNoElection) {
+  for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).Pause();
+  RunFor(2s);
+  for (const NodeId node : {3, 2, 1}) {
+    cluster.GetMachine(node).Resume();
+    RunFor(20ms);
+  }
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+  EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
+}
+
+TEST_F(HostTest, IsolatedFollowerDoesNotDisturbTheLeaderOnItsReturn) {
+  Isolate(3);
+  RunFor(3s);
+  cluster.GetNetwork().Heal();
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+  EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
+}
+
+TEST_F(HostTest, ReadRoundCostsTwoMessagesAndFallsBackToTheOtherFollower) {
+  ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+  const uint64_t initial_count = cluster.GetNetwork().GetMessageCount();
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+  EXPECT_LT(cluster.GetNetwork().GetMessageCount() - initial_count, 230);
+  for (const NodeId node : {2, 3}) {
+    Isolate(node);
+    EXPECT_TRUE(cluster.ConfirmRead(1, kGroup, 3ms));
+    cluster.GetNetwork().Heal();
+  }
+}
+
+TEST_F(HostTest, HeartbeatsOfAllGroupsShareOnePacket) {
+  for (GroupId group = 2; group <= 50; ++group) cluster.Bootstrap(group, {1, 2, 3});
+  RunFor(2s);
+  const uint64_t initial_count = cluster.GetNetwork().GetMessageCount();
+  RunFor(1s);
+  EXPECT_LT(cluster.GetNetwork().GetMessageCount() - initial_count, 150);
+}
+
+TEST_F(HostTest, LaggingFollowerCatchesUpFromTheLeadersDisk) {
+  cluster.GetMachine(3).Kill();
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 200));
+  StartNode(3);
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+  EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 0);
+}
+
+TEST_F(HostTest, FollowerBehindTheCompactedLogGetsASnapshot) {
+  cluster.GetMachine(3).Kill();
+  WriteUntilCompacted();
+  StartNode(3);
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+  EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
+}
+
+TEST_F(HostTest, DamagedSnapshotIsRebuiltFromTheLeader) {
+  WriteUntilCompacted();
+  cluster.GetMachine(2).Kill();
+  ASSERT_TRUE(GetDisk(2).FlipRandomBit("snapshot-"));
+  StartNode(2);
+  EXPECT_TRUE(cluster.ConfirmRead(2, kGroup));
+  EXPECT_EQ(cluster.GetStatus(2, kGroup).snapshot_count, 1);
+}
+
+TEST_F(HostTest, DamagedSnapshotOfTheOnlyReplicaIsFatal) {
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1}));
+  WriteUntilCompacted();
+  cluster.GetMachine(1).Kill();
+  ASSERT_TRUE(GetDisk(1).FlipRandomBit("snapshot-"));
+  StartNode(1);
+  RunFor(1s);
+  EXPECT_THAT(cluster.GetFatalErrors(), testing::ElementsAre(testing::HasSubstr("group 1")));
+}
+
+TEST_F(HostTest, MajorityRecoversAfterPowerLossOfAllNodes) {
+  WriteUntilCompacted();
+  for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).LosePower();
+  for (const NodeId node : {2, 3}) StartNode(node);
+  EXPECT_TRUE(cluster.ConfirmRead(2, kGroup, 1s));
+}
+
+// Nodes 2 and 3 are a majority, but neither has the committed entries.
+TEST_F(HostTest, RestoredCopyDoesNotVote) {
+  GetDisk(2).RestoreCopy(CommitWithoutThirdNode());
+  ExpectNoProgressUntilFirstNodeReturns();
+}
+
+TEST_F(HostTest, WitnessedRollbackDoesNotVoteEvenAfterASecondRestart) {
+  GetDisk(2).RollBack(CommitWithoutThirdNode());
+  StartNode(2);
+  RunFor(1s);
+  for (const NodeId node : {2, 3}) cluster.GetMachine(node).LosePower();
+  StartNode(3);
+  ExpectNoProgressUntilFirstNodeReturns();
+}
+
+TEST_F(HostTest, ClusterRestoredFromCopiesResumesOnceAllVotersAnswer) {
+  for (const NodeId node : {1, 2, 3}) {
+    cluster.GetMachine(node).Kill();
+    GetDisk(node).RestoreCopy(GetDisk(node).CopyImage());
+  }
+  for (const NodeId node : {1, 2, 3}) StartNode(node);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
+TEST_F(HostTest, FailedSyncIsFatalAndAcknowledgesNothing) {
+  cluster.GetMachine(3).Kill();
+  GetDisk(2).GetConditions().fails_syncs = true;
+  EXPECT_FALSE(cluster.CommitCommands(kGroup, 1, 1s));
+  EXPECT_EQ(cluster.GetFatalErrors().size(), 1);
+}
+
+TEST_F(HostTest, LeaderIsMovedToAnotherNodeAndMayReturn) {
+  WriteUntilCompacted();
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  RunFor(100ms);
+  EXPECT_EQ(cluster.FindGroup(1, kGroup), nullptr);
+  EXPECT_EQ(GetDisk(1).Open("snapshot-1", FileSystem::OpenMode::kExisting).code(),
+            ErrorCode::kNotFound);
+  cluster.GetMachine(1).LosePower();
+  StartNode(1);
+  cluster.Bootstrap(kGroup, {1, 2, 3});
+  EXPECT_EQ(cluster.FindGroup(1, kGroup), nullptr);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 3}));
+  EXPECT_TRUE(cluster.ConfirmRead(1, kGroup));
+}
+
+TEST_F(HostTest, ReplacedNodeLearnsOfItsRemovalWhenItReturns) {
+  cluster.GetMachine(3).Kill();
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2, 4}));
+  RunFor(1s);
+  StartNode(3);
+  RunFor(1s);
+  EXPECT_EQ(cluster.FindGroup(3, kGroup), nullptr);
+}
+
+TEST_F(HostTest, VoterThatMissedTheBootstrapTakesPartWithoutTheLeader) {
+  cluster.GetMachine(4).Kill();
+  cluster.Bootstrap(2, {2, 3, 4});
+  ASSERT_TRUE(cluster.CommitCommands(2, 1));
+  cluster.GetMachine(cluster.FindLeader(2)).Kill();
+  StartNode(4);
+  EXPECT_TRUE(cluster.CommitCommands(2, 1));
+}
+
+TEST_F(HostTest, SingleVoterServesAndGrows) {
+  cluster.Bootstrap(2, {4});
+  EXPECT_TRUE(cluster.CommitCommands(2, 1, 20ms));
+  EXPECT_TRUE(cluster.ConfirmRead(4, 2, 1ms));
+  EXPECT_TRUE(cluster.ChangeVoters(2, {1, 2, 4}, 200ms));
+}
+
+TEST_F(HostTest, GracefulStopHandsOverAndNeverLeadsAgain) {
+  bool is_done = false;
+  cluster.FindHost(1)->HandOverLeadership(5s, [&] { is_done = true; });
+  ASSERT_TRUE(cluster.GetSimulator().RunUntil([&] { return is_done; }, 100ms));
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 20ms));
+  cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(1);
+  RunFor(1s);
+  EXPECT_THAT(cluster.FindLeader(kGroup), testing::AnyOf(2, 3));
+}
+
+TEST_F(HostTest, ProposalDuringAnAbortedTransferIsApplied) {
+  Isolate(2);
+  cluster.FindGroup(1, kGroup)->TransferLeadership(2);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 3, 300ms));
+  EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
+}
+
+TEST_F(HostTest, RandomBytesAreDropped) {
+  simulation::Random random(1);
+  for (int attempt = 0; attempt < 10000; ++attempt) {
+    std::string packet(random.DrawBelow(64), '\1');
+    for (size_t index = 1; index < packet.size(); ++index) {
+      packet[index] = static_cast<char>(random.Draw());
+    }
+    cluster.FindHost(1)->HandleMessage(4, packet);
+  }
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
+class LeaseTest : public HostTest {
+ protected:
+  LeaseTest() : HostTest({.use_leader_leases = true}) {}
+};
+
+TEST_F(LeaseTest, ReadsShareOneRoundAndFailoverOutlastsTheLease) {
+  for (int read = 0; read < 50; ++read) ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+  EXPECT_EQ(cluster.GetStatus(1, kGroup).read_round_count, 1);
+  cluster.GetMachine(1).Kill();
+  EXPECT_FALSE(cluster.CommitCommands(kGroup, 1, 120ms));
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 250ms));
+}
+
+}  // namespace
+}  // namespace ridgeway::raft

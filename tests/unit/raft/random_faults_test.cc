@@ -1,0 +1,261 @@
+// Runs several groups under random faults. The state machines check safety and linearizability
+// throughout, and every group must make progress once the faults end.
+//
+// RIDGEWAY_RAFT_FIRST_SEED and RIDGEWAY_RAFT_SEED_COUNT select other seeds.
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <optional>
+
+#include "raft/core/membership.h"
+#include "unit/raft/simulated_cluster.h"
+
+namespace ridgeway::raft {
+namespace {
+
+constexpr NodeId kNodeCount = 5;
+constexpr GroupId kGroupCount = 3;
+
+uint64_t ReadSetting(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+// Small limits make compaction, disk reads and flow control frequent.
+Options DrawOptions(uint64_t seed) {
+  simulation::Random random(seed);
+  Options options;
+  options.use_leader_leases = random.DrawBool(0.15);
+  options.max_append_bytes = random.DrawBool(0.5) ? 1 : 512;
+  options.max_inflight_bytes = random.DrawBool(0.3) ? 64 : 8192;
+  options.max_cached_bytes = random.DrawBetween(0, 4096);
+  options.max_apply_backlog_bytes = random.DrawBetween(2048, 65536);
+  options.min_snapshot_log_bytes = random.DrawBetween(2048, 65536);
+  options.apply_turn_bytes = 256;
+  return options;
+}
+
+class RandomFaultRun {
+ public:
+  explicit RandomFaultRun(uint64_t seed)
+      : cluster_(seed, kNodeCount, DrawOptions(seed)),
+        random_(cluster_.GetSimulator().GetRandom()) {}
+
+  // Returns the hash of the run's trace.
+  uint64_t Run() {
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      initial_voters_.push_back(DrawVoters());
+      target_voters_.push_back(initial_voters_.back());
+      cluster_.Bootstrap(group, initial_voters_.back());
+    }
+    const Duration mean_fault_gap = random_.DrawDuration(30ms, 400ms);
+    for (const TimePoint end = Now() + 12s; Now() < end;) {
+      RunLoad(random_.DrawDuration({}, 2 * mean_fault_gap));
+      InjectFault();
+    }
+    EndFaults();
+    for (GroupId group = 0; group < kGroupCount; ++group) CheckProgress(group);
+    EXPECT_THAT(cluster_.GetFatalErrors(), testing::IsEmpty());
+    return cluster_.GetSimulator().GetTraceHash();
+  }
+
+ private:
+  TimePoint Now() { return cluster_.GetSimulator().Now(); }
+  NodeId DrawNode() { return random_.DrawBetween(1, kNodeCount); }
+  GroupId DrawGroup() { return random_.DrawBelow(kGroupCount); }
+
+  std::vector<NodeId> DrawVoters() {
+    std::vector<NodeId> voters;
+    const size_t voter_count = random_.DrawBool(0.7) ? 3 : random_.DrawBetween(4, 5);
+    while (voters.size() < voter_count) InsertNode(voters, DrawNode());
+    return voters;
+  }
+
+  // Faults at a leader are the ones most likely to expose a bug.
+  NodeId DrawVictim() {
+    const NodeId leader = cluster_.FindLeader(DrawGroup());
+    return leader != kNoNode && random_.DrawBool(0.5) ? leader : DrawNode();
+  }
+
+  void RunLoad(Duration duration) {
+    for (const TimePoint end = Now() + duration; Now() < end;) {
+      const GroupId group = DrawGroup();
+      for (NodeId node = 1; node <= kNodeCount; ++node) {
+        CheckedMachine* machine = cluster_.FindStateMachine(node, group);
+        if (machine == nullptr) continue;
+        if (random_.DrawBool(0.5)) machine->Propose(cluster_.MakeCommand());
+        if (random_.DrawBool(0.3)) machine->StartRead();
+        cluster_.FindGroup(node, group)->StepTowardVoters(target_voters_[group]);
+      }
+      cluster_.GetSimulator().RunFor(random_.DrawDuration({}, 4ms));
+    }
+  }
+
+  void InjectFault() {
+    const NodeId node = DrawVictim();
+    simulation::Machine& machine = cluster_.GetMachine(node);
+    switch (random_.DrawBelow(20)) {
+      case 0:
+        return machine.Kill();
+      case 1:
+        return machine.LosePower();
+      case 2:
+        return machine.Pause();
+      case 3:
+        return cluster_.GetNetwork().Isolate(machine.GetAddress());
+      case 4:
+        return cluster_.GetNetwork().BlockOneWay(machine.GetAddress(),
+                                                 cluster_.GetAddress(DrawNode()));
+      case 5:
+        return DegradeNetwork();
+      case 6:
+        machine.GetDisk().GetConditions().is_stalled = true;
+        return;
+      case 7:
+        machine.GetDisk().GetConditions().max_latency = random_.DrawDuration(1ms, 60ms);
+        return;
+      case 8:
+        target_voters_[DrawGroup()] = DrawVoters();
+        return;
+      case 9:
+        return TransferLeadership();
+      case 10:
+        return CutAllPower();
+      case 11:
+      case 12:
+        return RestoreOldDisk(node);
+      case 13:
+        return DamageSnapshot(node);
+      case 14:
+        return cluster_.GetNetwork().Heal();
+      case 15:
+        return EndFaults();
+      default:
+        return RepairNode(DrawNode());
+    }
+  }
+
+  void DegradeNetwork() {
+    simulation::NetworkConditions& conditions = cluster_.GetNetwork().GetConditions();
+    conditions.max_latency = random_.DrawDuration(100us, 10ms);
+    conditions.loss_probability = 0.01 * static_cast<double>(random_.DrawBelow(20));
+    conditions.duplication_probability = 0.05;
+    conditions.reorder_probability = 0.1;
+    conditions.long_delay_probability = 0.02;
+    conditions.max_long_delay = 2s;
+  }
+
+  void TransferLeadership() {
+    const GroupId group = DrawGroup();
+    Group* leader = cluster_.FindGroup(cluster_.FindLeader(group), group);
+    if (leader != nullptr) leader->TransferLeadership(random_.DrawBelow(kNodeCount + 1));
+  }
+
+  void CutAllPower() {
+    for (NodeId node = 1; node <= kNodeCount; ++node) cluster_.GetMachine(node).LosePower();
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
+      if (random_.DrawBool(0.8)) RepairNode(node);
+    }
+  }
+
+  // Takes a backup on one call and restores it on the next. Only one disk of a run is damaged, in
+  // this way or another, since two may hold the only copies of an entry.
+  void RestoreOldDisk(NodeId node) {
+    if (damaged_node_ == kNoNode) damaged_node_ = node;
+    simulation::Machine& machine = cluster_.GetMachine(damaged_node_);
+    if (!backup_) {
+      backup_ = machine.GetDisk().CopyImage();
+      return;
+    }
+    machine.LosePower();
+    machine.GetDisk().RestoreCopy(*backup_);
+    if (random_.DrawBool(0.5)) backup_.reset();
+    RepairNode(damaged_node_);
+  }
+
+  void DamageSnapshot(NodeId node) {
+    if (damaged_node_ == kNoNode) damaged_node_ = node;
+    simulation::Machine& machine = cluster_.GetMachine(damaged_node_);
+    machine.Kill();
+    machine.GetDisk().FlipRandomBit("snapshot-");
+    RepairNode(damaged_node_);
+  }
+
+  void RepairNode(NodeId node) {
+    simulation::Machine& machine = cluster_.GetMachine(node);
+    machine.GetDisk().GetConditions() = {};
+    machine.Resume();
+    if (machine.IsRunning()) return;
+    const Status status = cluster_.StartNode(node);
+    ASSERT_TRUE(status.ok()) << status.ToString();
+    // A controller repeats its orders, and a crash may have lost the first one.
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      cluster_.Bootstrap(group, initial_voters_[group]);
+    }
+  }
+
+  void EndFaults() {
+    cluster_.GetNetwork().Heal();
+    cluster_.GetNetwork().GetConditions() = {};
+    for (NodeId node = 1; node <= kNodeCount; ++node) RepairNode(node);
+  }
+
+  void CheckProgress(GroupId group) {
+    // Lets the delayed messages arrive and every earlier read end.
+    RunLoad(500ms);
+    cluster_.GetSimulator().RunFor(2s);
+    ASSERT_TRUE(cluster_.CommitCommands(group, 3)) << DescribeGroup(group);
+    ASSERT_TRUE(cluster_.ChangeVoters(group, target_voters_[group])) << DescribeGroup(group);
+    for (const NodeId voter : target_voters_[group]) {
+      ASSERT_TRUE(cluster_.ConfirmRead(voter, group)) << DescribeGroup(group);
+      EXPECT_EQ(cluster_.FindStateMachine(voter, group)->GetPendingReadCount(), 0);
+    }
+    cluster_.GetSimulator().RunFor(1s);
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
+      EXPECT_EQ(cluster_.FindGroup(node, group) != nullptr,
+                ContainsNode(target_voters_[group], node))
+          << "node " << node << " in " << DescribeGroup(group);
+    }
+  }
+
+  std::string DescribeGroup(GroupId group) {
+    std::ostringstream text;
+    text << "group " << group << ", target " << testing::PrintToString(target_voters_[group])
+         << ", damaged node " << damaged_node_;
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
+      const Group* replica = cluster_.FindGroup(node, group);
+      if (replica == nullptr) continue;
+      const GroupStatus status = cluster_.GetStatus(node, group);
+      text << "\n  node " << node << ": role " << static_cast<int>(status.role) << ", term "
+           << status.term << ", last " << status.last_index << ", commit " << status.commit_index
+           << ", applied " << status.applied_index << ", recovering " << status.is_recovering
+           << ", voters " << testing::PrintToString(replica->GetMembership().voters)
+           << ", learners " << testing::PrintToString(replica->GetMembership().learners);
+    }
+    return text.str();
+  }
+
+  SimulatedCluster cluster_;
+  simulation::Random& random_;
+  std::vector<std::vector<NodeId>> initial_voters_;
+  std::vector<std::vector<NodeId>> target_voters_;
+  NodeId damaged_node_ = kNoNode;
+  std::optional<simulation::DiskImage> backup_;
+};
+
+TEST(RandomFaultsTest, GroupsStaySafeAndRecover) {
+  const uint64_t first_seed = ReadSetting("RIDGEWAY_RAFT_FIRST_SEED", 1);
+  const uint64_t seed_count = ReadSetting("RIDGEWAY_RAFT_SEED_COUNT", 30);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    RandomFaultRun(seed).Run();
+  }
+}
+
+TEST(RandomFaultsTest, OneSeedGivesOneTrace) {
+  EXPECT_EQ(RandomFaultRun(7).Run(), RandomFaultRun(7).Run());
+}
+
+}  // namespace
+}  // namespace ridgeway::raft
