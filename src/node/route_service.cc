@@ -22,7 +22,12 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
   if (query.directory().empty()) {
     shard = std::max(shard, kFirstShard);
   } else if (query.directory().size() <= kMaxScanPathBytes && IsCanonicalPath(query.directory())) {
-    copy.route_table().AddRouteScope({query.directory(), query.hash()}, principal, update);
+    const RouteKey key{query.directory(), query.hash()};
+    if (query.omit_scope()) {
+      copy.route_table().AddRoutes(key, principal, update);
+    } else {
+      copy.route_table().AddRouteScope(key, principal, update);
+    }
   } else {
     return Status(ErrorCode::kInvalidArgument, "the directory of a route query is not canonical");
   }

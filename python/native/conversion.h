@@ -1,0 +1,60 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "ridgeway/operations.h"
+#include "ridgeway/status.h"
+
+// Conversions between Python objects and the types of the C++ client. Each needs the GIL.
+namespace ridgeway::python {
+
+namespace py = pybind11;
+
+// As in the os module, names and paths in a result are bytes if the argument was bytes.
+struct Path {
+  std::string bytes;
+  bool is_bytes = false;
+};
+
+// Converts as os.fsencode does.
+Path ToPath(py::handle path);
+std::vector<std::string> ToPaths(py::handle paths);
+py::object FromPath(std::string_view path, bool is_bytes);
+
+// Each raises TypeError or ValueError with a message that names `parameter`.
+uint64_t ToUnsigned(py::handle value, const char* parameter, uint64_t max_value = UINT64_MAX);
+std::optional<uint64_t> ToOptionalUnsigned(py::handle value, const char* parameter,
+                                           uint64_t max_value = UINT64_MAX);
+Duration ToDuration(double seconds, const char* parameter);
+
+std::vector<Location> ToLocations(py::handle locations);
+
+// Each item is a path, or a tuple (path, size) or (path, size, locations).
+std::vector<NewFile> ToNewFiles(py::handle files);
+
+// The Python class Entry.
+struct PythonEntry {
+  Entry entry;
+  std::optional<Path> name;
+};
+
+void BindEntry(py::module_& module);
+
+py::object FromEntry(Entry entry, std::optional<Path> name = std::nullopt);
+
+// Returns the OSError for `error`, with `path` as its filename.
+py::object FromError(const Status& error, const Path* path = nullptr);
+[[noreturn]] void RaiseError(const Status& error, const Path* path = nullptr);
+
+template <typename T>
+T GetValueOrRaise(Result<T> result, const Path* path = nullptr) {
+  if (!result.ok()) RaiseError(result.status(), path);
+  return *std::move(result);
+}
+
+}  // namespace ridgeway::python

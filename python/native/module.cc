@@ -1,0 +1,208 @@
+// The module ridgeway._native. Each operation is bound once, for both backends; the public classes
+// with their defaults and documentation are written in Python.
+
+#include <pybind11/stl.h>
+
+#include "client/batch.h"
+#include "client/client_core.h"
+#include "native/backend.h"
+#include "native/conversion.h"
+#include "native/scan.h"
+
+namespace ridgeway::python {
+namespace {
+
+using BatchResults = std::vector<Result<Entry>>;
+
+py::object ConvertResult(Result<Entry> entry, const Path& path) {
+  return FromEntry(GetValueOrRaise(std::move(entry), &path));
+}
+
+py::object ConvertResult(Result<std::optional<Entry>> result, const Path& path) {
+  std::optional<Entry> entry = GetValueOrRaise(std::move(result), &path);
+  return entry ? FromEntry(*std::move(entry)) : py::none();
+}
+
+py::object ConvertResult(const Status& status, const Path& path) {
+  if (!status.ok()) RaiseError(status, &path);
+  return py::none();
+}
+
+py::object ConvertResult(const Result<DiskUsage>& result, const Path& path) {
+  const DiskUsage usage = GetValueOrRaise(result, &path);
+  return py::module_::import("ridgeway._types")
+      .attr("DiskUsage")(usage.file_count, usage.directory_count, usage.size_bytes);
+}
+
+py::list ConvertLookups(BatchResults results) {
+  py::list entries(results.size());
+  for (size_t index = 0; index < results.size(); ++index) {
+    const ErrorCode code = results[index].code();
+    const bool is_absent = code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory;
+    entries[index] = is_absent ? py::none() : FromEntry(GetValueOrRaise(std::move(results[index])));
+  }
+  return entries;
+}
+
+// Raising the first error would hide which of the other writes were applied.
+py::list ConvertWrites(BatchResults results) {
+  py::list entries;
+  for (Result<Entry>& result : results) {
+    entries.append(result.ok() ? FromEntry(*std::move(result)) : FromError(result.status()));
+  }
+  return entries;
+}
+
+// `start` is called as start(client, path, callback).
+template <typename Start>
+py::object ExecuteOnPath(Backend& backend, py::handle path_object, Start start) {
+  return backend.Execute([path = ToPath(path_object), start = std::move(start)](
+                             AsyncClient& client, const Completion& completion) mutable {
+    start(client, path.bytes, [path, complete = completion.complete](auto result) {
+      complete([path, result = std::move(result)]() mutable {
+        return ConvertResult(std::move(result), path);
+      });
+    });
+  });
+}
+
+py::object ExecuteBatch(Backend& backend, absl::AnyInvocable<Batch(AsyncClient&)> make_batch,
+                        py::list (*convert)(BatchResults)) {
+  return backend.Execute([make_batch = std::move(make_batch), convert](
+                             AsyncClient& client, const Completion& completion) mutable {
+    Batch batch = make_batch(client);
+    batch.is_abandoned = completion.is_abandoned;
+    StartBatch(client.core(), std::move(batch),
+               [convert, complete = completion.complete](BatchResults results) {
+                 complete([convert, results = std::move(results)]() mutable {
+                   return convert(std::move(results));
+                 });
+               });
+  });
+}
+
+py::object Lookup(Backend& backend, py::handle path_object, double max_staleness) {
+  const LookupOptions options{ToDuration(max_staleness, "max_staleness")};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.Lookup(path, options, std::move(done));
+  });
+}
+
+py::object Create(Backend& backend, py::handle path_object, py::handle size, py::handle locations,
+                  std::optional<int64_t> mtime_ns) {
+  const CreateOptions options{ToOptionalUnsigned(size, "size").value_or(0), ToLocations(locations),
+                              mtime_ns};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.Create(path, options, std::move(done));
+  });
+}
+
+py::object Mkdir(Backend& backend, py::handle path_object, bool parents, bool exist_ok,
+                 std::optional<int64_t> mtime_ns) {
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.Mkdir(path, {parents, exist_ok, mtime_ns}, std::move(done));
+  });
+}
+
+py::object Update(Backend& backend, py::handle path_object, py::handle size, py::handle locations,
+                  std::optional<int64_t> mtime_ns, py::handle if_version) {
+  const UpdateOptions options{
+      ToOptionalUnsigned(size, "size"),
+      locations.is_none() ? std::nullopt : std::optional(ToLocations(locations)), mtime_ns,
+      ToOptionalUnsigned(if_version, "if_version")};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.Update(path, options, std::move(done));
+  });
+}
+
+py::object Rename(Backend& backend, py::handle source, py::handle destination, bool replace) {
+  return ExecuteOnPath(
+      backend, source,
+      [destination = ToPath(destination), replace](auto& client, const auto& path, auto done) {
+        client.Rename(path, destination.bytes, {replace}, std::move(done));
+      });
+}
+
+// For an operation whose only parameter is a path.
+template <auto kMethod>
+py::object ExecuteMethod(Backend& backend, py::handle path_object) {
+  return ExecuteOnPath(backend, path_object, [](auto& client, const auto& path, auto done) {
+    (client.*kMethod)(path, std::move(done));
+  });
+}
+
+py::object LookupMany(Backend& backend, py::handle paths, double max_staleness) {
+  const LookupOptions options{ToDuration(max_staleness, "max_staleness")};
+  return ExecuteBatch(
+      backend,
+      [paths = ToPaths(paths), options](AsyncClient& client) mutable {
+        return MakeLookupBatch(client, std::move(paths), options);
+      },
+      ConvertLookups);
+}
+
+py::object CreateMany(Backend& backend, py::handle files) {
+  return ExecuteBatch(
+      backend,
+      [files = ToNewFiles(files)](AsyncClient& client) mutable {
+        return MakeCreateBatch(client, std::move(files));
+      },
+      ConvertWrites);
+}
+
+py::object DeleteMany(Backend& backend, py::handle paths) {
+  return ExecuteBatch(
+      backend,
+      [paths = ToPaths(paths)](AsyncClient& client) mutable {
+        return MakeDeleteBatch(client, std::move(paths));
+      },
+      ConvertWrites);
+}
+
+py::object GetStatistics(Backend& backend) {
+  return backend.Execute([](AsyncClient& client, const Completion& completion) {
+    // A completion may not run inside a start.
+    client.core().RunLater([counts = client.GetStatistics(), complete = completion.complete] {
+      complete([counts] {
+        return py::module_::import("ridgeway._types")
+            .attr("Statistics")(counts.request_count, counts.attempt_count, counts.timeout_count,
+                                counts.redirect_count, counts.not_leader_count,
+                                counts.overloaded_count, counts.route_query_count,
+                                counts.cache_hit_count);
+      });
+    });
+  });
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  BindEntry(module);
+
+  const py::class_<ClientConfig> config_class(module, "Config");
+  module.def("load_config", [](py::handle path, std::optional<double> timeout) {
+    ClientConfig config = GetValueOrRaise(LoadClientConfig(ToPath(path).bytes));
+    if (timeout) config.timeout = ToDuration(*timeout, "timeout");
+    return config;
+  });
+
+  py::class_<Backend, std::shared_ptr<Backend>>(module, "Backend")
+      .def("lookup", Lookup)
+      .def("create", Create)
+      .def("mkdir", Mkdir)
+      .def("update", Update)
+      .def("rename", Rename)
+      .def("delete", ExecuteMethod<&AsyncClient::Delete>)
+      .def("rmdir", ExecuteMethod<&AsyncClient::Rmdir>)
+      .def("remove_tree", ExecuteMethod<&AsyncClient::RemoveTree>)
+      .def("get_disk_usage", ExecuteMethod<&AsyncClient::GetDiskUsage>)
+      .def("lookup_many", LookupMany)
+      .def("create_many", CreateMany)
+      .def("delete_many", DeleteMany)
+      .def("get_statistics", GetStatistics);
+  BindBlockingBackend(module);
+  BindAsyncBackend(module);
+  BindScan(module);
+}
+
+}  // namespace ridgeway::python

@@ -1,0 +1,24 @@
+"""The client of Ridgeway, a replicated metadata service: given a path, it says where the data is.
+
+    client = ridgeway.Client("cluster/client.toml")
+    client.create("/f", size=5, locations=[(17, 991)])
+    client.lookup("/f").locations
+"""
+
+from ridgeway._async_client import AsyncClient
+from ridgeway._client import Client
+from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
+from ridgeway._native import Entry
+from ridgeway._types import DiskUsage, Location, Statistics
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "DiskUsage",
+    "Entry",
+    "Location",
+    "OutcomeUnknownError",
+    "Statistics",
+    "UnavailableError",
+    "VersionMismatchError",
+]

@@ -1,0 +1,125 @@
+"""The asyncio client."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import Any, List
+
+from ridgeway import _native
+from ridgeway._base_client import BaseClient
+from ridgeway._native import AsyncBackend, Entry
+from ridgeway._types import DiskUsage, Locations, NewFile, Path, Statistics
+
+
+class _Connection:
+    """Resolves futures with a backend's outcomes. It is tied to an event loop only while busy."""
+
+    def __init__(self, config: _native.Config) -> None:
+        self.backend = AsyncBackend(config)
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._futures: dict[int, asyncio.Future[Any]] = {}
+
+    async def run_operation(self, start: Callable[..., int], *arguments: Any) -> Any:
+        loop = asyncio.get_running_loop()
+        if self._futures and loop is not self._loop:
+            raise RuntimeError("the AsyncClient has pending operations on another event loop")
+        token = start(*arguments)
+        if not self._futures:
+            self._loop = loop
+            loop.add_reader(self.backend.fileno(), self._resolve_futures)
+        future = self._futures[token] = loop.create_future()
+        try:
+            return await future
+        finally:
+            self.backend.cancel(token)
+            del self._futures[token]
+            if not self._futures:
+                loop.remove_reader(self.backend.fileno())
+
+    async def iterate_scan(self, scan: _native.Scan) -> AsyncIterator[Any]:
+        while page := await self.run_operation(scan.read_page):
+            for item in page:
+                yield item
+
+    def _resolve_futures(self) -> None:
+        for token, result, error in self.backend.take_outcomes():
+            future = self._futures.get(token)
+            if future is None or future.done():
+                continue
+            if error is None:
+                future.set_result(result)
+            else:
+                future.set_exception(error)
+
+
+class AsyncClient(BaseClient[_Connection]):
+    """The operations of Client as coroutines, for one event loop at a time.
+
+    A write whose task is cancelled may still be applied.
+    """
+
+    async def __aenter__(self) -> AsyncClient:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    def _open_connection(self) -> _Connection:
+        return _Connection(self._config)
+
+    async def _run_operation(self, method: Callable[..., int], *arguments: Any) -> Any:
+        connection = self._get_connection()
+        return await connection.run_operation(method, connection.backend, *arguments)
+
+    async def lookup(self, path: Path, max_staleness: float | None = None) -> Entry:
+        return await self._run_operation(AsyncBackend.lookup, path, max_staleness or 0)
+
+    async def lookup_many(self, paths: Iterable[Path],
+                          max_staleness: float | None = None) -> List[Entry | None]:
+        return await self._run_operation(AsyncBackend.lookup_many, paths, max_staleness or 0)
+
+    async def create(self, path: Path, size: int | None = None, locations: Locations = None,
+                     mtime_ns: int | None = None) -> Entry:
+        return await self._run_operation(AsyncBackend.create, path, size, locations, mtime_ns)
+
+    async def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
+        return await self._run_operation(AsyncBackend.create_many, files)
+
+    async def mkdir(self, path: Path, parents: bool = False, exist_ok: bool = False,
+                    mtime_ns: int | None = None) -> Entry:
+        return await self._run_operation(AsyncBackend.mkdir, path, parents, exist_ok, mtime_ns)
+
+    async def update(self, path: Path, size: int | None = None, locations: Locations = None,
+                     mtime_ns: int | None = None, if_version: int | None = None) -> Entry:
+        return await self._run_operation(AsyncBackend.update, path, size, locations, mtime_ns,
+                                         if_version)
+
+    async def rename(self, source: Path, destination: Path, replace: bool = False) -> Entry | None:
+        return await self._run_operation(AsyncBackend.rename, source, destination, replace)
+
+    async def delete(self, path: Path) -> Entry:
+        return await self._run_operation(AsyncBackend.delete, path)
+
+    async def delete_many(self, paths: Iterable[Path]) -> List[Entry | OSError]:
+        return await self._run_operation(AsyncBackend.delete_many, paths)
+
+    async def rmdir(self, path: Path) -> None:
+        await self._run_operation(AsyncBackend.rmdir, path)
+
+    async def remove_tree(self, path: Path) -> None:
+        await self._run_operation(AsyncBackend.remove_tree, path)
+
+    def list(self, path: Path, limit: int | None = None) -> AsyncIterator[Entry]:
+        connection = self._get_connection()
+        return connection.iterate_scan(_native.start_list(connection.backend, path, limit))
+
+    def walk(self, path: Path, server: int | None = None) -> AsyncIterator[tuple[Any, Entry]]:
+        connection = self._get_connection()
+        return connection.iterate_scan(_native.start_walk(connection.backend, path, server))
+
+    async def get_disk_usage(self, path: Path) -> DiskUsage:
+        return await self._run_operation(AsyncBackend.get_disk_usage, path)
+
+    async def get_statistics(self) -> Statistics:
+        return await self._run_operation(AsyncBackend.get_statistics)

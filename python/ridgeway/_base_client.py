@@ -1,0 +1,56 @@
+"""The lifetime that the blocking and the asyncio client share: configuration, fork and pickling."""
+
+from __future__ import annotations
+
+import abc
+import os
+from typing import Any, Generic, TypeVar
+
+from ridgeway import _native
+from ridgeway._types import Path
+
+Connection = TypeVar("Connection")
+
+
+class BaseClient(abc.ABC, Generic[Connection]):
+    def __init__(self, config: Path | None = None, timeout: float | None = None) -> None:
+        """Reads the configuration and the credentials, but sends nothing.
+
+        `config` is the path of client.toml, by default $RIDGEWAY_CONFIG. `timeout` bounds each
+        operation with its retries, in seconds, and overrides the file's `timeout_s`.
+        """
+        if config is None:
+            config = os.environ.get("RIDGEWAY_CONFIG")
+        if not config:
+            raise ValueError("pass the path of client.toml, or set RIDGEWAY_CONFIG")
+        self._config_path = os.path.abspath(os.fsdecode(config))
+        self._timeout = timeout
+        self._config = _native.load_config(self._config_path, timeout)
+        self._pid = os.getpid()
+        self._connection: Connection | None = self._open_connection()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle holds the path of the configuration, and no credentials."""
+        return type(self), (self._config_path, self._timeout)
+
+    def __repr__(self) -> str:
+        return f"ridgeway.{type(self).__name__}({self._config_path!r}, timeout={self._timeout})"
+
+    def close(self) -> None:
+        """Frees the sockets once the pending operations and iterators have ended."""
+        self._connection = None
+
+    @abc.abstractmethod
+    def _open_connection(self) -> Connection:
+        ...
+
+    def _get_connection(self) -> Connection:
+        # A child that kept its parent's identity would have its writes taken for retries.
+        pid = os.getpid()
+        if pid != self._pid and self._connection is not None:
+            self._connection = self._open_connection()
+            self._pid = pid
+        connection = self._connection
+        if connection is None:
+            raise ValueError("the client is closed")
+        return connection

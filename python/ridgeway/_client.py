@@ -1,0 +1,104 @@
+"""The blocking client."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator
+from typing import Any, List
+
+from ridgeway import _native
+from ridgeway._base_client import BaseClient
+from ridgeway._native import Entry
+from ridgeway._types import DiskUsage, Locations, NewFile, Path, Statistics
+
+
+def _iterate_scan(scan: _native.Scan) -> Iterator[Any]:
+    while page := scan.read_page():
+        yield from page
+
+
+class Client(BaseClient[_native.BlockingBackend]):
+    """Thread-safe, usable after fork, and picklable. A call releases the GIL while it waits.
+
+    An operation is retried until the timeout, and a write is never applied twice. A write that
+    KeyboardInterrupt abandons may still be applied.
+    """
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _open_connection(self) -> _native.BlockingBackend:
+        return _native.BlockingBackend(self._config)
+
+    def lookup(self, path: Path, max_staleness: float | None = None) -> Entry:
+        """Linearizable, unless `max_staleness` allows a cached result of that many seconds."""
+        return self._get_connection().lookup(path, max_staleness or 0)
+
+    def lookup_many(self, paths: Iterable[Path],
+                    max_staleness: float | None = None) -> List[Entry | None]:
+        """Returns the entries in the order of `paths`, with None for a path that does not exist."""
+        return self._get_connection().lookup_many(paths, max_staleness or 0)
+
+    def create(self, path: Path, size: int | None = None, locations: Locations = None,
+               mtime_ns: int | None = None) -> Entry:
+        """Creates a file. The name must not exist, and the parent must."""
+        return self._get_connection().create(path, size, locations, mtime_ns)
+
+    def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
+        """Creates independent files, each a path, (path, size) or (path, size, locations).
+
+        Returns each file's entry or error, in order; an item's error is not raised.
+        """
+        return self._get_connection().create_many(files)
+
+    def mkdir(self, path: Path, parents: bool = False, exist_ok: bool = False,
+              mtime_ns: int | None = None) -> Entry:
+        """Creates a directory. `exist_ok` accepts an existing directory, but not a file."""
+        return self._get_connection().mkdir(path, parents, exist_ok, mtime_ns)
+
+    def update(self, path: Path, size: int | None = None, locations: Locations = None,
+               mtime_ns: int | None = None, if_version: int | None = None) -> Entry:
+        """Changes a file and raises its version. A `size` or `locations` of None is kept."""
+        return self._get_connection().update(path, size, locations, mtime_ns, if_version)
+
+    def rename(self, source: Path, destination: Path, replace: bool = False) -> Entry | None:
+        """Moves a file or directory atomically, and returns the entry that it replaced."""
+        return self._get_connection().rename(source, destination, replace)
+
+    def delete(self, path: Path) -> Entry:
+        """Deletes a file, and returns its last entry so that its data can be freed."""
+        return self._get_connection().delete(path)
+
+    def delete_many(self, paths: Iterable[Path]) -> List[Entry | OSError]:
+        """Deletes independent files, and returns each one's entry or error, in order."""
+        return self._get_connection().delete_many(paths)
+
+    def rmdir(self, path: Path) -> None:
+        """Removes an empty directory."""
+        self._get_connection().rmdir(path)
+
+    def remove_tree(self, path: Path) -> None:
+        """Removes a directory with everything below it, atomically."""
+        self._get_connection().remove_tree(path)
+
+    def list(self, path: Path, limit: int | None = None) -> Iterator[Entry]:
+        """Lazily yields up to `limit` children, each with its `name`, in no particular order."""
+        return _iterate_scan(_native.start_list(self._get_connection(), path, limit))
+
+    def walk(self, path: Path, server: int | None = None) -> Iterator[tuple[Any, Entry]]:
+        """Lazily yields (path, entry) for everything below `path`, in no particular order.
+
+        With `server`, yields only the files that have a location on that storage server. The paths
+        are bytes if `path` is, and otherwise str.
+        """
+        return _iterate_scan(_native.start_walk(self._get_connection(), path, server))
+
+    def get_disk_usage(self, path: Path) -> DiskUsage:
+        """Counts everything below a directory, on the shards."""
+        return self._get_connection().get_disk_usage(path)
+
+    def get_statistics(self) -> Statistics:
+        """Returns the counts of requests, retries and redirects."""
+        return self._get_connection().get_statistics()

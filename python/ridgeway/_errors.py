@@ -1,0 +1,42 @@
+"""Maps the service's error codes to exceptions, all of which are OSErrors."""
+
+from __future__ import annotations
+
+import errno
+
+
+class VersionMismatchError(OSError):
+    """The entry's version differs from `if_version`. Nothing was changed."""
+
+
+class UnavailableError(OSError):
+    """The operation was certainly not applied. It may be retried."""
+
+
+class OutcomeUnknownError(OSError):
+    """The timeout passed while a write was in doubt. It may have been applied, or still be."""
+
+
+# OSError itself chooses the built-in subclass for an error number.
+_ERRORS: dict[str, tuple[type[OSError], int]] = {
+    "not_found": (OSError, errno.ENOENT),
+    "exists": (OSError, errno.EEXIST),
+    "not_directory": (OSError, errno.ENOTDIR),
+    "is_directory": (OSError, errno.EISDIR),
+    "not_empty": (OSError, errno.ENOTEMPTY),
+    "invalid_argument": (OSError, errno.EINVAL),
+    "name_too_long": (OSError, errno.ENAMETOOLONG),
+    "permission_denied": (OSError, errno.EACCES),
+    "no_space": (OSError, errno.ENOSPC),
+    "version_mismatch": (VersionMismatchError, errno.ESTALE),
+    "unavailable": (UnavailableError, errno.EAGAIN),
+    "outcome_unknown": (OutcomeUnknownError, errno.ETIMEDOUT),
+}
+
+
+def create_error(code: str, message: str, filename: str | bytes | None) -> OSError:
+    """Called by the native module."""
+    error_type, error_number = _ERRORS.get(code, (OSError, errno.EIO))
+    if filename is None:
+        return error_type(error_number, message)
+    return error_type(error_number, message, filename)

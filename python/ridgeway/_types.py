@@ -1,0 +1,37 @@
+"""Plain values that the clients accept and return."""
+
+import os
+from collections.abc import Iterable
+from typing import NamedTuple, Optional, Union
+
+Path = Union[str, bytes, "os.PathLike[str]", "os.PathLike[bytes]"]
+Locations = Optional[Iterable[tuple[int, int]]]
+NewFile = Union[Path, tuple[Path, int], tuple[Path, int, Locations]]
+
+
+class Location(NamedTuple):
+    """One object on one storage server."""
+
+    server: int
+    object: int
+
+
+class DiskUsage(NamedTuple):
+    """Everything below a directory, without the directory itself."""
+
+    file_count: int
+    directory_count: int
+    size_bytes: int
+
+
+class Statistics(NamedTuple):
+    """Counted since the client was created, or since the fork in a child."""
+
+    request_count: int
+    attempt_count: int
+    timeout_count: int
+    redirect_count: int
+    not_leader_count: int
+    overloaded_count: int
+    route_query_count: int
+    cache_hit_count: int

@@ -1,0 +1,68 @@
+"""The fsspec file system and the examples, against a real cluster."""
+
+import errno
+import os
+import pickle
+import subprocess
+import sys
+
+import fsspec
+import pytest
+
+import ridgeway.fsspec
+from local_cluster import REPOSITORY_ROOT
+
+
+@pytest.fixture
+def file_system(cluster, directory):
+    client = ridgeway.Client(cluster.config_path)
+    client.mkdir(f"{directory}/train/deep", parents=True)
+    client.create_many((f"{directory}/{name}", 10, [(3, 4)])
+                       for name in ["README", "train/0.tar", "train/1.tar", "train/deep/2.tar"])
+    return fsspec.filesystem("ridgeway", config=str(cluster.config_path))
+
+
+def test_fsspec_ls_and_info(file_system, directory):
+    readme = f"{directory}/README"
+    assert file_system.ls(f"ridgeway://{directory}/", detail=False) == [
+        readme, f"{directory}/train"]
+    info = pickle.loads(pickle.dumps(file_system)).info(readme)
+    assert (info["type"], info["size"], info["locations"]) == ("file", 10, [(3, 4)])
+    assert file_system.ls(readme) == [info]
+    assert file_system.isdir("ridgeway://")
+    assert not file_system.exists(f"{directory}/missing")
+    with pytest.raises(FileNotFoundError):
+        file_system.ls(f"{directory}/missing")
+
+
+def test_fsspec_find_and_glob(file_system, directory):
+    shallow_files = [f"{directory}/train/0.tar", f"{directory}/train/1.tar"]
+    all_files = shallow_files + [f"{directory}/train/deep/2.tar"]
+    assert file_system.find(f"{directory}/train") == all_files
+    assert file_system.find(f"{directory}/train", maxdepth=1) == shallow_files
+    assert file_system.find(f"{directory}/missing") == []
+    assert file_system.glob(f"{directory}/*/*.tar") == shallow_files
+    assert file_system.glob(f"{directory}/**/*.tar") == all_files
+    assert file_system.du(directory) == 40
+
+
+def test_fsspec_is_read_only(file_system, directory):
+    with pytest.raises(OSError) as caught:
+        file_system.rm(f"{directory}/README")
+    assert caught.value.errno == errno.EROFS
+    with pytest.raises(OSError, match="not file data"):
+        file_system.open(f"{directory}/README")
+
+
+def test_examples_write_and_read_a_checkpoint(cluster, directory):
+    def run_example(name, *arguments):
+        return subprocess.run(
+            [sys.executable, REPOSITORY_ROOT / "examples" / name, f"{directory}/step-1",
+             "--config", cluster.config_path, *arguments], capture_output=True, text=True,
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}, timeout=120)
+
+    assert "committed 400 files" in run_example("checkpoint.py", "--files-per-rank=100").stdout
+    assert "resolved 400 files" in run_example("shuffled_epoch.py", "--batch-size=64").stdout
+    assert "FileExistsError" in run_example("checkpoint.py", "--files-per-rank=1").stderr
+    assert [entry.name for entry in ridgeway.Client(cluster.config_path).list(directory)] == [
+        "step-1"]

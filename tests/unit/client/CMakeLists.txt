@@ -1,0 +1,2 @@
+ridgeway_add_test(client ridgeway_client ridgeway_simulation)
+target_sources(client_test PRIVATE fake_cluster.cc)

@@ -1,0 +1,210 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "unit/client/fake_cluster.h"
+
+namespace ridgeway {
+namespace {
+
+using simulation::Message;
+using simulation::MessageKind;
+
+class ClientRetryTest : public ClientFixture {
+ protected:
+  ClientRetryTest() {
+    for (ShardId shard = 2; shard <= FakeCluster::kShardCount; ++shard) {
+      cluster_.AssignRoute(fmt::format("/{}", shard), shard);
+    }
+    cluster_.PublishRoutes();
+    EXPECT_TRUE(Create("/2/first").ok());
+    EXPECT_TRUE(Lookup("/2/first").ok());
+    cluster_.attempts.clear();
+  }
+
+  // Replies `disposition` to the next `attempt_count` attempts.
+  void ScriptReplies(Disposition disposition, size_t attempt_count) {
+    cluster_.script = [=, this](const auto&, Reply& reply) {
+      if (cluster_.attempts.size() > attempt_count) return false;
+      reply.disposition = disposition;
+      return true;
+    };
+  }
+
+  Duration MeasureCreate(const std::string& path) {
+    const TimePoint start = simulator_.Now();
+    EXPECT_TRUE(Create(path).ok());
+    return simulator_.Now() - start;
+  }
+
+  // Starts 50 lookups a second, over three shards.
+  void OfferLookups(Duration duration) {
+    for (int index = 0; index < duration / 20ms; ++index) {
+      client_->Lookup(fmt::format("/{}", 2 + index % 3), {},
+                      [this](const Result<Entry>& entry) { success_count_ += entry.ok(); });
+      simulator_.RunFor(20ms);
+    }
+  }
+
+  simulation::Network& network_ = simulator_.GetNetwork();
+  int success_count_ = 0;
+};
+
+// A second execution of an exclusive create would fail with exists.
+TEST_F(ClientRetryTest, WritesApplyOnceUnderLossDuplicationAndMigration) {
+  network_.GetConditions() = {.loss_probability = 0.1,
+                              .duplication_probability = 0.2,
+                              .reorder_probability = 0.2,
+                              .long_delay_probability = 0.05,
+                              .max_long_delay = 100ms};
+  constexpr int kFileCount = 2000;
+  for (int index = 0; index < kFileCount; ++index) {
+    client_->Create(fmt::format("/2/{}", index), {}, [this](const Result<Entry>& entry) {
+      EXPECT_TRUE(entry.ok()) << entry.status().ToString();
+      ++success_count_;
+    });
+    if (index % 20 == 0) cluster_.AssignRoute("/2", 2 + index % 3);
+    if (index % 90 == 0) cluster_.PublishRoutes();
+    simulator_.RunFor(20ms);
+  }
+  EXPECT_TRUE(simulator_.RunUntil([&] { return success_count_ == kFileCount; }, 20s));
+}
+
+TEST_F(ClientRetryTest, WriteInDoubtStaysAtItsShard) {
+  network_.SetFilter([&](const Message& message) {
+    return message.kind != MessageKind::kClientReply || message.bytes.size() > 100;
+  });
+  simulator_.Schedule(5ms, [&] {
+    cluster_.AssignRoute("/2", 3);
+    cluster_.PublishRoutes();
+  });
+  simulator_.Schedule(1s, [&] { network_.SetFilter(nullptr); });
+  EXPECT_TRUE(Create("/2/f").ok());
+  EXPECT_GT(cluster_.CountAttempts(2), 3);
+  EXPECT_EQ(cluster_.CountAttempts(3), 0);
+}
+
+TEST_F(ClientRetryTest, OnlyAFinalReplyChangesTheSequence) {
+  ScriptReplies(Disposition::kOverloaded, 1);
+  ASSERT_TRUE(Create("/2/f").ok());
+  EXPECT_EQ(cluster_.attempts.at(1).write_id.sequence, cluster_.attempts[0].write_id.sequence);
+
+  cluster_.attempts.clear();
+  ScriptReplies(Disposition::kRefused, 1);
+  ASSERT_TRUE(Create("/2/g").ok());
+  const WriteId& retry = cluster_.attempts.at(1).write_id;
+  EXPECT_EQ(retry.sequence, cluster_.attempts[0].write_id.sequence + 1);
+  EXPECT_EQ(retry.lowest_sequence, retry.sequence);
+  EXPECT_EQ(retry.issued_at_us, cluster_.attempts[0].write_id.issued_at_us);
+}
+
+TEST_F(ClientRetryTest, DeadlineDistinguishesUnavailableFromOutcomeUnknown) {
+  PauseShard(2);
+  EXPECT_EQ(
+      Create("/2/f").status().ToString(),
+      "outcome_unknown: create \"/2/f\": timed out after 10 s without an answer from shard 2");
+  EXPECT_EQ(Lookup("/2/f").code(), ErrorCode::kUnavailable);
+
+  network_.Isolate(client_machine_.GetAddress());
+  client_ = CreateClient();
+  EXPECT_EQ(Create("/3/f").code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientRetryTest, RefusalsUntilTheDeadlineAreUnavailable) {
+  ScriptReplies(Disposition::kRefused, SIZE_MAX);
+  EXPECT_EQ(Create("/2/f").code(), ErrorCode::kUnavailable);
+  EXPECT_LT(cluster_.attempts.size(), 150);
+}
+
+TEST_F(ClientRetryTest, ExpiredWriteIsNotRetried) {
+  ScriptReplies(Disposition::kExpired, 1);
+  EXPECT_EQ(Create("/2/f").code(), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster_.attempts.size(), 1);
+}
+
+TEST_F(ClientRetryTest, IssueTimeFollowsTheClusterAfterAClockJump) {
+  client_machine_.JumpWallClock(-5h);
+  ASSERT_TRUE(Create("/2/f").ok());
+  EXPECT_NEAR(cluster_.attempts.at(0).write_id.issued_at_us,
+              simulator_.Now().time_since_epoch() / 1us, 10'000);
+}
+
+TEST_F(ClientRetryTest, FollowsAnElectionAfterAKill) {
+  cluster_.GetMachine(4).Kill();
+  simulator_.Schedule(50ms, [&] { cluster_.leaders[2] = 6; });
+  EXPECT_LT(MeasureCreate("/2/f"), 70ms);
+  EXPECT_LT(MeasureCreate("/2/g"), 1ms);
+}
+
+TEST_F(ClientRetryTest, FollowsAnElectionAfterAPause) {
+  cluster_.GetMachine(4).Pause();
+  simulator_.Schedule(250ms, [&] { cluster_.leaders[2] = 6; });
+  EXPECT_LT(MeasureCreate("/2/f"), 360ms);
+  EXPECT_LT(MeasureCreate("/2/g"), 1ms);
+}
+
+TEST_F(ClientRetryTest, JitterAndLongRoundTripsCauseFewRetries) {
+  network_.GetConditions() = {.min_latency = 500us, .max_latency = 5ms};
+  OfferLookups(20s);
+  EXPECT_EQ(client_->GetStatistics().timeout_count, 0);
+  network_.GetConditions() = {.min_latency = 60ms, .max_latency = 65ms};
+  OfferLookups(20s);
+  EXPECT_LT(client_->GetStatistics().timeout_count, 60);
+}
+
+TEST_F(ClientRetryTest, SickShardDoesNotSlowOthers) {
+  PauseShard(2);
+  for (int index = 0; index < 5000; ++index) {
+    client_->Create(fmt::format("/2/{}", index), {}, [](const auto&) {});
+  }
+  for (int index = 0; index < 10; ++index) {
+    simulator_.RunFor(900ms);
+    EXPECT_LT(MeasureCreate(fmt::format("/3/{}", index)), 1ms);
+  }
+  EXPECT_LT(client_->GetStatistics().attempt_count, 2000);
+}
+
+TEST_F(ClientRetryTest, RetryBudgetLimitsTheLoadOnAnOverloadedShard) {
+  ScriptReplies(Disposition::kOverloaded, SIZE_MAX);
+  OfferLookups(20s);
+  EXPECT_LT(cluster_.attempts.size(), 1000 + 3 * (16 + 8 * 20) + 1);
+}
+
+TEST_F(ClientRetryTest, OutageAddsFewAttemptsAndEndsWithinASecond) {
+  network_.Isolate(client_machine_.GetAddress());
+  OfferLookups(9s);
+  network_.Heal();
+  OfferLookups(900ms);
+  EXPECT_LT(MeasureCreate("/3/f"), 1ms);
+  simulator_.RunFor(10s);
+  EXPECT_EQ(success_count_, 495);
+  const ClientStatistics& statistics = client_->GetStatistics();
+  EXPECT_LT(statistics.attempt_count + statistics.route_query_count, 495 * 1.15);
+}
+
+TEST_F(ClientRetryTest, BusyLeaderSpreadsReadsButNotWrites) {
+  cluster_.is_busy = true;
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_TRUE(Lookup("/2").ok());
+    ASSERT_TRUE(Create(fmt::format("/2/{}", index)).ok());
+  }
+  std::set<NodeId> nodes;
+  for (const FakeCluster::Attempt& attempt : cluster_.attempts) nodes.insert(attempt.node);
+  EXPECT_EQ(nodes.size(), 3);
+  EXPECT_EQ(client_->GetStatistics().not_leader_count, 0);
+}
+
+TEST_F(ClientRetryTest, DestructionDropsPendingCallbacks) {
+  bool has_run = false;
+  client_->Lookup("/2", {}, [&](const auto&) { has_run = true; });
+  simulator_.RunFor(10us);
+  client_->Lookup("relative", {}, [&](const auto&) { has_run = true; });
+  client_->DeleteMany({"/2/first"}, [&](const auto&) { has_run = true; });
+  client_->GetDiskUsage("/", [&](const auto&) { has_run = true; });
+  client_.reset();
+  simulator_.RunFor(20s);
+  EXPECT_FALSE(has_run);
+}
+
+}  // namespace
+}  // namespace ridgeway
