@@ -9,7 +9,7 @@ Consensus::Consensus(NodeId self, GroupId group, const Options& options, Environ
     : state_(self, group, options, environment, persistent), recovery_(std::in_place, state_) {}
 
 void Consensus::Bootstrap(const std::vector<NodeId>& voters) {
-  if (state_.term != 0 || state_.metadata.vote_floor != LogPosition{}) return;
+  if (state_.term != 0 || state_.metadata.vote_floor.position != LogPosition{}) return;
   Membership membership;
   for (const NodeId voter : voters) InsertNode(membership.voters, voter);
   state_.AppendEntry({1, EntryType::kMembership, EncodeMembership(membership)});
@@ -69,18 +69,18 @@ void Consensus::HandleCurrentTermMessage(NodeId sender, const Message& message) 
     election_.HandleLeaderContact(sender);
     follower_.HandleAppend(message);
   } else if (message.type == MessageType::kReadReply) {
-    HandleReadReply(message);
+    HandleReadReply(sender, message);
   } else if (message.type == MessageType::kTimeoutNow) {
     election_.HandleTimeoutNow();
   }
 }
 
-void Consensus::HandleReadReply(const Message& reply) {
+void Consensus::HandleReadReply(NodeId leader, const Message& reply) {
   follower_.LearnCommitIndex(reply.commit_index);
   if (reply.nonce == reads_.GetNonce()) {
     reads_.HandleReadIndex(reply.sequence, reply.index);
   } else if (recovery_ && reply.nonce == recovery_->GetNonce()) {
-    recovery_->HandleLeaderConfirmation(reply);
+    recovery_->HandleLeaderConfirmation(leader, reply);
   }
 }
 

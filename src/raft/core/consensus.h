@@ -55,7 +55,7 @@ class Consensus {
 
  private:
   void HandleCurrentTermMessage(NodeId sender, const Message& message);
-  void HandleReadReply(const Message& reply);
+  void HandleReadReply(NodeId leader, const Message& reply);
   void AdvanceRecovery();
   void SendReadRequest();
   void UpdateLeader();

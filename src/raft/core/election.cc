@@ -191,7 +191,7 @@ bool Election::HasLiveLeader() const {
 }
 
 bool Election::IsUpToDate(LogPosition position) const {
-  return position >= std::max(state_.log.GetLast(), state_.metadata.vote_floor);
+  return position >= std::max(state_.log.GetLast(), state_.metadata.vote_floor.position);
 }
 
 uint64_t Election::GetCampaignTerm() const {

@@ -8,6 +8,15 @@
 
 namespace ridgeway::raft {
 
+// A log position, and the nodes to ask about anything later: its voters, or its leader.
+struct KnownPosition {
+  LogPosition position;
+  std::vector<NodeId> voters;
+
+  // Keeps the later position. Of equal ones it keeps the nodes of both.
+  void Merge(const KnownPosition& other);
+};
+
 // The durable state of a replica besides its hard state and its entries.
 struct GroupMetadata {
   // The replica has left its group, and this record is its tombstone.
@@ -18,13 +27,16 @@ struct GroupMetadata {
 
   // The replica may once have acknowledged entries up to this position. It votes as if its log
   // reached that far, and does not campaign until it does.
-  LogPosition vote_floor;
+  KnownPosition vote_floor;
 
   // The replica may have forgotten a vote in any term up to this one, so it casts none in them.
   uint64_t abstention_term = 0;
 
   // The disk epoch (see DiskWitness) in which this state is known to be complete.
   uint64_t trusted_epoch = 0;
+
+  // The peer whose message created the replica: its only contact until it learns a membership.
+  NodeId creator = kNoNode;
 };
 
 std::string EncodeGroupMetadata(const GroupMetadata& metadata);

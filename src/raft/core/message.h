@@ -30,7 +30,7 @@ enum class MessageType : uint8_t {
   // Echoes both. `index` is the read index; `position` is the leader's last; `commit_index`.
   kReadReply = 8,
   kRecoveryQuery = 9,  // `nonce` names the recovery.
-  // Echoes `nonce`. `position` is the sender's last, and `payload` lists the voters that it knows.
+  // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.

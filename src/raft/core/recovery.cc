@@ -33,7 +33,7 @@ void Recovery::Advance() {
   } else if (is_complete &&
              (!responders_.empty() || now >= start_time_ + kSoleVoterTimeoutCount * timeout)) {
     RIDGEWAY_COVER("raft.recovered_from_all_voters");
-    return Finish(std::max(max_term_, state_.term), max_position_);
+    return Finish(std::max(max_term_, state_.term), newest_report_);
   }
   if (now >= next_query_time_) SendQueries();
 }
@@ -46,16 +46,15 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   if (responders_.empty()) first_reply_time_ = state_.environment.Now();
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
-  if (reply.position <= max_position_) return;
-  max_position_ = reply.position;
-  if (voters != ListRequiredPeers()) next_query_time_ = {};
-  newest_voters_ = std::move(voters);
+  const std::vector<NodeId> previous_peers = ListRequiredPeers();
+  newest_report_.Merge({reply.position, std::move(voters)});
+  if (ListRequiredPeers() != previous_peers) next_query_time_ = {};
 }
 
 // The confirming quorum had not left the leader's term, so no term beyond the next one existed.
-void Recovery::HandleLeaderConfirmation(const Message& reply) {
+void Recovery::HandleLeaderConfirmation(NodeId leader, const Message& reply) {
   RIDGEWAY_COVER("raft.recovered_from_leader");
-  Finish(reply.term + 1, reply.position);
+  Finish(reply.term + 1, {reply.position, {leader}});
 }
 
 bool Recovery::IsTrusted() const {
@@ -64,8 +63,9 @@ bool Recovery::IsTrusted() const {
 
 // The local membership may be as old as the disk, so the most up-to-date log decides.
 std::vector<NodeId> Recovery::ListRequiredPeers() const {
-  const bool is_local_log_newest = state_.log.GetLast() >= max_position_ || newest_voters_.empty();
-  return is_local_log_newest ? state_.ListPossibleVoters() : newest_voters_;
+  KnownPosition newest = state_.GetNewestKnownPosition();
+  newest.Merge(newest_report_);
+  return newest.voters;
 }
 
 void Recovery::SendQueries() {
@@ -85,11 +85,11 @@ void Recovery::SendQueries() {
   }
 }
 
-void Recovery::Finish(uint64_t abstention_term, LogPosition vote_floor) {
+void Recovery::Finish(uint64_t abstention_term, const KnownPosition& vote_floor) {
   if (max_term_ > state_.term) state_.BecomeFollower(max_term_);
   GroupMetadata& metadata = state_.metadata;
   metadata.abstention_term = std::max(metadata.abstention_term, abstention_term);
-  metadata.vote_floor = std::max(metadata.vote_floor, vote_floor);
+  metadata.vote_floor.Merge(vote_floor);
   metadata.trusted_epoch = state_.environment.GetDiskEpoch();
   state_.SaveMetadata();
   state_.is_recovering = false;

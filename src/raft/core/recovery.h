@@ -28,13 +28,13 @@ class Recovery {
 
   // Each requires a reply with this object's nonce; the second also one of the current term.
   void HandleRecoveryReply(NodeId sender, const Message& reply);
-  void HandleLeaderConfirmation(const Message& reply);
+  void HandleLeaderConfirmation(NodeId leader, const Message& reply);
 
  private:
   bool IsTrusted() const;
   std::vector<NodeId> ListRequiredPeers() const;
   void SendQueries();
-  void Finish(uint64_t abstention_term, LogPosition vote_floor);
+  void Finish(uint64_t abstention_term, const KnownPosition& vote_floor);
 
   ReplicaState& state_;
   const uint64_t nonce_;
@@ -43,8 +43,7 @@ class Recovery {
   TimePoint first_reply_time_;
   std::vector<NodeId> responders_;
   uint64_t max_term_ = 0;
-  LogPosition max_position_;
-  std::vector<NodeId> newest_voters_;  // From the reply with `max_position_`.
+  KnownPosition newest_report_;
 };
 
 }  // namespace ridgeway::raft

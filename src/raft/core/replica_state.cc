@@ -19,7 +19,8 @@ ReplicaState::ReplicaState(NodeId self, GroupId group, const Options& options,
       vote(persistent.hard_state.vote),
       commit_index(persistent.base.index),
       log(persistent.base, persistent.metadata.membership),
-      metadata(persistent.metadata) {
+      metadata(persistent.metadata),
+      last_contact(metadata.creator) {
   for (const LogEntry& entry : persistent.entries) log.Append(ViewEntry(entry), 0);
   log.MarkDurable(0);
   AdvanceCommitIndex(std::min(persistent.hard_state.commit_index, log.GetLastIndex()));
@@ -32,7 +33,7 @@ ReplicaState::ReplicaState(NodeId self, GroupId group, const Options& options,
 
 bool ReplicaState::CanCampaign() const {
   return !is_recovering && conditions.can_lead && !conditions.is_disk_stalled && IsVoter() &&
-         log.GetLast() >= metadata.vote_floor;
+         log.GetLast() >= metadata.vote_floor.position;
 }
 
 MembershipRecord ReplicaState::GetCommittedMembership() const {
@@ -41,12 +42,11 @@ MembershipRecord ReplicaState::GetCommittedMembership() const {
   return record;
 }
 
-std::vector<NodeId> ReplicaState::ListPossibleVoters() const {
-  std::vector<NodeId> voters = GetVoters();
-  for (const NodeId voter : log.GetMembershipAt(commit_index).membership.voters) {
-    InsertNode(voters, voter);
-  }
-  return voters;
+KnownPosition ReplicaState::GetNewestKnownPosition() const {
+  KnownPosition newest{log.GetLast(), GetVoters()};
+  newest.Merge({log.GetLast(), log.GetMembershipAt(commit_index).membership.voters});
+  newest.Merge(metadata.vote_floor);
+  return newest;
 }
 
 void ReplicaState::Send(NodeId peer, Message message) {

@@ -47,8 +47,9 @@ class ReplicaState {
   // The membership at the commit index, with the newest position at which it is known to hold.
   MembershipRecord GetCommittedMembership() const;
 
-  // The voters of the latest and of the committed membership.
-  std::vector<NodeId> ListPossibleVoters() const;
+  // The last position with the voters of the latest and of the committed membership, or the vote
+  // floor while the log is behind it.
+  KnownPosition GetNewestKnownPosition() const;
 
   // Each fills in the group and the term. The second waits until the hard state and the metadata
   // are durable, and drops the message if too many wait.
@@ -82,7 +83,7 @@ class ReplicaState {
   Conditions conditions;
 
   bool is_recovering = true;
-  NodeId last_contact = kNoNode;  // The last leader or candidate that addressed this replica.
+  NodeId last_contact;  // The last leader or candidate that addressed this replica.
   uint64_t election_count = 0;
   uint64_t read_round_count = 0;
 

@@ -51,7 +51,7 @@ void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters) 
   RIDGEWAY_CHECK(ContainsNode(voters, host_.node) && !ContainsNode(voters, kNoNode));
   if (tombstones_.contains(id)) return;
   HostedReplica* replica = FindReplica(id);
-  (replica == nullptr ? CreateReplica(id) : *replica).UpdateConsensus().Bootstrap(voters);
+  (replica == nullptr ? CreateReplica(id, kNoNode) : *replica).UpdateConsensus().Bootstrap(voters);
 }
 
 void ReplicaDirectory::HandleMessage(NodeId sender, const DiskStamp& stamp,
@@ -66,13 +66,13 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskStamp& stamp,
   if (replica == nullptr) {
     if (!ShouldCreateReplica(message)) return;
     RIDGEWAY_COVER("raft.replica_created_by_peer");
-    replica = &CreateReplica(message.group);
+    replica = &CreateReplica(message.group, sender);
   }
   if (message.type == MessageType::kRemoval) return HandleRemoval(*replica, message);
   replica->HandleMessage(sender, message);
 }
 
-HostedReplica& ReplicaDirectory::CreateReplica(GroupId id) {
+HostedReplica& ReplicaDirectory::CreateReplica(GroupId id, NodeId creator) {
   PersistentState persistent{.metadata = {.trusted_epoch = host_.witness.GetFirstEpoch()}};
   if (auto tombstone = tombstones_.extract(id)) {
     RIDGEWAY_COVER("raft.replica_added_again");
@@ -83,6 +83,7 @@ HostedReplica& ReplicaDirectory::CreateReplica(GroupId id) {
     host_.log->Reset(id, 0, 0);
     host_.log->SetHardState(id, persistent.hard_state);
   }
+  persistent.metadata.creator = creator;
   host_.log->SetGroupMetadata(id, EncodeGroupMetadata(persistent.metadata));
   return replicas_.try_emplace(id, host_, id, persistent).first->second;
 }
@@ -104,20 +105,18 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp
                 .flags = GetFlagIf(host_.witness.HasRolledBack(sender, stamp), kRollbackSeen),
                 .group = query.group,
                 .nonce = query.nonce};
-  std::vector<NodeId> voters;
+  KnownPosition newest;
   if (const HostedReplica* replica = FindReplica(query.group)) {
-    const ReplicaState& state = replica->GetState();
-    reply.term = state.term;
-    reply.position = state.log.GetLast();
-    voters = state.ListPossibleVoters();
+    reply.term = replica->GetTerm();
+    newest = replica->GetState().GetNewestKnownPosition();
   } else if (const auto tombstone = tombstones_.find(query.group); tombstone != tombstones_.end()) {
-    const MembershipRecord& removal = tombstone->second.metadata.membership;
-    reply.term = std::max(tombstone->second.hard_state.term, removal.position.term);
-    reply.position = removal.position;
-    voters = removal.membership.voters;
+    reply.term = tombstone->second.hard_state.term;
+    newest = tombstone->second.metadata.vote_floor;
   }
+  reply.term = std::max(reply.term, newest.position.term);
+  reply.position = newest.position;
   std::string payload;
-  AppendNodes(voters, payload);
+  AppendNodes(newest.voters, payload);
   reply.payload = payload;
   host_.outbox.Add(sender, reply);
 }
@@ -151,7 +150,7 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;
   // If the node is added again, its empty log must not elect a candidate from before the removal.
-  metadata.vote_floor = std::max(metadata.vote_floor, record.position);
+  metadata.vote_floor.Merge({record.position, record.membership.voters});
   metadata.membership = std::move(record);
   host_.log->SetGroupMetadata(id, EncodeGroupMetadata(metadata));
   host_.log->Reset(id, 0, 0);

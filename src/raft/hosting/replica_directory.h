@@ -30,7 +30,7 @@ class ReplicaDirectory {
   void HandleMessage(NodeId sender, const DiskStamp& stamp, const Message& message);
 
  private:
-  HostedReplica& CreateReplica(GroupId id);
+  HostedReplica& CreateReplica(GroupId id, NodeId creator);
   bool ShouldCreateReplica(const Message& message) const;
   void AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp, const Message& query);
   void NotifyIfRemoved(NodeId sender, GroupId id);

@@ -204,6 +204,27 @@ TEST_F(HostTest, WitnessedRollbackDoesNotVoteEvenAfterASecondRestart) {
   ExpectNoProgressUntilFirstNodeReturns();
 }
 
+// The old disk names nodes 2 and 3 as the other voters. They were removed since, and their new
+// replicas are empty, so only their tombstones lead to the current voters.
+TEST_F(HostTest, RestoredCopyFindsTheCurrentVotersThroughReplicasThatWereAddedAgain) {
+  const simulation::DiskImage old_disk = GetDisk(1).CopyImage();
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {4}));
+  RunFor(100ms);
+  // Without their replies, the leader never sends the learners its log.
+  for (const NodeId node : {2, 3}) {
+    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(node), cluster.GetAddress(4));
+  }
+  ASSERT_FALSE(cluster.ChangeVoters(kGroup, {2, 3, 4}, 200ms));
+  ASSERT_NE(cluster.FindGroup(2, kGroup), nullptr);
+  ASSERT_NE(cluster.FindGroup(3, kGroup), nullptr);
+  Isolate(4);
+  cluster.GetMachine(1).Kill();
+  GetDisk(1).RestoreCopy(old_disk);
+  StartNode(1);
+  RunFor(2s);
+  EXPECT_TRUE(cluster.GetStatus(1, kGroup).is_recovering);
+}
+
 TEST_F(HostTest, ClusterRestoredFromCopiesResumesOnceAllVotersAnswer) {
   for (const NodeId node : {1, 2, 3}) {
     cluster.GetMachine(node).Kill();
