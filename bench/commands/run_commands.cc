@@ -1,0 +1,233 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <random>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "bench/commands/commands.h"
+#include "bench/replay/replay.h"
+#include "bench/report/report.h"
+#include "bench/run/files.h"
+#include "bench/run/loader.h"
+#include "bench/run/runner.h"
+#include "bench/workloads/plans.h"
+#include "bench/workloads/workloads.h"
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr uint64_t kMaxClientCount = 10'000'000;
+constexpr double kMaxRate = 1e9;
+
+struct RunArguments {
+  RunOptions options;
+  Placement placement;
+  std::string output_path;
+};
+
+struct ReplayArguments {
+  std::string trace_path;
+  double speed = 1;
+  double round_trip_ms = 0;
+  Placement placement;
+};
+
+struct MergeArguments {
+  std::vector<std::string> result_paths;
+};
+
+Status PrintReport(const Session& session, const RunResult& result) {
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJsonReport(result), FormatTextReport(result)));
+  return CheckRunResult(result);
+}
+
+Status CheckGeneratorIndex(Session& session, const RunArguments& arguments) {
+  if (arguments.placement.generator_index < arguments.options.generator_count) return Status();
+  return session.ReportUsageError("--generator-index must be below --generator-count");
+}
+
+Status CheckRunArguments(Session& session, const RunArguments& arguments) {
+  const RunOptions& options = arguments.options;
+  if (options.generator_count > 1 && !arguments.placement.start_time_s) {
+    return session.ReportUsageError("--generator-count above 1 requires --start-time");
+  }
+  if (options.generator_count > options.client_count) {
+    return session.ReportUsageError("--generator-count must not exceed --clients");
+  }
+  if (options.workload != "blip" && options.variant != RunOptions().variant) {
+    return session.ReportUsageError("--variant applies only to the blip workload");
+  }
+  return CheckGeneratorIndex(session, arguments);
+}
+
+// The machines of one run have only its start time in common.
+uint64_t DrawRunKey(const Placement& placement) {
+  if (placement.start_time_s) return MixBits(FromSeconds(*placement.start_time_s).count());
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+Status Load(Session& session, const RunArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckGeneratorIndex(session, arguments));
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  const NamespaceModel model(arguments.options.seed, arguments.options.entry_count);
+  RIDGEWAY_RETURN_IF_ERROR(LoadNamespace(config, model, arguments.placement.generator_index,
+                                         arguments.options.generator_count));
+  return session.PrintResult(
+      fmt::format(R"({{"root":"{}","files":{},"directories":{}}})", model.root_path(),
+                  model.file_count(), model.directories().size()),
+      model.root_path() + '\n');
+}
+
+Status Run(Session& session, const RunArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckRunArguments(session, arguments));
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  // A bad path must not cost a whole run.
+  if (!arguments.output_path.empty())
+    RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, ""));
+  RunOptions options = arguments.options;
+  options.run_key = DrawRunKey(arguments.placement);
+  const NamespaceModel model(options.seed, options.entry_count);
+  RIDGEWAY_RETURN_IF_ERROR(
+      LoadNamespace(config, model, arguments.placement.generator_index, options.generator_count));
+  const auto create_workload = [&](Generator& generator) {
+    return CreateWorkload(generator, model);
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(result, RunGenerators(config, options, MakePlan(options),
+                                                  arguments.placement, create_workload));
+  if (!arguments.output_path.empty()) {
+    RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, EncodeRunResult(result)));
+  }
+  return PrintReport(session, result);
+}
+
+Result<Trace> LoadTrace(const std::string& path) {
+  const int descriptor = open(path == "-" ? "/dev/stdin" : path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("open", path, errno);
+  Result<Trace> trace = ReadTrace(descriptor);
+  close(descriptor);
+  if (!trace.ok()) return AddContext(QuoteText(path), trace.status());
+  return trace;
+}
+
+Status Replay(Session& session, const ReplayArguments& arguments) {
+  RIDGEWAY_ASSIGN_OR_RETURN(trace, LoadTrace(arguments.trace_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  const double duration_s =
+      std::max(static_cast<double>(trace.last_at_us) / 1e6 / arguments.speed, 1e-3);
+  if (duration_s > kMaxDurationS) {
+    return MakeArgumentError(
+        "the replay would take {:.0f} s, above the limit of {} s; at_us counts from the start of "
+        "the trace",
+        duration_s, kMaxDurationS);
+  }
+  const RunOptions options{.workload = "replay",
+                           .entry_count = 0,
+                           .client_count = trace.requests_by_client.size(),
+                           .rate = static_cast<double>(trace.request_count) / duration_s,
+                           .duration_s = duration_s,
+                           .round_trip_ms = arguments.round_trip_ms};
+  const auto create_replay = [&](Generator& generator) {
+    return CreateReplay(generator, trace, arguments.speed);
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(result, RunGenerators(config, options, MakePlan(options),
+                                                  arguments.placement, create_replay));
+  return PrintReport(session, result);
+}
+
+Status Merge(Session& session, const MergeArguments& arguments) {
+  RunResult merged;
+  for (const std::string& path : arguments.result_paths) {
+    RIDGEWAY_ASSIGN_OR_RETURN(text, ReadFile(path));
+    const Result<RunResult> result = DecodeRunResult(text);
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), result.status()));
+    if (merged.plan.phases.empty()) merged = {.options = result->options, .plan = result->plan};
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), merged.Merge(*result)));
+  }
+  if (merged.generator_indexes.size() != merged.options.generator_count) {
+    return MakeArgumentError("the run had {} generators, but the files hold {}",
+                             merged.options.generator_count, merged.generator_indexes.size());
+  }
+  return PrintReport(session, merged);
+}
+
+void AddNamespaceOptions(Command& command, RunArguments& arguments) {
+  RunOptions& options = arguments.options;
+  command
+      .AddInteger<uint64_t>("--entries", options.entry_count,
+                            "Files and directories in the namespace (default 1000000)",
+                            Presence::kOptional,
+                            {NamespaceModel::kMinEntryCount, NamespaceModel::kMaxEntryCount})
+      .AddInteger<uint64_t>("--seed", options.seed, "Seeds the namespace and traffic (default 1)")
+      .AddInteger<uint64_t>("--generator-count", options.generator_count,
+                            "Machines that share the work (default 1)", Presence::kOptional,
+                            {1, kMaxClientCount})
+      .AddInteger<uint64_t>("--generator-index", arguments.placement.generator_index,
+                            "This machine's index, from 0");
+}
+
+void AddMeasurementOptions(Command& command, Placement& placement, double& round_trip_ms) {
+  command.AddInteger<uint64_t>("--processes", placement.process_count,
+                               "Generator processes (default: from the cores and the rate)",
+                               Presence::kOptional, {1, 1024});
+  AddNumber(command, "--round-trip-ms", round_trip_ms,
+            "The round trip of a network slower than loopback; raises the SLO limits", 0, 1000);
+}
+
+void AddRunCommand(Command& root) {
+  const auto arguments = std::make_shared<RunArguments>();
+  RunOptions& options = arguments->options;
+  Command command = root.AddCommand(
+      "run", "Load the namespace if it is not there, run a workload, and check every answer",
+      arguments, Run);
+  command.AddChoice("workload", options.workload, GetWorkloadNames(), "The workload",
+                    Presence::kRequired);
+  AddNamespaceOptions(command, *arguments);
+  command.AddInteger<uint64_t>("--clients", options.client_count,
+                               "Independent clients (default 1000)", Presence::kOptional,
+                               {1, kMaxClientCount});
+  AddNumber(command, "--rate", options.rate,
+            "Operations per second; for checkpoint, creates per second (default 10000)", 1,
+            kMaxRate);
+  AddNumber(command, "--duration", options.duration_s, "Seconds (default 30)", 0.1, kMaxDurationS);
+  AddNumber(command, "--background-rate", options.background_rate,
+            "checkpoint: operations per second beside the burst (default: --rate)", 1, kMaxRate);
+  command.AddChoice("--variant", options.variant, GetBlipVariants(), "blip: what follows the cut")
+      .AddInteger<uint64_t>("--batch-size", options.batch_size,
+                            "lookup-batch: paths in a call (default 256)", Presence::kOptional,
+                            {1, 65'536})
+      .AddInteger<uint64_t>("--list-limit", options.list_limit,
+                            "list: entries to read, or 0 for all (default 100)")
+      .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
+  AddNumber(command, "--start-time", arguments->placement.start_time_s,
+            "The Unix time, in seconds, at which every machine starts", 0, 9e9);
+  AddMeasurementOptions(command, arguments->placement, options.round_trip_ms);
+}
+
+}  // namespace
+
+void AddRunCommands(Command& root) {
+  AddRunCommand(root);
+
+  const auto load_arguments = std::make_shared<RunArguments>();
+  Command load = root.AddCommand("load", "Only load the namespace", load_arguments, Load);
+  AddNamespaceOptions(load, *load_arguments);
+
+  const auto replay_arguments = std::make_shared<ReplayArguments>();
+  Command replay =
+      root.AddCommand("replay", "Send the requests of a trace", replay_arguments, Replay);
+  replay.AddText("trace", replay_arguments->trace_path,
+                 "A JSON Lines file, or - for standard input", Presence::kRequired);
+  AddNumber(replay, "--speed", replay_arguments->speed, "Divides the trace's times (default 1)",
+            1e-6, 1e12);
+  AddMeasurementOptions(replay, replay_arguments->placement, replay_arguments->round_trip_ms);
+
+  const auto merge_arguments = std::make_shared<MergeArguments>();
+  root.AddCommand("merge", "Report on the result files of several machines", merge_arguments, Merge)
+      .AddTextList("results", merge_arguments->result_paths, "A file from `run --output`",
+                   Presence::kRequired);
+}
+
+}  // namespace ridgeway::bench

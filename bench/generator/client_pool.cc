@@ -1,0 +1,106 @@
+#include "bench/generator/client_pool.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "cli/errors.h"
+#include "client/client_factory.h"
+#include "runtime/linux/resolver.h"
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr std::pair<const char*, uint64_t ClientStatistics::*> kStatistics[] = {
+    {"requests", &ClientStatistics::request_count},
+    {"attempts", &ClientStatistics::attempt_count},
+    {"timeouts", &ClientStatistics::timeout_count},
+    {"redirects", &ClientStatistics::redirect_count},
+    {"not_leader", &ClientStatistics::not_leader_count},
+    {"overloaded", &ClientStatistics::overloaded_count},
+    {"route_queries", &ClientStatistics::route_query_count}};
+
+}  // namespace
+
+class ClientPool::FilteredTransport : public ClientTransport, private ClientTransport::Handler {
+ public:
+  FilteredTransport(std::unique_ptr<ClientTransport> transport, const bool& is_connected)
+      : transport_(std::move(transport)), is_connected_(is_connected) {
+    transport_->SetHandler(this);
+  }
+
+  void Close() { transport_.reset(); }
+
+  void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
+
+  void Send(const Address& node, GroupId destination, std::string_view frame,
+            Delivery delivery) override {
+    if (is_connected_ && transport_) transport_->Send(node, destination, frame, delivery);
+  }
+
+ private:
+  void OnFrame(const Address& node, std::string_view frame) override {
+    if (is_connected_) handler_->OnFrame(node, frame);
+  }
+  void OnUnreachable(const Address& node) override {
+    if (is_connected_) handler_->OnUnreachable(node);
+  }
+  void OnAuthenticationFailure(const Status& error) override {
+    handler_->OnAuthenticationFailure(error);
+  }
+
+  std::unique_ptr<ClientTransport> transport_;
+  const bool& is_connected_;
+  ClientTransport::Handler* handler_ = nullptr;
+};
+
+ClientPool::ClientPool(LinuxEventLoop& loop, ClientConfig config)
+    : loop_(loop), config_(std::move(config)) {}
+
+ClientPool::~ClientPool() = default;
+
+Result<std::unique_ptr<ClientPool>> ClientPool::Create(LinuxEventLoop& loop,
+                                                       const ClientConfig& config, size_t count) {
+  std::unique_ptr<ClientPool> pool(new ClientPool(loop, config));
+  for (const std::string& seed : config.seeds) {
+    const Result<std::vector<Address>> addresses = ResolveAddress(seed);
+    if (addresses.ok()) pool->seeds_.push_back(addresses->front());
+  }
+  if (pool->seeds_.empty()) return MakeArgumentError("no seed address can be resolved");
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  pool->network_options_ = {credentials, config.force_tcp, config.tickets_per_handshake};
+  RIDGEWAY_RETURN_IF_ERROR(pool->AddClients(count));
+  return pool;
+}
+
+Status ClientPool::AddClients(size_t count) {
+  RIDGEWAY_ASSIGN_OR_RETURN(network, ClientNetwork::Create(loop_, network_options_));
+  networks_.push_back(std::move(network));
+  for (size_t index = 0; index < count; ++index) {
+    auto transport =
+        std::make_unique<FilteredTransport>(networks_.back()->CreateTransport(), is_connected_);
+    transports_.push_back(transport.get());
+    clients_.push_back(CreateAsyncClient(loop_, std::move(transport), seeds_, config_));
+  }
+  return Status();
+}
+
+Status ClientPool::Restart() {
+  const size_t count = clients_.size();
+  for (FilteredTransport* transport : std::exchange(transports_, {})) transport->Close();
+  for (auto& client : std::exchange(clients_, {})) replaced_clients_.push_back(std::move(client));
+  network_options_.tickets_per_handshake = 1;
+  return AddClients(count);
+}
+
+Counters ClientPool::TakeStatistics() {
+  Counters increases;
+  for (const auto& [name, member] : kStatistics) {
+    uint64_t sum = 0;
+    for (const auto& client : clients_) sum += client->GetStatistics().*member;
+    for (const auto& client : replaced_clients_) sum += client->GetStatistics().*member;
+    increases[name] = sum - std::exchange(taken_statistics_[name], sum);
+  }
+  return increases;
+}
+
+}  // namespace ridgeway::bench

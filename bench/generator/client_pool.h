@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "bench/measure/measurements.h"
+#include "ridgeway/async_client.h"
+#include "runtime/linux/client_network.h"
+
+namespace ridgeway::bench {
+
+// The independent clients of one generator process. Each is a complete AsyncClient with its own
+// transport; beneath it, a filter can drop its frames to imitate a network outage.
+class ClientPool {
+ public:
+  static Result<std::unique_ptr<ClientPool>> Create(LinuxEventLoop& loop,
+                                                    const ClientConfig& config, size_t count);
+  ~ClientPool();
+
+  size_t size() const { return clients_.size(); }
+  AsyncClient& GetClient(size_t index) { return *clients_[index]; }
+
+  // While disconnected, every frame from and to every client is lost.
+  void SetConnected(bool is_connected) { is_connected_ = is_connected; }
+
+  // Replaces each client with a new one that has no route, no ticket and its own TLS handshake to
+  // make. The old clients lose their sockets, and their pending operations time out.
+  Status Restart();
+
+  // The sums of ClientStatistics since the previous call.
+  Counters TakeStatistics();
+
+ private:
+  class FilteredTransport;
+
+  ClientPool(LinuxEventLoop& loop, ClientConfig config);
+
+  Status AddClients(size_t count);
+
+  LinuxEventLoop& loop_;
+  ClientConfig config_;
+  std::vector<Address> seeds_;
+  ClientNetworkOptions network_options_;
+  bool is_connected_ = true;
+  std::vector<std::unique_ptr<ClientNetwork>> networks_;
+  std::vector<FilteredTransport*> transports_;  // Owned by clients_.
+  std::vector<std::unique_ptr<AsyncClient>> clients_;
+  std::vector<std::unique_ptr<AsyncClient>> replaced_clients_;
+  Counters taken_statistics_;
+};
+
+}  // namespace ridgeway::bench

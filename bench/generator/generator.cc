@@ -1,0 +1,191 @@
+#include "bench/generator/generator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/path.h"
+#include "bench/measure/cpu_time.h"
+#include "cli/errors.h"
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr Duration kMaxLoopWait = 50ms;
+
+// Replies are polled at least this often, even while arrivals are overdue.
+constexpr int kMaxArrivalsPerIteration = 64;
+
+constexpr uint64_t kConnectConcurrency = 128;
+
+struct ScanReader {
+  std::unique_ptr<AsyncScan> scan;
+  std::function<void(const EntryPage&)> on_page;
+  std::function<void(ErrorCode)> done;
+};
+
+void ReadNextPage(const std::shared_ptr<ScanReader>& reader) {
+  reader->scan->ReadPage([reader](Result<EntryPage> page) {
+    if (!page.ok() || page->empty()) return reader->done(page.code());
+    reader->on_page(*page);
+    ReadNextPage(reader);
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Generator>> Generator::Create(const ClientConfig& config,
+                                                     const RunOptions& options, const Plan& plan,
+                                                     IndexRange client_range) {
+  RIDGEWAY_ASSIGN_OR_RETURN(loop, LinuxEventLoop::Create());
+  RIDGEWAY_ASSIGN_OR_RETURN(clients, ClientPool::Create(*loop, config, client_range.size()));
+  return std::unique_ptr<Generator>(new Generator(std::move(loop), std::move(clients),
+                                                  config.timeout, options, plan, client_range));
+}
+
+Generator::Generator(std::unique_ptr<LinuxEventLoop> loop, std::unique_ptr<ClientPool> clients,
+                     Duration timeout, RunOptions options, Plan plan, IndexRange client_range)
+    : loop_(std::move(loop)),
+      clients_(std::move(clients)),
+      timeout_(timeout),
+      options_(std::move(options)),
+      plan_(std::move(plan)),
+      client_range_(client_range),
+      random_(DeriveKey(options_.seed, client_range.begin)),
+      schedule_(random_()) {
+  measurements_.windows.resize((plan_.duration() - 1ns) / kWindowLength + 1);
+  measurements_.phases.resize(plan_.phases.size());
+  measurements_.client_counters_by_phase.resize(plan_.phases.size());
+}
+
+double Generator::GetRateShare(double rate) const {
+  return rate * static_cast<double>(client_range_.size()) /
+         static_cast<double>(options_.client_count);
+}
+
+uint64_t Generator::GetCountShare(uint64_t count) const {
+  return IndexRange{0, count}.Scale(client_range_, options_.client_count).size();
+}
+
+bool Generator::BeginRequest(const Request& request, uint64_t count) {
+  if (pending_count_ >= kMaxPendingCount || arrival_time_ - request.scheduled_time > timeout_) {
+    RecordFailure(request, "not_sent", count);
+    return false;
+  }
+  pending_count_ += count;
+  return true;
+}
+
+bool Generator::EndRequest(const Request& request, ErrorCode code) {
+  --pending_count_;
+  if (IsFailure(code)) {
+    RecordFailure(request, GetErrorName(code), 1);
+    return false;
+  }
+  const Duration now = Now();
+  RecordLatency(request, now - request.scheduled_time, 1, false);
+  Goodput& goodput = measurements_.goodput[static_cast<size_t>(request.traffic_class)];
+  const size_t bin = now / kGoodputBinLength;
+  if (bin >= goodput.size()) goodput.resize(bin + 1);
+  ++goodput[bin];
+  ++answered_count_;
+  measurements_.last_completion_ns = now.count();
+  return true;
+}
+
+void Generator::RecordFailure(const Request& request, std::string_view cause, uint64_t count) {
+  RecordLatency(request, Now() - request.scheduled_time, count, true);
+  measurements_.failures_by_error[std::string(cause)] += count;
+}
+
+void Generator::RecordLatency(const Request& request, Duration latency, uint64_t count,
+                              bool has_failed) {
+  if (request.kind != RequestKind::kList) {
+    measurements_.longest_stall_ns = std::max(measurements_.longest_stall_ns, latency.count());
+  }
+  // A request that follows from an earlier one can be scheduled after the plan's end.
+  const Duration time = std::min(request.scheduled_time, plan_.duration() - 1ns);
+  size_t phase = 0;
+  while (time >= plan_.phases[phase].period.end) ++phase;
+  for (Interval* interval :
+       {&measurements_.windows[time / kWindowLength], &measurements_.phases[phase]}) {
+    Series& series = interval->GetSeries(request.traffic_class, request.kind);
+    series.latency.Record(has_failed ? std::max(latency, kFailureLatency) : latency, count);
+    if (has_failed) series.failed_count += count;
+  }
+}
+
+void Generator::ReportViolation(std::string_view operation, std::string_view path,
+                                const Violation& violation) {
+  if (!violation) return;
+  measurements_.AddWrongAnswer(fmt::format("{} {}: {}", operation, QuoteText(path), *violation));
+}
+
+void Generator::ReadScan(std::unique_ptr<AsyncScan> scan,
+                         std::function<void(const EntryPage&)> on_page,
+                         std::function<void(ErrorCode)> done) {
+  ReadNextPage(std::make_shared<ScanReader>(
+      ScanReader{std::move(scan), std::move(on_page), std::move(done)}));
+}
+
+void Generator::RunTasks(uint64_t count, uint64_t concurrency,
+                         const std::function<void(uint64_t)>& start) {
+  for (uint64_t index = 0; index < count || pending_count_ > 0;) {
+    while (index < count && pending_count_ < concurrency) {
+      BeginTask();
+      start(index++);
+    }
+    if (pending_count_ > 0) loop_->RunOnce(kMaxLoopWait);
+  }
+}
+
+Status Generator::ConnectClients(std::string_view path) {
+  Status first_error;
+  RunTasks(clients_->size(), kConnectConcurrency, [&](uint64_t index) {
+    if (!first_error.ok()) return EndTask();
+    clients_->GetClient(index).Lookup(path, {}, [&](const Result<Entry>& result) {
+      if (first_error.ok() && IsFailure(result.code())) first_error = result.status();
+      EndTask();
+    });
+  });
+  return AddContext("cannot connect the clients", first_error);
+}
+
+void Generator::Idle(Duration duration) {
+  loop_->RunUntil([] { return false; }, duration);
+}
+
+void Generator::Run(TimePoint start_time, std::atomic<uint64_t>& progress) {
+  start_time_ = start_time;
+  const size_t last_phase = plan_.phases.size() - 1;
+  for (size_t phase = 0; phase < last_phase; ++phase) {
+    schedule_.AddEvent(plan_.phases[phase].period.end,
+                       [this, phase](Duration) { RecordClientStatistics(phase); });
+  }
+  schedule_.AddEvent(plan_.duration(), [](Duration) {});
+  clients_->TakeStatistics();
+  if (Now() < 0s) Idle(-Now());
+  const double initial_cpu_seconds = GetThreadCpuSeconds();
+  for (RunDueArrivals(); !schedule_.IsEmpty() || pending_count_ > 0; RunDueArrivals()) {
+    const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
+    loop_->RunOnce(std::clamp<Duration>(wait, 0s, kMaxLoopWait));
+    progress.store(answered_count_, std::memory_order_relaxed);
+  }
+  measurements_.cpu_seconds_by_process = {GetThreadCpuSeconds() - initial_cpu_seconds};
+  RecordClientStatistics(last_phase);
+}
+
+void Generator::RunDueArrivals() {
+  for (int count = 0; count < kMaxArrivalsPerIteration && !schedule_.IsEmpty(); ++count) {
+    arrival_time_ = Now();
+    if (arrival_time_ < schedule_.GetNextTime()) return;
+    measurements_.lateness.Record(arrival_time_ - schedule_.GetNextTime());
+    schedule_.RunNext();
+  }
+}
+
+void Generator::RecordClientStatistics(size_t phase) {
+  measurements_.client_counters_by_phase[phase] = clients_->TakeStatistics();
+}
+
+}  // namespace ridgeway::bench

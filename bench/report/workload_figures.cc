@@ -1,0 +1,134 @@
+#include <algorithm>
+
+#include "bench/measure/analysis.h"
+#include "bench/report/report_json.h"
+#include "bench/workloads/plans.h"
+
+namespace ridgeway::bench {
+namespace {
+
+Json DescribeTime(std::optional<Duration> time) {
+  return time ? Json(RoundFigure(ToSeconds(*time))) : Json();
+}
+
+const Series& GetLookups(const RunResult& result, size_t phase, TrafficClass traffic_class) {
+  return result.measurements.phases[phase].series[static_cast<size_t>(traffic_class)].front();
+}
+
+// The background lookups' p99 in each later phase, relative to the first, quiet phase.
+void AddIsolationFigures(const RunResult& result, Json& figures) {
+  const auto get_p99_s = [&](size_t phase) {
+    return ToSeconds(
+        GetLookups(result, phase, TrafficClass::kBackground).latency.GetPercentile(0.99));
+  };
+  for (size_t phase = 1; phase < result.plan.phases.size(); ++phase) {
+    figures["background_p99_ratio_in_" + result.plan.phases[phase].name] =
+        MakeRatio(get_p99_s(phase), get_p99_s(0));
+  }
+}
+
+void AddCheckpointTimings(const Measurements& measurements, Json& figures) {
+  for (const auto& [name, histogram] : measurements.timings) {
+    figures[name + "_ms"] = RoundFigure(ToMilliseconds(histogram.maximum()));
+  }
+  const auto listings = measurements.timings.find("checkpoint_list");
+  if (listings == measurements.timings.end()) return;
+  double total_s = 0;
+  for (const auto& [value_ns, count] : listings->second.GetBuckets()) {
+    total_s += ToSeconds(Duration(value_ns)) * static_cast<double>(count);
+  }
+  const uint64_t file_count = GetCounter(measurements.counters, "checkpoint_files");
+  figures["checkpoint_files"] = file_count;
+  figures["checkpoint_list_entries_per_s"] = MakeRatio(static_cast<double>(file_count), total_s);
+}
+
+void AddCheckpointFigures(const RunResult& result, Json& figures) {
+  const Goodput creates =
+      result.measurements.SumGoodput({TrafficClass::kCheckpoint, TrafficClass::kCheckpointStart});
+  const Period burst = result.plan.rated_period;
+  figures["time_to_rate_s"] =
+      DescribeTime(FindTimeToRate(creates, GetOfferedRate(result), burst.begin, burst.end));
+  AddIsolationFigures(result, figures);
+}
+
+void AddOscillationFigures(const RunResult& result, Json& figures) {
+  if (result.cluster.intervals.empty()) return;
+  const Period steady = result.plan.phases[kOscillateSteadyPhase].period;
+  const Counters swapping = SumClusterIntervals(result.cluster, {0s, steady.begin}).counters;
+  figures["migrations_while_swapping"] = GetCounter(swapping, "migrations");
+  figures["partition_returns"] = GetCounter(swapping, "partition_returns");
+  figures["write_hold_percent"] = MakeRatio(
+      static_cast<double>(GetCounter(swapping, "write_pause_us")) / 1e4, ToSeconds(steady.begin));
+  double last_move_s = 0;
+  for (const ClusterInterval& interval : result.cluster.intervals) {
+    if (GetCounter(interval.counters, "migrations") == 0) continue;
+    last_move_s = std::max(last_move_s, interval.end_s - ToSeconds(steady.begin));
+  }
+  figures["steady_last_move_s"] = RoundFigure(last_move_s);
+  const ClusterInterval second_half =
+      SumClusterIntervals(result.cluster, {steady.begin + steady.length() / 2, Duration::max()});
+  double max_seconds = 0;
+  double total_seconds = 0;
+  for (const auto& [node, seconds] : second_half.cpu_seconds_by_node) {
+    max_seconds = std::max(max_seconds, seconds);
+    total_seconds += seconds;
+  }
+  figures["steady_busiest_node_ratio"] = MakeRatio(
+      max_seconds * static_cast<double>(second_half.cpu_seconds_by_node.size()), total_seconds);
+}
+
+void AddBlipFigures(const RunResult& result, Json& figures) {
+  const Period cut = result.plan.phases[kBlipCutPhase].period;
+  const Period after_cut = result.plan.phases[kBlipReturnPhase].period;
+  const Goodput goodput = result.measurements.SumGoodput();
+  figures["variant"] = result.options.variant;
+  figures["cut_s"] = ToSeconds(cut.length());
+  figures["recovery_s"] = DescribeTime(
+      FindTimeToRate(goodput, GetOfferedRate(result), cut.end, result.plan.duration()));
+  // Attempts during the cut never reach the cluster. Its requests may still wait for their answer.
+  const auto& counters = result.measurements.client_counters_by_phase;
+  const uint64_t attempt_count = GetCounter(counters[kBlipReturnPhase], "attempts");
+  figures["attempts_per_answer_after_cut"] = MakeRatio(
+      static_cast<double>(attempt_count),
+      ComputeRate(goodput, after_cut.begin, after_cut.end) * ToSeconds(after_cut.length()));
+  if (result.options.variant == "restart") {
+    const Series first_lookups =
+        result.measurements.SumWindows().GetSeries(TrafficClass::kForeground, RequestKind::kLookup);
+    const Goodput first_answers = result.measurements.SumGoodput({TrafficClass::kForeground});
+    figures["all_clients_served_s"] =
+        first_lookups.failed_count == 0
+            ? DescribeTime(std::ssize(first_answers) * kGoodputBinLength - cut.end)
+            : Json();
+  } else if (result.options.variant == "overload") {
+    figures["overload_offered_rate"] = GetOfferedRate(result) * kBlipOverloadFactor;
+    figures["overload_goodput"] = RoundFigure(ComputeRate(goodput, after_cut.begin, after_cut.end));
+  }
+  uint64_t peak_resident_bytes = 0;
+  for (const ClusterInterval& interval : result.cluster.intervals) {
+    peak_resident_bytes = std::max(peak_resident_bytes, interval.resident_bytes);
+  }
+  figures["peak_resident_bytes"] = peak_resident_bytes;
+}
+
+}  // namespace
+
+Json BuildWorkloadFigures(const RunResult& result) {
+  const RunOptions& options = result.options;
+  const size_t phase_count = result.plan.phases.size();
+  Json figures = Json::object();
+  AddCheckpointTimings(result.measurements, figures);
+  if (options.workload == "checkpoint") AddCheckpointFigures(result, figures);
+  if (options.workload == "release") AddIsolationFigures(result, figures);
+  if (options.workload == "oscillate" && phase_count > kOscillateSteadyPhase)
+    AddOscillationFigures(result, figures);
+  if (options.workload == "blip" && phase_count > kBlipReturnPhase) AddBlipFigures(result, figures);
+  if (options.workload == "lookup-batch") figures["paths_per_batch"] = options.batch_size;
+  if (options.workload == "list") {
+    figures["listed_entries_per_s"] =
+        MakeRatio(static_cast<double>(GetCounter(result.measurements.counters, "listed_entries")),
+                  ToSeconds(result.plan.duration()));
+  }
+  return figures;
+}
+
+}  // namespace ridgeway::bench

@@ -1,0 +1,127 @@
+#include "bench/run/cluster_monitor.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <utility>
+
+#include "base/address.h"
+#include "bench/measure/cpu_time.h"
+#include "client/control.h"
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+constexpr double kReturnWindowS = 60;
+
+struct ProcessUsage {
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
+  const Result<Address> address = Address::Parse(node.address());
+  const auto pid = static_cast<pid_t>(node.process().pid());
+  clockid_t clock{};
+  if (!address.ok() || !address->IsLoopback() || pid == 0 ||
+      clock_getcpuclockid(pid, &clock) != 0) {
+    return std::nullopt;
+  }
+  const std::optional<double> cpu_seconds = ReadClockSeconds(clock);
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream memory_file(fmt::format("/proc/{}/statm", pid));
+  if (!cpu_seconds || !(memory_file >> total_page_count >> resident_page_count)) {
+    return std::nullopt;
+  }
+  return ProcessUsage{*cpu_seconds, resident_page_count * sysconf(_SC_PAGESIZE)};
+}
+
+}  // namespace
+
+void ClusterMonitor::Initialize() {
+  ClusterInterval unused_interval;
+  SampleStatus(unused_interval);
+}
+
+void ClusterMonitor::Sample(double time_s) {
+  ClusterInterval interval{.begin_s = sample_time_s_.value_or(time_s), .end_s = time_s};
+  SampleNodes(interval);  // First, because the requests can take long.
+  SampleStatus(interval);
+  if (tracks_routes_) SampleRoutes(interval);
+  if (sample_time_s_ && status_.nodes_size() > 0) {
+    observation_.intervals.push_back(std::move(interval));
+  }
+  sample_time_s_ = time_s;
+}
+
+void ClusterMonitor::SampleNodes(ClusterInterval& interval) {
+  for (const pb::NodeStatus& node : status_.nodes()) {
+    if (const std::optional<ProcessUsage> usage = ReadLocalUsage(node)) {
+      interval.cpu_seconds_by_node[node.id()] =
+          usage->cpu_seconds -
+          std::exchange(cpu_seconds_by_pid_[node.process().pid()], usage->cpu_seconds);
+      interval.resident_bytes += usage->resident_bytes;
+    } else if (node.state() != pb::NODE_STATE_DOWN) {
+      observation_.is_cpu_exact = false;
+      interval.cpu_seconds_by_node[node.id()] =
+          node.load().cpu_utilization() * (interval.end_s - interval.begin_s);
+      interval.resident_bytes += node.load().resident_bytes();
+    }
+  }
+}
+
+void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
+  pb::ControlRequest request;
+  request.mutable_status();
+  const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
+  if (!reply.ok()) return;
+  status_ = reply->status();
+  const pb::ShardCounters& counters = status_.counters();
+  for (const auto& [name, value] : Counters{{"splits", counters.splits()},
+                                            {"merges", counters.merges()},
+                                            {"migrations", counters.migrations()},
+                                            {"write_pause_us", counters.total_write_pause_us()}}) {
+    // A sum is too low while a shard has no leader.
+    uint64_t& highest_value = highest_counters_[name];
+    interval.counters[name] = std::max(value, highest_value) - highest_value;
+    highest_value = std::max(value, highest_value);
+  }
+  uint64_t entry_replica_count = 0;
+  for (const pb::GroupStatus& shard : status_.shards()) {
+    entry_replica_count += shard.summary().entry_count() * shard.replicas_size();
+    if (shard.leader() == 0) continue;
+    const uint32_t previous_leader = std::exchange(leaders_by_shard_[shard.id()], shard.leader());
+    if (previous_leader != 0 && previous_leader != shard.leader()) {
+      ++interval.counters["leader_changes"];
+    }
+  }
+  if (status_.serving()) observation_.entry_replica_count = entry_replica_count;
+  observation_.node_count = status_.nodes_size();
+  observation_.shard_count = status_.shards_size();
+  observation_.max_write_pause_ms = static_cast<double>(counters.max_write_pause_us()) / 1e3;
+}
+
+void ClusterMonitor::SampleRoutes(ClusterInterval& interval) {
+  pb::ControlRequest request;
+  request.mutable_list_routes();
+  const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
+  if (!reply.ok()) return;
+  for (const pb::Route& route : reply->routes().table_routes()) {
+    PartitionHistory& history =
+        partitions_[{route.directory_id(), route.first_hash(), route.last_hash()}];
+    if (history.shard == route.shard()) continue;
+    const auto departure = history.departure_times_s_by_shard.find(route.shard());
+    if (departure != history.departure_times_s_by_shard.end() &&
+        interval.end_s - departure->second < kReturnWindowS) {
+      ++interval.counters["partition_returns"];
+    }
+    history.departure_times_s_by_shard[std::exchange(history.shard, route.shard())] =
+        interval.end_s;
+  }
+}
+
+}  // namespace ridgeway::bench

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "bench/measure/run_result.h"
+#include "protocol/control.pb.h"
+#include "ridgeway/client.h"
+
+namespace ridgeway::bench {
+
+// Samples the cluster during a run: its counters and leaders from `status`, and the CPU time and
+// memory of its nodes. Needs the admin role; without it, the observation stays empty.
+class ClusterMonitor {
+ public:
+  // With `tracks_routes`, each sample also reads the route table to count "partition_returns":
+  // partitions that come back to a shard within 60 s of leaving it.
+  ClusterMonitor(Client& client, bool tracks_routes)
+      : client_(client), tracks_routes_(tracks_routes) {}
+
+  // Learns the nodes. Call it once, before the run.
+  void Initialize();
+
+  // `time_s` is the offset from the start of the run. May block for a second or two.
+  void Sample(double time_s);
+
+  const ClusterObservation& observation() const { return observation_; }
+
+ private:
+  // A directory id and a hash range.
+  using PartitionKey = std::tuple<uint64_t, uint32_t, uint32_t>;
+
+  struct PartitionHistory {
+    uint32_t shard = 0;
+    std::map<uint32_t, double> departure_times_s_by_shard;
+  };
+
+  void SampleNodes(ClusterInterval& interval);
+  void SampleStatus(ClusterInterval& interval);
+  void SampleRoutes(ClusterInterval& interval);
+
+  Client& client_;
+  bool tracks_routes_;
+  std::optional<double> sample_time_s_;
+  pb::StatusReply status_;
+  Counters highest_counters_;
+  std::map<uint32_t, uint32_t> leaders_by_shard_;
+  std::map<uint32_t, double> cpu_seconds_by_pid_;
+  std::map<PartitionKey, PartitionHistory> partitions_;
+  ClusterObservation observation_;
+};
+
+}  // namespace ridgeway::bench

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ridgeway/status.h"
+
+namespace ridgeway::bench {
+
+// Describes errno after the failure of the system call `call_name`.
+Status MakeSystemError(std::string_view call_name);
+
+Result<std::string> ReadFile(const std::string& path);
+
+// Writes in place, so `path` may be a pipe or a descriptor's link in /proc.
+Status WriteFile(const std::string& path, std::string_view contents);
+
+}  // namespace ridgeway::bench

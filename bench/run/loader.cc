@@ -1,0 +1,234 @@
+#include "bench/run/loader.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "bench/generator/generator.h"
+#include "bench/run/placement.h"
+#include "bench/run/progress.h"
+#include "cli/errors.h"
+#include "ridgeway/client.h"
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr uint64_t kChunkFileCount = 16'384;
+constexpr uint64_t kMkdirConcurrency = 512;
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kOtherMachineTimeout = 10min;
+constexpr const char* kDirectoriesMarker = "directories";
+constexpr const char* kCompleteMarker = "complete";
+
+using Markers = absl::flat_hash_set<std::string>;
+
+// An existing name was created by an earlier attempt or an earlier load.
+bool IsCreated(ErrorCode code) { return code == ErrorCode::kOk || code == ErrorCode::kExists; }
+
+bool ShouldRetry(ErrorCode code, int attempt) {
+  return attempt < kMaxAttemptCount && (code == ErrorCode::kUnavailable || IsInDoubt(code));
+}
+
+std::string GetChunkMarker(uint64_t chunk) { return fmt::format("files-{}", chunk); }
+
+// Creates the files whose paths `make_file` returns for `indexes`.
+template <typename MakeFile>
+Status CreateFiles(Client& client, IndexRange indexes, const MakeFile& make_file) {
+  std::vector<uint64_t> remaining(indexes.size());
+  for (uint64_t& index : remaining) index = indexes.begin++;
+  for (int attempt = 1; !remaining.empty(); ++attempt) {
+    std::vector<NewFile> files(remaining.size());
+    std::ranges::transform(remaining, files.begin(), make_file);
+    const std::vector<Result<Entry>> results = client.CreateMany(std::move(files));
+    std::vector<uint64_t> failed;
+    for (size_t offset = 0; offset < remaining.size(); ++offset) {
+      if (IsCreated(results[offset].code())) continue;
+      if (!ShouldRetry(results[offset].code(), attempt)) {
+        return AddContext("create " + QuoteText(make_file(remaining[offset]).path),
+                          results[offset].status());
+      }
+      failed.push_back(remaining[offset]);
+    }
+    remaining = std::move(failed);
+  }
+  return Status();
+}
+
+class Loader {
+ public:
+  Loader(const ClientConfig& config, const NamespaceModel& model, Client& client)
+      : config_(config),
+        model_(model),
+        client_(client),
+        marker_directory_(model.root_path() + "/.load"),
+        chunk_count_((model.file_count() + kChunkFileCount - 1) / kChunkFileCount) {}
+
+  Status Load(uint64_t generator_index, uint64_t generator_count) {
+    const Result<Entry> complete = client_.Lookup(JoinPath(marker_directory_, kCompleteMarker));
+    if (complete.code() != ErrorCode::kNotFound) return complete.status();
+    PrintMessage(fmt::format("Loading {} files in {} directories below {}", model_.file_count(),
+                             model_.directories().size(), model_.root_path()));
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    RIDGEWAY_RETURN_IF_ERROR(
+        client_.Mkdir(marker_directory_, {.parents = true, .exist_ok = true}).status());
+    RIDGEWAY_ASSIGN_OR_RETURN(markers, ListMarkers());
+    if (generator_index == 0 && !markers.contains(kDirectoriesMarker)) {
+      RIDGEWAY_RETURN_IF_ERROR(CreateDirectories());
+      RIDGEWAY_RETURN_IF_ERROR(CreateMarker(client_, kDirectoriesMarker));
+    }
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(1));
+    // In random order, so that concurrent chunks are in different directories.
+    const Permutation order(chunk_count_, model_.seed());
+    for (uint64_t index = generator_index; index < chunk_count_; index += generator_count) {
+      if (!markers.contains(GetChunkMarker(order.Map(index)))) chunks_.push_back(order.Map(index));
+    }
+    RIDGEWAY_RETURN_IF_ERROR(CreateChunksInParallel());
+    RIDGEWAY_RETURN_IF_ERROR(WaitForMarkers(1 + chunk_count_));
+    const double elapsed_s = ToSeconds(std::chrono::steady_clock::now() - start_time);
+    PrintMessage(fmt::format("Loaded {} entries in {:.1f} s, {:.0f} entries/s",
+                             created_count_.load(), elapsed_s, created_count_ / elapsed_s));
+    return CreateMarker(client_, kCompleteMarker);
+  }
+
+ private:
+  Result<Markers> ListMarkers() {
+    Markers markers;
+    const std::unique_ptr<Scan> scan = client_.List(marker_directory_);
+    while (true) {
+      RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+      if (page.empty()) return markers;
+      for (const NamedEntry& marker : page) markers.insert(marker.name);
+    }
+  }
+
+  Status CreateMarker(Client& client, std::string_view name) const {
+    return CreateFiles(client, {0, 1}, [&](uint64_t) {
+      return NewFile{JoinPath(marker_directory_, name), {}};
+    });
+  }
+
+  Status WaitForMarkers(uint64_t expected_count) {
+    uint64_t count = 0;
+    TimePoint deadline = std::chrono::steady_clock::now() + kOtherMachineTimeout;
+    while (std::chrono::steady_clock::now() < deadline) {
+      RIDGEWAY_ASSIGN_OR_RETURN(markers, ListMarkers());
+      if (markers.size() >= expected_count) return Status();
+      if (std::exchange(count, markers.size()) != markers.size()) {
+        deadline = std::chrono::steady_clock::now() + kOtherMachineTimeout;
+      }
+      progress_.Update([&] {
+        return fmt::format("Waiting for the other machines: {} of {} steps", count, expected_count);
+      });
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return Status(ErrorCode::kUnavailable, "the other machines' loaders make no progress");
+  }
+
+  // One depth at a time, so that every parent exists.
+  Status CreateDirectories() {
+    Plan plan;
+    plan.AddPhase("load", 1s);
+    RIDGEWAY_ASSIGN_OR_RETURN(generator, Generator::Create(config_, {}, plan, {0, 1}));
+    const auto& directories = model_.directories();
+    Status first_error;
+    for (uint32_t depth = 0; depth <= NamespaceModel::kMaxDirectoryDepth; ++depth) {
+      generator->RunTasks(directories.size(), kMkdirConcurrency, [&](uint64_t index) {
+        if (directories[index].depth != depth || !first_error.ok()) return generator->EndTask();
+        CreateDirectory(*generator, model_.GetDirectoryPath(index), 1, first_error);
+        progress_.Update([&] {
+          return fmt::format("Loading: {} of {} directories", created_count_.load(),
+                             directories.size());
+        });
+      });
+    }
+    return first_error;
+  }
+
+  void CreateDirectory(Generator& generator, std::string_view path, int attempt, Status& error) {
+    generator.DrawClient().Mkdir(
+        path, MakeMkdirOptions(model_.GetAttributeKey(path)),
+        [this, &generator, path, attempt, &error](const Result<Entry>& result) {
+          if (ShouldRetry(result.code(), attempt)) {
+            return CreateDirectory(generator, path, attempt + 1, error);
+          }
+          if (!IsCreated(result.code()) && error.ok()) {
+            error = AddContext("mkdir " + QuoteText(path), result.status());
+          }
+          ++created_count_;
+          generator.EndTask();
+        });
+  }
+
+  Status CreateChunksInParallel() {
+    const uint64_t thread_count = std::clamp<uint64_t>(CountCores() / 2, 2, 16);
+    std::vector<std::future<Status>> threads;
+    for (uint64_t index = 0; index < thread_count; ++index) {
+      threads.push_back(std::async(std::launch::async, [this] {
+        Status status = CreateChunks();
+        if (!status.ok()) next_chunk_index_ = chunks_.size();
+        return status;
+      }));
+    }
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    for (std::future<Status>& thread : threads) {
+      while (thread.wait_for(kPollInterval) != std::future_status::ready) {
+        progress_.Update([&] {
+          const uint64_t count = created_count_;
+          return fmt::format("Loading: {} entries, {}%, {:.0f} entries/s", count,
+                             100 * finished_chunk_count_ / std::max<size_t>(chunks_.size(), 1),
+                             count / ToSeconds(std::chrono::steady_clock::now() - start_time));
+        });
+      }
+      RIDGEWAY_RETURN_IF_ERROR(thread.get());
+    }
+    return Status();
+  }
+
+  Status CreateChunks() {
+    RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config_));
+    std::string path;
+    const auto make_file = [&](uint64_t file) {
+      model_.FormatFilePath(model_.LocateFile(file), path);
+      return NewFile{path, MakeCreateOptions(model_.GetAttributeKey(path))};
+    };
+    for (size_t index = next_chunk_index_++; index < chunks_.size(); index = next_chunk_index_++) {
+      const uint64_t first_file = chunks_[index] * kChunkFileCount;
+      const IndexRange files{first_file,
+                             std::min(first_file + kChunkFileCount, model_.file_count())};
+      RIDGEWAY_RETURN_IF_ERROR(CreateFiles(*client, files, make_file));
+      RIDGEWAY_RETURN_IF_ERROR(CreateMarker(*client, GetChunkMarker(chunks_[index])));
+      created_count_ += files.size();
+      ++finished_chunk_count_;
+    }
+    return Status();
+  }
+
+  const ClientConfig& config_;
+  const NamespaceModel& model_;
+  Client& client_;
+  const std::string marker_directory_;
+  const uint64_t chunk_count_;
+  ProgressPrinter progress_;
+  std::vector<uint64_t> chunks_;  // Those that this machine has yet to create.
+  std::atomic<size_t> next_chunk_index_ = 0;
+  std::atomic<size_t> finished_chunk_count_ = 0;
+  std::atomic<uint64_t> created_count_ = 0;
+};
+
+}  // namespace
+
+Status LoadNamespace(const ClientConfig& config, const NamespaceModel& model,
+                     uint64_t generator_index, uint64_t generator_count) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
+  return AddContext("cannot load the namespace",
+                    Loader(config, model, *client).Load(generator_index, generator_count));
+}
+
+}  // namespace ridgeway::bench

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "bench/generator/generator.h"
+#include "bench/measure/run_result.h"
+#include "bench/run/placement.h"
+
+namespace ridgeway::bench {
+
+// Called once in each generator process.
+using WorkloadFactory = std::function<std::unique_ptr<Workload>(Generator&)>;
+
+// Runs this machine's part of a run: forks the generator processes, starts them at one instant,
+// samples the cluster meanwhile, and merges their measurements.
+Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& options,
+                                const Plan& plan, const Placement& placement,
+                                const WorkloadFactory& create_workload);
+
+}  // namespace ridgeway::bench

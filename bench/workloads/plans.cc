@@ -1,0 +1,81 @@
+#include "bench/workloads/plans.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ridgeway::bench {
+namespace {
+
+constexpr double kCheckpointFileCount = 6'000'000;
+constexpr Duration kMaxSidePhaseLength = 10s;
+
+void AddCheckpointPhases(const RunOptions& options, Plan& plan) {
+  const Duration burst_length =
+      FromSeconds(std::min(options.duration_s, kCheckpointFileCount / options.rate));
+  const Duration side_length = std::min(burst_length / 2, kMaxSidePhaseLength);
+  plan.AddPhase("quiet", side_length);
+  plan.rated_period = plan.AddPhase("burst", burst_length);
+  plan.AddPhase("list_rename_remove", side_length);
+}
+
+void AddBlipPhases(Duration duration, Plan& plan) {
+  const Duration cut_length = std::min(duration / 3, kMaxSidePhaseLength);
+  const Duration before_length = (duration - cut_length) / 3;
+  plan.AddPhase("before", before_length);
+  plan.AddPhase("cut", cut_length);
+  plan.AddPhase("return", std::min(before_length, kMaxSidePhaseLength));
+  plan.AddPhase("after", duration - plan.duration());
+}
+
+}  // namespace
+
+std::vector<std::string> GetWorkloadNames() {
+  return {"peak",   "checkpoint",   "release", "oscillate", "blip",
+          "lookup", "lookup-batch", "create",  "rename",    "list"};
+}
+
+std::vector<std::string> GetBlipVariants() { return {"cut", "restart", "overload"}; }
+
+Plan MakePlan(const RunOptions& options) {
+  const Duration duration = FromSeconds(options.duration_s);
+  Plan plan;
+  plan.rated_period = {0s, duration};
+  if (options.workload == "checkpoint") {
+    AddCheckpointPhases(options, plan);
+  } else if (options.workload == "release") {
+    plan.AddPhase("quiet", std::min(duration / 2, kMaxSidePhaseLength));
+    plan.rated_period = plan.AddPhase("release", duration);
+  } else if (options.workload == "oscillate") {
+    for (const Duration interval : kSwapIntervals) {
+      plan.AddPhase(fmt::format("swap_{}s", interval / 1s), duration / 4);
+    }
+    plan.AddPhase("steady", duration - plan.duration());
+  } else if (options.workload == "blip") {
+    AddBlipPhases(duration, plan);
+  } else {
+    plan.AddPhase("all", duration);
+  }
+  return plan;
+}
+
+Duration GetCycleLength(const RunOptions& options) {
+  return std::min<Duration>(60s, FromSeconds(options.duration_s) / 2);
+}
+
+double GetCheckpointBackgroundRate(const RunOptions& options) {
+  return options.background_rate > 0 ? options.background_rate : options.rate;
+}
+
+double EstimateRequestRate(const RunOptions& options) {
+  // A path in a batch costs about a tenth of a request, and a listing several requests.
+  if (options.workload == "lookup-batch") {
+    return options.rate * (0.1 + 1 / static_cast<double>(options.batch_size));
+  }
+  if (options.workload == "list") return options.rate * 4;
+  if (options.workload == "checkpoint") return options.rate + GetCheckpointBackgroundRate(options);
+  if (options.variant == "overload") return options.rate * kBlipOverloadFactor;
+  return options.rate;
+}
+
+}  // namespace ridgeway::bench

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/generator/plan.h"
+
+namespace ridgeway::bench {
+
+std::vector<std::string> GetWorkloadNames();
+std::vector<std::string> GetBlipVariants();
+
+// The timeline of options.workload.
+Plan MakePlan(const RunOptions& options);
+
+// The time between two releases or checkpoints of `peak`.
+Duration GetCycleLength(const RunOptions& options);
+
+// The rate of the background traffic beside the `checkpoint` workload.
+double GetCheckpointBackgroundRate(const RunOptions& options);
+
+// The number of requests per second that costs the generators as much as the workload does.
+double EstimateRequestRate(const RunOptions& options);
+
+inline constexpr double kBlipOverloadFactor = 20;
+
+// Indexes of Plan::phases.
+inline constexpr size_t kBlipCutPhase = 1;
+inline constexpr size_t kBlipReturnPhase = 2;
+inline constexpr size_t kOscillateSteadyPhase = 3;
+
+inline constexpr Duration kSwapIntervals[kOscillateSteadyPhase] = {2s, 10s, 30s};
+
+}  // namespace ridgeway::bench
