@@ -1,0 +1,186 @@
+"""`ridgeway-bench run`, `load`, `merge` and `floor`. No test asserts a latency."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import json
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from local_cluster import LocalCluster, get_program_path, run_program, wait_until
+
+ENTRY_COUNT = 5000
+SMALL_RUN = ["--entries", ENTRY_COUNT, "--clients", 20, "--rate", 1000, "--duration", 2,
+             "--processes", 2]
+
+
+def run_bench(cluster: LocalCluster, *arguments: Any, **options: Any) -> Any:
+    return cluster.run_json(*arguments, program="ridgeway-bench", **options)
+
+
+def run_clean_workload(cluster: LocalCluster, *arguments: Any) -> Any:
+    report = run_bench(cluster, "run", *arguments, *SMALL_RUN)
+    assert (report["wrong_answers"], report["failed_requests"]) == (0, 0)
+    return report
+
+
+def export_namespace(cluster: LocalCluster, root: str) -> dict[str, Any]:
+    return {path: entry for path, entry in cluster.export_entries(root).items()
+            if path != root and "/.load" not in path}
+
+
+def test_peak_runs_every_class_and_restores_the_namespace(cluster: LocalCluster) -> None:
+    report = run_clean_workload(cluster, "peak")
+    read_count = report["lookup"]["count"] + report["list"]["count"]
+    assert read_count == pytest.approx(1875, rel=0.1)
+    assert report["write"]["count"] == pytest.approx(135, rel=0.3)
+    assert {"background", "release", "checkpoint_start"} <= set(report["classes"])
+    assert report["figures"]["checkpoint_files"] == 20
+    assert report["counters"]["verified_names"] > 100
+    assert report["server"]["cpu_us_per_operation"] > 0
+    assert len(export_namespace(cluster, f"/bench-1-{ENTRY_COUNT}")) == ENTRY_COUNT
+
+
+@pytest.mark.parametrize(("workload", "kind"), [
+    ("lookup", "lookup"), ("create", "write"), ("rename", "write"), ("list", "list"),
+    ("lookup-batch", "lookup")])
+def test_single_operation(cluster: LocalCluster, workload: str, kind: str) -> None:
+    report = run_clean_workload(cluster, workload, "--batch-size", 4)
+    counts = {name: report[name]["count"] for name in ("lookup", "write", "list")}
+    assert counts.pop(kind) == pytest.approx(2000, rel=0.2)
+    assert not any(counts.values())
+
+
+def test_checkpoint_lists_every_file(cluster: LocalCluster) -> None:
+    figures = run_clean_workload(cluster, "checkpoint")["figures"]
+    assert figures["checkpoint_files"] == 2000
+    assert {"checkpoint_rename_ms", "checkpoint_remove_ms", "time_to_rate_s"} <= set(figures)
+
+
+@pytest.mark.parametrize(("arguments", "figure"), [
+    (["release"], "background_p99_ratio_in_release"),
+    (["oscillate"], "steady_busiest_node_ratio"),
+    (["blip", "--variant", "overload"], "overload_goodput")])
+def test_scenario_reports_its_figure(cluster: LocalCluster, arguments: list[str],
+                                     figure: str) -> None:
+    report = run_bench(cluster, "run", *arguments, *SMALL_RUN)
+    assert report["figures"][figure] > 0
+
+
+def test_blip_longer_than_the_timeout_gives_failures_but_no_wrong_answer(
+        cluster: LocalCluster) -> None:
+    report = run_bench(cluster, "run", "blip", "--entries", ENTRY_COUNT, "--clients", 20,
+                       "--rate", 1000, "--duration", 9, "--timeout", 2)
+    assert report["failures_by_error"]["outcome_unknown"] > 0
+    assert (report["wrong_answers"], report["slo_met"]) == (0, False)
+    assert report["phases"][1]["achieved_rate"] < 200
+
+
+def test_restarted_clients_are_all_served(cluster: LocalCluster) -> None:
+    report = run_bench(cluster, "run", "blip", "--variant", "restart", "--timeout", 3, *SMALL_RUN)
+    assert report["classes"]["foreground"]["lookup"]["count"] == 20
+    assert report["figures"]["all_clients_served_s"] > 0
+
+
+@pytest.mark.parametrize(("seed", "damage"), [(2, ["rm"]), (3, ["update", "--size", 1])])
+def test_damaged_entry_is_a_wrong_answer(cluster: LocalCluster, seed: int,
+                                         damage: list[Any]) -> None:
+    namespace = ["--entries", 200, "--seed", seed]
+    entries = export_namespace(cluster, run_bench(cluster, "load", *namespace)["root"])
+    path = next(path for path, entry in entries.items() if entry.get("type") != "directory")
+    cluster.run(*damage, path)
+    report = run_bench(cluster, "run", "lookup", *namespace, "--clients", 1, "--rate", 1000,
+                       "--duration", 0.5, expected_status=1)
+    assert report["wrong_answers"] > 0
+    assert path in report["wrong_answer_examples"][0]
+
+
+def test_final_pass_detects_a_lost_write(cluster: LocalCluster) -> None:
+    namespace = ["--entries", 200, "--seed", 4]
+    root = run_bench(cluster, "load", *namespace)["root"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(run_bench, cluster, "run", "create", *namespace, "--clients", 2,
+                              "--rate", 50, "--duration", 6, expected_status=1)
+        paths = wait_until(lambda: [path for path in export_namespace(cluster, root)
+                                    if "/w-" in path], "a writer's file")
+        cluster.run("rm", paths[0])
+    assert run.result()["wrong_answer_examples"] == [
+        f'final lookup "{paths[0]}": expected ok, got not_found']
+
+
+def test_interrupted_load_resumes(cluster: LocalCluster) -> None:
+    namespace = ["--entries", 1000, "--seed", 5]
+    root = run_bench(cluster, "load", *namespace)["root"]
+    entries = export_namespace(cluster, root)
+    file_path = next(path for path, entry in entries.items() if entry.get("type") != "directory")
+    for path in (file_path, f"{root}/.load/complete", f"{root}/.load/files-0"):
+        cluster.run("rm", path)
+    run_bench(cluster, "load", *namespace)
+    assert export_namespace(cluster, root).keys() == entries.keys()
+    assert cluster.run("load", *namespace, program="ridgeway-bench").stderr == ""
+
+
+def test_two_machines_share_a_run(cluster: LocalCluster, tmp_path: Path) -> None:
+    result_paths = [tmp_path / f"result-{index}.json" for index in range(2)]
+
+    def run_on_both(*arguments: Any) -> None:
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(lambda index: run_bench(
+                cluster, *arguments, "--entries", 40000, "--generator-count", 2,
+                "--generator-index", index,
+                *(["--output", result_paths[index]] if arguments[0] == "run" else [])), range(2)))
+
+    run_on_both("load")
+    run_on_both("run", "checkpoint", "--clients", 9, "--rate", 500, "--duration", 1,
+                "--start-time", time.time() + 5)
+    report = run_bench(cluster, "merge", *result_paths)
+    assert (report["offered_rate"], report["generator"]["machines"]) == (500, 2)
+    assert (report["wrong_answers"], report["figures"]["checkpoint_files"]) == (0, 500)
+    partial = run_program("ridgeway-bench", "merge", result_paths[0], expected_status=1)
+    assert "2 generators" in partial.stderr
+
+
+def test_clients_beyond_the_file_limit_use_more_processes(cluster: LocalCluster) -> None:
+    result = subprocess.run(
+        ["prlimit", "--nofile=256:256", get_program_path("ridgeway-bench"), "run", "lookup",
+         "--config", cluster.config_path, "--entries", str(ENTRY_COUNT), "--clients", "400",
+         "--rate", "500", "--duration", "1", "--json"], capture_output=True, check=True)
+    report = json.loads(result.stdout)
+    assert report["generator"]["processes"] > 1
+    assert report["failed_requests"] == 0
+
+
+def test_node_kill_gives_no_wrong_answer(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    root = run_bench(cluster, "load", "--entries", ENTRY_COUNT)["root"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(run_bench, cluster, "run", "peak", "--entries", ENTRY_COUNT,
+                              "--clients", 20, "--rate", 2000, "--duration", 6)
+        wait_until(lambda: any("-checkpoint/" in path for path in export_namespace(cluster, root)),
+                   "the first checkpoint")
+        cluster.stop_nodes(1)
+    assert (run.result()["wrong_answers"], run.result()["failed_requests"]) == (0, 0)
+
+
+def test_text_report(cluster: LocalCluster) -> None:
+    output = cluster.run("run", "lookup", *SMALL_RUN, program="ridgeway-bench").stdout
+    assert "foreground lookup" in output
+    assert "0 wrong answers" in output
+
+
+@pytest.mark.parametrize("arguments", [
+    [], ["run"], ["run", "unknown"], ["run", "peak"], ["run", "peak", "--rate", "nan"],
+    ["run", "peak", "--clients", "-1"], ["run", "peak", "--generator-count", "2"]])
+def test_usage_error(arguments: list[str]) -> None:
+    result = run_program("ridgeway-bench", *arguments, expected_status=2)
+    assert (result.stdout, bool(result.stderr)) == ("", True)
+
+
+def test_floor_needs_no_cluster() -> None:
+    result = run_program("ridgeway-bench", "floor", "--clients", 50, "--duration", 1, "--json")
+    assert all(value > 0 for value in json.loads(result.stdout).values())
