@@ -28,11 +28,10 @@ std::string ToLowerCase(std::string_view text) {
   return absl::AsciiStrToLower(std::string(TrimSpace(text)));
 }
 
-// `line` must be followed by LineReader's padding.
 Result<Fields> ParseFields(simdjson::ondemand::parser& parser, std::string_view line) {
   try {
-    simdjson::ondemand::document document =
-        parser.iterate(line.data(), line.size(), line.size() + LineReader::kPaddingBytes);
+    const simdjson::padded_string padded_line(line);
+    simdjson::ondemand::document document = parser.iterate(padded_line);
     Fields fields;
     for (simdjson::ondemand::field member : document.get_object()) {
       const std::string key = ToLowerCase(member.unescaped_key());
