@@ -216,7 +216,6 @@ void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
 
 void ClusterMember::OnGroupChanged(GroupId group) {
   const NodeId leader = replicas_.FindLeader(group).value_or(kNoNode);
-  spdlog::info("event=group_changed group={} leader={}", group, leader);
   caller_.SetLeader(group, leader);
   if (leader == id()) reporter_.ReportSoon();
 }

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -17,6 +18,13 @@ std::vector<Address> GetMemberAddresses(const ClusterMap& map) {
     if (address.ok() && IsClusterMember(node)) addresses.push_back(*address);
   }
   return addresses;
+}
+
+// Otherwise the node's files are the only copy, and there is no cluster to join.
+bool KnowsOtherNode(const NodeOptions& options, const std::vector<Address>& known_addresses) {
+  const auto is_other = [&](const Address& address) { return address != options.address; };
+  return absl::c_any_of(known_addresses, is_other) ||
+         absl::c_any_of(options.resolve_seeds(), is_other);
 }
 
 }  // namespace
@@ -38,8 +46,7 @@ Status Node::Recover() {
 
   Result<pb::NodeIdentity> identity = LoadIdentity(runtime_.file_system);
   Status status = identity.ok() ? StartMember(*identity, stored_map) : identity.status();
-  // In a cluster of one node, these files are the only copy, and there is nobody to join.
-  if (status.code() == ErrorCode::kCorruption && known_addresses.size() != 1) {
+  if (status.code() == ErrorCode::kCorruption && KnowsOtherNode(options_, known_addresses)) {
     RIDGEWAY_COVER("node.corrupt_disk_discarded");
     spdlog::error("event=corrupt_disk error=[{}] action=[joining under a new id]",
                   status.ToString());

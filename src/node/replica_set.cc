@@ -5,10 +5,13 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+
 namespace ridgeway {
 namespace {
 
 constexpr Duration kMembershipPollInterval = 20ms;
+constexpr Duration kStrayReplicaPollInterval = 1s;
 
 void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.lookup_count += metrics.lookup_count;
@@ -106,7 +109,7 @@ void ReplicaSet::BootstrapIfNew(const pb::GroupRecord& record) {
 }
 
 raft::StateMachine& ReplicaSet::CreateStateMachine(GroupId id, raft::Group& group) {
-  spdlog::info("event=replica_started group={}", id);
+  spdlog::info("event=replica_started node={} group={}", local_node_, id);
   auto member = std::make_unique<Member>(Member{.group = &group});
   if (id == kControllerGroup) {
     member->controller = std::make_unique<Controller>(dependencies_.controller_context, group);
@@ -122,7 +125,7 @@ raft::StateMachine& ReplicaSet::CreateStateMachine(GroupId id, raft::Group& grou
 }
 
 void ReplicaSet::OnReplicaRemoved(GroupId id) {
-  spdlog::info("event=replica_removed group={}", id);
+  spdlog::info("event=replica_removed node={} group={}", local_node_, id);
   const std::unique_ptr<Member> member = std::move(members_.extract(id).mapped());
   if (member->replica != nullptr) {
     AddMetrics(member->replica->metrics(), removed_metrics_);
@@ -131,6 +134,12 @@ void ReplicaSet::OnReplicaRemoved(GroupId id) {
 }
 
 void ReplicaSet::OnGroupChanged(GroupId id) {
+  Member& member = *members_.at(id);
+  if (const NodeId leader = member.group->GetLeader();
+      std::exchange(member.leader, leader) != leader) {
+    spdlog::info("event=leader_changed node={} group={} leader={} term={}", local_node_, id, leader,
+                 member.group->GetTerm());
+  }
   dependencies_.on_group_changed(id);
   ScheduleReconciliation();
 }
@@ -141,21 +150,35 @@ void ReplicaSet::ScheduleReconciliation() {
 
 void ReplicaSet::Reconcile() {
   const ClusterMap& map = dependencies_.map;
+  Duration poll_interval = Duration::max();
   for (const auto& [id, member] : members_) {
-    const raft::Membership& membership = member->group->GetMembership();
-    member->has_full_peer = absl::c_any_of(membership.voters, [&](NodeId voter) {
-      const pb::NodeRecord* node = map.FindNode(voter);
-      return voter != local_node_ && node != nullptr && node->up() && node->space_exhausted();
-    });
-
+    member->has_full_peer =
+        absl::c_any_of(member->group->GetMembership().voters, [&](NodeId voter) {
+          const pb::NodeRecord* node = map.FindNode(voter);
+          return voter != local_node_ && node != nullptr && node->up() && node->space_exhausted();
+        });
     const pb::GroupRecord* record = map.FindGroup(id);
-    if (!trusts_map_ || record == nullptr || member->group->GetLeader() != local_node_) continue;
-    const std::vector<NodeId> target(record->target_voters().begin(),
-                                     record->target_voters().end());
-    if (membership.voters == target && membership.learners.empty()) continue;
-    if (member->group->IsLeader()) member->group->StepTowardVoters(target);
-    reconciliation_timer_.Start(kMembershipPollInterval, [this] { Reconcile(); });
+    if (trusts_map_ && record != nullptr) {
+      poll_interval = std::min(poll_interval, ReconcileMembership(*member->group, *record));
+    }
   }
+  if (poll_interval != Duration::max()) {
+    reconciliation_timer_.Start(poll_interval, [this] { Reconcile(); });
+  }
+}
+
+Duration ReplicaSet::ReconcileMembership(raft::Group& group, const pb::GroupRecord& record) {
+  if (group.GetLeader() == local_node_) {
+    const std::vector<NodeId> target(record.target_voters().begin(), record.target_voters().end());
+    if (group.GetMembership() == raft::Membership{.voters = target}) return Duration::max();
+    if (group.IsLeader()) group.StepTowardVoters(target);
+    return kMembershipPollInterval;
+  }
+  if (absl::c_linear_search(GetReplicaNodes(record), local_node_)) return Duration::max();
+  // The map is only a hint: the group itself confirms the removal.
+  RIDGEWAY_COVER("node.stray_replica");
+  host_->QueryMembership(record.id(), record.observed().leader());
+  return kStrayReplicaPollInterval;
 }
 
 }  // namespace ridgeway

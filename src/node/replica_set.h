@@ -22,6 +22,7 @@ class ReplicaSet final : private raft::Host::Handler {
     std::optional<ReplicaContext> context;
     std::unique_ptr<Replica> replica;        // Null for the controller.
     std::unique_ptr<Controller> controller;  // Null for a shard.
+    NodeId leader = kNoNode;                 // As last logged.
     bool has_full_peer = false;              // Another replica's node is out of space.
   };
 
@@ -72,6 +73,9 @@ class ReplicaSet final : private raft::Host::Handler {
   void BootstrapIfNew(const pb::GroupRecord& record);
   void ScheduleReconciliation();
   void Reconcile();
+
+  // Returns the delay after which to call it again, or Duration::max() if nothing is left to do.
+  Duration ReconcileMembership(raft::Group& group, const pb::GroupRecord& record);
 
   const NodeRuntime runtime_;
   const NodeId local_node_;

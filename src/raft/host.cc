@@ -28,6 +28,11 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   }
   void HandleMessage(NodeId sender, std::string_view message) override;
   void HandlePeerDisconnected(NodeId peer) override;
+  void QueryMembership(GroupId id, NodeId peer) override {
+    if (peer == node) return;
+    outbox.Add(peer, {.type = MessageType::kMembershipQuery, .group = id});
+    DeferFlush();
+  }
   Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
   std::vector<GroupStatus> GetGroupStatuses() const override;
   bool IsDiskNearlyFull() const override { return log->IsNearlyFull(); }

@@ -79,6 +79,10 @@ class Host {
   // The connection to `peer` was reset or refused. Its followers campaign at once.
   virtual void HandlePeerDisconnected(NodeId peer) = 0;
 
+  // Asks `peer` whether the local replica is still a member; if not, OnReplicaRemoved follows. A
+  // replica asks the members that it knows by itself. This is for one that has outlived them all.
+  virtual void QueryMembership(GroupId id, NodeId peer) = 0;
+
   // Returns nullptr if this node has no replica of the group.
   virtual Group* FindGroup(GroupId id) = 0;
 

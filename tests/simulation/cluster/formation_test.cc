@@ -79,7 +79,7 @@ TEST_P(FormationTest, EmptyDirectoriesNeverStartACluster) {
   for (size_t index = 0; index < 3; ++index) cluster_->StartNode(index);
   simulator_.RunFor(20s);
   for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster_->FindMember(index), nullptr);
-  EXPECT_THAT(cluster_->GetStatus().status().message(), HasSubstr("not joined"));
+  EXPECT_THAT(cluster_->ControlAt(0, {}).status().message(), HasSubstr("not joined"));
 }
 
 TEST_P(FormationTest, IdleClusterChangesNothing) {

@@ -90,6 +90,7 @@ TEST_P(RepairTest, NodeWithACorruptFileJoinsUnderANewId) {
   StartCluster({});
   FillAllShards("/a");
   for (const char* file : {"identity", "log.manifest"}) {
+    ASSERT_FALSE(HasFatalFailure());
     const NodeId old_id = GetId(1);
     cluster_->GetMachine(1).Kill();
     cluster_->GetMachine(1).GetDisk().FlipBit(file, 20);
