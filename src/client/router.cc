@@ -236,7 +236,10 @@ RouteChoice Router::FollowShardRoutes(const Call& call, const pb::RouteUpdate& u
     if (!IsUsableRoute(route) || std::ssize(prefix) <= best_prefix_bytes) continue;
     RouteChoice choice = call.progress.route;
     choice.route = ToCompactRoute(route);
-    if (!prefix.empty()) {
+    if (prefix.empty()) {
+      // Only rising versions guarantee that a chain of forwarding records ends.
+      if (route.version() <= call.progress.route.route.version) continue;
+    } else {
       if (!HasPathPrefix(key.directory, prefix)) continue;
       choice.prefix_hash = HashPrefix(prefix);
       choice.hash = GetFragmentHash(hash_seed_, key, prefix);
