@@ -7,7 +7,7 @@
 
 namespace ridgeway::raft {
 
-Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup> groups) {
+Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup>&& groups) {
   for (auto& [id, group] : groups) {
     std::optional<GroupMetadata> metadata = DecodeGroupMetadata(group.metadata);
     if (!metadata || !std::ranges::all_of(group.entries, IsValidEntry, ViewEntry)) {
@@ -17,7 +17,7 @@ Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup> groups) {
     if (metadata->is_removed) {
       tombstones_[id] = {group.hard_state, *std::move(metadata)};
       // A crash may have interrupted the removal.
-      const Status status = host_.file_system.Remove(GetSnapshotFileName(id));
+      Status status = host_.file_system.Remove(GetSnapshotFileName(id));
       if (!status.ok() && status.code() != ErrorCode::kNotFound) return status;
       if (!group.entries.empty()) uncleared_tombstones_.push_back(id);
     } else {

@@ -14,7 +14,7 @@ class ReplicaDirectory {
   explicit ReplicaDirectory(HostContext& host) : host_(host) {}
 
   // Validates and keeps the groups on disk, for StartRecoveredReplicas.
-  Status Restore(std::map<GroupId, RecoveredGroup> groups);
+  Status Restore(std::map<GroupId, RecoveredGroup>&& groups);
   void StartRecoveredReplicas();
 
   std::map<GroupId, HostedReplica>& GetReplicas() { return replicas_; }

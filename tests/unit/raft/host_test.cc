@@ -163,6 +163,18 @@ TEST_F(HostTest, FollowerBehindTheCompactedLogGetsASnapshot) {
   EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
 }
 
+TEST_F(HostTest, SnapshotTransferStartsAgainAfterALongOutageOfTheBulkLane) {
+  cluster.GetMachine(3).Kill();
+  WriteUntilCompacted();
+  cluster.GetNetwork().SetFilter([](const simulation::Message& message) {
+    return message.kind != simulation::MessageKind::kBulkPeer;
+  });
+  StartNode(3);
+  EXPECT_FALSE(cluster.ConfirmRead(3, kGroup, 15s));
+  cluster.GetNetwork().SetFilter(nullptr);
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+}
+
 TEST_F(HostTest, DamagedSnapshotIsRebuiltFromTheLeader) {
   WriteUntilCompacted();
   cluster.GetMachine(2).Kill();

@@ -1,0 +1,26 @@
+# Raft failover
+
+Targets: 100 ms after a kill, 400 ms after a pause, a partition or a stalled disk, and no election in a healthy cluster whose
+machines have scheduling and sync delays of 50 ms or more.
+
+- **Timeout.** 240 ms with 40 ms heartbeats. The usual random timeout in [T, 2T] would need T under 190 ms, and still splits
+  votes. Each voter instead gets a fixed turn, 20 ms apart, rotated by group so that a failed node's leaderships spread.
+- **Broken connection.** It clears leader stickiness and starts the turns at once. A false signal costs one rejected pre-vote.
+- **Check-quorum** uses one timeout, not two. A leader that sends but cannot receive keeps its followers from campaigning, so the outage
+  is its step-down time plus the stickiness. Its own pre-vote now ends the stickiness.
+- **Late loop.** A tick that is 40 ms late suspends suspicion for 80 ms. Reading the sockets first is not enough, since
+  nodes on one machine are descheduled together and the leader has then sent nothing.
+- **Stalled disk.** The followers' syncs still form a majority, so clients see no stall and the handover need not be quick.
+  It requires a follower that is ahead of the leader's disk; otherwise a slow shared disk would move every leadership.
+
+Virtual time from the fault to the next leader's first commit, under load, 300 seeds each:
+
+| Fault | Voters | Median | p99 | Worst |
+| --- | --- | --- | --- | --- |
+| Kill | 3 | 3.1 ms | 23.8 ms | 49.4 ms |
+| Kill | 5 | 3.1 ms | 23.4 ms | 51.6 ms |
+| Pause | 3 | 242.4 ms | 244.1 ms | 245.0 ms |
+| Partition | 3 | 242.4 ms | 244.0 ms | 244.4 ms |
+
+The slow kills fit one lost turn (20 ms) and one retry (40-80 ms), as when the first pre-vote reaches the other follower
+before its own disconnection signal does.
