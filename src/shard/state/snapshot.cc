@@ -1,5 +1,7 @@
 #include "shard/state/snapshot.h"
 
+#include "shard/state/shard_image.h"
+
 namespace ridgeway {
 namespace {
 
@@ -10,26 +12,18 @@ constexpr size_t kBlockBytes = 1 << 20;
 
 class ShardSnapshotSource final : public raft::SnapshotSource {
  public:
-  explicit ShardSnapshotSource(const ShardState& state)
-      : retries_(state.retries), tree_writer_(state.space.tree()) {
-    *metadata_.mutable_space() = state.space.SaveState();
-    for (const auto& [id, intent] : state.intents.intents()) *metadata_.add_intents() = intent;
-    for (const auto& [number, record] : state.transactions) *metadata_.add_transactions() = record;
-    metadata_.set_last_intent_id(state.last_intent_id);
-    metadata_.set_last_transaction_number(state.last_transaction_number);
-    *metadata_.mutable_counters() = state.counters;
-  }
+  explicit ShardSnapshotSource(const ShardState& state) : image_(state), tree_writer_(image_.tree) {}
 
   bool ReadBlock(std::string& block) override {
     block.clear();
     if (!std::exchange(is_metadata_read_, true)) {
       AppendFixed(BlockKind::kMetadata, block);
-      return metadata_.AppendToString(&block);
+      return image_.metadata.AppendToString(&block);
     }
     if (next_bucket_ < RetryTable::kBucketCount) {
       AppendFixed(BlockKind::kRetryBuckets, block);
       while (next_bucket_ < RetryTable::kBucketCount && block.size() < kBlockBytes) {
-        retries_.AppendBucket(next_bucket_++, block);
+        image_.retries.AppendBucket(next_bucket_++, block);
       }
       return true;
     }
@@ -38,8 +32,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   }
 
  private:
-  pb::ShardMetadata metadata_;
-  const RetryTable retries_;
+  const ShardImage image_;
   EntryTreeWriter tree_writer_;
   bool is_metadata_read_ = false;
   size_t next_bucket_ = 0;

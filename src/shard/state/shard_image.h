@@ -1,0 +1,30 @@
+#pragma once
+
+#include "shard/state/shard_state.h"
+
+namespace ridgeway {
+
+// An immutable copy of a shard's state, made in time that does not grow with its entries or its
+// clients. It is made and destroyed on the event loop, and may be read on any one thread.
+struct ShardImage {
+  explicit ShardImage(const ShardState& state)
+      : shard(state.shard()),
+        hash_seed(state.space.hash_seed()),
+        retries(state.retries),
+        tree(state.space.tree()) {
+    *metadata.mutable_space() = state.space.SaveState();
+    for (const auto& [id, intent] : state.intents.intents()) *metadata.add_intents() = intent;
+    for (const auto& [number, record] : state.transactions) *metadata.add_transactions() = record;
+    metadata.set_last_intent_id(state.last_intent_id);
+    metadata.set_last_transaction_number(state.last_transaction_number);
+    *metadata.mutable_counters() = state.counters;
+  }
+
+  ShardId shard;
+  uint64_t hash_seed;
+  pb::ShardMetadata metadata;
+  RetryTable retries;
+  EntryTree tree;
+};
+
+}  // namespace ridgeway
