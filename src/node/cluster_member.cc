@@ -51,8 +51,8 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       monitor_(runtime, options, replicas_, [this] { reporter_.ReportSoon(); }),
       reporter_(id(), {runtime.loop, options, copy_.map(), caller_, replicas_, monitor_, relay_}),
       collector_(runtime.loop, messenger_, caller_, copy_.map()),
-      control_service_(
-          {runtime.client_port, copy_, caller_, executor_, collector_, identity_.cluster().id()}),
+      control_service_({runtime.client_port, copy_, caller_, executor_, collector_, replicas_,
+                        identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {

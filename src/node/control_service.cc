@@ -83,6 +83,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return done(ListRoutes(dependencies_.copy));
     case pb::ControlRequest::kRelay:
       return RelayToShard(request.relay(), timeout, std::move(done));
+    case pb::ControlRequest::kCut:
+      return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kMigrate:
     case pb::ControlRequest::kSplit:
     case pb::ControlRequest::kMerge:
@@ -116,6 +118,20 @@ void ControlService::RelayToShard(const pb::RelayRequest& request, Duration time
         *reply.mutable_relay() = *std::move(result);
         done(std::move(reply));
       });
+}
+
+void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
+  Replica* replica = dependencies_.replicas.FindReplica(request.shard());
+  if (replica == nullptr) {
+    return done(Status(ErrorCode::kUnavailable,
+                       fmt::format("this node has no replica of shard {}", request.shard())));
+  }
+  replica->HandleCutRequest(request, [done = std::move(done)](Result<pb::CutReply> result) mutable {
+    if (!result.ok()) return done(result.status());
+    pb::ControlReply reply;
+    *reply.mutable_cut() = *std::move(result);
+    done(std::move(reply));
+  });
 }
 
 void ControlService::ChangePartitions(const pb::ControlRequest& request, Duration timeout,

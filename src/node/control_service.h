@@ -8,6 +8,7 @@
 
 #include "controller/partition_executor.h"
 #include "node/map_copy.h"
+#include "node/replica_set.h"
 #include "node/report_collector.h"
 #include "protocol/control.pb.h"
 #include "runtime/client_port.h"
@@ -24,6 +25,7 @@ class ControlService {
     raft::GroupCaller& caller;
     PartitionExecutor& executor;
     ReportCollector& collector;
+    const ReplicaSet& replicas;
     uint64_t cluster_id = 0;
   };
 
@@ -42,6 +44,7 @@ class ControlService {
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void GetStatus(Duration timeout, DoneCallback done);
   void RelayToShard(const pb::RelayRequest& request, Duration timeout, DoneCallback done);
+  void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void RecordEvent(std::string kind, std::string description);

@@ -29,6 +29,14 @@ pb::ShardReply ToAdminReply(const pb::ShardReply& result) {
   return reply;
 }
 
+Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
+  return [respond = std::move(respond)](const pb::ShardAdminReply& result) mutable {
+    pb::ShardReply reply;
+    *reply.mutable_admin() = result;
+    respond(reply);
+  };
+}
+
 pb::ShardReply AnswerRead(const ShardState& state, const pb::ShardRequest& request) {
   if (request.has_status()) return AnswerStatusQuery(state, request.status());
   if (request.has_locate()) return AnswerLocate(state.space, request.locate());
@@ -99,6 +107,7 @@ void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallb
 void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
                                      ShardReplyCallback respond) {
   if (request.has_migrate()) return Migrate(request.migrate(), std::move(respond));
+  if (request.has_begin_cut()) return BeginCut(request.begin_cut(), std::move(respond));
   pb::ShardCommand command;
   if (request.has_merge()) {
     *command.mutable_merge() = request.merge();
@@ -122,15 +131,20 @@ void CallService::Migrate(const pb::MigrateRequest& request, ShardReplyCallback 
   pb::ShardCommand command;
   *command.mutable_begin_export() = request;
   commands_.Run(command, [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {
-    pb::ShardReply reply = ToAdminReply(begun);
-    if (begun.id() == 0) return respond(reply);
-    pb::Route& route = *reply.mutable_admin()->mutable_routes(0);
-    route.set_version(route.version() + 1);
-    coordinator_.JoinMigration(begun.id(), [reply = std::move(reply), respond = std::move(respond)](
-                                               const Status& status, Duration write_pause) mutable {
-      reply.mutable_admin()->set_write_pause_ms(ToMilliseconds(write_pause));
-      respond(status.ok() ? reply : MakeAdminError(status.code(), status.message()));
-    });
+    if (begun.id() == 0) return respond(ToAdminReply(begun));
+    coordinator_.JoinMigration(begun.id(), ToAdminCallback(std::move(respond)));
+  });
+}
+
+void CallService::BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond) {
+  if (request.shard_count() < kFirstShard || request.shard_count() > kMaxShard) {
+    return respond(MakeAdminError(ErrorCode::kInvalidArgument,
+                                  fmt::format("{} is not a shard count", request.shard_count())));
+  }
+  pb::ShardCommand command;
+  *command.mutable_begin_cut() = request;
+  commands_.Run(command, [this, request, respond = std::move(respond)](const auto& begun) mutable {
+    coordinator_.StartCut(begun.id(), request, ToAdminCallback(std::move(respond)));
   });
 }
 

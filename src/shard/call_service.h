@@ -22,6 +22,7 @@ class CallService {
   void HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
   void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
+  void BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond);
 
   const ShardContext& context_;
   ReadBarrier& read_barrier_;

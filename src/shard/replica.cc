@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "shard/call_service.h"
+#include "shard/cut/cut_store.h"
 #include "shard/maintenance.h"
 #include "shard/serving/read_service.h"
 #include "shard/state/snapshot.h"
@@ -39,7 +40,8 @@ struct Replica::Components {
         read_barrier(group),
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
         reads(context, responder, resolver),
-        watermark_clock(node.loop) {}
+        watermark_clock(node.loop),
+        cuts(node.loop) {}
 
   void ProposeResolve(pb::Resolve resolve) {
     if (!leader || state.intents.FindByTransaction(resolve.transaction()).empty()) return;
@@ -65,7 +67,12 @@ struct Replica::Components {
   void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    const uint64_t last_intent_id = state.last_intent_id;
     CommandResult result = ApplyCommand(state, command);
+    if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN &&
+        state.last_intent_id != last_intent_id) {
+      cuts.Pin(state.last_intent_id, state);
+    }
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
     if (command.has_resolve() || command.has_decide()) {
       reads.OnIntentsResolved();
@@ -82,6 +89,7 @@ struct Replica::Components {
   StatusResolver resolver;
   ReadService reads;
   WatermarkClock watermark_clock;
+  CutStore cuts;
   std::unique_ptr<Leader> leader;
   Request request;
 };
@@ -115,6 +123,10 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
 void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
   if (!components_->leader) return respond(Status(ErrorCode::kUnavailable, "not the leader"));
   components_->leader->calls.HandleCall(request, std::move(respond));
+}
+
+void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respond) {
+  components_->cuts.HandleRequest(request, std::move(respond));
 }
 
 pb::ShardSummary Replica::GetSummary() const {

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/audit.pb.h"
 #include "protocol/route.pb.h"
 #include "protocol/shard_admin.pb.h"
 #include "raft/group.h"
@@ -14,6 +15,8 @@
 namespace ridgeway {
 
 struct ShardState;
+
+using CutCallback = absl::AnyInvocable<void(Result<pb::CutReply>)>;
 
 // One replica of a shard. Its calls are pb::ShardRequest and pb::ShardReply. It schedules its own
 // bounded turns on the event loop, and may be destroyed between any two events.
@@ -27,6 +30,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   void HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
 
   void HandleCall(std::string_view request, raft::CallCallback respond) override;
+
+  // Leaders and followers answer it.
+  void HandleCutRequest(const pb::CutRequest& request, CutCallback respond);
 
   // From the applied state, without a read confirmation.
   pb::ShardSummary GetSummary() const;

@@ -28,7 +28,8 @@ std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_
   state.intents.VisitLocks(request.path, GetLockScope(request.operation),
                            [&](const pb::Intent& intent) {
                              // A local decision resolves the local intents in the same log entry.
-                             if (intent.transaction().coordinator() != state.shard()) {
+                             if (intent.transaction().coordinator() != state.shard() &&
+                                 intent.subtree().action() != pb::SubtreeIntent::PIN) {
                                intent_ids.push_back(intent.id());
                              }
                            });

@@ -51,6 +51,12 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       break;
     case pb::ShardCommand::kBeginExport:
       return ApplyBeginExport(state, command.begin_export());
+    case pb::ShardCommand::kBeginCut: {
+      CommandResult result;
+      // As the oldest transaction it waits for every lock, and never dies.
+      result.reply.set_id(state.BeginTransaction(0).id().number());
+      return result;
+    }
     case pb::ShardCommand::kStartCopy:
       return ApplyExportStep(state, command.start_copy(), /*hold=*/false);
     case pb::ShardCommand::kHoldExport:

@@ -33,7 +33,7 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
   return true;
 }
 
-bool DecideWrite(ShardState& state, const pb::ClientWrite& write, const pb::Decide& decide) {
+void DecideWrite(ShardState& state, const pb::ClientWrite& write, const pb::Decide& decide) {
   state.retries.FinishTransaction({write.client_high(), write.client_low()}, write.sequence(),
                                   GetWriteResult(decide));
   if (decide.commit()) {
@@ -41,7 +41,6 @@ bool DecideWrite(ShardState& state, const pb::ClientWrite& write, const pb::Deci
   } else {
     state.counters.set_aborted_transactions(state.counters.aborted_transactions() + 1);
   }
-  return decide.commit();
 }
 
 }  // namespace
@@ -83,9 +82,10 @@ CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide) {
   pb::Transaction& transaction = found->second;
   if (transaction.committed()) return {};
 
+  if (transaction.has_write()) DecideWrite(state, transaction.write(), decide);
   const bool committed = transaction.has_migration()
                              ? DecideMigration(state, transaction.migration(), decide)
-                             : DecideWrite(state, transaction.write(), decide);
+                             : decide.commit();
   pb::Resolve local;
   *local.mutable_transaction() = transaction.id();
   if (committed) {

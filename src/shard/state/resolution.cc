@@ -9,6 +9,11 @@
 namespace ridgeway {
 namespace {
 
+bool DestroysPartitions(const pb::Intent* intent) {
+  return intent->subtree().action() == pb::SubtreeIntent::DESTROY ||
+         intent->subtree().action() == pb::SubtreeIntent::DESTROY_IF_EMPTY;
+}
+
 void CommitSource(Namespace& space, const pb::SourceIntent& source) {
   EntrySlot slot;
   space.FindEntry(source.path(), slot);
@@ -42,10 +47,10 @@ void CommitIntent(Namespace& space, const pb::Intent& intent) {
   if (intent.has_source()) return CommitSource(space, intent.source());
   if (intent.has_destination()) return CommitDestination(space, intent.destination());
   if (intent.has_staged()) return CommitImport(space, intent.staged());
+  if (DestroysPartitions(&intent)) return DestroyPartitions(space, intent.subtree().prefix());
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
-    return RenamePartitions(space, intent.subtree().prefix(), intent.subtree().new_prefix());
+    RenamePartitions(space, intent.subtree().prefix(), intent.subtree().new_prefix());
   }
-  DestroyPartitions(space, intent.subtree().prefix());
 }
 
 void AbortIntent(Namespace& space, const pb::Intent& intent) {
@@ -55,10 +60,6 @@ void AbortIntent(Namespace& space, const pb::Intent& intent) {
   const pb::GarbageRange& root = intent.staged().root();
   space.store().AddGarbage(GarbageKind::kMigrated,
                            {root.directory_key(), {root.first_hash(), root.last_hash()}});
-}
-
-bool DestroysPartitions(const pb::Intent* intent) {
-  return intent->has_subtree() && intent->subtree().action() != pb::SubtreeIntent::RENAME;
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "shard/transaction/coordinator.h"
 
 #include "base/coverage.h"
-#include "shard/transaction/write_preparation.h"
+#include "shard/transaction/namespace_preparation.h"
 
 namespace ridgeway {
 namespace {
@@ -45,12 +45,12 @@ Preparation::DecideCallback Coordinator::MakeDecideCallback() {
 
 void Coordinator::StartWrite(uint64_t number, const Request& request) {
   const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
-  transactions_[number] = {
-      source_intent.transaction(),
-      std::make_unique<WritePreparation>(context_, source_intent, request, MakeDecideCallback())};
+  transactions_[number] = {source_intent.transaction(),
+                           std::make_unique<NamespacePreparation>(context_, source_intent, request,
+                                                                  MakeDecideCallback())};
 }
 
-void Coordinator::JoinMigration(uint64_t number, MigrationCallback done) {
+void Coordinator::JoinMigration(uint64_t number, AdminCallback done) {
   const auto [transaction, is_new] = transactions_.try_emplace(number);
   transaction->second.waiters.push_back(std::move(done));
   if (!is_new) return;
@@ -58,7 +58,24 @@ void Coordinator::JoinMigration(uint64_t number, MigrationCallback done) {
   auto migration = std::make_unique<Migration>(context_, record, commands_, MakeDecideCallback());
   migrations_[number] = migration.get();
   transaction->second.id = record.id();
+  pb::Route& route = *transaction->second.reply.add_routes();
+  route = record.migration();
+  route.set_version(route.version() + 1);
   transaction->second.preparation = std::move(migration);
+}
+
+void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
+                           AdminCallback done) {
+  Transaction& transaction = transactions_[number];
+  transaction.id = context_.state.transactions.at(number).id();
+  transaction.waiters.push_back(std::move(done));
+  transaction.preparation = std::make_unique<NamespacePreparation>(
+      context_, transaction.id, request, [this, &transaction](const pb::Decide& decide) {
+        for (const pb::Participant& participant : decide.participants()) {
+          transaction.reply.add_cut_ids(participant.intent_ids(0));
+        }
+        Decide(decide);
+      });
 }
 
 std::string* Coordinator::GetEffectBuffer(uint64_t number) {
@@ -96,16 +113,16 @@ void Coordinator::OnDecided(const pb::Decide& decide, bool committed) {
       caller_.Call(shard, MakeResolveRequest(transaction.id), kResolveTimeout, [](const auto&) {});
     }
   }
-  for (MigrationCallback& waiter : transaction.waiters) waiter(failure, {});
+  transaction.reply.set_error(static_cast<uint32_t>(failure.code()));
+  transaction.reply.set_message(failure.message());
+  for (AdminCallback& waiter : transaction.waiters) waiter(transaction.reply);
   transactions_.erase(number);
 }
 
 void Coordinator::ResolveParticipants(uint64_t number) {
   const auto record = context_.state.transactions.find(number);
-  if (record == context_.state.transactions.end()) {
-    transactions_.erase(number);  // All participants were on this shard.
-    return;
-  }
+  // A transaction without other participants has no record after its decision.
+  if (record == context_.state.transactions.end()) return Finish(number);
   transactions_.at(number).unresolved_count = record->second.participants_size();
   for (const pb::Participant& participant : record->second.participants()) {
     SendCommit(number, participant);
@@ -129,10 +146,11 @@ void Coordinator::Finish(uint64_t number) {
   if (transaction.held_at) {
     const Duration write_pause = context_.loop.Now() - *transaction.held_at;
     ProposeFinish(write_pause / 1us);
-    for (MigrationCallback& waiter : transaction.waiters) waiter({}, write_pause);
+    transaction.reply.set_write_pause_ms(ToMilliseconds(write_pause));
   } else if (!finish_timer_.IsRunning()) {
     finish_timer_.Start(kFinishDelay, [this] { ProposeFinish(0); });
   }
+  for (AdminCallback& waiter : transaction.waiters) waiter(transaction.reply);
 }
 
 void Coordinator::ProposeFinish(uint64_t write_pause_us) {

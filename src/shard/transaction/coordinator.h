@@ -13,15 +13,16 @@ namespace ridgeway {
 // commit serves client writes and migrations; only their Preparation differs.
 class Coordinator {
  public:
-  // Gets the result of a migration and the length of its write hold.
-  using MigrationCallback = absl::AnyInvocable<void(const Status&, Duration write_pause)>;
+  // Gets the result of an operator's transaction, once every participant has resolved.
+  using AdminCallback = absl::AnyInvocable<void(const pb::ShardAdminReply&)>;
 
   // Aborts each undecided transaction of an earlier leader, and completes each committed one.
   Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes);
 
   // Each is called directly after the transaction's record was applied.
   void StartWrite(uint64_t number, const Request& request);
-  void JoinMigration(uint64_t number, MigrationCallback done);
+  void JoinMigration(uint64_t number, AdminCallback done);
+  void StartCut(uint64_t number, const pb::BeginCutRequest& request, AdminCallback done);
 
   std::string* GetEffectBuffer(uint64_t number);
 
@@ -33,7 +34,8 @@ class Coordinator {
     pb::TransactionId id;
     std::unique_ptr<Preparation> preparation;
     std::optional<TimePoint> held_at;
-    std::vector<MigrationCallback> waiters;
+    std::vector<AdminCallback> waiters;
+    pb::ShardAdminReply reply;
     size_t unresolved_count = 0;
   };
 

@@ -8,12 +8,17 @@
 
 namespace ridgeway {
 
-// Prepares a client's rename, rmdir or remove_tree, whose source intent is already applied: the
-// destination, and each partition below a delegated source or a replaced delegated directory.
-class WritePreparation final : public Preparation {
+// Prepares a transaction that locks paths.
+class NamespacePreparation final : public Preparation {
  public:
-  WritePreparation(const ShardContext& context, const pb::Intent& source_intent,
-                   const Request& request, DecideCallback decide);
+  // A client's rename, rmdir or remove_tree, whose source intent is already applied. Prepares the
+  // destination, and each partition below a delegated source or a replaced delegated directory.
+  NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
+                       const Request& request, DecideCallback decide);
+
+  // A cut: locks the root on each shard.
+  NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
+                       const pb::BeginCutRequest& request, DecideCallback decide);
 
  private:
   struct Subtree {

@@ -1,4 +1,4 @@
-#include "shard/transaction/write_preparation.h"
+#include "shard/transaction/namespace_preparation.h"
 
 #include "base/coverage.h"
 #include "namespace/moved_entries.h"
@@ -24,8 +24,9 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
 
 }  // namespace
 
-WritePreparation::WritePreparation(const ShardContext& context, const pb::Intent& source_intent,
-                                   const Request& request, DecideCallback decide)
+NamespacePreparation::NamespacePreparation(const ShardContext& context,
+                                           const pb::Intent& source_intent, const Request& request,
+                                           DecideCallback decide)
     : Preparation(context, source_intent.transaction(), std::move(decide)) {
   GetIntentIds(context.state.shard()).push_back(source_intent.id());
   EntrySlot source;
@@ -46,8 +47,21 @@ WritePreparation::WritePreparation(const ShardContext& context, const pb::Intent
   }
 }
 
-void WritePreparation::PrepareDestination(const Request& request, const EntrySlot& source,
-                                          const RouteList& hints) {
+NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
+                                           const pb::BeginCutRequest& request,
+                                           DecideCallback decide)
+    : Preparation(context, id, std::move(decide)) {
+  RouteList hints;
+  for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
+    pb::Route& hint = *hints.Add();
+    hint.set_directory_id(kRootId);
+    hint.set_shard(shard);
+  }
+  StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/"), hints);
+}
+
+void NamespacePreparation::PrepareDestination(const Request& request, const EntrySlot& source,
+                                              const RouteList& hints) {
   const Namespace& space = context_.state.space;
   const std::string path(request.destination);
   pb::ShardRequest prepare = MakePrepareRequest();
@@ -70,8 +84,8 @@ void WritePreparation::PrepareDestination(const Request& request, const EntrySlo
                     });
 }
 
-void WritePreparation::OnDestinationReply(const std::string& path, ShardId shard,
-                                          const pb::ShardReply& reply) {
+void NamespacePreparation::OnDestinationReply(const std::string& path, ShardId shard,
+                                              const pb::ShardReply& reply) {
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());
@@ -84,7 +98,7 @@ void WritePreparation::OnDestinationReply(const std::string& path, ShardId shard
   FinishStep();
 }
 
-void WritePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints) {
+void NamespacePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints) {
   ++open_step_count_;
   const bool needs_probe =
       SubtreeDiscovery(root_hints).TakeNewShards().size() > kMaxUnprobedShardCount;
@@ -92,7 +106,7 @@ void WritePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& r
   CallNewShards(subtrees_.back());
 }
 
-void WritePreparation::CallNewShards(Subtree& subtree) {
+void NamespacePreparation::CallNewShards(Subtree& subtree) {
   pb::ShardRequest request;
   if (subtree.is_probing) {
     request.set_probe_prefix(subtree.intent.prefix());
@@ -108,8 +122,8 @@ void WritePreparation::CallNewShards(Subtree& subtree) {
   }
 }
 
-void WritePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
-                                      const pb::ShardReply& reply) {
+void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
+                                          const pb::ShardReply& reply) {
   if (!AcceptVote(reply)) return;
   if (!subtree.is_probing) GetIntentIds(shard).push_back(reply.id());
   subtree.discovery.AddReply(reply);
@@ -119,10 +133,12 @@ void WritePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
     subtree.discovery = SubtreeDiscovery(subtree.root_hints);
     return CallNewShards(subtree);
   }
-  subtree.discovery.IsComplete() ? FinishStep() : Refuse();
+  // A cut also serves to diagnose a damaged namespace, so its reader checks the tiling.
+  const bool is_cut = subtree.intent.action() == pb::SubtreeIntent::PIN;
+  is_cut || subtree.discovery.IsComplete() ? FinishStep() : Refuse();
 }
 
-bool WritePreparation::AcceptVote(const pb::ShardReply& reply) {
+bool NamespacePreparation::AcceptVote(const pb::ShardReply& reply) {
   if (reply.outcome() == pb::ShardReply::FAILED) {
     pb::Decide decide;
     decide.set_error(reply.error());
@@ -133,14 +149,14 @@ bool WritePreparation::AcceptVote(const pb::ShardReply& reply) {
   return !is_decided();
 }
 
-void WritePreparation::Refuse() {
+void NamespacePreparation::Refuse() {
   RIDGEWAY_COVER("shard.transaction_refused");
   pb::Decide decide;
   decide.set_refused(true);
-  Abort(std::move(decide), {});
+  Abort(std::move(decide), Status(ErrorCode::kUnavailable, "a shard did not prepare in time"));
 }
 
-void WritePreparation::FinishStep() {
+void NamespacePreparation::FinishStep() {
   if (--open_step_count_ > 0) return;
   pb::Decide decide;
   decide.set_entry(replaced_entry_);

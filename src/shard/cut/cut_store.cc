@@ -1,0 +1,82 @@
+#include "shard/cut/cut_store.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+#include "namespace/operations/scan.h"
+#include "shard/cut/audit.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxCutCount = 4;
+constexpr Duration kUnusedTimeout = 10s;
+constexpr Duration kIdleTimeout = 120s;
+
+Result<pb::CutReply> Walk(const Namespace& space, std::string_view encoded) {
+  ByteReader reader(encoded);
+  Request request;
+  if (!DecodeRequest(reader, request) || request.operation != Operation::kWalk ||
+      !IsCanonicalPath(request.path)) {
+    return Status(ErrorCode::kInvalidArgument, "the walk request of a cut is malformed");
+  }
+  const Resolution resolution = space.Resolve({request.path, request.cursor.hash});
+  if (!resolution.found()) {
+    return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
+                                                    space.shard(), QuoteText(request.path)));
+  }
+  pb::CutReply reply;
+  ScanPage(space.tree(), GetOwnedRange(resolution), resolution.directory_id, request,
+           *reply.mutable_page());
+  return reply;
+}
+
+}  // namespace
+
+CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
+    : image(std::make_shared<ShardImage>(state)),
+      space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
+      expiry_timer(loop) {}
+
+void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
+  // The oldest cut is the one most likely to be in use.
+  if (cuts_.size() >= kMaxCutCount) cuts_.erase(std::next(cuts_.begin()));
+  cuts_.try_emplace(cut_id, loop_, state);
+  SetExpiry(cut_id, kUnusedTimeout);
+}
+
+void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
+  cuts_.at(cut_id).expiry_timer.Start(delay, [this, cut_id] { cuts_.erase(cut_id); });
+}
+
+void CutStore::HandleRequest(const pb::CutRequest& request, CutCallback respond) {
+  if (request.has_release()) {
+    cuts_.erase(request.cut_id());
+    return respond(pb::CutReply());
+  }
+  const auto found = cuts_.find(request.cut_id());
+  if (found == cuts_.end()) {
+    return respond(
+        Status(ErrorCode::kUnavailable, fmt::format("this replica of shard {} does not hold cut {}",
+                                                    request.shard(), request.cut_id())));
+  }
+  const Cut& cut = found->second;
+  SetExpiry(request.cut_id(), kIdleTimeout);
+  if (request.has_walk()) return respond(Walk(cut.space, request.walk()));
+  if (request.has_audit()) return Audit(cut, std::move(respond));
+  pb::CutReply reply;
+  for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
+    *reply.add_partitions() = partition.route();
+  }
+  respond(std::move(reply));
+}
+
+void CutStore::Audit(const Cut& cut, CutCallback respond) {
+  auto reply = std::make_shared<pb::CutReply>();
+  loop_.RunInBackground(
+      BackgroundLane::kScan,
+      [reply, image = cut.image] { *reply->mutable_audit() = AuditShard(*image); },
+      [reply, respond = std::move(respond)]() mutable { respond(std::move(*reply)); });
+}
+
+}  // namespace ridgeway

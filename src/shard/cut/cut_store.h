@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "shard/replica.h"
+#include "shard/state/shard_image.h"
+
+namespace ridgeway {
+
+// One replica's parts of consistent cuts, for backups and checks. A pinned page is copied when it
+// is next written, so a cut that nobody reads is dropped after a few seconds.
+class CutStore {
+ public:
+  explicit CutStore(EventLoop& loop) : loop_(loop) {}
+
+  void Pin(uint64_t cut_id, const ShardState& state);
+
+  // Fails with unavailable if the replica has not applied the cut yet, or has dropped it.
+  void HandleRequest(const pb::CutRequest& request, CutCallback respond);
+
+ private:
+  struct Cut {
+    Cut(EventLoop& loop, const ShardState& state);
+
+    std::shared_ptr<const ShardImage> image;  // Shared with a running audit.
+    Namespace space;
+    Timer expiry_timer;
+  };
+
+  void SetExpiry(uint64_t cut_id, Duration delay);
+  void Audit(const Cut& cut, CutCallback respond);
+
+  EventLoop& loop_;
+  std::map<uint64_t, Cut> cuts_;
+};
+
+}  // namespace ridgeway
