@@ -14,6 +14,7 @@ struct LogPosition {
   uint64_t term = 0;
   LogIndex index = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it misreads the generated comparison with 0.
   auto operator<=>(const LogPosition&) const = default;
 };
 
