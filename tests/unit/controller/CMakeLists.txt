@@ -1,1 +1,1 @@
-ridgeway_add_test(controller ridgeway_controller)
+ridgeway_add_test(controller ridgeway_controller ridgeway_simulation)

@@ -1,0 +1,128 @@
+#include "controller/node_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/environment/simulator.h"
+
+namespace ridgeway {
+namespace {
+
+// The tracker reads only the editor's speculative map, so nothing has to commit.
+class DiscardingGroup final : public raft::Group {
+ public:
+  bool IsLeader() const override { return true; }
+  NodeId GetLeader() const override { return 1; }
+  uint64_t GetTerm() const override { return 1; }
+  LogIndex GetAppliedIndex() const override { return 0; }
+  const raft::Membership& GetMembership() const override { return membership_; }
+  bool Propose(std::string_view /*command*/) override { return true; }
+  size_t GetUnappliedBytes() const override { return 0; }
+  raft::ReadTicket RequestRead() override { return 0; }
+  void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}
+  void TransferLeadership(NodeId /*target*/) override {}
+
+ private:
+  raft::Membership membership_;
+};
+
+class NodeTrackerTest : public testing::Test {
+ protected:
+  NodeTrackerTest() {
+    pb::NodeRecord first_node;
+    first_node.set_id(1);
+    editor_.PutNode(first_node);
+    pb::GroupRecord shard;
+    shard.set_id(kFirstShard);
+    editor_.PutGroup(shard);
+  }
+
+  NodeId Join(uint64_t token) {
+    pb::JoinRequest request;
+    request.set_token(token);
+    request.set_address("10.0.0.2:7000");
+    return tracker_.AdmitNode(request);
+  }
+
+  void Report(NodeId node, const std::optional<pb::GroupReport>& group = {}) {
+    pb::NodeReport report;
+    report.set_node(node);
+    report.set_address(node == 1 ? "10.0.0.1:7000" : "10.0.0.2:7000");
+    if (group) *report.add_groups() = *group;
+    tracker_.AcceptReport(report);
+  }
+
+  void RunFor(Duration duration) {
+    for (; duration > 0s; duration -= 250ms) {
+      simulator_.RunFor(250ms);
+      tracker_.DetectSilentNodes();
+    }
+  }
+
+  NodeCondition GetCondition(NodeId node) {
+    return tracker_.GetCondition(*editor_.map().FindNode(node));
+  }
+
+  simulation::Simulator simulator_{1};
+  EventLoop& loop_ = simulator_.AddMachine().Start().GetLoop();
+  DiscardingGroup group_;
+  MapEditor editor_{loop_, group_, {}};
+  NodeTracker tracker_{loop_, editor_, 10s};
+};
+
+TEST_F(NodeTrackerTest, RepeatedJoinGetsTheSameId) {
+  EXPECT_EQ(Join(7), 2);
+  EXPECT_EQ(Join(8), 3);
+  EXPECT_EQ(Join(7), 2);
+}
+
+TEST_F(NodeTrackerTest, DelayedMessagesOfADeadProcessDoNotRetireItsSuccessor) {
+  const NodeId predecessor = Join(7);
+  const NodeId successor = Join(8);
+  Report(successor);
+  Join(9);
+  Report(predecessor);
+  EXPECT_EQ(GetCondition(successor), NodeCondition::kAvailable);
+  EXPECT_EQ(GetCondition(predecessor), NodeCondition::kRemoved);
+}
+
+TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {
+  Report(1);
+  RunFor(750ms);
+  EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
+  RunFor(1s);
+  EXPECT_EQ(GetCondition(1), NodeCondition::kSuspect);
+  RunFor(9s);
+  EXPECT_EQ(GetCondition(1), NodeCondition::kFailed);
+  Report(1);
+  EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
+}
+
+TEST_F(NodeTrackerTest, PauseOfTheControllerFailsNoNode) {
+  Report(1);
+  simulator_.RunFor(60s);
+  tracker_.DetectSilentNodes();
+  EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
+}
+
+TEST_F(NodeTrackerTest, IgnoresADeposedLeaderAndAStaleRouteDelta) {
+  const auto report_shard = [&](NodeId leader, uint64_t term, uint64_t base, uint64_t version) {
+    pb::GroupReport group;
+    group.set_group(kFirstShard);
+    group.mutable_observation()->set_leader(leader);
+    group.mutable_observation()->set_term(term);
+    group.mutable_routes()->set_shard(kFirstShard);
+    group.mutable_routes()->set_base_version(base);
+    group.mutable_routes()->set_version(version);
+    Report(leader, group);
+  };
+  report_shard(1, 5, 0, 3);
+  report_shard(Join(7), 4, 0, 4);
+  EXPECT_EQ(editor_.map().FindGroup(kFirstShard)->observed().leader(), 1);
+  EXPECT_EQ(tracker_.reports().FindGroup(kFirstShard)->observation().leader(), 1);
+  EXPECT_EQ(editor_.map().GetRouteVersion(kFirstShard), 3);
+  report_shard(1, 5, 3, 4);
+  EXPECT_EQ(editor_.map().GetRouteVersion(kFirstShard), 4);
+}
+
+}  // namespace
+}  // namespace ridgeway
