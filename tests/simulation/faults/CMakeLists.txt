@@ -1,0 +1,2 @@
+add_library(ridgeway_simulated_faults STATIC fault_injector.cc invariant_checker.cc random_repartitioner.cc)
+target_link_libraries(ridgeway_simulated_faults PUBLIC ridgeway_simulated_cluster ridgeway_client)

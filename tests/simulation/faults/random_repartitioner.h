@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "shard/state/shard_state.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace ridgeway::simulation {
+
+// A balancer without a policy: it splits, cuts, migrates and merges at random, from the possibly
+// stale state of a random replica, and sometimes starts a cut. Requests overlap, and may fail.
+class RandomRepartitioner {
+ public:
+  RandomRepartitioner(Simulator& simulator, SimulatedCluster& cluster, Duration mean_interval);
+
+ private:
+  void ScheduleAction();
+  void Act();
+  pb::ShardAdminRequest DrawRequest(const ShardState& state, uint32_t shard_count);
+  std::string DrawDirectory(const ShardState& state, const Partition& partition);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  Random& random_;
+  Duration mean_interval_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,2 @@
+ridgeway_add_test(scenario ridgeway_simulated_faults)
+target_sources(scenario_test PRIVATE scenario.cc)

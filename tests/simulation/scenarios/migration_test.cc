@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+bool IsImporting(const ShardState& state) {
+  return state.intents.import() != nullptr && state.intents.import()->staged().chunk_count() > 0;
+}
+
+bool IsHolding(const ShardState& state) {
+  return std::ranges::any_of(state.space.partitions().FindBelow("/"),
+                             [](const Partition* partition) { return partition->outgoing.held; });
+}
+
+TEST(MigrationScenarioTest, WritesDuringTheCopyReachTheDestination) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.Mkdir("/a/removed/nested");
+  test.Mkdir("/a/moved");
+  test.CreateFiles("/a", 6000);
+  const Future migration = test.StartMigrate("/a", 3);
+  test.WaitForState(3, IsImporting);
+  std::vector<Future> writes = {test.StartRemoveTree("/a/removed"),
+                                test.StartRename("/a/moved", "/a/renamed")};
+  for (int index = 0; index < 200; ++index) {
+    writes.push_back(test.StartDelete(fmt::format("/a/file-{}", index)));
+    writes.push_back(test.StartCreate(fmt::format("/a/new-{}", index)));
+    test.simulator().RunFor(100us);
+  }
+  for (const Future& write : writes) EXPECT_EQ(test.Wait(write), kOk);
+  EXPECT_EQ(test.Wait(migration), kOk);
+  EXPECT_EQ(test.FindLeaderState(2)->counters.aborted_migrations(), 0);
+  EXPECT_EQ(test.Walk("/a").size(), 6001);
+  test.WaitUntilQuiescent();
+  EXPECT_EQ(test.FindLeaderState(2)->space.tree().entry_count(), 0);
+}
+
+// A frozen export that waits for its destination would block the subtree for as long.
+TEST(MigrationScenarioTest, UnresponsiveDestinationReleasesTheHold) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.Create("/a/file");
+  const Future migration = test.StartMigrate("/a", 3);
+  test.WaitForState(3, IsImporting);
+  test.BlockCallsTo(3);
+  test.WaitForState(2, IsHolding);
+  const TimePoint start = test.simulator().Now();
+  EXPECT_EQ(test.Lookup("/a/file"), kOk);
+  EXPECT_LT(test.simulator().Now() - start, 20ms);
+  test.Create("/a/during-the-hold");
+  EXPECT_LT(test.simulator().Now() - start, 150ms);
+  test.UnblockCalls();
+  EXPECT_EQ(test.Wait(migration), kOk);
+  EXPECT_EQ(test.Lookup("/a/during-the-hold"), kOk);
+}
+
+// The old owner's deposed leader must not answer from the entries that it still has.
+TEST(MigrationScenarioTest, ResumedLeaderOfTheOldOwnerServesNoStaleEntry) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.Create("/a/file");
+  const size_t old_index = test.GetLeaderIndex(2);
+  Machine& old_leader = test.cluster().GetMachine(old_index);
+  old_leader.Pause();
+  EXPECT_EQ(test.Wait(test.StartMigrate("/a", 3)), kOk);
+  EXPECT_EQ(test.Wait(test.StartDelete("/a/file")), kOk);
+  for (const Address& node : test.cluster().GetAddresses()) {
+    test.simulator().GetNetwork().BlockOneWay(node, old_leader.GetAddress());
+  }
+  old_leader.Resume();
+  const Result<ReceivedReply> reply = test.cluster().Send(old_index, 2, {.path = "/a/file"});
+  EXPECT_NE(reply->disposition, Disposition::kAnswered);
+  test.simulator().GetNetwork().Heal();
+}
+
+TEST(MigrationScenarioTest, RenameAboveThePartitionDoesNotAbortTheCopy) {
+  Scenario test;
+  test.MkdirOnShard("/top/a", 2);
+  test.CreateFiles("/top/a", 10000);
+  test.StartMigrate("/top/a", 3);
+  test.WaitForState(3, IsImporting);
+  EXPECT_EQ(test.Wait(test.StartRename("/top", "/renamed")), kOk);
+  test.WaitForState(3, [](const ShardState& state) {
+    return state.space.partitions().FindBelow("/renamed/a").size() == 1;
+  });
+  EXPECT_EQ(test.FindLeaderState(2)->counters.aborted_migrations(), 0);
+  EXPECT_EQ(test.Walk("/renamed/a").size(), 10000);
+}
+
+TEST(MigrationScenarioTest, RemovalDoesNotWaitForTheCopy) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.CreateFiles("/a", 10000);
+  const Future migration = test.StartMigrate("/a", 3);
+  test.WaitForState(3, IsImporting);
+  EXPECT_EQ(test.Wait(test.StartRemoveTree("/a")), kOk);
+  EXPECT_EQ(test.Wait(migration), kNotFound);
+  test.WaitUntilQuiescent();
+  EXPECT_EQ(test.FindLeaderState(2)->space.tree().entry_count(), 0);
+  EXPECT_EQ(test.FindLeaderState(3)->space.tree().entry_count(), 0);
+}
+
+// The first owner may still be reclaiming its copy, under the same directory keys.
+TEST(MigrationScenarioTest, PartitionReturnsToItsFirstOwner) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.CreateFiles("/a", 10000);
+  EXPECT_EQ(test.Wait(test.StartMigrate("/a", 3)), kOk);
+  EXPECT_EQ(test.Wait(test.StartDelete("/a/file-9")), kOk);
+  EXPECT_EQ(test.Wait(test.StartMigrate("/a", 2)), kOk);
+  test.WaitUntilQuiescent();
+  EXPECT_EQ(test.Walk("/a").size(), 9999);
+}
+
+// A cursor that is a position would repeat or skip names.
+TEST(MigrationScenarioTest, ListingSurvivesSplitMergeDeletesAndFailover) {
+  Scenario test;
+  test.MkdirOnShard("/d", 2);
+  test.CreateFiles("/d", 30000);
+  int page_index = 0;
+  const std::multiset<std::string> names = test.ReadAll(*test.StartList("/d"), [&] {
+    if (page_index == 0) test.Split("/d", 5);
+    if (page_index == 1) test.GetLeaderMachine(2).Kill();
+    if (page_index == 2) test.Merge("/d");
+    if (page_index < 100) test.Wait(test.StartDelete(fmt::format("/d/file-{}", page_index)));
+    ++page_index;
+  });
+  EXPECT_GT(page_index, 3);
+  for (int index = 100; index < 30000; ++index) {
+    ASSERT_EQ(names.count(fmt::format("file-{}", index)), 1) << index;
+  }
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation

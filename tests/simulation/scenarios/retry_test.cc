@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+// Starts a write whose replies are lost, and returns once it was applied. Heal lets it finish.
+Future StartWithLostReplies(Scenario& test, ShardId shard, absl::FunctionRef<Future()> start) {
+  for (const Address& node : test.cluster().GetAddresses()) {
+    test.simulator().GetNetwork().BlockOneWay(node, test.client_address());
+  }
+  const uint64_t entry_count = test.FindLeaderState(shard)->space.tree().entry_count();
+  Future future = start();
+  test.WaitForState(shard, [&](const ShardState& state) {
+    return state.space.tree().entry_count() != entry_count;
+  });
+  return future;
+}
+
+void RunControl(Scenario& test, const pb::ControlRequest& request) {
+  ASSERT_EQ(test.cluster().Control(request).code(), kOk);
+}
+
+// Without a replicated result, the client's own create would come back as "exists".
+TEST(RetryScenarioTest, CreateKeepsItsResultAcrossFailover) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.Create("/a/route");
+  const Future create = StartWithLostReplies(test, 2, [&] { return test.StartCreate("/a/file"); });
+  test.GetLeaderMachine(2).Kill();
+  test.simulator().GetNetwork().Heal();
+  EXPECT_EQ(test.Wait(create), kOk);
+}
+
+// The retry table does not migrate, so the retry must be answered by the old owner.
+TEST(RetryScenarioTest, RenameKeepsItsResultAcrossMigration) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.Create("/a/file");
+  const Future rename =
+      StartWithLostReplies(test, 2, [&] { return test.StartRename("/a/file", "/b/file"); });
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_path("/a");
+  request.mutable_migrate()->set_destination(4);
+  RunControl(test, request);
+  test.simulator().GetNetwork().Heal();
+  EXPECT_EQ(test.Wait(rename), kOk);
+  EXPECT_EQ(test.Lookup("/b/file"), kOk);
+}
+
+Request MakeWrite(Scenario& test, Operation operation, std::string_view path, uint64_t sequence) {
+  const int64_t now_us = test.GetLeaderMachine(1).GetProcess()->GetLoop().GetWallTimeNs() / 1000;
+  return {.operation = operation, .path = path, .write_id = {{7, 7}, sequence, sequence, now_us}};
+}
+
+ReceivedReply SendToRoot(Scenario& test, const Request& request) {
+  return *test.cluster().Send(test.GetLeaderIndex(1), 1, request);
+}
+
+// A delayed duplicate must not delete a newer entry of the same name, however late it comes.
+TEST(RetryScenarioTest, DelayedDuplicateIsNeverExecutedAgain) {
+  Scenario test;
+  test.Create("/file");
+  const Request deletion = MakeWrite(test, Operation::kDelete, "/file", 1);
+  const ReceivedReply first = SendToRoot(test, deletion);
+  test.Create("/file");
+  EXPECT_EQ(SendToRoot(test, deletion).entry, first.entry);
+
+  EXPECT_EQ(SendToRoot(test, MakeWrite(test, Operation::kCreate, "/other", 2)).error, kOk);
+  EXPECT_EQ(SendToRoot(test, deletion).disposition, Disposition::kExpired);
+
+  test.simulator().RunFor(6min);
+  EXPECT_EQ(test.FindLeaderState(1)->retries.GetClientCount(), 0);
+  EXPECT_EQ(SendToRoot(test, deletion).disposition, Disposition::kExpired);
+  EXPECT_EQ(test.Lookup("/file"), kOk);
+  test.Create("/after-the-watermark");
+}
+
+// A watermark that followed the jump would refuse every write for a year.
+TEST(RetryScenarioTest, TemporaryClockJumpDoesNotRaiseTheWatermark) {
+  Scenario test;
+  test.simulator().RunFor(310s);
+  test.Create("/before");
+  Machine& leader = test.GetLeaderMachine(1);
+  leader.JumpWallClock(365 * 24h);
+  test.simulator().RunFor(40s);
+  leader.JumpWallClock(-365 * 24h);
+  test.Create("/after");
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
