@@ -56,6 +56,10 @@ class LinuxEventLoop : public EventLoop {
   virtual Status HandleSignals(const std::vector<int>& signals,
                                absl::AnyInvocable<void(int)> handler) = 0;
 
+  // Waits for the running background work and discards the queued work, as the destructor does.
+  // Call it before destroying anything that such work uses.
+  virtual void StopBackgroundThreads() = 0;
+
   // True in a forked child of the process that created the loop.
   virtual bool IsInherited() const = 0;
 

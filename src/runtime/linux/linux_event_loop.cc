@@ -1,0 +1,250 @@
+#include "runtime/linux/linux_event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <mutex>
+#include <random>
+
+#include "base/check.h"
+#include "runtime/linux/background_thread.h"
+#include "runtime/linux/descriptor.h"
+#include "runtime/linux/timer_queue.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxEventsPerIteration = 256;
+constexpr Duration kMaxSleep = 1h;
+constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
+
+class CallbackWatcher final : public LinuxEventLoop::Watcher {
+ public:
+  explicit CallbackWatcher(Task callback) : callback_(std::move(callback)) {}
+  void OnReady(uint32_t /*events*/) override { callback_(); }
+
+ private:
+  Task callback_;
+};
+
+std::mt19937_64 CreateRandomGenerator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class EpollEventLoop final : public LinuxEventLoop {
+ public:
+  ~EpollEventLoop() override {
+    StopBackgroundThreads();
+    // Tasks may own objects whose destructors call the loop, so they go before its members.
+    std::exchange(posted_tasks_, {}).clear();
+    std::exchange(deferred_tasks_, {}).clear();
+    std::exchange(yielded_tasks_, {}).clear();
+    timers_.Clear();
+  }
+
+  Status Open() {
+    epoll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
+    if (!epoll_.IsOpen()) return MakeSystemError("create an epoll instance");
+    wakeup_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (!wakeup_.IsOpen()) return MakeSystemError("create an eventfd");
+    // Edge-triggered: each write is an event, so the counter never has to be read.
+    return Watch(wakeup_.get(), EPOLLIN | EPOLLET, &wakeup_watcher_);
+  }
+
+  TimePoint Now() const override { return std::chrono::steady_clock::now(); }
+
+  int64_t GetWallTimeNs() const override {
+    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+
+  uint64_t DrawRandom() override { return random_(); }
+
+  TimerId StartTimer(Duration delay, Task task) override {
+    return timers_.Start(Now() + std::clamp(delay, 0ns, kMaxTimerDelay), std::move(task));
+  }
+
+  void CancelTimer(TimerId timer) override { timers_.Cancel(timer); }
+  void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  void Yield(Task task) override { yielded_tasks_.push_back(std::move(task)); }
+
+  void RunInBackground(BackgroundLane lane, Task work, Task done) override {
+    std::unique_ptr<BackgroundThread>& thread = background_threads_[static_cast<size_t>(lane)];
+    if (!thread) thread = std::make_unique<BackgroundThread>(*this, lane);
+    thread->Submit(std::move(work), std::move(done));
+  }
+
+  void StopBackgroundThreads() override {
+    for (std::unique_ptr<BackgroundThread>& thread : background_threads_) {
+      if (IsInherited()) std::ignore = thread.release();  // A child has no thread to join.
+      thread.reset();
+    }
+  }
+
+  void RunOnce(Duration max_wait) override {
+    const int event_count = WaitForEvents(GetSleepTime(max_wait));
+    due_yielded_tasks_.swap(yielded_tasks_);
+    for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
+    timers_.RunDueTimers(Now());
+    RunAndClear(due_yielded_tasks_);
+    while (!deferred_tasks_.empty()) {
+      running_tasks_.swap(deferred_tasks_);
+      RunAndClear(running_tasks_);
+    }
+    // By index, because a flusher may request or cancel a flush.
+    for (size_t index = 0; index < flushers_.size(); ++index) {
+      if (flushers_[index] != nullptr) flushers_[index]->Flush();
+    }
+    flushers_.clear();
+  }
+
+  void Post(Task task) override {
+    std::unique_lock lock(posted_mutex_);
+    const bool needs_wakeup = posted_tasks_.empty();
+    posted_tasks_.push_back(std::move(task));
+    lock.unlock();
+    if (needs_wakeup) eventfd_write(wakeup_.get(), 1);
+  }
+
+  Status HandleSignals(const std::vector<int>& signals,
+                       absl::AnyInvocable<void(int)> handler) override {
+    RIDGEWAY_CHECK(!signals_.IsOpen());
+    sigset_t mask;
+    sigemptyset(&mask);
+    for (const int signal_number : signals) sigaddset(&mask, signal_number);
+    signals_ = Descriptor(signalfd(-1, &mask, SFD_CLOEXEC | SFD_NONBLOCK));
+    if (!signals_.IsOpen()) return MakeSystemError("create a signalfd");
+    pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+    signal_watcher_ =
+        std::make_unique<CallbackWatcher>([this, handler = std::move(handler)]() mutable {
+          signalfd_siginfo signal{};
+          if (read(signals_.get(), &signal, sizeof(signal)) > 0) handler(signal.ssi_signo);
+        });
+    return Watch(signals_.get(), EPOLLIN, signal_watcher_.get());
+  }
+
+  bool IsInherited() const override { return getpid() != process_id_; }
+
+  Status Watch(int descriptor, uint32_t events, Watcher* watcher) override {
+    if (static_cast<size_t>(descriptor) >= watches_.size()) watches_.resize(descriptor + 1);
+    WatchSlot& slot = watches_[descriptor];
+    epoll_event event{.events = events, .data = {.u64 = uint64_t{slot.generation} << 32}};
+    event.data.u64 |= descriptor;
+    const int operation = slot.watcher == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+    if (epoll_ctl(epoll_.get(), operation, descriptor, &event) != 0) {
+      return MakeSystemError("watch a descriptor");
+    }
+    slot.watcher = watcher;
+    return {};
+  }
+
+  void Unwatch(int descriptor) override {
+    if (static_cast<size_t>(descriptor) >= watches_.size()) return;
+    WatchSlot& slot = watches_[descriptor];
+    if (std::exchange(slot.watcher, nullptr) == nullptr) return;
+    ++slot.generation;
+    // A child shares the epoll instance, so it would remove the parent's watch.
+    if (!IsInherited()) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  }
+
+  void RequestFlush(Flusher* flusher) override { flushers_.push_back(flusher); }
+
+  void CancelFlush(Flusher* flusher) override {
+    std::ranges::replace(flushers_, flusher, static_cast<Flusher*>(nullptr));
+  }
+
+ private:
+  struct WatchSlot {
+    Watcher* watcher = nullptr;
+    uint32_t generation = 0;  // Rejects a fetched event of a descriptor that was since reused.
+  };
+
+  static void RunAndClear(std::vector<Task>& tasks) {
+    for (Task& task : tasks) task();
+    tasks.clear();
+  }
+
+  Duration GetSleepTime(Duration max_wait) {
+    if (!yielded_tasks_.empty() || !deferred_tasks_.empty() || !flushers_.empty()) return 0ns;
+    return std::clamp(std::min(max_wait, timers_.GetNextDeadline() - Now()), 0ns, kMaxSleep);
+  }
+
+  int WaitForEvents(Duration timeout) {
+    if (has_precise_wait_) {
+      const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+      const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr);
+      if (count >= 0 || errno == EINTR) return count;
+      has_precise_wait_ = false;  // Linux before 5.11, or a seccomp filter of that age.
+    }
+    const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(),
+                                 std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    RIDGEWAY_CHECK(count >= 0 || errno == EINTR);
+    return count;
+  }
+
+  void Dispatch(const epoll_event& event) {
+    const WatchSlot slot = watches_[static_cast<uint32_t>(event.data.u64)];
+    if (slot.generation == event.data.u64 >> 32) slot.watcher->OnReady(event.events);
+  }
+
+  void RunPostedTasks() {
+    {
+      const std::lock_guard lock(posted_mutex_);
+      running_tasks_.swap(posted_tasks_);
+    }
+    RunAndClear(running_tasks_);
+  }
+
+  const pid_t process_id_ = getpid();
+  Descriptor epoll_;
+  Descriptor wakeup_;
+  Descriptor signals_;
+  bool has_precise_wait_ = true;
+  std::array<epoll_event, kMaxEventsPerIteration> events_{};
+  std::vector<WatchSlot> watches_;  // Indexed by descriptor.
+  CallbackWatcher wakeup_watcher_{[this] { RunPostedTasks(); }};
+  std::unique_ptr<CallbackWatcher> signal_watcher_;
+  std::mt19937_64 random_ = CreateRandomGenerator();
+  TimerQueue timers_;
+  std::vector<Flusher*> flushers_;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> yielded_tasks_;
+  std::vector<Task> due_yielded_tasks_;
+  std::vector<Task> running_tasks_;
+  std::mutex posted_mutex_;
+  std::vector<Task> posted_tasks_;
+  std::array<std::unique_ptr<BackgroundThread>, 3> background_threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxEventLoop>> LinuxEventLoop::Create() {
+  auto loop = std::make_unique<EpollEventLoop>();
+  RIDGEWAY_RETURN_IF_ERROR(loop->Open());
+  return std::unique_ptr<LinuxEventLoop>(std::move(loop));
+}
+
+void LinuxEventLoop::Run() {
+  while (!std::exchange(stop_requested_, false)) RunOnce(Duration::max());
+}
+
+bool LinuxEventLoop::RunUntil(absl::FunctionRef<bool()> is_done, Duration timeout) {
+  const TimePoint start = Now();
+  while (!is_done()) {
+    const Duration elapsed = Now() - start;
+    if (elapsed >= timeout) return false;
+    RunOnce(timeout - elapsed);
+  }
+  return true;
+}
+
+void LinuxEventLoop::Stop() {
+  Post([this] { stop_requested_ = true; });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,178 @@
+#include "runtime/linux/linux_file_system.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "runtime/linux/descriptor.h"
+
+namespace ridgeway {
+namespace {
+
+// A node keeps its state in memory and reads a file once, so cached pages only take memory from it.
+// They are released after this many bytes, which makes the system call rare.
+constexpr uint64_t kMaxCachedBytes = 8 << 20;
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(Descriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::string> Read(uint64_t offset, size_t byte_count) override {
+    Result<std::string> data = ReadFully(descriptor_.get(), offset, byte_count, path_);
+    if (data.ok()) ReleaseCachedPages(offset, data->size());
+    return data;
+  }
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    RIDGEWAY_RETURN_IF_ERROR(WriteFully(descriptor_.get(), offset, data, path_));
+    ReleaseCachedPages(offset, data.size());
+    return {};
+  }
+
+  Status Sync() override {
+    return CheckResult(RetryOnInterrupt([&] { return fdatasync(descriptor_.get()); }), "sync");
+  }
+
+  Status Truncate(uint64_t size_bytes) override {
+    return CheckResult(RetryOnInterrupt([&] { return ftruncate(descriptor_.get(), size_bytes); }),
+                       "truncate");
+  }
+
+  Result<uint64_t> GetSize() override {
+    struct stat attributes {};
+    RIDGEWAY_RETURN_IF_ERROR(CheckResult(fstat(descriptor_.get(), &attributes), "stat"));
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  Result<FileIdentity> GetIdentity() override {
+    struct statx attributes {};
+    RIDGEWAY_RETURN_IF_ERROR(CheckResult(
+        statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &attributes), "stat"));
+    FileIdentity identity{.inode = attributes.stx_ino};
+    if ((attributes.stx_mask & STATX_BTIME) != 0) {
+      identity.birth_time_ns =
+          attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
+    }
+    return identity;
+  }
+
+ private:
+  Status CheckResult(int result, std::string_view action) const {
+    return result == 0 ? Status() : MakeSystemError(action, path_);
+  }
+
+  // Drops the clean pages below `offset`, and starts the writeback of the dirty ones, which the
+  // next call drops. It does not wait, and leaves any write error for Sync to report.
+  void ReleaseCachedPages(uint64_t offset, size_t transferred_bytes) {
+    if ((cached_bytes_ += transferred_bytes) < kMaxCachedBytes || offset == 0) return;
+    cached_bytes_ = 0;
+    posix_fadvise(descriptor_.get(), 0, offset, POSIX_FADV_DONTNEED);
+  }
+
+  const Descriptor descriptor_;
+  const std::string path_;
+  std::atomic<uint64_t> cached_bytes_ = 0;
+};
+
+class LinuxFileSystem final : public FileSystem {
+ public:
+  LinuxFileSystem(Descriptor directory, std::string path)
+      : directory_(std::move(directory)), path_(std::move(path)) {}
+
+  Result<std::unique_ptr<File>> Open(const std::string& name, OpenMode mode) override {
+    std::string path = GetPath(name);
+    const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kExisting ? 0 : O_CREAT | O_TRUNC);
+    Descriptor file(
+        RetryOnInterrupt([&] { return openat(directory_.get(), name.c_str(), flags, 0600); }));
+    if (!file.IsOpen()) return MakeSystemError("open", path);
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(std::move(file), std::move(path)));
+  }
+
+  Status Rename(const std::string& old_name, const std::string& new_name) override {
+    const std::string path = GetPath(old_name);
+    if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
+      return MakeSystemError("rename", path);
+    }
+    return {};
+  }
+
+  Status Remove(const std::string& name) override {
+    const std::string path = GetPath(name);
+    if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return MakeSystemError("remove", path);
+    return {};
+  }
+
+  Result<std::vector<std::string>> ListFiles() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      std::error_code ignored_error;  // A concurrent Remove is no failure of the listing.
+      if (entry->is_regular_file(ignored_error)) names.push_back(entry->path().filename());
+    }
+    if (error) {
+      errno = error.value();
+      return MakeSystemError("list", path_);
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status SyncDirectory() override {
+    if (RetryOnInterrupt([&] { return fsync(directory_.get()); }) != 0) {
+      return MakeSystemError("sync", path_);
+    }
+    return {};
+  }
+
+  Result<uint64_t> GetFreeBytes() override {
+    struct statvfs attributes {};
+    if (fstatvfs(directory_.get(), &attributes) != 0) return MakeSystemError("stat", path_);
+    return uint64_t{attributes.f_bavail} * attributes.f_frsize;
+  }
+
+ private:
+  std::string GetPath(const std::string& name) const { return path_ + "/" + name; }
+
+  const Descriptor directory_;
+  const std::string path_;
+};
+
+Status CreateDirectoriesDurably(const std::filesystem::path& directory) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : directory) {
+    prefix /= component;
+    if (mkdir(prefix.c_str(), 0755) == 0) {
+      RIDGEWAY_RETURN_IF_ERROR(SyncParentDirectory(prefix));
+    } else if (errno != EEXIST) {
+      return MakeSystemError("create directory", prefix.native());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory) {
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectoriesDurably(directory));
+  Descriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.IsOpen()) return MakeSystemError("open data directory", directory);
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeSystemError("lock", directory);
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("data directory {} is locked by another node", QuoteText(directory)));
+  }
+  return std::unique_ptr<FileSystem>(
+      std::make_unique<LinuxFileSystem>(std::move(descriptor), directory));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,72 @@
+#include "runtime/security/access_control.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/security/identity.h"
+
+namespace ridgeway {
+
+void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
+  if (keys.empty()) return;
+  keys_.clear();
+  for (const TicketKey& key : keys) {
+    IdentifiedKey& entry = keys_.emplace_back(IdentifiedKey{.key = key});
+    std::memcpy(&entry.id, HashToLabel(ViewBytes(key)).data(), sizeof(entry.id));
+  }
+  for (auto& [id, credential] : credentials_) credential.cached_key_id.reset();
+}
+
+void AccessControl::SetRevokedSerials(const std::vector<SerialNumber>& serials) {
+  revoked_serials_ = {serials.begin(), serials.end()};
+  for (auto& [id, credential] : credentials_) {
+    credential.is_revoked = IsRevoked(credential.identity.serial);
+  }
+}
+
+const AccessControl::KnownCredential& AccessControl::AddCredential(const Identity& identity) {
+  const KeyLabel id = HashToLabel(EncodeIdentity(identity));
+  const auto [position, is_new] = credentials_.try_emplace(id);
+  if (is_new) position->second = {id, identity, IsRevoked(identity.serial)};
+  return position->second;
+}
+
+const AccessControl::KnownCredential* AccessControl::AddPresentedCredential(
+    const Ticket& ticket, std::string_view encoded_identity) {
+  if (HashToLabel(encoded_identity) != ticket.credential_id) return nullptr;
+  const std::optional<Identity> identity = DecodeIdentity(encoded_identity);
+  return identity ? &AddCredential(*identity) : nullptr;
+}
+
+IssuedTicket AccessControl::IssueTicket(const KnownCredential& credential, int64_t wall_time_ns,
+                                        Duration lifetime) const {
+  const Duration now(wall_time_ns);
+  const int64_t expires_at_s =
+      std::min({(now + lifetime) / 1s + 1, credential.identity.expires_at_s, int64_t{UINT32_MAX}});
+  IssuedTicket issued{.ticket = {.key_id = keys_[0].id, .credential_id = credential.id}};
+  Ticket::Session& session = issued.ticket.session;
+  session.expires_at_s = expires_at_s;
+  FillRandom(session.random_id.data(), session.random_id.size());
+  issued.session_key =
+      DeriveKey(DeriveKey(keys_[0].key, credential.id), std::bit_cast<KeyLabel>(session));
+  issued.lifetime_ms = std::clamp<int64_t>((expires_at_s * 1s - now) / 1ms, 0, UINT32_MAX);
+  return issued;
+}
+
+std::optional<AccessControl::ResolvedTicket> AccessControl::ResolveTicket(const Ticket& ticket) {
+  const auto key = std::ranges::find(keys_, ticket.key_id, &IdentifiedKey::id);
+  if (key == keys_.end()) return std::nullopt;
+  const auto session_label = std::bit_cast<KeyLabel>(ticket.session);
+  const auto position = credentials_.find(ticket.credential_id);
+  if (position == credentials_.end()) {
+    return ResolvedTicket{DeriveKey(DeriveKey(key->key, ticket.credential_id), session_label)};
+  }
+  KnownCredential& credential = position->second;
+  if (credential.cached_key_id != key->id) {
+    credential.cached_key_id = key->id;
+    credential.cached_credential_key = DeriveKey(key->key, credential.id);
+  }
+  return ResolvedTicket{DeriveKey(credential.cached_credential_key, session_label), &credential};
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "runtime/security/credentials.h"
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+
+// A node's ticket keys, revocation list and known credentials. It keeps nothing for a client:
+//
+//   credential key = DeriveKey(ticket key, credential id)
+//   session key    = DeriveKey(credential key, expiry and random session id)
+//
+// so any node derives the session key from the ticket, and a changed ticket gives a useless key.
+class AccessControl {
+ public:
+  // Lives as long as the AccessControl. There is one for each certificate that was used.
+  struct KnownCredential {
+    KeyLabel id{};
+    Identity identity;
+    bool is_revoked = false;
+    std::optional<uint32_t> cached_key_id;
+    SecretKey cached_credential_key{};
+  };
+
+  struct ResolvedTicket {
+    SecretKey session_key{};
+    const KnownCredential* credential = nullptr;  // Null if this node has not seen it yet.
+  };
+
+  explicit AccessControl(const TicketKey& initial_key) { SetTicketKeys({initial_key}); }
+
+  // See NodeEndpoint.
+  void SetTicketKeys(const std::vector<TicketKey>& keys);
+  void SetRevokedSerials(const std::vector<SerialNumber>& serials);
+
+  bool IsRevoked(SerialNumber serial) const { return revoked_serials_.contains(serial); }
+
+  // `identity` is from a verified certificate.
+  const KnownCredential& AddCredential(const Identity& identity);
+
+  // Adds `encoded_identity` if it is the one that the authenticated `ticket` was issued for.
+  const KnownCredential* AddPresentedCredential(const Ticket& ticket,
+                                                std::string_view encoded_identity);
+
+  // The ticket does not outlive the certificate.
+  IssuedTicket IssueTicket(const KnownCredential& credential, int64_t wall_time_ns,
+                           Duration lifetime) const;
+
+  // Returns nothing if the ticket key is unknown. The result is meaningful only once the session
+  // key has opened a datagram.
+  std::optional<ResolvedTicket> ResolveTicket(const Ticket& ticket);
+
+ private:
+  struct IdentifiedKey {
+    uint32_t id = 0;
+    TicketKey key{};
+  };
+
+  std::vector<IdentifiedKey> keys_;
+  absl::flat_hash_set<SerialNumber> revoked_serials_;
+  absl::node_hash_map<KeyLabel, KnownCredential> credentials_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string_view>
+#include <type_traits>
+
+#include "base/ids.h"
+#include "protocol/frame.h"
+#include "runtime/security/aead.h"
+
+// A datagram is a clear header, the encrypted payload and the tag. The tag covers the header. The
+// structures below are the wire format: little-endian, without padding.
+namespace ridgeway {
+
+inline constexpr uint8_t kEnvelopeVersion = 1;
+inline constexpr size_t kMaxDatagramBytes = 1400;
+
+// Public. Only a holder of the ticket key can derive the session key from it.
+struct Ticket {
+  struct Session {
+    uint32_t expires_at_s = 0;  // Unix time.
+    std::array<uint8_t, 12> random_id{};
+  };
+
+  uint32_t key_id = 0;
+  KeyLabel credential_id{};  // The hash of the encoded Identity.
+  Session session;
+};
+
+// What a client receives over TLS.
+struct IssuedTicket {
+  Ticket ticket;
+  SecretKey session_key{};
+  uint32_t lifetime_ms = 0;  // Relative, so that the client's wall clock does not matter.
+};
+
+enum class DatagramType : uint8_t {
+  kRequestFrame = 1,
+  kIdentity = 2,  // The encoded Identity, in answer to kIdentityRequired.
+  kPing = 3,
+  kReplyFrame = 129,
+  kIdentityRequired = 130,  // The node does not know the ticket's credential id.
+  kTicketRejected = 131,    // The ticket is authentic, but expired or revoked.
+  kPong = 132,
+};
+
+struct RequestHeader {
+  uint8_t version = kEnvelopeVersion;
+  DatagramType type = DatagramType::kRequestFrame;
+  uint16_t reserved = 0;
+  GroupId destination = 0;
+  Ticket ticket;
+  Nonce nonce{};
+};
+
+struct ReplyHeader {
+  uint8_t version = kEnvelopeVersion;
+  DatagramType type = DatagramType::kReplyFrame;
+  uint8_t fragment_index = 0;
+  uint8_t fragment_count = 1;
+  uint32_t train_id = 0;  // Shared by the fragments of one frame.
+  Nonce nonce{};
+};
+
+// Every fragment of a train but the last has exactly this payload size.
+inline constexpr size_t kFragmentBytes = kMaxDatagramBytes - sizeof(ReplyHeader) - kTagBytes;
+inline constexpr size_t kMaxFragmentCount = (kMaxReplyFrameBytes - 1) / kFragmentBytes + 1;
+
+static_assert(sizeof(RequestHeader) == 56 && sizeof(ReplyHeader) == 20);
+static_assert(sizeof(RequestHeader) + kMaxDatagramFrameBytes + kTagBytes <= kMaxDatagramBytes);
+
+template <typename Structure>
+requires std::has_unique_object_representations_v<Structure> std::string_view ViewBytes(
+    const Structure& structure) {
+  return {reinterpret_cast<const char*>(&structure), sizeof(structure)};
+}
+
+template <typename Header>
+constexpr size_t GetDatagramSize(size_t payload_bytes) {
+  return sizeof(Header) + payload_bytes + kTagBytes;
+}
+
+// Writes GetDatagramSize<Header>(payload.size()) bytes to `output`, and returns a view of them.
+template <typename Header>
+std::string_view SealDatagram(const SecretKey& key, const Header& header, std::string_view payload,
+                              char* output) {
+  std::memcpy(output, &header, sizeof(header));
+  SealMessage(key, header.nonce, ViewBytes(header).substr(0, offsetof(Header, nonce)), payload,
+              output + sizeof(header));
+  return {output, GetDatagramSize<Header>(payload.size())};
+}
+
+// Checks the size and the version. The header is not authentic until OpenDatagram succeeds.
+template <typename Header>
+std::optional<Header> ParseHeader(std::string_view datagram) {
+  if (datagram.size() < GetDatagramSize<Header>(0) || datagram.size() > kMaxDatagramBytes) {
+    return std::nullopt;
+  }
+  Header header;
+  std::memcpy(&header, datagram.data(), sizeof(header));
+  if (header.version != kEnvelopeVersion) return std::nullopt;
+  return header;
+}
+
+using PayloadBuffer = std::array<char, kMaxDatagramBytes>;
+
+// `header` is the result of ParseHeader(datagram). Returns the payload, decrypted into `buffer`.
+template <typename Header>
+std::optional<std::string_view> OpenDatagram(const SecretKey& key, const Header& header,
+                                             std::string_view datagram, PayloadBuffer& buffer) {
+  if (!OpenMessage(key, header.nonce, datagram.substr(0, offsetof(Header, nonce)),
+                   datagram.substr(sizeof(header)), buffer.data())) {
+    return std::nullopt;
+  }
+  return std::string_view(buffer.data(), datagram.size() - GetDatagramSize<Header>(0));
+}
+
+}  // namespace ridgeway

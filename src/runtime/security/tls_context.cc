@@ -1,0 +1,142 @@
+#include "runtime/security/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include "base/check.h"
+#include "runtime/security/identity.h"
+
+namespace ridgeway {
+namespace {
+
+// In the ALPN wire format: a length byte, then the name.
+constexpr std::string_view kClientProtocol = "\x11ridgeway-client/1";
+constexpr std::string_view kPeerProtocol = "\x0fridgeway-peer/1";
+
+int SelectProtocol(SSL* /*session*/, const unsigned char** selected, unsigned char* selected_size,
+                   const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
+  const std::string_view offer(reinterpret_cast<const char*>(offered), offered_size);
+  for (const std::string_view protocol : {kClientProtocol, kPeerProtocol}) {
+    for (size_t offset = 0; offset < offer.size(); offset += offered[offset] + 1) {
+      if (!offer.substr(offset).starts_with(protocol)) continue;
+      *selected = offered + offset + 1;
+      *selected_size = offered[offset];
+      return SSL_TLSEXT_ERR_OK;
+    }
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+bool ConfigureProtocol(SSL_CTX* context) {
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_alpn_select_cb(context, SelectProtocol, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // Without NO_AUTO_CHAIN, each handshake would verify our own certificate and send the authority.
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_read_ahead(context, 1);  // One recv for a record's header and body.
+  return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_num_tickets(context, 0) == 1 &&
+         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+         SSL_CTX_set1_groups_list(context, "X25519") == 1;
+}
+
+Status InstallCredentials(SSL_CTX* context, const Credentials& credentials) {
+  const auto chain = DecodeCertificates(credentials.certificate_chain_pem);
+  if (!chain.ok()) return chain.status();
+  const auto authorities = DecodeCertificates(credentials.authorities_pem);
+  if (!authorities.ok()) return authorities.status();
+  const auto key = DecodePrivateKey(credentials.private_key_pem);
+  if (!key.ok()) return key.status();
+  bool ok = SSL_CTX_use_certificate(context, chain->front().get()) == 1 &&
+            SSL_CTX_use_PrivateKey(context, key->get()) == 1;
+  for (size_t index = 1; ok && index < chain->size(); ++index) {
+    ok = SSL_CTX_add1_chain_cert(context, (*chain)[index].get()) == 1;
+  }
+  for (const OpenSslPointer<X509>& authority : *authorities) {
+    ok = ok && X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1;
+  }
+  return ok ? Status() : Status(ErrorCode::kInvalidArgument, TakeOpenSslError());
+}
+
+}  // namespace
+
+Result<TlsContext> TlsContext::Create(const Credentials& credentials) {
+  const ForkGuard fork_guard;
+  OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  if (!context || !ConfigureProtocol(context.get())) {
+    return Status(ErrorCode::kIoError, "cannot configure TLS: " + TakeOpenSslError());
+  }
+  if (const Status status = InstallCredentials(context.get(), credentials); !status.ok()) {
+    return Status(status.code(), "invalid credentials: " + status.message());
+  }
+  return TlsContext(std::move(context));
+}
+
+OpenSslPointer<SSL> TlsContext::CreateSession() const {
+  const ForkGuard fork_guard;
+  OpenSslPointer<SSL> session(SSL_new(context_.get()));
+  RIDGEWAY_CHECK(session != nullptr);
+  return session;
+}
+
+OpenSslPointer<SSL> TlsContext::CreateServerSession() const {
+  OpenSslPointer<SSL> session = CreateSession();
+  SSL_set_accept_state(session.get());
+  return session;
+}
+
+OpenSslPointer<SSL> TlsContext::CreateClientSession(StreamProtocol protocol) const {
+  OpenSslPointer<SSL> session = CreateSession();
+  SSL_set_connect_state(session.get());
+  const std::string_view name = protocol == StreamProtocol::kPeer ? kPeerProtocol : kClientProtocol;
+  RIDGEWAY_CHECK(SSL_set_alpn_protos(session.get(), AsBytes(name.data()), name.size()) == 0);
+  return session;
+}
+
+Result<RemoteParty> AuthorizeRemoteParty(const SSL& session) {
+  const unsigned char* name = nullptr;
+  unsigned int name_size = 0;
+  SSL_get0_alpn_selected(&session, &name, &name_size);
+  const X509* certificate = SSL_get0_peer_certificate(&session);
+  if (certificate == nullptr || name_size == 0) {
+    return Status(ErrorCode::kPermissionDenied, "the other end does not use a Ridgeway protocol");
+  }
+  Result<Identity> identity = ReadIdentityExtension(*certificate);
+  if (!identity.ok()) return identity.status();
+  const bool is_peer =
+      std::string_view(reinterpret_cast<const char*>(name), name_size) == kPeerProtocol.substr(1);
+  if ((is_peer || SSL_is_server(&session) == 0) && identity->principal.role != Role::kNode) {
+    return Status(ErrorCode::kPermissionDenied,
+                  fmt::format("the credentials of {} do not have the node role",
+                              QuoteText(identity->principal.name)));
+  }
+  return RemoteParty{*std::move(identity),
+                     is_peer ? StreamProtocol::kPeer : StreamProtocol::kClient};
+}
+
+std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
+  if (const long result = SSL_get_verify_result(&session); result != X509_V_OK) {
+    return fmt::format(
+        "its certificate is not valid under the authority in our credentials ({}); the "
+        "credentials may be for another cluster",
+        X509_verify_cert_error_string(result));
+  }
+  switch (ERR_GET_REASON(ERR_peek_error())) {
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
+      return "it rejected our credentials, which have expired";
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+      return "it rejected our credentials, whose authority it does not trust";
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+      return "it rejected our credentials as invalid";
+    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
+      return "it does not support our protocol version";
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "runtime/security/credentials.h"
+#include "runtime/security/openssl.h"
+
+namespace ridgeway {
+
+// Negotiated by ALPN, whose protocol names also carry the format version of the stream.
+enum class StreamProtocol : uint8_t { kClient, kPeer };
+
+// Mutual TLS 1.3 with one holder's credentials. Thread-safe.
+class TlsContext {
+ public:
+  static Result<TlsContext> Create(const Credentials& credentials);
+
+  OpenSslPointer<SSL> CreateServerSession() const;
+  OpenSslPointer<SSL> CreateClientSession(StreamProtocol protocol) const;
+
+ private:
+  explicit TlsContext(OpenSslPointer<SSL_CTX> context) : context_(std::move(context)) {}
+
+  OpenSslPointer<SSL> CreateSession() const;
+
+  OpenSslPointer<SSL_CTX> context_;
+};
+
+struct RemoteParty {
+  Identity identity;
+  StreamProtocol protocol = StreamProtocol::kClient;
+};
+
+// Call it after the handshake. Fails unless the other end has the role for its part: a server and
+// both ends of the peer protocol must be nodes.
+Result<RemoteParty> AuthorizeRemoteParty(const SSL& session);
+
+// If the error that OpenSSL has just queued for `session` is about credentials, describes it.
+std::optional<std::string> DescribeAuthenticationFailure(const SSL& session);
+
+}  // namespace ridgeway
