@@ -28,9 +28,10 @@ class ClusterClock {
   }
 
   // Requires an earlier Synchronize.
-  int64_t GetTimeUs() const {
+  int64_t GetTimeUs(TimePoint now) const {
     const Offsets offsets = offsets_.value_or(Offsets());
-    return GetMonotonicTimeUs() + offsets.wall_minus_monotonic_us + offsets.cluster_minus_wall_us;
+    return now.time_since_epoch() / 1us + offsets.wall_minus_monotonic_us +
+           offsets.cluster_minus_wall_us;
   }
 
  private:

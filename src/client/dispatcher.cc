@@ -112,7 +112,8 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
 }
 
 void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
-  if (const std::optional<Duration> duration = outage_.OnFrame(loop_.Now())) {
+  const TimePoint now = loop_.Now();
+  if (const std::optional<Duration> duration = outage_.OnFrame(now)) {
     sender_.SetPaused(false);
     SpreadBacklog(*duration);
   }
@@ -122,7 +123,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
     if (CallPool::IsControlId(reply.request_id)) {
       control_.OnReply(node, reply);
     } else if (Call* const call = calls_.FindCall(reply.request_id)) {
-      OnReply(*call, node, reply);
+      OnReply(*call, node, reply, now);
     }
   }
 }
@@ -144,14 +145,14 @@ void Dispatcher::SpreadBacklog(Duration outage_duration) {
   }
 }
 
-void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply) {
+void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ReplicaSet& replicas = call.binding.channel->replicas;
-  replicas.OnReply(node, loop_.Now());
-  if (reply.busy) replicas.SpreadReads(loop_.Now());
+  replicas.OnReply(node, now);
+  if (reply.busy) replicas.SpreadReads(now);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
       router_.ApplyReply(call, reply);
-  if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply);
+  if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply, now);
 
   // The retry after an earlier attempt has been decided already.
   if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call)) {
@@ -162,8 +163,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply) {
   OnOverloaded(call, std::chrono::microseconds(reply.retry_after_us));
 }
 
-void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply) {
-  const TimePoint now = loop_.Now();
+void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ShardChannel& channel = *call.binding.channel;
   if (reply.request_id == CallPool::GetRequestId(call)) {
     sender_.AddRoundTrip(call, now - call.binding.sent_at);

@@ -39,8 +39,8 @@ class Dispatcher : private ClientTransport::Handler {
   void OnQueryDone();
   void OnWake(Call& call);
   void OnAttemptLost(Call& call, bool is_timeout);
-  void OnReply(Call& call, const Address& node, const Reply& reply);
-  void OnFinalReply(Call& call, const Address& node, const Reply& reply);
+  void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
+  void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnNotLeader(Call& call, const Address& node, bool names_leader);
   void OnOverloaded(Call& call, Duration retry_after);
   void SpreadBacklog(Duration outage_duration);

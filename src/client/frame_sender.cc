@@ -85,6 +85,7 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   if (!lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
   const bool is_bulk_work = IsBulkWork(lane);
   const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
+  const TimePoint now = loop_.Now();
   Frame frame;
   while (Call* const call = DequeueCall(channel, lane)) {
     // Retries use datagrams, in case the node has no room for another connection.
@@ -93,7 +94,7 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
     const Frame next_frame{call->binding.follows_hint ? channel.replicas.GetLeader() : replica,
                            uses_stream ? Delivery::kStream : Delivery::kDatagram};
     const size_t previous_bytes = buffer_.size();
-    AppendAttempt(*call, next_frame);
+    AppendAttempt(*call, next_frame, now);
     if (next_frame.node != frame.node || next_frame.delivery != frame.delivery ||
         buffer_.size() > (uses_stream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes)) {
       SendFrame(channel.shard, frame, previous_bytes);
@@ -115,14 +116,13 @@ Call* FrameSender::DequeueCall(ShardChannel& channel, ShardChannel::LaneState& l
   return &call;
 }
 
-void FrameSender::AppendAttempt(Call& call, const Frame& frame) {
-  const TimePoint now = loop_.Now();
+void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   const TimePoint deadline = call.progress.started_at + call_timeout_;
   Call::Binding& binding = call.binding;
   if (binding.attempt_count++ == 0) {
     binding.serial = ++last_serial_;
     binding.first_sent_at = now;
-    if (call.GetLane() == Lane::kWrite) AssignSequence(call);
+    if (call.GetLane() == Lane::kWrite) AssignSequence(call, now);
   }
   binding.node = frame.node;
   binding.sent_at = now;
@@ -144,11 +144,11 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame) {
   timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery)));
 }
 
-void FrameSender::AssignSequence(Call& call) {
+void FrameSender::AssignSequence(Call& call, TimePoint now) {
   WriteId& id = call.request.write_id;
   id.client = client_id_;
   id.sequence = call.binding.channel->next_sequence++;
-  const int64_t time_us = clock_.GetTimeUs();
+  const int64_t time_us = clock_.GetTimeUs(now);
   if (std::abs(time_us - id.issued_at_us) > kMaxInheritedAgeUs) id.issued_at_us = time_us;
   call.binding.channel->writes_in_doubt.push_back(call);
 }

@@ -38,8 +38,8 @@ class FrameSender {
   void Flush();
   void FlushLane(ShardChannel& channel, Lane lane);
   Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
-  void AppendAttempt(Call& call, const Frame& frame);
-  void AssignSequence(Call& call);
+  void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
+  void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
   Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery) const;
 
