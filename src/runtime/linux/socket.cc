@@ -69,10 +69,10 @@ Status BindSocket(const Descriptor& socket, const Address& address) {
   return Status(code, MakeSystemError("listen on", text).message());
 }
 
-Address GetLocalAddress(const Descriptor& socket) {
+Address QueryAddress(const Descriptor& socket, int (*query)(int, sockaddr*, socklen_t*)) {
   SocketAddress name{};
   socklen_t size = sizeof(name);
-  getsockname(socket.get(), &name.generic, &size);
+  query(socket.get(), &name.generic, &size);
   return name.ToAddress();
 }
 

@@ -40,7 +40,12 @@ void SetSocketBufferSizes(const Descriptor& socket, int size_bytes);
 // Fails with unavailable if the address is in use.
 Status BindSocket(const Descriptor& socket, const Address& address);
 
-Address GetLocalAddress(const Descriptor& socket);
+// `query` is getsockname or getpeername. Returns the zero address if it fails.
+Address QueryAddress(const Descriptor& socket, int (*query)(int, sockaddr*, socklen_t*));
+
+inline Address GetLocalAddress(const Descriptor& socket) {
+  return QueryAddress(socket, getsockname);
+}
 
 template <typename Value>
 std::optional<Value> FindControlMessage(msghdr& message, int level, int type) {

@@ -1,0 +1,101 @@
+#include "runtime/linux/datagram_queues.h"
+
+#include <linux/filter.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.h"
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+namespace {
+
+// Keeps the program within the default net.core.optmem_max of older kernels.
+constexpr size_t kMaxQueueCount = 256;
+constexpr int kSocketBufferBytes = 4 << 20;
+
+void LogSteeringFailure(const Status& status) {
+  if (!status.ok()) spdlog::warn("shards share a receive queue: {}", status.message());
+}
+
+}  // namespace
+
+DatagramQueues::DatagramQueues(LinuxEventLoop& loop,
+                               std::function<void(const Descriptor&)> on_readable)
+    : loop_(loop), on_readable_(std::move(on_readable)) {}
+
+DatagramQueues::~DatagramQueues() {
+  for (const Queue& queue : queues_) loop_.Unwatch(queue.socket.get());
+}
+
+Status DatagramQueues::Bind(const Address& address) {
+  address_ = address;
+  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  // The second socket forms the group. With the program attached, a foreign socket that joins the
+  // group later receives nothing.
+  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  LogSteeringFailure(AttachSteeringProgram());
+  return {};
+}
+
+void DatagramQueues::OpenQueue(GroupId destination) {
+  if (std::ranges::count(queues_, std::optional(destination), &Queue::destination) != 0) return;
+  size_t index = 1;
+  while (index < queues_.size() && queues_[index].destination) ++index;
+  if (index == kMaxQueueCount) return;
+  if (index == queues_.size()) {
+    if (const Status status = AddSocket(); !status.ok()) return LogSteeringFailure(status);
+  }
+  queues_[index].destination = destination;
+  LogSteeringFailure(AttachSteeringProgram());
+}
+
+void DatagramQueues::CloseQueue(GroupId destination) {
+  const auto queue = std::ranges::find(queues_, std::optional(destination), &Queue::destination);
+  if (queue == queues_.end()) return;
+  queue->destination.reset();
+  LogSteeringFailure(AttachSteeringProgram());
+}
+
+Status DatagramQueues::AddSocket() {
+  Result<Descriptor> socket = OpenSocket(GetFamily(address_), SOCK_DGRAM);
+  if (!socket.ok()) return socket.status();
+  SetSocketBufferSizes(*socket, kSocketBufferBytes);
+  SetSocketOption(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (IsWildcard(address_)) {
+    SetSocketOption(*socket, address_.IsIpv4() ? IPPROTO_IP : IPPROTO_IPV6,
+                    address_.IsIpv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  }
+  // The first socket binds exclusively, so that it cannot join the group of another process.
+  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, queues_.empty() ? 0 : 1);
+  RIDGEWAY_RETURN_IF_ERROR(BindSocket(*socket, address_));
+  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  Queue& queue = queues_.emplace_back(*this, *std::move(socket));
+  Status status = loop_.Watch(queue.socket.get(), EPOLLIN, &queue);
+  if (!status.ok()) queues_.pop_back();
+  return status;
+}
+
+Status DatagramQueues::AttachSteeringProgram() {
+  // The program sees the UDP payload, and loads words as big-endian.
+  std::vector<sock_filter> code = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(RequestHeader, destination))};
+  for (uint32_t index = 1; index < queues_.size(); ++index) {
+    if (const std::optional<GroupId> destination = queues_[index].destination) {
+      code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(*destination), 0, 1));
+      code.push_back(BPF_STMT(BPF_RET | BPF_K, index));
+    }
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
+  if (setsockopt(GetSharedSocket().get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return MakeSystemError("attach the steering program");
+  }
+  return {};
+}
+
+}  // namespace ridgeway

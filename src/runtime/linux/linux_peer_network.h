@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+
+#include "runtime/linux/handshake_thread.h"
+#include "runtime/peer_network.h"
+#include "runtime/security/access_control.h"
+
+namespace ridgeway {
+
+// Both nodes of a pair send on one connection for each lane, so that TCP acknowledgements ride on
+// replies. The dialer's first message names its advertised address and the lane.
+class LinuxPeerNetwork final : public PeerNetwork {
+ public:
+  LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handshakes,
+                   const AccessControl& access_control, const Address& local_address);
+
+  void SetHandler(Handler* handler) override { handler_ = handler; }
+  void Send(const Address& peer, PeerLane lane, std::string_view header,
+            std::string_view body) override;
+
+  void AdoptAcceptedConnection(std::unique_ptr<TlsConnection> connection);
+
+  // Closes the connections that carried nothing since the previous call.
+  void CloseIdleConnections();
+  void CloseRevokedConnections();
+
+  size_t GetConnectionCount() const { return connections_.size(); }
+  uint64_t GetDroppedMessageCount() const { return dropped_message_count_; }
+
+ private:
+  using LinkKey = std::pair<Address, PeerLane>;
+
+  struct Connection final : TlsConnection::Handler {
+    explicit Connection(LinuxPeerNetwork& owner) : network(owner) {}
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    LinuxPeerNetwork& network;
+    std::unique_ptr<TlsConnection> tls;
+    std::optional<LinkKey> key;  // Absent until the first message of an accepted connection.
+    bool was_dialed = false;
+    TimePoint established_at;
+  };
+
+  // The way to one peer on one lane. A connection that it no longer uses is read until it is idle.
+  struct Link {
+    Connection* connection = nullptr;
+    OutputMessageBuffer backlog;  // While there is no connection.
+    bool is_dialing = false;
+    TimePoint next_dial_time;
+    TimePoint next_warning_time;
+  };
+
+  void SendLocally(std::string_view header, std::string_view body);
+  void DeliverLocalMessages();
+  void Dial(const LinkKey& key, Link& link);
+  void OnDialed(const LinkKey& key, std::unique_ptr<TlsConnection> tls,
+                const ConnectionError& error);
+  Connection* AddConnection(std::unique_ptr<TlsConnection> tls);
+  void BindConnection(Connection& connection, const LinkKey& key);
+  bool IsPreferred(const Connection& candidate, const Connection& current,
+                   const Address& peer) const;
+  void RemoveConnection(const Connection& connection);
+  void CloseConnections(absl::FunctionRef<bool(TlsConnection&)> should_close);
+
+  LinuxEventLoop& loop_;
+  HandshakeThread& handshakes_;
+  const AccessControl& access_control_;
+  const Address local_address_;
+  Handler* handler_ = nullptr;
+  absl::flat_hash_map<LinkKey, Link> links_;
+  std::list<Connection> connections_;
+  OutputMessageBuffer local_messages_;
+  uint64_t dropped_message_count_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

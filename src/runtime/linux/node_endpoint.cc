@@ -1,0 +1,167 @@
+#include "runtime/linux/node_endpoint.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "runtime/linux/datagram_server.h"
+#include "runtime/linux/handshake_thread.h"
+#include "runtime/linux/linux_peer_network.h"
+#include "runtime/linux/stream_server.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr int kListenBacklog = 65535;  // The kernel caps it at net.core.somaxconn.
+
+// A free TCP port may be taken for UDP, so port 0 needs more than one attempt.
+constexpr int kMaxFreePortAttempts = 32;
+
+// Without SO_REUSEPORT, so a second node on the same port fails here.
+Result<Descriptor> OpenListener(const Address& address) {
+  Result<Descriptor> socket = OpenSocket(GetFamily(address), SOCK_STREAM);
+  if (!socket.ok()) return socket;
+  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  RIDGEWAY_RETURN_IF_ERROR(BindSocket(*socket, address));
+  const std::string text = address.ToString();
+  if (listen(socket->get(), kListenBacklog) != 0) return MakeSystemError("listen on", text);
+  return socket;
+}
+
+class LinuxNodeEndpoint final : public NodeEndpoint,
+                                private ClientPort,
+                                private ClientPort::Handler {
+ public:
+  LinuxNodeEndpoint(LinuxEventLoop& loop, const NodeEndpointOptions& options,
+                    const TicketKey& ticket_key, const Address& address,
+                    std::unique_ptr<HandshakeThread> handshakes)
+      : address_(address),
+        sweep_interval_(options.idle_timeout / 2),
+        access_control_(ticket_key),
+        handshakes_(std::move(handshakes)),
+        datagrams_(loop, access_control_, *this, statistics_),
+        streams_(loop, access_control_, *this, options, statistics_),
+        peers_(loop, *handshakes_, access_control_, address),
+        sweep_timer_(loop) {}
+
+  Status Start(const Address& bound_address) {
+    RIDGEWAY_RETURN_IF_ERROR(datagrams_.Bind(bound_address));
+    handshakes_->Start([this](std::unique_ptr<TlsConnection> connection, const ConnectionError&) {
+      AdoptConnection(std::move(connection));
+    });
+    CloseIdleConnections();
+    return {};
+  }
+
+  const Address& GetAddress() const override { return address_; }
+  PeerNetwork& GetPeerNetwork() override { return peers_; }
+  ClientPort& GetClientPort() override { return *this; }
+
+  void SetTicketKeys(const std::vector<TicketKey>& keys) override {
+    access_control_.SetTicketKeys(keys);
+  }
+
+  void SetRevokedSerials(const std::vector<SerialNumber>& serials) override {
+    access_control_.SetRevokedSerials(serials);
+    peers_.CloseRevokedConnections();
+  }
+
+  NodeEndpointStatistics GetStatistics() const override {
+    NodeEndpointStatistics statistics = statistics_;
+    statistics.handshake_count = handshakes_->GetSuccessCount();
+    statistics.failed_handshake_count = handshakes_->GetFailureCount();
+    statistics.dropped_peer_message_count = peers_.GetDroppedMessageCount();
+    statistics.client_connection_count = streams_.GetConnectionCount();
+    statistics.peer_connection_count = peers_.GetConnectionCount();
+    return statistics;
+  }
+
+ private:
+  void SetHandler(ClientPort::Handler* handler) override { handler_ = handler; }
+  void OpenQueue(GroupId destination) override { datagrams_.GetQueues().OpenQueue(destination); }
+  void CloseQueue(GroupId destination) override { datagrams_.GetQueues().CloseQueue(destination); }
+
+  void Send(const ClientOrigin& origin, std::string_view frame) override {
+    if (origin.connection_id == 0) {
+      datagrams_.SendFrame(origin, frame);
+    } else {
+      streams_.SendFrame(origin, frame);
+    }
+  }
+
+  void OnClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
+                     TimePoint arrival) override {
+    if (handler_ != nullptr) handler_->OnClientFrame(destination, origin, frame, arrival);
+  }
+
+  void AdoptConnection(std::unique_ptr<TlsConnection> connection) {
+    const RemoteParty& party = connection->GetRemoteParty();
+    if (party.protocol == StreamProtocol::kPeer) {
+      return peers_.AdoptAcceptedConnection(std::move(connection));
+    }
+    const AccessControl::KnownCredential& credential =
+        access_control_.AddCredential(party.identity);
+    streams_.AdoptConnection(std::move(connection), credential);
+    datagrams_.ReleaseParkedFrames(credential);
+  }
+
+  void CloseIdleConnections() {
+    streams_.CloseIdleConnections();
+    peers_.CloseIdleConnections();
+    sweep_timer_.Start(sweep_interval_, [this] { CloseIdleConnections(); });
+  }
+
+  const Address address_;
+  const Duration sweep_interval_;
+  ClientPort::Handler* handler_ = nullptr;
+  NodeEndpointStatistics statistics_;
+  AccessControl access_control_;
+  const std::unique_ptr<HandshakeThread> handshakes_;
+  DatagramServer datagrams_;
+  StreamServer streams_;
+  LinuxPeerNetwork peers_;
+  Timer sweep_timer_;
+};
+
+Result<std::unique_ptr<NodeEndpoint>> OpenOnce(LinuxEventLoop& loop,
+                                               const NodeEndpointOptions& options) {
+  const Credentials& credentials = options.credentials;
+  if (credentials.identity.principal.role != Role::kNode || !credentials.ticket_key) {
+    return Status(ErrorCode::kPermissionDenied, "a node needs credentials with the node role");
+  }
+  Result<TlsContext> context = TlsContext::Create(credentials);
+  if (!context.ok()) return context.status();
+  auto thread_loop = LinuxEventLoop::Create();
+  if (!thread_loop.ok()) return thread_loop.status();
+  Result<Descriptor> listener = OpenListener(options.listen_address);
+  if (!listener.ok()) return listener.status();
+
+  const Address bound_address = GetLocalAddress(*listener);
+  Address address = options.advertised_address.value_or(bound_address);
+  if (address.port == 0) address.port = bound_address.port;
+  if (IsWildcard(address)) {
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("cannot advertise the wildcard address {}; set an advertised address",
+                              address.ToString()));
+  }
+  auto endpoint = std::make_unique<LinuxNodeEndpoint>(
+      loop, options, *credentials.ticket_key, address,
+      std::make_unique<HandshakeThread>(loop, *std::move(thread_loop), *std::move(context),
+                                        *std::move(listener)));
+  RIDGEWAY_RETURN_IF_ERROR(endpoint->Start(bound_address));
+  return std::unique_ptr<NodeEndpoint>(std::move(endpoint));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NodeEndpoint>> NodeEndpoint::Open(LinuxEventLoop& loop,
+                                                         const NodeEndpointOptions& options) {
+  for (int attempt = 1;; ++attempt) {
+    Result<std::unique_ptr<NodeEndpoint>> endpoint = OpenOnce(loop, options);
+    if (endpoint.code() != ErrorCode::kUnavailable || options.listen_address.port != 0 ||
+        attempt == kMaxFreePortAttempts) {
+      return endpoint;
+    }
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,97 @@
+#include "runtime/linux/silence_probe.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr int kPingCount = 4;
+constexpr Duration kPingInterval = 100ms;
+
+// Shorter than TCP's first SYN retransmission, so no connect spans the end of an outage.
+constexpr DialOptions kDialOptions{.timeout = 900ms};
+
+}  // namespace
+
+SilenceProbe::SilenceProbe(DatagramChannel::Resources& resources, TicketFetcher& fetcher,
+                           const ClientNetworkOptions& options)
+    : resources_(resources),
+      fetcher_(fetcher),
+      silence_timeout_(options.silence_timeout),
+      udp_retry_interval_(options.udp_retry_interval),
+      timer_(resources.loop) {}
+
+void SilenceProbe::ReportSilence(const Address& node, const IssuedTicket& ticket) {
+  if (step_ != Step::kIdle || resources_.loop.Now() < next_probe_time_) return;
+  step_ = Step::kConnect;
+  node_ = node;
+  old_ticket_ = ticket;
+  timer_.Start(resources_.loop.DrawDuration(silence_timeout_), [this] { Connect(); });
+}
+
+bool SilenceProbe::CheckUdpBlocked(const Address& node) {
+  if (is_udp_blocked_ && step_ == Step::kIdle && resources_.loop.Now() >= next_probe_time_) {
+    node_ = node;
+    FetchTicket();
+  }
+  return is_udp_blocked_;
+}
+
+void SilenceProbe::Connect() {
+  dialer_.emplace(resources_.loop, node_, kDialOptions,
+                  [this](Descriptor socket, const ConnectionError& /*error*/) {
+                    if (!socket.IsOpen()) return Finish();
+                    StartPings(Step::kPingWithOldTicket, old_ticket_);
+                  });
+}
+
+void SilenceProbe::StartPings(Step step, const IssuedTicket& ticket) {
+  step_ = step;
+  DatagramChannel::Handler& handler = *this;
+  channel_ = std::make_unique<DatagramChannel>(resources_, handler);
+  channel_->SetTicket(ticket);
+  SendPing(kPingCount);
+}
+
+void SilenceProbe::SendPing(int remaining_count) {
+  if (remaining_count > 0) {
+    channel_->Send(node_, DatagramType::kPing, kNodeService, {});
+    timer_.Start(kPingInterval, [this, remaining_count] { SendPing(remaining_count - 1); });
+  } else if (step_ == Step::kPingWithOldTicket) {
+    FetchTicket();
+  } else {
+    is_udp_blocked_ = true;
+    Finish();
+  }
+}
+
+void SilenceProbe::FetchTicket() {
+  step_ = Step::kFetch;
+  channel_.reset();
+  fetcher_.RequestTicket(
+      node_, guard_.Wrap([this](const IssuedTicket* ticket, const ConnectionError& error) {
+        if (ticket != nullptr) return StartPings(Step::kPingWithNewTicket, *ticket);
+        // Each transport then fetches for itself, and reports the rejection to its handler.
+        if (error.kind == ConnectionError::Kind::kAuthentication) ++ticket_generation_;
+        Finish();
+      }));
+}
+
+void SilenceProbe::OnReply(const Address& /*node*/, DatagramType /*type*/,
+                           std::string_view /*payload*/) {
+  if (channel_->GetTicket().ticket.key_id != old_ticket_.ticket.key_id) ++ticket_generation_;
+  is_udp_blocked_ = false;
+  Finish();
+}
+
+// A firewall may refuse datagrams too, so a refusal counts as silence.
+void SilenceProbe::OnRefused(const Address& /*node*/) {}
+
+void SilenceProbe::Finish() {
+  step_ = Step::kIdle;
+  channel_.reset();
+  dialer_.reset();
+  timer_.Cancel();
+  const Duration pause = is_udp_blocked_ ? udp_retry_interval_ : silence_timeout_;
+  next_probe_time_ = resources_.loop.Now() + pause + resources_.loop.DrawDuration(pause);
+}
+
+}  // namespace ridgeway

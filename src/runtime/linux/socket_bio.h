@@ -1,0 +1,18 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include "runtime/linux/descriptor.h"
+
+namespace ridgeway {
+
+struct StreamSocket {
+  Descriptor descriptor;
+  int first_error_number = 0;  // The kernel reports the cause of a failure only once.
+};
+
+// Makes `session` use `socket`, which must outlive it. Unlike OpenSSL's socket BIO, this one never
+// raises SIGPIPE, which a library cannot ask its host program to ignore.
+void AttachSocketBio(SSL& session, StreamSocket& socket);
+
+}  // namespace ridgeway

@@ -1,0 +1,86 @@
+#include "runtime/linux/stream_server.h"
+
+#include <algorithm>
+
+#include "runtime/linux/stream_message.h"
+
+namespace ridgeway {
+
+StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_control,
+                           ClientPort::Handler& handler, const NodeEndpointOptions& options,
+                           NodeEndpointStatistics& statistics)
+    : loop_(loop),
+      access_control_(access_control),
+      handler_(handler),
+      statistics_(statistics),
+      ticket_lifetime_(options.ticket_lifetime),
+      max_connection_count_(std::max<size_t>(options.max_client_connection_count, 1)) {}
+
+void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
+                                   const AccessControl::KnownCredential& credential) {
+  if (connections_.size() >= max_connection_count_) {
+    const auto oldest = std::ranges::min_element(
+        connections_, {}, [](const auto& entry) { return entry.second.last_use_time; });
+    oldest->second.tls->NotifyClose();
+    connections_.erase(oldest);
+  }
+  const uint64_t id = next_connection_id_++;
+  Connection& connection = connections_.try_emplace(id, *this, credential).first->second;
+  connection.origin = {.address = tls->GetRemoteAddress(),
+                       .connection_id = id,
+                       .principal = &credential.identity.principal};
+  connection.last_use_time = loop_.Now();
+  connection.tls = std::move(tls);
+  connection.tls->Attach(loop_, connection);
+}
+
+void StreamServer::SendFrame(const ClientOrigin& origin, std::string_view frame) {
+  const auto position = connections_.find(origin.connection_id);
+  if (position == connections_.end()) return;
+  SendStreamMessage(*position->second.tls, {StreamHeader::Type::kFrame}, frame);
+}
+
+void StreamServer::CloseIdleConnections() {
+  const int64_t now_s = Duration(loop_.GetWallTimeNs()) / 1s;
+  absl::erase_if(connections_, [now_s](const auto& entry) {
+    const Connection& connection = entry.second;
+    if (connection.tls->TakeActivityFlag() && now_s < connection.credential.identity.expires_at_s) {
+      return false;
+    }
+    connection.tls->NotifyClose();
+    return true;
+  });
+}
+
+void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_count) {
+  ticket_count = std::min(ticket_count, kMaxTicketsPerRequest);
+  std::string body;
+  for (uint32_t index = 0; index < ticket_count; ++index) {
+    AppendFixed(
+        access_control_.IssueTicket(connection.credential, loop_.GetWallTimeNs(), ticket_lifetime_),
+        body);
+  }
+  statistics_.issued_ticket_count += ticket_count;
+  SendStreamMessage(*connection.tls, {StreamHeader::Type::kTickets}, body);
+}
+
+void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_view message) {
+  if (credential.is_revoked) return SendStreamMessage(connection, {StreamHeader::Type::kRevoked});
+  last_use_time = server.loop_.Now();
+  ByteReader reader(message);
+  const auto header = reader.ReadFixed<StreamHeader>();
+  if (header.type == StreamHeader::Type::kFrame) {
+    server.handler_.OnClientFrame(header.argument, origin, reader.remaining(), last_use_time);
+  } else if (header.type == StreamHeader::Type::kTicketRequest) {
+    server.SendTickets(*this, header.argument);
+  } else {
+    OnClosed(connection, {});
+  }
+}
+
+void StreamServer::Connection::OnClosed(TlsConnection& /*connection*/,
+                                        const ConnectionError& /*error*/) {
+  server.connections_.erase(uint64_t{origin.connection_id});
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+
+#include "runtime/client_port.h"
+#include "runtime/linux/node_endpoint.h"
+#include "runtime/linux/tls_connection.h"
+#include "runtime/security/access_control.h"
+
+namespace ridgeway {
+
+// The TCP half of a node's ClientPort: frames and ticket requests.
+class StreamServer {
+ public:
+  StreamServer(LinuxEventLoop& loop, const AccessControl& access_control,
+               ClientPort::Handler& handler, const NodeEndpointOptions& options,
+               NodeEndpointStatistics& statistics);
+
+  // At the limit of connections, closes the least recently used one.
+  void AdoptConnection(std::unique_ptr<TlsConnection> tls,
+                       const AccessControl::KnownCredential& credential);
+
+  void SendFrame(const ClientOrigin& origin, std::string_view frame);
+
+  // Closes the connections that carried nothing since the previous call.
+  void CloseIdleConnections();
+
+  size_t GetConnectionCount() const { return connections_.size(); }
+
+ private:
+  struct Connection final : TlsConnection::Handler {
+    Connection(StreamServer& owner, const AccessControl::KnownCredential& known_credential)
+        : server(owner), credential(known_credential) {}
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    StreamServer& server;
+    const AccessControl::KnownCredential& credential;
+    std::unique_ptr<TlsConnection> tls;
+    ClientOrigin origin;
+    TimePoint last_use_time;
+  };
+
+  void SendTickets(const Connection& connection, uint32_t ticket_count);
+
+  LinuxEventLoop& loop_;
+  const AccessControl& access_control_;
+  ClientPort::Handler& handler_;
+  NodeEndpointStatistics& statistics_;
+  const Duration ticket_lifetime_;
+  const size_t max_connection_count_;
+  absl::node_hash_map<uint64_t, Connection> connections_;
+  uint64_t next_connection_id_ = 1;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,95 @@
+#include "runtime/linux/ticket_fetcher.h"
+
+#include <algorithm>
+
+#include "runtime/linux/stream_message.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxRunningFetchCount = 128;
+constexpr Duration kFetchTimeout = 5s;
+
+// A node's rejection is repeated from memory for this long, so that retries cost it no handshake.
+constexpr Duration kRejectionLifetime = 1s;
+
+// The fetch that a request can join is among the newest.
+constexpr size_t kMaxSearchedFetchCount = 256;
+
+}  // namespace
+
+TicketFetcher::TicketFetcher(LinuxEventLoop& loop, const TlsContext& context,
+                             size_t tickets_per_handshake)
+    : loop_(loop),
+      context_(context),
+      tickets_per_handshake_(std::clamp<size_t>(tickets_per_handshake, 1, kMaxTicketsPerRequest)) {}
+
+void TicketFetcher::RequestTicket(const Address& node, Callback callback) {
+  if (node == rejecting_node_ && loop_.Now() < rejection_expiry_) {
+    return loop_.Yield([callback = std::move(callback), error = last_rejection_]() mutable {
+      callback(nullptr, error);
+    });
+  }
+  for (std::list<Fetch>* fetches : {&running_fetches_, &waiting_fetches_}) {
+    size_t count = 0;
+    for (auto fetch = fetches->rbegin(); fetch != fetches->rend() && count < kMaxSearchedFetchCount;
+         ++fetch, ++count) {
+      if (fetch->node == node && !fetch->is_request_sent &&
+          fetch->callbacks.size() < tickets_per_handshake_) {
+        return fetch->callbacks.push_back(std::move(callback));
+      }
+    }
+  }
+  waiting_fetches_.emplace_back(*this, node).callbacks.push_back(std::move(callback));
+  StartWaitingFetches();
+}
+
+void TicketFetcher::StartWaitingFetches() {
+  while (!waiting_fetches_.empty() && running_fetches_.size() < kMaxRunningFetchCount) {
+    running_fetches_.splice(running_fetches_.end(), waiting_fetches_, waiting_fetches_.begin());
+    Fetch& fetch = running_fetches_.back();
+    fetch.timer.Start(kFetchTimeout, [this, &fetch] {
+      FinishFetch(fetch, {}, ConnectionError::FromErrno(ETIMEDOUT));
+    });
+    fetch.tls = std::make_unique<TlsConnection>(
+        loop_, context_.CreateClientSession(StreamProtocol::kClient), fetch);
+    fetch.tls->Connect(fetch.node, {});
+  }
+}
+
+void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
+                                const ConnectionError& error) {
+  if (error.kind == ConnectionError::Kind::kAuthentication) {
+    last_rejection_ = error;
+    rejecting_node_ = fetch.node;
+    rejection_expiry_ = loop_.Now() + kRejectionLifetime;
+  }
+  std::vector<Callback> callbacks = std::move(fetch.callbacks);
+  running_fetches_.remove_if([&fetch](const Fetch& other) { return &other == &fetch; });
+  StartWaitingFetches();
+  ByteReader reader(tickets);
+  for (Callback& callback : callbacks) {
+    const auto ticket = reader.ReadFixed<IssuedTicket>();
+    callback(reader.ok() ? &ticket : nullptr, error);
+  }
+}
+
+void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
+  is_request_sent = true;
+  SendStreamMessage(connection,
+                    {StreamHeader::Type::kTicketRequest, static_cast<uint32_t>(callbacks.size())});
+}
+
+void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view message) {
+  ByteReader reader(message);
+  const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
+  if (type == StreamHeader::Type::kRevoked) return OnClosed(connection, MakeRevocationError());
+  fetcher.FinishFetch(*this, type == StreamHeader::Type::kTickets ? reader.remaining() : "",
+                      {.message = "the node sent no ticket"});
+}
+
+void TicketFetcher::Fetch::OnClosed(TlsConnection& /*connection*/, const ConnectionError& error) {
+  fetcher.FinishFetch(*this, {}, error);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "runtime/linux/tls_connection.h"
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+
+// Fetches tickets over short-lived TLS connections. Requests to one node that wait for the same
+// handshake share it.
+class TicketFetcher {
+ public:
+  // `error` is valid if `ticket` is null. Never runs inside RequestTicket.
+  using Callback =
+      absl::AnyInvocable<void(const IssuedTicket* ticket, const ConnectionError& error)>;
+
+  TicketFetcher(LinuxEventLoop& loop, const TlsContext& context, size_t tickets_per_handshake);
+
+  void RequestTicket(const Address& node, Callback callback);
+
+ private:
+  struct Fetch final : TlsConnection::Handler {
+    Fetch(TicketFetcher& owner, const Address& address)
+        : fetcher(owner), node(address), timer(owner.loop_) {}
+    void OnEstablished(TlsConnection& connection) override;
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    TicketFetcher& fetcher;
+    const Address node;
+    std::vector<Callback> callbacks;
+    std::unique_ptr<TlsConnection> tls;
+    Timer timer;
+    bool is_request_sent = false;
+  };
+
+  void StartWaitingFetches();
+  void FinishFetch(Fetch& fetch, std::string_view tickets, const ConnectionError& error);
+
+  LinuxEventLoop& loop_;
+  const TlsContext& context_;
+  const size_t tickets_per_handshake_;
+  std::list<Fetch> running_fetches_;
+  std::list<Fetch> waiting_fetches_;
+  ConnectionError last_rejection_;
+  Address rejecting_node_;
+  TimePoint rejection_expiry_;
+};
+
+}  // namespace ridgeway

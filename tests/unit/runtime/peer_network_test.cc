@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+
+#include "unit/runtime/loopback.h"
+
+namespace ridgeway {
+namespace {
+
+using PeerNetworkTest = LoopbackTest;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void SendMessage(TestNode& sender, const TestNode& receiver, std::string_view body,
+                 PeerLane lane = PeerLane::kUrgent) {
+  sender.endpoint->GetPeerNetwork().Send(receiver.address, lane, "", body);
+}
+
+TEST_F(PeerNetworkTest, MessagesArriveInOrderAndRepliesShareTheConnection) {
+  TestNode& first = StartNode();
+  TestNode& second = StartNode();
+  first.endpoint->GetPeerNetwork().Send(second.address, PeerLane::kUrgent, "header ", "body");
+  SendMessage(first, second, "");
+  SendMessage(first, second, "last");
+  ASSERT_TRUE(WaitUntil([&] { return second.messages.size() == 3; }));
+  EXPECT_THAT(second.messages, ElementsAre("header body", "", "last"));
+  EXPECT_EQ(second.last_sender, first.address);
+  SendMessage(second, first, "reply");
+  ASSERT_TRUE(WaitUntil([&] { return !first.messages.empty(); }));
+  EXPECT_EQ(first.last_sender, second.address);
+  EXPECT_EQ(first.endpoint->GetStatistics().handshake_count, 1U);
+}
+
+TEST_F(PeerNetworkTest, LocalMessagesNeedNoConnection) {
+  TestNode& node = StartNode();
+  SendMessage(node, node, "self");
+  EXPECT_THAT(node.messages, IsEmpty());
+  ASSERT_TRUE(WaitUntil([&] { return !node.messages.empty(); }));
+  EXPECT_THAT(node.messages, ElementsAre("self"));
+  EXPECT_EQ(node.endpoint->GetStatistics().peer_connection_count, 0U);
+}
+
+TEST_F(PeerNetworkTest, LargestMessageArrivesAndFullQueueDrops) {
+  TestNode& first = StartNode();
+  TestNode& second = StartNode();
+  const std::string largest = MakePattern(kMaxPeerMessageBytes);
+  SendMessage(first, second, largest, PeerLane::kBulk);
+  SendMessage(first, second, "dropped", PeerLane::kBulk);
+  SendMessage(first, second, "urgent");
+  ASSERT_TRUE(WaitUntil([&] { return second.messages.size() == 2; }));
+  EXPECT_EQ(std::ranges::count(second.messages, largest), 1);
+  EXPECT_EQ(std::ranges::count(second.messages, "urgent"), 1);
+  EXPECT_EQ(first.endpoint->GetStatistics().dropped_peer_message_count, 1U);
+}
+
+TEST_F(PeerNetworkTest, StoppedPeerIsReportedAndReconnectedAfterRestart) {
+  TestNode& first = StartNode();
+  TestNode& second = StartNode();
+  SendMessage(first, second, "hello");
+  ASSERT_TRUE(WaitUntil([&] { return !second.messages.empty(); }));
+  second.endpoint.reset();
+  ASSERT_TRUE(WaitUntil([&] { return first.disconnected_peers.size() == 1; }));
+  SendMessage(first, second, "refused");
+  ASSERT_TRUE(WaitUntil([&] { return first.disconnected_peers.size() == 2; }));
+  EXPECT_THAT(first.disconnected_peers, testing::Each(second.address));
+
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.listen_address = second.address;
+  TestNode& restarted = StartNode(options);
+  SendMessage(first, restarted, "again");
+  ASSERT_TRUE(WaitUntil([&] { return !restarted.messages.empty(); }));
+  EXPECT_THAT(restarted.messages, ElementsAre("again"));
+}
+
+TEST_F(PeerNetworkTest, CrossingDialsLoseNothingAndIdleCloseIsNotReported) {
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.idle_timeout = 1s;
+  TestNode& first = StartNode(options);
+  TestNode& second = StartNode();
+  SendMessage(first, second, "a");
+  SendMessage(second, first, "b");
+  ASSERT_TRUE(WaitUntil([&] { return !first.messages.empty() && !second.messages.empty(); }));
+  ASSERT_TRUE(
+      WaitUntil([&] { return second.endpoint->GetStatistics().peer_connection_count == 0; }));
+  EXPECT_THAT(first.disconnected_peers, IsEmpty());
+  EXPECT_THAT(second.disconnected_peers, IsEmpty());
+}
+
+TEST_F(PeerNetworkTest, PeerWithoutTheNodeRoleIsRejected) {
+  TestNode& node = StartNode();
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.credentials = *authority.Issue({.name = "operator", .role = Role::kAdmin});
+  EXPECT_EQ(NodeEndpoint::Open(*loop, options).code(), ErrorCode::kPermissionDenied);
+  // Passes the local check. The certificate still states the admin role.
+  options.credentials.identity.principal.role = Role::kNode;
+  options.credentials.ticket_key = GenerateTicketKey();
+  SendMessage(StartNode(options), node, "hello");
+  ASSERT_TRUE(WaitUntil([&] { return node.endpoint->GetStatistics().failed_handshake_count > 0; }));
+  EXPECT_THAT(node.messages, IsEmpty());
+}
+
+TEST_F(PeerNetworkTest, RevokedPeerIsCutOff) {
+  const NodeEndpointOptions options = MakeNodeOptions();
+  TestNode& revoked = StartNode(options);
+  TestNode& node = StartNode();
+  SendMessage(revoked, node, "before");
+  ASSERT_TRUE(WaitUntil([&] { return !node.messages.empty(); }));
+  node.endpoint->SetRevokedSerials({options.credentials.identity.serial});
+  ASSERT_TRUE(RepeatUntil([&] { SendMessage(revoked, node, "after"); },
+                          [&] { return node.endpoint->GetStatistics().handshake_count > 2; }));
+  EXPECT_THAT(node.messages, ElementsAre("before"));
+}
+
+}  // namespace
+}  // namespace ridgeway
