@@ -8,7 +8,7 @@ ridgeway_add_library(cli ridgeway_client CLI11::CLI11 nlohmann_json::nlohmann_js
   simdjson::simdjson tomlplusplus::tomlplusplus ${CSV_LIBRARY})
 
 # The target name `ridgeway` is left to the client library.
-add_executable(ridgeway_command EXCLUDE_FROM_ALL main.cc)
+add_executable(ridgeway_command main.cc)
 target_link_libraries(ridgeway_command PRIVATE ridgeway_cli)
 target_compile_definitions(ridgeway_command PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
 set_target_properties(ridgeway_command PROPERTIES OUTPUT_NAME ridgeway)

@@ -1,16 +1,15 @@
 #include "cli/errors.h"
 
 #include <cerrno>
-#include <system_error>
 
 #include "base/path.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 
 Status MakeFileError(std::string_view action, std::string_view file_path, int error_number) {
-  return Status(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError,
-                fmt::format("cannot {} {}: {}", action, QuoteText(file_path),
-                            std::generic_category().message(error_number)));
+  errno = error_number;
+  return MakeSystemError(action, file_path);
 }
 
 Status AddContext(std::string_view context, const Status& status) {

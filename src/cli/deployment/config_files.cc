@@ -3,13 +3,13 @@
 #include <fcntl.h>
 #include <toml++/toml.h>
 
-#include <cerrno>
 #include <fstream>
 #include <sstream>
 
+#include "base/check.h"
 #include "base/path.h"
-#include "cli/deployment/file_descriptor.h"
 #include "cli/errors.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 namespace {
@@ -76,20 +76,14 @@ Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::str
 
 Status WriteTextFile(const std::filesystem::path& file_path, std::string_view contents) {
   const std::string temporary_path = file_path.native() + ".tmp";
-  const ScopedDescriptor file(
+  const Descriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  if (!file.is_open()) return MakeFileError("create", temporary_path, errno);
-  errno = ENOSPC;  // The cause of a short write.
-  if (write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
-      fsync(file.get()) != 0 || rename(temporary_path.c_str(), file_path.c_str()) != 0) {
-    return MakeFileError("write", file_path.native(), errno);
+  if (!file.IsOpen()) return MakeSystemError("create", temporary_path);
+  RIDGEWAY_RETURN_IF_ERROR(WriteFully(file.get(), 0, contents, temporary_path));
+  if (fsync(file.get()) != 0 || rename(temporary_path.c_str(), file_path.c_str()) != 0) {
+    return MakeSystemError("write", file_path.native());
   }
-  const std::filesystem::path parent_path = file_path.parent_path() / ".";
-  const ScopedDescriptor parent(open(parent_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!parent.is_open() || fsync(parent.get()) != 0) {
-    return MakeFileError("sync", parent_path.native(), errno);
-  }
-  return Status();
+  return SyncParentDirectory(file_path);
 }
 
 std::string ReadFileTail(const std::filesystem::path& file_path, size_t max_bytes) {

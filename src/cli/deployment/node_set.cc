@@ -38,8 +38,8 @@ Status CheckPortRange(uint16_t base_port, uint32_t node_count) {
 }
 
 Result<NodeSet> NodeSet::Open(const std::filesystem::path& directory) {
-  ScopedDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open()) return MakeFileError("open the directory", directory.native(), errno);
+  Descriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.IsOpen()) return MakeFileError("open the directory", directory.native(), errno);
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) {
     return MakeFileError("lock", directory.native(), errno);
   }

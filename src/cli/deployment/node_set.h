@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cli/deployment/file_descriptor.h"
 #include "cli/deployment/node_directory.h"
+#include "runtime/linux/descriptor.h"
 
 // The functions of this directory throw std::filesystem::filesystem_error for a local file that
 // cannot be accessed.
@@ -54,11 +54,11 @@ class NodeSet {
   static Result<size_t> StopNodes(const std::vector<NodeDirectory>& nodes, Duration timeout);
 
  private:
-  NodeSet(std::filesystem::path path, ScopedDescriptor lock)
+  NodeSet(std::filesystem::path path, Descriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
   std::filesystem::path path_;
-  ScopedDescriptor lock_;
+  Descriptor lock_;
   std::map<uint32_t, pid_t> spawned_pids_;  // By node number.
 };
 

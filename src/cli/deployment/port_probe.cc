@@ -1,14 +1,13 @@
 #include "cli/deployment/port_probe.h"
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 #include <cstring>
 
-#include "cli/deployment/file_descriptor.h"
 #include "cli/errors.h"
 #include "runtime/linux/resolver.h"
+#include "runtime/linux/socket.h"
 
 namespace ridgeway {
 namespace {
@@ -17,21 +16,12 @@ using SocketOperation = int (*)(int, const sockaddr*, socklen_t);
 
 // Returns 0 or an errno value.
 int TrySocketOperation(SocketOperation operation, int socket_type, const Address& address) {
-  sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(address.port)};
-  std::memcpy(&ipv4.sin_addr, &address.ip[address.ip.size() - 4], 4);
-  sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
-  std::memcpy(&ipv6.sin6_addr, address.ip.data(), address.ip.size());
-
-  const ScopedDescriptor probe(
-      socket(address.IsIpv4() ? AF_INET : AF_INET6, socket_type | SOCK_CLOEXEC, 0));
-  if (!probe.is_open()) return errno;
+  const Descriptor probe(socket(GetFamily(address), socket_type | SOCK_CLOEXEC, 0));
+  if (!probe.IsOpen()) return errno;
   // As in the node: connections in TIME_WAIT are no conflict.
-  const int reuse_address = socket_type == SOCK_STREAM ? 1 : 0;
-  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &reuse_address, sizeof(reuse_address));
-  const int result = address.IsIpv4()
-                         ? operation(probe.get(), reinterpret_cast<sockaddr*>(&ipv4), sizeof(ipv4))
-                         : operation(probe.get(), reinterpret_cast<sockaddr*>(&ipv6), sizeof(ipv6));
-  return result == 0 ? 0 : errno;
+  SetSocketOption(probe, SOL_SOCKET, SO_REUSEADDR, socket_type == SOCK_STREAM ? 1 : 0);
+  const SocketAddress target = SocketAddress::FromAddress(address, GetFamily(address));
+  return operation(probe.get(), &target.generic, target.GetSize()) == 0 ? 0 : errno;
 }
 
 }  // namespace

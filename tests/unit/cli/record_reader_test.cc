@@ -9,8 +9,8 @@
 
 #include "base/check.h"
 #include "base/path.h"
-#include "cli/deployment/file_descriptor.h"
 #include "cli/transfer/entry_json.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 namespace {
@@ -28,7 +28,7 @@ struct ParsedInput {
 };
 
 ParsedInput ParseInput(std::string_view text) {
-  const ScopedDescriptor file(memfd_create("input", 0));
+  const Descriptor file(memfd_create("input", 0));
   RIDGEWAY_CHECK(pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text));
   ParsedInput input;
   std::mutex mutex;
