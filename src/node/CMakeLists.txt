@@ -7,6 +7,6 @@ ridgeway_add_library(node ridgeway_controller ridgeway_shard)
 target_link_libraries(ridgeway_node PRIVATE
   tomlplusplus::tomlplusplus ${CIVETWEB_LIBRARY} ${PROMETHEUS_LIBRARY})
 
-add_executable(ridgewayd EXCLUDE_FROM_ALL main.cc)
+add_executable(ridgewayd main.cc)
 target_compile_definitions(ridgewayd PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ridgewayd PRIVATE ridgeway_node CLI11::CLI11)
