@@ -1,0 +1,1 @@
+ridgeway_add_test(namespace ridgeway_namespace)

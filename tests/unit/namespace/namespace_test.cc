@@ -1,0 +1,165 @@
+#include "namespace/namespace.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/path.h"
+#include "namespace/effects.h"
+#include "namespace/operations/scan.h"
+#include "namespace/operations/write_executor.h"
+#include "namespace/repartition.h"
+#include "protocol/page.h"
+
+namespace ridgeway {
+namespace {
+
+class NamespaceTest : public testing::Test {
+ protected:
+  ErrorCode Write(const Request& request, const WriteEnvironment& environment = {}) {
+    const WriteOutcome outcome = executor_.Execute(request, environment);
+    EXPECT_EQ(outcome.kind, WriteOutcome::Kind::kFinished);
+    return outcome.result.error;
+  }
+
+  void Add(Operation operation, const std::string& path) {
+    ASSERT_EQ(Write({.operation = operation, .path = path}), ErrorCode::kOk) << path;
+    paths_.insert(path);
+  }
+
+  EntrySlot Find(std::string_view path) const {
+    EntrySlot slot;
+    space_.FindEntry(path, slot);
+    return slot;
+  }
+
+  // Follows all continuations, as a client does.
+  void Walk(const std::string& path, const ScanCursor& cursor, std::multiset<std::string>& paths) {
+    const Resolution resolution = space_.Resolve({path, cursor.hash});
+    ASSERT_TRUE(resolution.found()) << path;
+    std::string page;
+    ScanPage(space_.tree(), GetOwnedRange(resolution), resolution.directory_id,
+             {.operation = Operation::kWalk, .cursor = cursor}, page);
+    EXPECT_LT(page.size(), kMaxReplyFrameBytes * 3 / 4);
+    std::string directory = path;
+    PageItem item;
+    for (ByteReader reader(page); !reader.empty();) {
+      ASSERT_TRUE(DecodePageItem(reader, item));
+      if (item.kind == PageItem::Kind::kDirectory) directory = JoinPath(path, item.text);
+      if (item.kind == PageItem::Kind::kEntry) paths.insert(JoinPath(directory, item.text));
+      if (item.kind == PageItem::Kind::kContinuation) {
+        Walk(JoinPath(path, item.text), item.cursor, paths);
+      }
+    }
+  }
+
+  void ExpectWalkReturnsEachPathOnce() {
+    std::multiset<std::string> walked;
+    Walk("/", {}, walked);
+    EXPECT_EQ(walked, paths_);
+  }
+
+  Namespace space_{kFirstShard, 7};
+  WriteExecutor executor_{space_};
+  std::multiset<std::string> paths_;
+};
+
+TEST_F(NamespaceTest, WalkCoversWideAndDeepTreesAcrossFragments) {
+  std::string deep_path;
+  for (int depth = 0; depth < 400; ++depth) {
+    Add(Operation::kMkdir, deep_path += "/directory");
+    Add(Operation::kCreate, deep_path + "/file");
+  }
+  Add(Operation::kMkdir, "/wide");
+  for (int index = 0; index < 3000; ++index) {
+    const std::string path = fmt::format("/wide/{:0200}", index);
+    Add(Operation::kMkdir, path);
+    Add(Operation::kCreate, path + "/file");
+  }
+  ExpectWalkReturnsEachPathOnce();
+
+  EntrySlot slot = Find("/wide");
+  CutPartition(space_, DelegateDirectory(space_, slot), 1U << 31);
+  ExpectWalkReturnsEachPathOnce();
+}
+
+TEST_F(NamespaceTest, BoundariesFollowSplitCutJoinAndMerge) {
+  for (const char* path : {"/a", "/a/b", "/a/b/c", "/ab"}) Add(Operation::kMkdir, path);
+  for (const char* path : {"/a/b/c", "/ab", "/a"}) {
+    EntrySlot slot = Find(path);
+    DelegateDirectory(space_, slot);
+  }
+  const EntryId id = Find("/a").entry.attributes.id;
+  const PartitionTable& partitions = space_.partitions();
+  EXPECT_FALSE(partitions.FindByKey({"/"})->HasBoundaryBelow("/a"));
+
+  const NameHash hash = HashName(space_.hash_seed(), "b");
+  CutPartition(space_, *partitions.FindByDirectory(id, 0), hash);
+  EXPECT_TRUE(partitions.FindByDirectory(id, 0)->boundaries.empty());
+  EXPECT_TRUE(partitions.FindByDirectory(id, hash)->HasBoundaryBelow("/a/b"));
+
+  Partition& joined = JoinFragments(space_, *partitions.FindByDirectory(id, 0),
+                                    *partitions.FindByDirectory(id, hash));
+  EntrySlot slot = Find("/a");
+  MergeIntoParent(space_, joined, slot);
+  EXPECT_TRUE(partitions.FindByKey({"/"})->HasBoundaryBelow("/a/b"));
+  ExpectWalkReturnsEachPathOnce();
+}
+
+TEST_F(NamespaceTest, CachedDirectoryDoesNotOutliveItsName) {
+  Add(Operation::kMkdir, "/a");
+  Add(Operation::kCreate, "/a/file");
+  ASSERT_EQ(Write({.operation = Operation::kRename, .path = "/a", .destination = "/b"}),
+            ErrorCode::kOk);
+  EXPECT_EQ(Find("/a/file").GetMissingError(), ErrorCode::kNotFound);
+  Add(Operation::kCreate, "/a");
+  EXPECT_EQ(Find("/a/file").GetMissingError(), ErrorCode::kNotDirectory);
+  EXPECT_TRUE(Find("/b/file").exists);
+}
+
+TEST_F(NamespaceTest, RemovedTreeIsReclaimedInBoundedSteps) {
+  Add(Operation::kMkdir, "/tree");
+  for (int index = 0; index < 500; ++index) {
+    Add(Operation::kMkdir, fmt::format("/tree/{}", index));
+    Add(Operation::kCreate, fmt::format("/tree/{}/file", index));
+  }
+  ASSERT_EQ(Write({.operation = Operation::kRemoveTree, .path = "/tree"}), ErrorCode::kOk);
+  while (space_.store().HasGarbage()) {
+    const uint64_t entry_count = space_.tree().entry_count();
+    space_.store().Reclaim(100);
+    ASSERT_LE(entry_count - space_.tree().entry_count(), 100);
+  }
+  EXPECT_EQ(space_.tree().entry_count(), 0);
+}
+
+TEST_F(NamespaceTest, ExhaustedSpaceRefusesOnlyGrowth) {
+  Add(Operation::kCreate, "/file");
+  const WriteEnvironment full{.space_exhausted = true};
+  EXPECT_EQ(Write({.operation = Operation::kCreate, .path = "/new"}, full), ErrorCode::kNoSpace);
+  EXPECT_EQ(Write({.operation = Operation::kUpdate, .path = "/file", .size = 5}, full),
+            ErrorCode::kOk);
+  EXPECT_EQ(Write({.operation = Operation::kDelete, .path = "/file"}, full), ErrorCode::kOk);
+}
+
+TEST_F(NamespaceTest, ReplayedEffectsReproduceTheEntries) {
+  std::string effects;
+  space_.SetEffectSink([&](uint64_t) { return &effects; });
+  space_.partitions().FindByKey({"/"})->outgoing.transaction = 1;
+  for (const char* path : {"/a", "/a/b", "/c"}) Add(Operation::kMkdir, path);
+  Add(Operation::kCreate, "/a/b/file");
+  Write({.operation = Operation::kRename, .path = "/a/b/file", .destination = "/c/file"});
+  Write({.operation = Operation::kRemoveTree, .path = "/a"});
+
+  EntryStore copy;
+  ReplayEffects(effects, copy);
+  copy.Reclaim(100);
+  EXPECT_EQ(copy.tree().entry_count(), 2);
+  const EntrySlot original = Find("/c/file");
+  StoredEntry entry;
+  ASSERT_TRUE(copy.tree().Find(original.key, entry));
+  EXPECT_EQ(entry, original.entry);
+}
+
+}  // namespace
+}  // namespace ridgeway

@@ -1,0 +1,1 @@
+ridgeway_add_test(shard ridgeway_shard)

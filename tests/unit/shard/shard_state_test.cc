@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include "shard/cut/audit.h"
+#include "shard/state/apply_command.h"
+#include "shard/state/apply_write.h"
+#include "shard/state/snapshot.h"
+
+namespace ridgeway {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ShardStateTest : public testing::Test {
+ protected:
+  AppliedWrite Write(Operation operation, std::string_view path) {
+    const WriteId id{.client = {1, 2}, .sequence = ++sequence_, .issued_at_us = 1};
+    return ApplyWrite(state_, {.operation = operation, .path = path, .write_id = id}, {});
+  }
+
+  // The destination of a file's rename that shard 9 coordinates.
+  static pb::Intent MakeDestinationIntent(const std::string& path) {
+    pb::Intent intent;
+    intent.mutable_transaction()->set_coordinator(9);
+    intent.mutable_transaction()->set_number(1);
+    intent.mutable_destination()->set_path(path);
+    intent.mutable_destination()->set_source_path("/elsewhere");
+    EntryBatchBuilder batch;
+    batch.Add({5, 5, "elsewhere"}, {{.id = 77}});
+    intent.mutable_destination()->set_entries(batch.Finish());
+    return intent;
+  }
+
+  static pb::Resolve MakeCommit(const pb::Intent& intent, uint64_t intent_id) {
+    pb::Resolve resolve;
+    *resolve.mutable_transaction() = intent.transaction();
+    resolve.add_committed_intent_ids(intent_id);
+    return resolve;
+  }
+
+  pb::ShardAudit Audit() const { return AuditShard(ShardImage(state_)); }
+
+  ShardState state_{kFirstShard, 7};
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(ShardStateTest, LockBarsItsPathAndTheRemovalOfAncestorsOnly) {
+  Write(Operation::kMkdir, "/a");
+  ApplyPrepare(state_, MakeDestinationIntent("/a/f"));
+  EXPECT_TRUE(Write(Operation::kCreate, "/a/f").conflict);
+  EXPECT_TRUE(Write(Operation::kRmdir, "/a").conflict);
+  EXPECT_FALSE(Write(Operation::kMkdir, "/a").conflict);
+  EXPECT_FALSE(Write(Operation::kCreate, "/a/f2").conflict);
+}
+
+// The coordinator's record still says committed when the duplicate's intent is resolved.
+TEST_F(ShardStateTest, DelayedDuplicatePrepareDoesNotRestoreDeletedFile) {
+  const pb::Intent intent = MakeDestinationIntent("/f");
+  const pb::Resolve commit = MakeCommit(intent, ApplyPrepare(state_, intent).reply.id());
+  ApplyResolve(state_, commit);
+  ASSERT_EQ(Write(Operation::kDelete, "/f").result->error, ErrorCode::kOk);
+  ApplyPrepare(state_, intent);
+  ApplyResolve(state_, commit);
+  EXPECT_EQ(state_.space.tree().entry_count(), 0);
+}
+
+// The import of an aborted attempt may name a partition that a later attempt has delivered.
+TEST_F(ShardStateTest, AbortOfDelayedImportKeepsLiveEntries) {
+  Write(Operation::kCreate, "/f");
+  pb::Intent intent;
+  intent.mutable_staged()->mutable_root()->set_directory_key(kRootId);
+  intent.mutable_staged()->mutable_root()->set_last_hash(kMaxNameHash);
+  ASSERT_EQ(ApplyPrepare(state_, intent).reply.outcome(), pb::ShardReply::OK);
+  ApplyResolve(state_, {});
+  EXPECT_FALSE(state_.space.store().HasGarbage());
+}
+
+TEST_F(ShardStateTest, HandoverFailsIfTheDestinationMissedAnEffect) {
+  pb::MigrateRequest request;
+  request.set_directory_id(kRootId);
+  request.set_last_hash(kMaxNameHash);
+  request.set_destination(2);
+  const pb::ShardReply begun = ApplyBeginExport(state_, request).reply;
+  Write(Operation::kCreate, "/f");
+  state_.FindExportedPartition(begun.id())->outgoing.held = true;
+  EXPECT_TRUE(Write(Operation::kCreate, "/g").conflict);
+
+  pb::Decide decide;
+  decide.set_number(begun.id());
+  decide.set_commit(true);
+  decide.set_partition_version(begun.routes(0).version());
+  EXPECT_EQ(ApplyDecide(state_, decide).reply.outcome(), pb::ShardReply::FAILED);
+  EXPECT_EQ(Write(Operation::kCreate, "/g").result->error, ErrorCode::kOk);
+}
+
+TEST_F(ShardStateTest, SnapshotHoldsTheStateAtItsPin) {
+  Write(Operation::kMkdir, "/a");
+  pb::SplitRequest split;
+  split.set_path("/a");
+  split.add_cut_hashes(1000);
+  ApplySplit(state_, split);
+  ApplyPrepare(state_, MakeDestinationIntent("/f"));
+  ASSERT_TRUE(Write(Operation::kRmdir, "/a").began_transaction);
+  const uint64_t digest = Audit().digest();
+  const auto source = PinShardSnapshot(state_);
+  Write(Operation::kCreate, "/later");
+  ASSERT_NE(Audit().digest(), digest);
+
+  const auto loader = CreateShardLoader(state_, [] {});
+  for (std::string block; source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
+  ASSERT_TRUE(loader->Install().ok());
+  EXPECT_EQ(Audit().digest(), digest);
+  EXPECT_TRUE(Write(Operation::kCreate, "/f").conflict);
+}
+
+TEST_F(ShardStateTest, AuditFindsOrphanAndCycle) {
+  Write(Operation::kMkdir, "/a");
+  EXPECT_THAT(Audit().problems(), ElementsAre());
+  EntrySlot slot;
+  state_.space.FindEntry("/a", slot);
+  const EntryKey orphan{12345, 0, "orphan"};
+  state_.space.store().Put(orphan, {});
+  EXPECT_THAT(Audit().problems(), ElementsAre(HasSubstr("stores 2 entries")));
+  state_.space.store().Erase(orphan);
+  state_.space.store().Put({slot.entry.children_key, slot.key.hash, "a"}, slot.entry);
+  EXPECT_THAT(Audit().problems(), ElementsAre(HasSubstr("reachable twice")));
+}
+
+TEST_F(ShardStateTest, AuditFindsGapAndUnreferencedPartition) {
+  Write(Operation::kMkdir, "/a");
+  pb::SplitRequest split;
+  split.set_path("/a");
+  split.add_cut_hashes(1000);
+  ApplySplit(state_, split);
+  EXPECT_THAT(AuditPartitions({Audit()}), ElementsAre());
+
+  pb::ShardAudit with_gap = Audit();
+  with_gap.mutable_space()->mutable_partitions()->RemoveLast();
+  EXPECT_THAT(AuditPartitions({with_gap}), ElementsAre(HasSubstr("gap")));
+  pb::ShardAudit unreferenced = Audit();
+  unreferenced.mutable_space()->mutable_partitions(0)->clear_boundaries();
+  EXPECT_THAT(AuditPartitions({unreferenced}), ElementsAre(HasSubstr("no directory entry")));
+}
+
+}  // namespace
+}  // namespace ridgeway
