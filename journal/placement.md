@@ -15,10 +15,13 @@ reporting. A transfer to a dead node stalls writes. Repeated transfers back off,
 
 ## Replicas
 
-Greedy: fewest domain conflicts, then fewest replicas. With 48 nodes in 4 domains this leaves one node with 4 replicas and one
-with 2, and no single move fixes it without a shared domain. I guessed that the last free slots gathered in one domain, and added
-a tie-break on each domain's mean load. It changed nothing in that case and was removed. An exchange of two replicas would
-fix it; it is not worth two rebuilds.
+Greedy: fewest domain conflicts, then fewest replicas.
+
+| Placement of a new cluster's followers | Result |
+| --- | --- |
+| Shard by shard, lowest id first | 16 nodes: one node with 4 replicas and one with 2, so an idle cluster moved a replica after 3 s. With 48 nodes in 4 domains no single move could fix it. Shards 1, 2 and 9 shared two nodes with the controller |
+| The same, with a tie-break on each domain's mean load | I guessed that the last free slots gathered in one domain. No change; removed |
+| Round by round, ties broken from a fixed offset after the leader (chosen) | Exactly 3 replicas on each node for 9 to 31 nodes, and no shard shares two nodes with the controller's first three |
 
 Hysteresis: a balancing move needs a difference of two, waits until no node has changed state for 3 s, and at most an eighth
 of the nodes receive one at a time. A group without a leader is left alone, since its members may all return.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 namespace ridgeway {
@@ -53,15 +54,16 @@ size_t PlacementModel::CountDomainConflicts(const Group& group, const Node& node
   });
 }
 
-const PlacementModel::Node* PlacementModel::FindDestination(const Group& group,
-                                                            NodeId leaving) const {
+const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, NodeId leaving,
+                                                            size_t start_index) const {
   std::vector<size_t> used_domains;
   for (const NodeId voter : group.target_voters) {
     if (voter != leaving) used_domains.push_back(GetNode(voter).domain_index);
   }
   const Node* best = nullptr;
   std::tuple<size_t, bool, size_t, size_t> best_rank;
-  for (const Node* node : serving_nodes_) {
+  for (size_t count = 0; count < serving_nodes_.size(); ++count) {
+    const Node* node = serving_nodes_[(start_index + count) % serving_nodes_.size()];
     if (absl::c_linear_search(group.target_voters, node->id) ||
         node->GetMemoryFraction(group.memory_bytes) > kMaxMemoryFraction) {
       continue;
@@ -125,16 +127,24 @@ void PlacementModel::CreateShards(size_t shard_count, size_t replica_count,
     ++nodes_.at(leader).leader_count;
     ++nodes_.at(leader).replica_count;
   }
-  for (size_t index = first_index; index < groups_.size(); ++index) {
-    Group& group = groups_[index];
-    while (group.target_voters.size() < replica_count) {
-      const Node* follower = FindDestination(group, kNoNode);
-      if (follower == nullptr) break;
-      group.target_voters.push_back(follower->id);
-      ++nodes_.at(follower->id).replica_count;
-    }
-    AddAction(PlacementAction::Kind::kCreateShard, group, reason);
+  // Each round puts one follower of every shard at a fixed offset from its leader, so a new cluster
+  // is exactly even. The offsets skip the leader's neighbours: the first nodes hold the controller,
+  // and the loss of its majority should not be that of a shard's too.
+  const std::span<Group> shards = std::span(groups_).subspan(first_index);
+  for (size_t round = 1; round < replica_count; ++round) {
+    const size_t offset = std::max(round * serving_nodes_.size() / replica_count, round + 2);
+    for (Group& shard : shards) AddFollower(shard, offset);
   }
+  for (Group& shard : shards) AddAction(PlacementAction::Kind::kCreateShard, shard, reason);
+}
+
+void PlacementModel::AddFollower(Group& group, size_t index_offset) {
+  const size_t leader_index =
+      absl::c_find(serving_nodes_, &GetNode(group.preferred_leader)) - serving_nodes_.begin();
+  const Node* follower = FindDestination(group, kNoNode, leader_index + index_offset);
+  if (follower == nullptr) return;
+  group.target_voters.push_back(follower->id);
+  ++nodes_.at(follower->id).replica_count;
 }
 
 void PlacementModel::CountIncomingReplica(const Group& group, NodeId node) {

@@ -46,8 +46,9 @@ class PlacementModel {
   size_t CountDomainConflicts(const Group& group, const Node& node, NodeId leaving) const;
 
   // Returns the best node for a replica that replaces the one on `leaving`, or null. Failure
-  // domains come first, so the result may be a node that cannot receive it yet.
-  const Node* FindDestination(const Group& group, NodeId leaving) const;
+  // domains come first, so the result may be a node that cannot receive it yet. Of equal nodes, it
+  // is the first from `start_index` on in GetServingNodes, cyclically.
+  const Node* FindDestination(const Group& group, NodeId leaving, size_t start_index = 0) const;
 
   // `source` is kNoNode to add a replica, and `destination` is kNoNode to drop one. The destination
   // inherits the leadership preference.
@@ -61,6 +62,7 @@ class PlacementModel {
   std::vector<PlacementAction> TakeActions() { return std::move(actions_); }
 
  private:
+  void AddFollower(Group& group, size_t index_offset);
   void CountIncomingReplica(const Group& group, NodeId node);
   void SetPreferredLeader(Group& group, NodeId leader);
   void AddAction(PlacementAction::Kind kind, Group& group, std::string reason);

@@ -22,7 +22,7 @@ TEST_P(FormationTest, SpreadsReplicasAndLeadersEvenly) {
   EXPECT_EQ(status.controller().replicas_size(), 3);
   for (const pb::NodeStatus& node : status.nodes()) {
     EXPECT_EQ(node.leader_count(), 1);
-    EXPECT_NEAR(node.replica_count(), 3, 1);
+    EXPECT_EQ(node.replica_count(), 3);
   }
   FillDirectory("/a");
   EXPECT_GE(GetStatus().shards(0).summary().entry_count(), kFileCount);

@@ -107,7 +107,20 @@ TEST_F(PlacementTest, SpreadsANewClusterOverDomains) {
   EXPECT_THAT(input_.groups[0].voters, SizeIs(5));
   input_.groups.erase(input_.groups.begin());  // Five voters do not fit four domains.
   ExpectDistinctDomains();
-  ExpectEvenSpread(2);  // With few domains, the last difference may need an exchange of replicas.
+  ExpectEvenSpread();
+}
+
+TEST_F(PlacementTest, NewClusterIsEvenAndNoShardSharesTheControllersMajority) {
+  for (uint32_t node_count = 9; node_count < 32; ++node_count) {
+    input_ = {.groups = {{.target_voters = {1, 2, 3}, .voters = {1, 2, 3}, .has_leader = true}},
+              .is_stable = true};
+    AddNodes(node_count);
+    EXPECT_EQ(RunUntilQuiet(), node_count);
+    ExpectEvenSpread(0);
+    for (ShardId shard = 1; shard <= node_count; ++shard) {
+      EXPECT_GT(input_.groups[shard].voters[1], 3);
+    }
+  }
 }
 
 TEST_F(PlacementTest, GrowsFromOneNode) {
