@@ -15,6 +15,7 @@ foreach(directory base protocol runtime storage raft routing namespace shard con
 endforeach()
 add_subdirectory(bench)
 add_subdirectory(python)
+include(cmake/packaging.cmake)
 
 if(RIDGEWAY_BUILD_TESTS)
   enable_testing()

@@ -1,0 +1,53 @@
+# The shared client library, the installation rules and the Debian package.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
+
+# It exports only the API of include/ridgeway, so its users need none of its dependencies' headers.
+add_library(ridgeway_shared_client SHARED ${PROJECT_SOURCE_DIR}/src/base/status.cc)
+target_link_libraries(ridgeway_shared_client PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ridgeway_client>)
+target_link_options(ridgeway_shared_client PRIVATE
+  LINKER:--version-script=${packaging_directory}/libridgeway.map LINKER:--no-undefined)
+target_include_directories(ridgeway_shared_client INTERFACE
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_compile_features(ridgeway_shared_client INTERFACE cxx_std_20)
+set_target_properties(ridgeway_shared_client PROPERTIES
+  OUTPUT_NAME ridgeway
+  EXPORT_NAME client
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+  LINK_DEPENDS ${packaging_directory}/libridgeway.map)
+
+set(cmake_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Ridgeway)
+write_basic_package_version_file(RidgewayConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+
+install(TARGETS ridgewayd ridgeway_command ridgeway-bench)
+install(TARGETS ridgeway_shared_client EXPORT Ridgeway)
+install(DIRECTORY include/ridgeway TYPE INCLUDE)
+install(EXPORT Ridgeway NAMESPACE Ridgeway:: FILE RidgewayConfig.cmake
+  DESTINATION ${cmake_package_directory})
+install(FILES ${PROJECT_BINARY_DIR}/RidgewayConfigVersion.cmake
+  DESTINATION ${cmake_package_directory})
+install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway)
+install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME ridgeway)
+set(CPACK_PACKAGE_CONTACT "The Ridgeway Authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated metadata service for large storage clusters")
+set(CPACK_PACKAGE_DESCRIPTION
+  "The server, the command line, the load generator and the C++ client library.")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+  ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm
+  ${packaging_directory}/debian/triggers)
+include(CPack)

@@ -1,0 +1,99 @@
+"""Roles, grants, revocation and key rotation."""
+
+import json
+import stat
+
+import pytest
+import ridgeway
+
+from local_cluster import run_program, wait_until
+
+
+@pytest.fixture
+def issue_config(cluster, tmp_path):
+    """Returns a function that issues credentials, and returns their client configuration."""
+
+    def issue(name, *arguments, authority_path=cluster.directory / "credentials" / "ca.pem"):
+        config_path = tmp_path / f"{name}.toml"
+        cluster.run("credentials", "issue", "--ca", authority_path, "--name", name, "--output",
+                    tmp_path / f"{name}.pem", "--client-config", config_path, "--seed",
+                    f"127.0.0.1:{cluster.base_port}", *arguments)
+        return config_path
+
+    return issue
+
+
+def run_as(config_path, *arguments, **options):
+    return run_program("ridgeway", "--config", config_path, *arguments, **options)
+
+
+def test_grants_bound_a_client(cluster, directory, issue_config):
+    for name in ("input", "output", "output-2"):
+        cluster.run("mkdir", f"{directory}/{name}")
+        cluster.run("create", f"{directory}/{name}/file")
+    config = issue_config("job", "--read", f"{directory}/input", "--write", f"{directory}/output")
+    run_as(config, "ls", f"{directory}/input")
+    run_as(config, "mkdir", "-p", f"{directory}/output/a/b")
+    run_as(config, "import", "-", stdin=f"path\n{directory}/output/c/file\n".encode())
+    for arguments in [("create", f"{directory}/input/new"),
+                      ("lookup", f"{directory}/output-2/file"),
+                      ("ls", directory),
+                      ("route", f"{directory}/output-2"),
+                      ("mv", f"{directory}/input/file", f"{directory}/output/moved"),
+                      ("mv", f"{directory}/output/file", f"{directory}/input/moved"),
+                      ("status",),
+                      ("admin", "balancer", "off")]:
+        assert "permission_denied" in run_as(config, *arguments, expected_status=1).stderr
+
+
+def test_credentials_of_another_authority_are_refused(cluster, issue_config, tmp_path):
+    authority_path = tmp_path / "ca.pem"
+    cluster.run("credentials", "create-ca", "--ca", authority_path)
+    assert "exists" in cluster.run("credentials", "create-ca", "--ca", authority_path,
+                                   expected_status=1).stderr
+    config = issue_config("stranger", "--role", "admin", authority_path=authority_path)
+    for command in ("ls", "status"):
+        assert "permission_denied" in run_as(config, command, expected_status=1).stderr
+
+
+def test_revocation_stops_old_and_new_clients(cluster, directory, issue_config):
+    config = issue_config("revoked", "--write", directory)
+    other_config = issue_config("kept", "--write", directory)
+    client = ridgeway.Client(config)
+    client.lookup(directory)
+    cluster.run("credentials", "revoke", config.with_suffix(".pem"))
+
+    def is_refused():
+        try:
+            client.lookup(directory)
+        except PermissionError:
+            return True
+        return False
+
+    wait_until(is_refused, "the open client is refused")
+    wait_until(lambda: "permission_denied" in run_as(config, "ls", directory,
+                                                     expected_status=None).stderr,
+               "a new client is refused")
+    run_as(other_config, "ls", directory)
+
+
+def test_rotation_interrupts_no_client(cluster, directory, issue_config):
+    client = ridgeway.Client(cluster.config_path)
+    for index in range(3):
+        client.create(f"{directory}/before-{index}")
+        cluster.run("credentials", "rotate-ticket-keys")
+    client.create(f"{directory}/after")
+    cluster.run("credentials", "rotate-ca", "--ca", cluster.directory / "credentials" / "ca.pem")
+    config = issue_config("rotated", "--read", directory)
+    assert len(json.loads(run_as(config, "ls", directory, "--json").stdout)) == 4
+
+
+def test_key_files_are_private(cluster, issue_config):
+    config = issue_config("private", "--read", "/")
+    credentials_path = config.with_suffix(".pem")
+    for path in [credentials_path, *(cluster.directory / "credentials").iterdir()]:
+        assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    identity = cluster.run_json("credentials", "show", credentials_path)
+    assert identity["grants"] == [{"prefix": "/", "access": "read"}]
+    credentials_path.chmod(0o644)
+    assert "private.pem" in run_as(config, "ls", expected_status=1).stderr

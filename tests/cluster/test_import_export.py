@@ -1,0 +1,120 @@
+"""`ridgeway import` and `ridgeway export`. The unit tests cover the input formats."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import stat
+
+# RIDGEWAY_USR_ENTRY_LIMIT=0 imports all of /usr.
+USR_ENTRY_LIMIT = int(os.environ.get("RIDGEWAY_USR_ENTRY_LIMIT", 30_000)) or None
+
+
+def encode_lines(entries):
+    return "".join(json.dumps(entry) + "\n" for entry in entries).encode()
+
+
+def walk_local_tree(directory_path):
+    """Yields export lines, parents first. Everything but a directory counts as a file."""
+    try:
+        children = list(os.scandir(directory_path))
+    except PermissionError:
+        return
+    for child in children:
+        attributes = child.stat(follow_symlinks=False)
+        entry = {"path": child.path, "mtime_ns": attributes.st_mtime_ns}
+        if stat.S_ISDIR(attributes.st_mode):
+            yield entry | {"type": "directory"}
+            yield from walk_local_tree(child.path)
+        else:
+            location = {"server": attributes.st_ino % 900, "object": attributes.st_ino}
+            yield entry | {"type": "file", "size": attributes.st_size, "locations": [location]}
+
+
+def test_usr_tree_survives_sigkill_and_emptied_disks(create_cluster):
+    cluster = create_cluster()
+    entries = list(itertools.islice(walk_local_tree("/usr"), USR_ENTRY_LIMIT))
+    expected = {entry["path"]: entry for entry in entries}
+    cluster.run("import", "-", stdin=encode_lines(entries))
+    assert cluster.export_entries("/usr") == expected
+
+    cluster.kill_all_nodes()
+    cluster.start()
+    assert cluster.export_entries("/usr") == expected
+
+    # After the last iteration, no byte of the original disks is left.
+    for number in cluster.get_node_numbers():
+        cluster.stop_nodes(number)
+        data_directory = cluster.get_node_directory(number) / "data"
+        shutil.rmtree(data_directory)
+        if number % 2 == 1:
+            data_directory.mkdir()
+        cluster.start()
+    assert cluster.export_entries("/usr") == expected
+
+
+def test_export_round_trips_every_byte_in_a_name(cluster, directory):
+    names = [b"x%cy" % byte for byte in range(1, 256) if byte != ord("/")]
+    names += [b"\xff" * 255, b" ", b"...", "é\u2028\U0001f480".encode(), b"\xed\xb2\x80"]
+    locations = [{"server": 2**32 - 1, "object": 2**64 - 1 - index} for index in range(1024)]
+    entries = [{"path": f"{directory}/{os.fsdecode(name)}", "type": "file", "size": 2**64 - 1,
+                "locations": locations[:1024 if index == 0 else 1], "mtime_ns": index - 100}
+               for index, name in enumerate(names)]
+    cluster.run("import", "-", stdin=encode_lines(entries))
+    assert cluster.run_json("lookup", directory.encode() + b"/x\xe9y")["size"] == 2**64 - 1
+
+    exported = os.fsencode(cluster.run("export", directory).stdout)
+    cluster.run("rm", "-r", directory)
+    cluster.run("import", "-", stdin=exported)
+    assert cluster.export_entries(directory) == {entry["path"]: entry for entry in entries}
+
+
+def test_shuffled_file_keeps_directory_times_and_resumes(cluster, directory, tmp_path):
+    entries = [{"path": f"{directory}/d{index}", "type": "directory", "mtime_ns": index}
+               for index in range(100)]
+    entries += [{"path": f"{directory}/d{index % 100}/f{index}", "type": "file", "size": index,
+                 "locations": [], "mtime_ns": index} for index in range(100_000)]
+    random.Random(1).shuffle(entries)
+    input_path = tmp_path / "entries.jsonl"
+    input_path.write_bytes(encode_lines(entries[:90_000]) + b"{broken\n"
+                           + encode_lines(entries[90_000:]))
+    failure = cluster.run("import", input_path, "--json", expected_status=1)
+    assert "line 90001: " in failure.stderr
+    assert json.loads(failure.stdout)["entry_count"] == 90_000
+
+    input_path.write_bytes(encode_lines(entries))
+    summary = cluster.run_json("import", input_path)
+    assert summary["existing_file_count"] == json.loads(failure.stdout)["created_file_count"]
+    assert summary["entry_count"] == len(entries)
+    assert cluster.export_entries(directory) == {entry["path"]: entry for entry in entries}
+
+
+def test_conflicts_are_reported_by_line(cluster, directory):
+    cluster.run("create", f"{directory}/file", "--size", 1)
+    cluster.run("mkdir", f"{directory}/directory")
+    lines = encode_lines([{"path": f"{directory}/file", "size": 1},
+                          {"path": f"{directory}/file", "size": 2},
+                          {"path": f"{directory}/file", "type": "directory"},
+                          {"path": f"{directory}/file/a/b"},
+                          {"path": f"{directory}/directory"},
+                          {"path": "relative"},
+                          {"path": f"{directory}/new/parents/file"}])
+    errors = cluster.run("import", "-", stdin=lines, expected_status=1).stderr
+    assert "line 2: " in errors and "with size 1 instead of 2" in errors
+
+    errors = cluster.run("import", "-", "--keep-going", stdin=lines, expected_status=1).stderr
+    assert [number for number in range(1, 8) if f"line {number}:" in errors] == [2, 3, 4, 5, 6]
+    assert cluster.run_json("lookup", f"{directory}/file")["size"] == 1
+    cluster.run("lookup", f"{directory}/new/parents/file")
+
+
+def test_spreadsheet_csv(cluster, directory, tmp_path):
+    input_path = tmp_path / "files.csv"
+    input_path.write_text(f'Inventory;;\r\nPath;Size;Owner\r\n;;\r\n"{directory}/a;b";5;x\r\n',
+                          encoding="utf-8-sig")
+    assert "Owner" in cluster.run("import", input_path, "--dry-run").stderr
+    assert cluster.export_entries(directory) == {}
+    cluster.run("import", input_path)
+    assert cluster.run_json("lookup", f"{directory}/a;b")["size"] == 5
+    assert "No such file" in cluster.run("import", tmp_path / "missing", expected_status=1).stderr
