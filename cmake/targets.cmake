@@ -1,8 +1,15 @@
-# Builds every .cc file below the current directory, except main.cc, as the static library
-# ridgeway_<name>. The remaining arguments are its public dependencies.
+# Builds every .cc file below the current directory as the static library ridgeway_<name>, except
+# main.cc and subdirectories with their own CMakeLists.txt. The remaining arguments are its public
+# dependencies.
 function(ridgeway_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  file(GLOB nested_lists */CMakeLists.txt)
+  foreach(nested_list ${nested_lists})
+    cmake_path(GET nested_list PARENT_PATH nested_directory)
+    file(GLOB_RECURSE nested_sources ${nested_directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
   if(sources)
     add_library(ridgeway_${name} STATIC ${sources})
     target_link_libraries(ridgeway_${name} PUBLIC ${ARGN})

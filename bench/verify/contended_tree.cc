@@ -1,0 +1,141 @@
+#include "bench/verify/contended_tree.h"
+
+#include <algorithm>
+
+#include "base/path.h"
+
+namespace ridgeway::verify {
+namespace {
+
+using bench::Random;
+using enum OperationKind;
+
+// The search is exponential in this number. A tree that has reached it gets only reads.
+constexpr size_t kMaxUndecidedWriteCount = 8;
+constexpr size_t kMaxDepth = 3;
+constexpr double kArbitraryPathProbability = 0.1;
+
+// Indexed by OperationKind.
+constexpr std::array<uint64_t, kOperationNames.size()> kPercentages = {26, 6, 12, 12, 7,
+                                                                       5,  4, 2,  26};
+
+std::string DrawName(Random& random) { return {static_cast<char>('a' + random.DrawBelow(3))}; }
+
+}  // namespace
+
+OperationRecord ContendedTree::DrawOperation(Random& random) {
+  OperationRecord operation{.kind = DrawKind(random)};
+  switch (operation.kind) {
+    case kList:
+      operation.path = random.DrawChance(0.3) ? root_ : DrawExistingPath(random, true);
+      break;
+    case kUpdate:
+    case kDelete:
+      operation.path = DrawExistingPath(random, false);
+      break;
+    case kRmdir:
+    case kRemoveTree:
+      operation.path = DrawExistingPath(random, true);
+      break;
+    case kRename:
+      DrawRenamePaths(random, operation);
+      break;
+    default:
+      operation.path = DrawChildPath(random);
+  }
+  if (operation.kind == kLookup && !last_rename_.path.empty() && random.DrawChance(0.5)) {
+    operation.path = random.DrawChance(0.5) ? last_rename_.path : last_rename_.destination;
+    if (random.DrawChance(0.4)) operation.path = JoinPath(operation.path, DrawName(random));
+  }
+  if (operation.kind == kUpdate && random.DrawChance(0.6)) {
+    const ModelEntry* entry = estimate_.FindEntry(operation.path);
+    operation.if_version = entry != nullptr ? entry->version : 1;
+  }
+  if (operation.is_write()) ++undecided_write_count_;
+  return operation;
+}
+
+OperationKind ContendedTree::DrawKind(Random& random) const {
+  if (undecided_write_count_ >= kMaxUndecidedWriteCount) return kLookup;
+  size_t index = 0;
+  for (uint64_t rank = random.DrawBelow(100); rank >= kPercentages[index]; ++index) {
+    rank -= kPercentages[index];
+  }
+  const auto kind = static_cast<OperationKind>(index);
+  return kind == kRemoveTree && has_large_directory_ && random.DrawChance(0.8) ? kRename : kind;
+}
+
+std::string ContendedTree::DrawAnyPath(Random& random) const {
+  std::string path = root_;
+  for (uint64_t depth = 1 + random.DrawBelow(kMaxDepth); depth > 0; --depth) {
+    path = JoinPath(path, DrawName(random));
+  }
+  return path;
+}
+
+std::string ContendedTree::DrawExistingPath(Random& random, bool is_directory) const {
+  const std::vector<std::string> paths = GetPaths(is_directory);
+  if (paths.empty() || random.DrawChance(kArbitraryPathProbability)) return DrawAnyPath(random);
+  return paths[random.DrawBelow(paths.size())];
+}
+
+std::string ContendedTree::DrawChildPath(Random& random) const {
+  if (random.DrawChance(kArbitraryPathProbability)) return DrawAnyPath(random);
+  std::vector<std::string> parents = GetDirectoryPaths();
+  std::erase_if(parents, [&](std::string_view path) {
+    return static_cast<size_t>(std::ranges::count(path.substr(root_.size()), '/')) >= kMaxDepth;
+  });
+  const std::string& parent = parents[random.DrawBelow(parents.size())];
+  return JoinPath(parent, DrawName(random));
+}
+
+void ContendedTree::DrawRenamePaths(Random& random, OperationRecord& rename) {
+  rename.replace = random.DrawChance(0.5);
+  const std::string_view last_parent = GetParentPath(last_rename_.destination);
+  if (last_parent.size() > root_.size() && undecided_write_count_ > 0 && random.DrawChance(0.3)) {
+    // Crosses the last rename: if both succeeded, each directory would be below the other.
+    rename.path = last_parent;
+    rename.destination = JoinPath(last_rename_.path, DrawName(random));
+  } else {
+    rename.path = DrawExistingPath(random, random.DrawChance(0.6));
+    rename.destination = DrawChildPath(random);
+  }
+  last_rename_ = rename;
+}
+
+void ContendedTree::RecordResult(const OperationRecord& operation) {
+  if (operation.is_write() && operation.error != ErrorCode::kOutcomeUnknown) {
+    --undecided_write_count_;
+  }
+  if (operation.kind == kLookup && operation.entry) {
+    AddEntry(operation.path, *operation.entry);
+  } else if (operation.kind == kLookup && operation.error == ErrorCode::kNotFound) {
+    estimate_.ReplaceSubtree(operation.path, std::nullopt);
+  } else if (operation.is_write() && operation.error == ErrorCode::kOk &&
+             estimate_.GetErrors(operation).IsEmpty()) {
+    estimate_.Apply(operation);
+  }
+  estimate_.DiscardUndoLog();
+}
+
+void ContendedTree::AddEntry(const std::string& path, const Entry& entry) {
+  const ModelEntry observed = ModelEntry::FromEntry(entry);
+  const ModelEntry* estimated = estimate_.FindEntry(path);
+  if (estimated == nullptr || *estimated != observed) estimate_.ReplaceSubtree(path, observed);
+}
+
+std::vector<std::string> ContendedTree::GetPaths(bool is_directory) const {
+  std::vector<std::string> paths;
+  for (const auto& [path, entry] : estimate_.entries()) {
+    if (entry.is_directory == is_directory) paths.push_back(path);
+  }
+  return paths;
+}
+
+std::vector<std::string> ContendedTree::GetDirectoryPaths() const {
+  std::vector<std::string> paths = GetPaths(true);
+  paths.push_back(root_);
+  return paths;
+}
+
+}  // namespace ridgeway::verify

@@ -1,0 +1,1 @@
+ridgeway_add_test(verify ridgeway_verify)
