@@ -96,7 +96,9 @@ Command& Command::AddTextList(const std::string& name, std::vector<std::string>&
     target.push_back(text);
     return Status();
   };
-  return AddParsed(name, "TEXT", append, description + " (repeatable)", presence);
+  AddParsed(name, "TEXT", append, description + " (repeatable)", presence);
+  if (!name.starts_with('-')) app_->get_option(name)->expected(1, -1)->allow_extra_args();
+  return *this;
 }
 
 Command& Command::AddParsed(const std::string& name, const std::string& type_name,
