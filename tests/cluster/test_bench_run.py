@@ -68,7 +68,9 @@ def test_checkpoint_lists_every_file(cluster: LocalCluster) -> None:
     (["blip", "--variant", "overload"], "overload_goodput")])
 def test_scenario_reports_its_figure(cluster: LocalCluster, arguments: list[str],
                                      figure: str) -> None:
-    report = run_bench(cluster, "run", *arguments, *SMALL_RUN)
+    # The cluster is sampled once a second, and the last eighth of oscillate needs a sample.
+    report = run_bench(cluster, "run", *arguments, "--entries", ENTRY_COUNT, "--clients", 20,
+                       "--rate", 300, "--duration", 10 if "oscillate" in arguments else 2)
     assert report["figures"][figure] > 0
 
 
