@@ -1,1 +1,4 @@
 ridgeway_add_test(runtime ridgeway_runtime)
+
+add_executable(runtime_benchmark runtime_benchmark.cc)
+target_link_libraries(runtime_benchmark PRIVATE ridgeway_runtime benchmark::benchmark_main)

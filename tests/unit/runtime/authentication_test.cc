@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "runtime/linux/receive_batch.h"
+#include "runtime/security/envelope.h"
+#include "unit/runtime/loopback.h"
+
+namespace ridgeway {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A UDP socket on the port of a node that listens on the wildcard address. Being more specific, it
+// takes the datagrams to 127.0.0.2, while TCP to that address still reaches the node.
+class DatagramSink {
+ public:
+  explicit DatagramSink(uint16_t port) : address_(*Address::Parse("127.0.0.2:0")) {
+    address_.port = port;
+    SetSocketOption(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+    EXPECT_TRUE(BindSocket(socket_, address_).ok());
+  }
+
+  const Address& GetAddress() const { return address_; }
+  Address GetLastSource() const { return batch_.GetSource(0); }
+
+  // Returns an empty string if no datagram is queued.
+  std::string Receive() {
+    return std::string(batch_.Receive(socket_) == 0 ? "" : batch_.GetDatagram(0));
+  }
+
+  void Send(const Address& destination, std::string_view datagram) {
+    const SocketAddress name = SocketAddress::FromAddress(destination, AF_INET);
+    sendto(socket_.get(), datagram.data(), datagram.size(), 0, &name.generic, name.GetSize());
+  }
+
+ private:
+  Address address_;
+  Descriptor socket_ = *OpenSocket(AF_INET, SOCK_DGRAM);
+  ReceiveBatch batch_{1, kMaxDatagramBytes};
+};
+
+// Returns every truncation of `datagram`, every change of one byte, and two extensions.
+std::vector<std::string> DamageDatagram(const std::string& datagram) {
+  std::vector<std::string> variants = {datagram + "x", datagram + std::string(2000, 'x')};
+  for (size_t index = 0; index < datagram.size(); ++index) {
+    variants.push_back(datagram.substr(0, index));
+    variants.emplace_back(datagram)[index] ^= 1;
+  }
+  return variants;
+}
+
+class AuthenticationTest : public LoopbackTest {
+ protected:
+  TestNode& StartWildcardNode() {
+    NodeEndpointOptions options = MakeNodeOptions();
+    options.advertised_address = options.listen_address;
+    options.listen_address = *Address::Parse("0.0.0.0:0");
+    return StartNode(options);
+  }
+
+  std::string WaitForDatagram(DatagramSink& sink) {
+    std::string datagram;
+    RepeatUntil([] {}, [&] { return !datagram.empty() || !(datagram = sink.Receive()).empty(); });
+    return datagram;
+  }
+
+  std::string WaitForRejection(TestClient& client, const TestNode& node) {
+    RepeatUntil([&] { client.SendDatagram(node.address, "rejected"); },
+                [&] { return !client.authentication_error.ok(); });
+    EXPECT_EQ(client.authentication_error.code(), ErrorCode::kPermissionDenied);
+    return client.authentication_error.message();
+  }
+};
+
+TEST_F(AuthenticationTest, DamagedDatagramsAreIgnoredInBothDirections) {
+  TestNode& node = StartWildcardNode();
+  DatagramSink sink(node.address.port);
+  TestClient& client = StartClient();
+  client.SendDatagram(sink.GetAddress(), "secret path");
+  const std::string request = WaitForDatagram(sink);
+  const Address client_address = sink.GetLastSource();
+  EXPECT_THAT(request, testing::Not(HasSubstr("secret")));
+
+  const std::vector<std::string> variants = DamageDatagram(request);
+  for (const std::string& variant : variants) {
+    sink.Send(node.address, variant);
+    loop->RunOnce(0s);
+  }
+  ASSERT_TRUE(WaitUntil(
+      [&] { return node.endpoint->GetStatistics().rejected_datagram_count == variants.size(); }));
+  EXPECT_THAT(node.destinations, IsEmpty());
+  EXPECT_EQ(node.endpoint->GetStatistics().sent_datagram_count, 0U);
+
+  sink.Send(node.address, request);
+  const std::string reply = WaitForDatagram(sink);
+  for (const std::string& variant : DamageDatagram(reply)) {
+    sink.Send(client_address, variant);
+    loop->RunOnce(0s);
+  }
+  sink.Send(client_address, request);  // A reflected request is no reply.
+  sink.Send(client_address, reply);
+  ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+  EXPECT_THAT(client.frames, testing::ElementsAre("secret path"));
+}
+
+TEST_F(AuthenticationTest, AnotherClusterRejectsTicketAndCredentials) {
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, StartNode().address, "own"), "own");
+  authority = *CertificateAuthority::Create();
+  TestNode& foreign = StartNode();
+  EXPECT_THAT(WaitForRejection(client, foreign), HasSubstr("another cluster"));
+  EXPECT_THAT(foreign.destinations, IsEmpty());
+  EXPECT_EQ(foreign.endpoint->GetStatistics().sent_datagram_count, 0U);
+}
+
+TEST_F(AuthenticationTest, CertificateOfAnUnknownAuthorityIsRejected) {
+  ClientNetworkOptions options = MakeClientOptions();
+  authority = *CertificateAuthority::Create();
+  options.credentials.authorities_pem = MakeClientOptions().credentials.authorities_pem;
+  EXPECT_THAT(WaitForRejection(StartClient(options), StartNode()), HasSubstr("does not trust"));
+}
+
+TEST_F(AuthenticationTest, ExpiredCertificateIsRejected) {
+  TestClient& client = StartClient({.credentials = *authority.Issue({.name = "brief"}, 1s)});
+  RunFor(2100ms);
+  EXPECT_THAT(WaitForRejection(client, StartNode()), HasSubstr("expired"));
+}
+
+TEST_F(AuthenticationTest, RevocationStopsTicketsAndOpenConnections) {
+  for (const bool force_tcp : {false, true}) {
+    TestNode& node = StartNode();
+    ClientNetworkOptions options = MakeClientOptions();
+    options.force_tcp = force_tcp;
+    TestClient& client = StartClient(options);
+    ASSERT_EQ(Call(client, node.address, "before"), "before");
+    node.endpoint->SetRevokedSerials({options.credentials.identity.serial});
+    EXPECT_THAT(WaitForRejection(client, node), HasSubstr("revoked"));
+    EXPECT_EQ(node.destinations.size(), 1U);
+    EXPECT_EQ(Call(StartClient(), node.address, "other"), "other");
+  }
+}
+
+TEST_F(AuthenticationTest, TicketSurvivesRotationAndIsReplacedOnceItsKeyIsGone) {
+  const NodeEndpointOptions options = MakeNodeOptions();
+  TestNode& node = StartNode(options);
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "first"), "first");
+  const TicketKey new_key = GenerateTicketKey();
+  node.endpoint->SetTicketKeys({new_key, options.credentials.ticket_key.value_or(new_key)});
+  EXPECT_EQ(Call(client, node.address, "second"), "second");
+  EXPECT_EQ(node.endpoint->GetStatistics().issued_ticket_count, 1U);
+  node.endpoint->SetTicketKeys({new_key});
+  EXPECT_TRUE(CallWithRetries(client, node.address));
+  EXPECT_GT(node.endpoint->GetStatistics().rejected_datagram_count, 0U);
+}
+
+TEST_F(AuthenticationTest, TicketIsRenewedWhileInUse) {
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.ticket_lifetime = 1s;
+  TestNode& node = StartNode(options);
+  TestClient& client = StartClient();
+  EXPECT_TRUE(RepeatUntil([&] { EXPECT_TRUE(CallWithRetries(client, node.address)); },
+                          [&] { return node.endpoint->GetStatistics().issued_ticket_count >= 3; }));
+}
+
+TEST_F(AuthenticationTest, CredentialsInteroperateAcrossAnAuthorityRotation) {
+  TestNode& old_node = StartNode();
+  const ClientNetworkOptions old_options = MakeClientOptions();
+  ASSERT_TRUE(authority.Rotate().ok());
+  EXPECT_EQ(Call(StartClient(old_options), StartNode().address, "a"), "a");
+  EXPECT_EQ(Call(StartClient(), old_node.address, "b"), "b");
+  TestClient& rotated_client = StartClient();
+  authority.RetirePreviousKeys();
+  TestNode& final_node = StartNode();
+  EXPECT_EQ(Call(rotated_client, final_node.address, "c"), "c");
+  EXPECT_THAT(WaitForRejection(StartClient(old_options), final_node), HasSubstr("credentials"));
+}
+
+TEST_F(AuthenticationTest, BlockedUdpFallsBackToTcpAndReturns) {
+  TestNode& node = StartWildcardNode();
+  auto sink = std::make_unique<DatagramSink>(node.address.port);
+  const Address address = sink->GetAddress();
+  TestClient& client = StartClient();
+  ASSERT_TRUE(CallWithRetries(client, address));
+  EXPECT_NE(node.last_origin.connection_id, 0U);
+  sink.reset();
+  EXPECT_TRUE(RepeatUntil([&] { client.SendDatagram(address, "again"); },
+                          [&] { return node.last_origin.connection_id == 0; }));
+}
+
+TEST_F(AuthenticationTest, OutageCausesNoHandshake) {
+  TestNode& node = StartNode();
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "before"), "before");
+  node.endpoint.reset();
+  ASSERT_TRUE(RepeatUntil(
+      [&] {
+        client.SendDatagram(node.address, "lost");
+        RunFor(20ms);
+      },
+      [&] { return client.unreachable_nodes.size() >= 40; }));
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.listen_address = node.address;
+  TestNode& restarted = StartNode(options);
+  EXPECT_EQ(Call(client, restarted.address, "after"), "after");
+  EXPECT_EQ(restarted.endpoint->GetStatistics().handshake_count, 0U);
+}
+
+}  // namespace
+}  // namespace ridgeway

@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include "runtime/linux/train_assembler.h"
+#include "runtime/security/access_control.h"
+#include "runtime/security/identity.h"
+
+namespace ridgeway {
+namespace {
+
+TEST(AeadTest, BothLibrariesProduceTheSameBytes) {
+  const SecretKey key = GenerateTicketKey();
+  const Nonce nonce = NonceSequence(NonceSequence::Direction::kRequest).DrawNonce();
+  for (const size_t size : {0, 1, 100, 1364}) {
+    const std::string plaintext(size, 'p');
+    std::string sealed(size + kTagBytes, '\0');
+    std::string portable = sealed;
+    SealMessage(key, nonce, "header", plaintext, sealed.data());
+    SealMessage(key, nonce, "header", plaintext, portable.data(), AeadLibrary::kOpenSsl);
+    EXPECT_EQ(sealed, portable);
+    std::string opened(size, '\0');
+    EXPECT_TRUE(OpenMessage(key, nonce, "header", sealed, opened.data(), AeadLibrary::kOpenSsl));
+    EXPECT_EQ(opened, plaintext);
+    EXPECT_FALSE(OpenMessage(key, nonce, "other", sealed, opened.data(), AeadLibrary::kOpenSsl));
+  }
+}
+
+TEST(AeadTest, NoncesDifferBetweenDrawsSequencesAndDirections) {
+  NonceSequence replies(NonceSequence::Direction::kReply);
+  const Nonce first = replies.DrawNonce();
+  EXPECT_NE(first, replies.DrawNonce());
+  EXPECT_NE(first, NonceSequence(NonceSequence::Direction::kReply).DrawNonce());
+  EXPECT_NE(first[0] & 1, NonceSequence(NonceSequence::Direction::kRequest).DrawNonce()[0] & 1);
+}
+
+TEST(AccessControlTest, TicketAdmitsOnlyTheIdentityThatItWasIssuedFor) {
+  const TicketKey key = GenerateTicketKey();
+  Identity identity{.principal = {.name = "reader"}, .serial = 1, .expires_at_s = 100};
+  AccessControl issuer(key);
+  const Ticket ticket = issuer.IssueTicket(issuer.AddCredential(identity), 0, 8h).ticket;
+  EXPECT_EQ(ticket.session.expires_at_s, 100U);
+  AccessControl other_node(key);
+  EXPECT_NE(other_node.AddPresentedCredential(ticket, EncodeIdentity(identity)), nullptr);
+  identity.principal.role = Role::kAdmin;
+  EXPECT_EQ(other_node.AddPresentedCredential(ticket, EncodeIdentity(identity)), nullptr);
+}
+
+TEST(TrainAssemblerTest, JoinsReorderedFragmentsAndForgetsTheOldestTrain) {
+  TrainAssembler assembler;
+  const std::string full(kFragmentBytes, 'a');
+  const auto add_fragment = [&](uint32_t train_id, uint8_t index, std::string_view payload) {
+    return assembler.AddFragment(
+        {}, {.fragment_index = index, .fragment_count = 2, .train_id = train_id}, payload);
+  };
+  for (uint32_t train_id = 0; train_id < 100; ++train_id) {
+    EXPECT_EQ(add_fragment(train_id, 1, "end"), std::nullopt);
+  }
+  EXPECT_EQ(add_fragment(99, 1, "duplicate"), std::nullopt);
+  EXPECT_EQ(add_fragment(99, 0, "too short"), std::nullopt);
+  EXPECT_EQ(add_fragment(99, 2, full), std::nullopt);
+  EXPECT_EQ(add_fragment(99, 0, full), full + "end");
+  EXPECT_EQ(add_fragment(0, 0, full), std::nullopt);
+}
+
+}  // namespace
+}  // namespace ridgeway

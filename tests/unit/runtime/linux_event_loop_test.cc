@@ -1,0 +1,93 @@
+#include "runtime/linux/linux_event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+namespace ridgeway {
+namespace {
+
+using testing::ElementsAre;
+
+class LinuxEventLoopTest : public testing::Test, public LinuxEventLoop::Flusher {
+ protected:
+  void Flush() override { events.emplace_back("flush"); }
+
+  Task RecordEvent(const char* name) {
+    return [this, name] { events.emplace_back(name); };
+  }
+
+  bool WaitForEvents(size_t count) {
+    return loop->RunUntil([&] { return events.size() >= count; }, 30s);
+  }
+
+  std::vector<std::string> events;
+  std::unique_ptr<LinuxEventLoop> loop = *LinuxEventLoop::Create();
+};
+
+TEST_F(LinuxEventLoopTest, DeferredTasksPrecedeTheFlushAndYieldedTasksFollowIt) {
+  loop->Post([this] {
+    loop->Yield(RecordEvent("yielded"));
+    loop->RequestFlush(this);
+    loop->Defer([this] { loop->Defer(RecordEvent("deferred")); });
+  });
+  loop->RunOnce(30s);
+  EXPECT_THAT(events, ElementsAre("deferred", "flush"));
+  loop->RunOnce(Duration::max());
+  EXPECT_THAT(events, ElementsAre("deferred", "flush", "yielded"));
+}
+
+TEST_F(LinuxEventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
+  const TimePoint start = loop->Now();
+  loop->StartTimer(100us, RecordEvent("first"));
+  loop->StartTimer(20ms, RecordEvent("second"));
+  loop->StartTimer(Duration::max(), RecordEvent("never"));
+  for (int count = 0; count < 10000; ++count) {
+    loop->CancelTimer(loop->StartTimer(1ms, RecordEvent("cancelled")));
+  }
+  ASSERT_TRUE(WaitForEvents(2));
+  EXPECT_GE(loop->Now() - start, 20ms);
+  EXPECT_THAT(events, ElementsAre("first", "second"));
+}
+
+TEST_F(LinuxEventLoopTest, StaleTimerIdCancelsNothing) {
+  const EventLoop::TimerId stale = loop->StartTimer(0s, RecordEvent("first"));
+  ASSERT_TRUE(WaitForEvents(1));
+  loop->StartTimer(0s, RecordEvent("second"));
+  loop->CancelTimer(stale);
+  EXPECT_TRUE(WaitForEvents(2));
+}
+
+TEST_F(LinuxEventLoopTest, LaneKeepsItsOrderAndDoesNotWaitForAnother) {
+  std::promise<void> log_done;
+  loop->RunInBackground(
+      BackgroundLane::kBulk, [&] { log_done.get_future().wait(); }, RecordEvent("bulk 1"));
+  loop->RunInBackground(
+      BackgroundLane::kBulk, [] {}, RecordEvent("bulk 2"));
+  loop->RunInBackground(
+      BackgroundLane::kLog, [] {}, [&] { log_done.set_value(); });
+  ASSERT_TRUE(WaitForEvents(2));
+  EXPECT_THAT(events, ElementsAre("bulk 1", "bulk 2"));
+}
+
+TEST_F(LinuxEventLoopTest, OtherThreadsPostAndStop) {
+  std::thread poster([this] {
+    for (int count = 0; count < 10000; ++count) loop->Post(RecordEvent("posted"));
+    loop->Stop();
+  });
+  loop->Run();
+  poster.join();
+  EXPECT_EQ(events.size(), 10000U);
+}
+
+TEST_F(LinuxEventLoopTest, SignalRunsItsHandlerOnTheLoop) {
+  int received_signal = 0;
+  ASSERT_TRUE(loop->HandleSignals({SIGUSR1}, [&](int number) { received_signal = number; }).ok());
+  raise(SIGUSR1);
+  EXPECT_TRUE(loop->RunUntil([&] { return received_signal == SIGUSR1; }, 30s));
+}
+
+}  // namespace
+}  // namespace ridgeway

@@ -1,0 +1,48 @@
+#include "runtime/linux/linux_file_system.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/runtime/temporary_directory.h"
+
+namespace ridgeway {
+namespace {
+
+using LinuxFileSystemTest = TemporaryDirectoryTest;
+using enum FileSystem::OpenMode;
+
+TEST_F(LinuxFileSystemTest, WritesReadsRenamesAndRemoves) {
+  const auto files = *OpenLinuxFileSystem(directory + "/new/data/");
+  EXPECT_EQ(files->Open("b", kExisting).code(), ErrorCode::kNotFound);
+  const auto file = *files->Open("c", kCreateOrTruncate);
+  const std::string large(20 << 20, 'x');  // Enough to release cached pages.
+  ASSERT_TRUE(file->Write(0, "start").ok() && file->Write(5, large).ok() && file->Sync().ok());
+  EXPECT_TRUE(*file->Read(5, large.size() + 1) == large);
+  ASSERT_TRUE(file->Truncate(4).ok());
+  EXPECT_EQ(*file->GetSize(), 4U);
+  ASSERT_TRUE(files->Open("a", kCreateOrTruncate).ok() && files->Rename("c", "b").ok());
+  EXPECT_TRUE(files->SyncDirectory().ok());
+  EXPECT_THAT(*files->ListFiles(), testing::ElementsAre("a", "b"));
+  EXPECT_EQ(*(*files->Open("b", kExisting))->Read(1, 100), "tar");
+  EXPECT_TRUE(files->Remove("a").ok());
+  EXPECT_EQ(files->Remove("a").code(), ErrorCode::kNotFound);
+  EXPECT_GT(*files->GetFreeBytes(), 0U);
+}
+
+TEST_F(LinuxFileSystemTest, IdentitySurvivesRenameButNotCopy) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  const FileIdentity identity = *(*files->Open("a", kCreateOrTruncate))->GetIdentity();
+  ASSERT_TRUE(files->Rename("a", "b").ok());
+  std::filesystem::copy_file(directory + "/b", directory + "/copy");
+  EXPECT_EQ(*(*files->Open("b", kExisting))->GetIdentity(), identity);
+  EXPECT_NE(*(*files->Open("copy", kExisting))->GetIdentity(), identity);
+}
+
+TEST_F(LinuxFileSystemTest, DirectoryHasOneOwnerAtATime) {
+  auto files = *OpenLinuxFileSystem(directory);
+  EXPECT_EQ(OpenLinuxFileSystem(directory).code(), ErrorCode::kUnavailable);
+  files.reset();
+  EXPECT_TRUE(OpenLinuxFileSystem(directory).ok());
+}
+
+}  // namespace
+}  // namespace ridgeway
