@@ -1,2 +1,9 @@
-add_library(ridgeway_simulated_faults STATIC fault_injector.cc invariant_checker.cc random_repartitioner.cc)
-target_link_libraries(ridgeway_simulated_faults PUBLIC ridgeway_simulated_cluster ridgeway_client)
+find_package(CLI11 REQUIRED)
+
+add_library(ridgeway_simulated_faults STATIC
+  fault_injector.cc invariant_checker.cc random_repartitioner.cc seed_run.cc)
+target_link_libraries(ridgeway_simulated_faults PUBLIC
+  ridgeway_simulated_cluster ridgeway_client ridgeway_verify)
+
+add_executable(ridgeway-simulate main.cc)
+target_link_libraries(ridgeway-simulate PRIVATE ridgeway_simulated_faults CLI11::CLI11)

@@ -1,0 +1,162 @@
+#include "simulation/faults/seed_run.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "base/check.h"
+#include "bench/verify/checker.h"
+#include "bench/verify/workload.h"
+#include "client/client_factory.h"
+#include "simulation/faults/fault_injector.h"
+#include "simulation/faults/invariant_checker.h"
+#include "simulation/faults/random_repartitioner.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr size_t kClientCount = 4;
+constexpr size_t kOperationsPerClient = 3;  // In flight.
+constexpr size_t kMaxOperationCount = 1200;
+constexpr Duration kFaultPhase = 3s;
+constexpr Duration kProgressTimeout = 120s;
+
+// Small limits, so that a run has snapshots, log truncation and segment recycling.
+ClusterOptions DrawClusterOptions(Random& random) {
+  const size_t node_count = random.DrawBetween(3, 6);
+  const uint64_t snapshot_bytes = random.DrawBool(0.6) ? 8 << 10 : 1 << 20;
+  const Duration replacement_delay = random.DrawBool(0.3) ? 500ms : 20s;
+  return {.node_count = node_count,
+          .replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5U : 3U,
+          .configure_node = [=](size_t, NodeOptions& options) {
+            options.replacement_delay = replacement_delay;
+            options.raft.min_snapshot_log_bytes = snapshot_bytes;
+            options.raft.max_cached_bytes = snapshot_bytes / 2;
+            options.log.segment_bytes = 64 << 10;
+            options.log.reserve_bytes = 128 << 10;
+          }};
+}
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed)
+      : simulator_(seed),
+        random_(simulator_.GetRandom()),
+        cluster_(simulator_, DrawClusterOptions(random_)),
+        checker_(simulator_, cluster_),
+        client_process_(simulator_.AddMachine().Start()),
+        workload_({.seed = seed,
+                   .tree_count = 3,
+                   .large_tree_count = random_.DrawBool(0.2) ? 1U : 0U,
+                   .flat_fraction = 0.15},
+                  CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {}
+
+  SeedResult Run() {
+    const Status status = RunPhases();
+    return {status.message(), simulator_.GetTraceHash(), workload_.history().operations.size()};
+  }
+
+ private:
+  static Status Fail(const std::string& message) { return Status(ErrorCode::kCorruption, message); }
+
+  // Half of the clients give up soon, so that histories have writes with an unknown outcome.
+  std::vector<AsyncClient*> CreateClients() {
+    std::vector<AsyncClient*> clients;
+    for (size_t index = 0; index < kClientCount; ++index) {
+      const Duration timeout = index % 2 == 0 ? 10s : random_.DrawDuration(300ms, 2s);
+      clients.push_back(&client_process_.Adopt(
+          CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
+                            cluster_.GetAddresses(), {.timeout = timeout})));
+    }
+    return clients;
+  }
+
+  Status RunPhases() {
+    if (!cluster_.WaitUntilSettled()) return Fail("the cluster did not form");
+    RIDGEWAY_RETURN_IF_ERROR(Await("preparation", &verify::Workload::Prepare));
+    RunFaultPhase();
+    if (!cluster_.WaitUntilSettled(kProgressTimeout)) {
+      const Result<pb::StatusReply> status = cluster_.GetStatus();
+      return Fail("the cluster did not settle: " +
+                  (status.ok() ? status->ShortDebugString() : status.status().ToString()));
+    }
+    if (!simulator_.RunUntil([&] { return running_count_ == 0; }, kProgressTimeout)) {
+      return Fail("an operation never returned");
+    }
+    RIDGEWAY_RETURN_IF_ERROR(Await("the final read", &verify::Workload::ReadEverything));
+    RIDGEWAY_RETURN_IF_ERROR(WaitUntilQuiescent());
+    checker_.CheckReplicas();
+    checker_.CheckPartitions();
+    if (!checker_.violations().empty()) return Fail(absl::StrJoin(checker_.violations(), "\n"));
+    const verify::CheckResult result = verify::CheckHistory(workload_.history());
+    return result.passed() ? Status() : Fail(result.explanation);
+  }
+
+  Status Await(std::string_view name, void (verify::Workload::*start)(StatusCallback)) {
+    auto result = std::make_shared<std::optional<Status>>();
+    client_process_.GetLoop().StartTimer({}, [=, this] {
+      (workload_.*start)([result](const Status& status) { *result = status; });
+    });
+    simulator_.RunUntil([&] { return result->has_value(); }, kProgressTimeout);
+    const Status status = result->value_or(Status(ErrorCode::kUnavailable, "timed out"));
+    return status.ok() ? status : Fail(fmt::format("{} failed: {}", name, status.ToString()));
+  }
+
+  void RunFaultPhase() {
+    const RandomRepartitioner repartitioner(simulator_, cluster_, random_.DrawDuration(3ms, 40ms));
+    FaultInjector& injector = injector_.emplace(simulator_, cluster_, client_process_.GetAddress());
+    operations_end_ = simulator_.Now() + kFaultPhase;
+    max_think_time_ = random_.DrawBool(0.3) ? 4ms : 40ms;
+    for (size_t index = 0; index < kClientCount * kOperationsPerClient; ++index) {
+      ScheduleOperation(index % kClientCount);
+    }
+    simulator_.RunUntil(
+        [&] {
+          injector.OnEvent();
+          return running_count_ == 0;
+        },
+        kFaultPhase);
+    injector.Heal();
+  }
+
+  void ScheduleOperation(size_t client_index) {
+    if (simulator_.Now() >= operations_end_ || ++operation_count_ > kMaxOperationCount) return;
+    ++running_count_;
+    client_process_.GetLoop().StartTimer(random_.DrawDuration({}, max_think_time_), [=, this] {
+      workload_.StartOperation(client_index, [=, this] {
+        --running_count_;
+        ScheduleOperation(client_index);
+      });
+    });
+  }
+
+  // Delayed messages of the fault phase may still create work, so it first lets them arrive.
+  Status WaitUntilQuiescent() {
+    simulator_.RunFor(operations_end_ + 2s - std::min(operations_end_ + 2s, simulator_.Now()));
+    const TimePoint deadline = simulator_.Now() + kProgressTimeout;
+    for (;; simulator_.RunFor(50ms)) {
+      const std::string work = checker_.DescribeRemainingWork();
+      if (work.empty()) return {};
+      if (simulator_.Now() > deadline) return Fail("no quiescence: " + work);
+    }
+  }
+
+  Simulator simulator_;
+  Random& random_;
+  SimulatedCluster cluster_;
+  InvariantChecker checker_;
+  Process& client_process_;
+  verify::Workload workload_;
+  std::optional<FaultInjector> injector_;
+  TimePoint operations_end_;
+  Duration max_think_time_{};
+  size_t operation_count_ = 0;
+  size_t running_count_ = 0;
+};
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed) { return SeedRun(seed).Run(); }
+
+}  // namespace ridgeway::simulation
