@@ -126,7 +126,7 @@ void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
 }
 
 void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respond) {
-  components_->cuts.HandleRequest(request, std::move(respond));
+  components_->cuts.HandleRequest(request, components_->state, std::move(respond));
 }
 
 pb::ShardSummary Replica::GetSummary() const {

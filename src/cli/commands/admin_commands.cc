@@ -196,6 +196,7 @@ void AddAdminCommands(Command& root) {
   add_path_command("merge", "Join a directory's fragments with its parent's partition", RunMerge);
   admin.AddCommand("balancer", "Turn the balancer on or off", arguments, RunBalancer)
       .AddChoice("state", arguments->balancer_state, {"on", "off"}, "", Presence::kRequired);
+  AddCheckCommand(admin);
   admin.AddCommand("drain", "Move all replicas off a node", arguments, RunDrain)
       .AddInteger<uint32_t>("node", arguments->node, "A node id", Presence::kRequired)
       .AddFlag("--no-wait", arguments->no_wait, "Return before the replicas have moved")

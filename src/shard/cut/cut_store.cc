@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/path.h"
 #include "namespace/operations/scan.h"
 #include "shard/cut/audit.h"
@@ -11,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxCutCount = 4;
 constexpr Duration kUnusedTimeout = 10s;
-constexpr Duration kIdleTimeout = 120s;
+constexpr Duration kIdleTimeout = 60s;
 
 Result<pb::CutReply> Walk(const Namespace& space, std::string_view encoded) {
   ByteReader reader(encoded);
@@ -39,8 +41,12 @@ CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
       expiry_timer(loop) {}
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
-  // The oldest cut is the one most likely to be in use.
-  if (cuts_.size() >= kMaxCutCount) cuts_.erase(std::next(cuts_.begin()));
+  if (cuts_.size() >= kMaxCutCount) {
+    // Aborted attempts leave unused cuts behind. They must not evict the cut of a running backup.
+    const auto unused = std::ranges::find_if(cuts_, [](auto& cut) { return !cut.second.is_used; });
+    if (unused == cuts_.end()) return;
+    cuts_.erase(unused);
+  }
   cuts_.try_emplace(cut_id, loop_, state);
   SetExpiry(cut_id, kUnusedTimeout);
 }
@@ -49,19 +55,24 @@ void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
   cuts_.at(cut_id).expiry_timer.Start(delay, [this, cut_id] { cuts_.erase(cut_id); });
 }
 
-void CutStore::HandleRequest(const pb::CutRequest& request, CutCallback respond) {
+void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& state,
+                             CutCallback respond) {
   if (request.has_release()) {
     cuts_.erase(request.cut_id());
     return respond(pb::CutReply());
   }
   const auto found = cuts_.find(request.cut_id());
   if (found == cuts_.end()) {
+    const bool is_pending = request.cut_id() > state.last_intent_id;
     return respond(
-        Status(ErrorCode::kUnavailable, fmt::format("this replica of shard {} does not hold cut {}",
-                                                    request.shard(), request.cut_id())));
+        Status(is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+               fmt::format("this replica of shard {} {} cut {}", request.shard(),
+                           is_pending ? "has not applied" : "does not hold", request.cut_id())));
   }
-  const Cut& cut = found->second;
+  Cut& cut = found->second;
+  cut.is_used = true;
   SetExpiry(request.cut_id(), kIdleTimeout);
+  if (request.has_keep_alive()) return respond(pb::CutReply());
   if (request.has_walk()) return respond(Walk(cut.space, request.walk()));
   if (request.has_audit()) return Audit(cut, std::move(respond));
   pb::CutReply reply;

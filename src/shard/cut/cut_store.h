@@ -17,8 +17,9 @@ class CutStore {
 
   void Pin(uint64_t cut_id, const ShardState& state);
 
-  // Fails with unavailable if the replica has not applied the cut yet, or has dropped it.
-  void HandleRequest(const pb::CutRequest& request, CutCallback respond);
+  // Fails with unavailable if the replica has not applied the cut yet, and with not_found if it
+  // has dropped the cut or has installed a later snapshot instead. `state` is the present state.
+  void HandleRequest(const pb::CutRequest& request, const ShardState& state, CutCallback respond);
 
  private:
   struct Cut {
@@ -27,6 +28,7 @@ class CutStore {
     std::shared_ptr<const ShardImage> image;  // Shared with a running audit.
     Namespace space;
     Timer expiry_timer;
+    bool is_used = false;
   };
 
   void SetExpiry(uint64_t cut_id, Duration delay);

@@ -1,0 +1,103 @@
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/check.h"
+#include "cli/commands/command.h"
+#include "cli/cut/audit_report.h"
+#include "cli/cut/cluster_cut.h"
+#include "cli/transfer/json_string.h"
+
+namespace ridgeway {
+namespace {
+
+// Longer than a participant takes to query the coordinator of an old intent and abort it.
+constexpr Duration kIntentResolutionDelay = 3s;
+
+struct CheckResult {
+  AuditReport report;
+  size_t shard_count = 0;
+  std::vector<ClusterCut::Replica> unchecked_replicas;
+};
+
+Result<CheckResult> AuditNewCut(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  pb::CutRequest request;
+  request.set_audit(true);
+  std::vector<std::vector<ReplicaAudit>> audits(cut->shards().size());
+  for (ClusterCut::Shard& shard : cut->shards()) {
+    for (ClusterCut::Replica& replica : shard.replicas) {
+      if (!replica.failure.ok()) continue;
+      cut->SendRequest(replica, request, [&](const Result<pb::CutReply>& reply) {
+        if (reply.ok()) audits[shard.id - kFirstShard].push_back({replica.node, reply->audit()});
+      });
+    }
+  }
+  cut->WaitForReplies();
+
+  CheckResult result{.shard_count = audits.size()};
+  for (const ClusterCut::Shard& shard : cut->shards()) {
+    std::vector<ReplicaAudit>& shard_audits = audits[shard.id - kFirstShard];
+    if (shard_audits.empty()) return ClusterCut::MakeUnreadableError(shard);
+    std::ranges::sort(shard_audits, {}, &ReplicaAudit::node);
+    for (const ClusterCut::Replica& replica : shard.replicas) {
+      if (std::ranges::count(shard_audits, replica.node, &ReplicaAudit::node) > 0) continue;
+      result.unchecked_replicas.push_back(replica);
+    }
+  }
+  result.report = EvaluateAudits(audits);
+  return result;
+}
+
+std::string FormatJson(const CheckResult& result) {
+  const AuditReport& report = result.report;
+  std::vector<std::string> problems;
+  std::ranges::transform(report.problems, std::back_inserter(problems), FormatJsonString);
+  std::vector<std::string> unchecked;
+  std::ranges::transform(
+      result.unchecked_replicas, std::back_inserter(unchecked), [](const auto& replica) {
+        return fmt::format(R"({{"shard": {}, "node": {}, "reason": {}}})", replica.shard,
+                           replica.node, FormatJsonString(replica.failure.message()));
+      });
+  return fmt::format(
+      R"({{"ok": {}, "shard_count": {}, "replica_count": {}, "partition_count": {}, )"
+      R"("entry_count": {}, "problems": [{}], "unchecked_replicas": [{}]}})",
+      problems.empty(), result.shard_count, report.replica_count, report.partition_count,
+      report.entry_count, fmt::join(problems, ", "), fmt::join(unchecked, ", "));
+}
+
+std::string FormatText(const CheckResult& result) {
+  const AuditReport& report = result.report;
+  std::string text;
+  for (const ClusterCut::Replica& replica : result.unchecked_replicas) {
+    text += fmt::format("unchecked: shard {} on node {}: {}\n", replica.shard, replica.node,
+                        replica.failure.message());
+  }
+  for (const std::string& problem : report.problems) text += fmt::format("problem: {}\n", problem);
+  return text +
+         fmt::format("checked {} entries in {} partitions, on {} replicas of {} shards: {}\n",
+                     report.entry_count, report.partition_count, report.replica_count,
+                     result.shard_count, report.problems.empty() ? "ok" : "FAILED");
+}
+
+Status RunCheck(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(result, AuditNewCut(session));
+  if (result.report.problems.empty() && !result.report.orphaned_intents.empty()) {
+    std::this_thread::sleep_for(kIntentResolutionDelay);
+    RIDGEWAY_ASSIGN_OR_RETURN(later_result, AuditNewCut(session));
+    ReportLeakedIntents(result.report, later_result.report);
+    result = std::move(later_result);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
+  if (result.report.problems.empty()) return Status();
+  return Status(ErrorCode::kCorruption,
+                fmt::format("the check found {} problems", result.report.problems.size()));
+}
+
+}  // namespace
+
+void AddCheckCommand(Command& admin) {
+  admin.AddCommand("check", "Compare the replicas and verify the namespace's structure", RunCheck);
+}
+
+}  // namespace ridgeway

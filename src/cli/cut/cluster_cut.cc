@@ -1,0 +1,194 @@
+#include "cli/cut/cluster_cut.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "cli/errors.h"
+#include "client/control.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kBeginTimeout = 30s;
+// Each attempt delays writes, so attempts are far apart compared with their duration.
+constexpr Duration kMinBeginInterval = 100ms;
+constexpr Duration kMaxBeginInterval = 2s;
+constexpr Duration kKeepAliveInterval = 1s;
+constexpr Duration kReleaseTimeout = 1s;
+// An audit may take minutes. It is the keep-alive requests that detect a failed replica.
+constexpr Duration kRequestTimeout = 1h;
+
+struct PinnedCut {
+  pb::StatusReply status;
+  std::vector<uint64_t> cut_ids;
+};
+
+Result<PinnedCut> TryPinCut(Session& session, size_t attempt_index) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  if (status.shards().empty()) return Status(ErrorCode::kUnavailable, "the cluster has no shards");
+  for (const pb::GroupStatus& shard : status.shards()) {
+    if (shard.leader() != 0) continue;
+    return Status(ErrorCode::kUnavailable, fmt::format("shard {} has no leader", shard.id()));
+  }
+  const size_t shard_count = status.shards().size();
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard + attempt_index % shard_count);
+  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(shard_count);
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+  const pb::ShardAdminReply& result = reply.relay();
+  if (result.error() != 0) return Status(static_cast<ErrorCode>(result.error()), result.message());
+  if (result.cut_ids_size() != status.shards_size()) {
+    return Status(ErrorCode::kUnavailable, "a shard was added during the cut");
+  }
+  return PinnedCut{std::move(status), {result.cut_ids().begin(), result.cut_ids().end()}};
+}
+
+Result<PinnedCut> PinCut(Session& session) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kBeginTimeout);
+  Duration interval = kMinBeginInterval;
+  for (size_t attempt_index = 0;; ++attempt_index) {
+    Result<PinnedCut> cut = TryPinCut(session, attempt_index);
+    if (cut.ok()) return cut;
+    if (cut.code() != ErrorCode::kUnavailable ||
+        std::chrono::steady_clock::now() + interval > deadline) {
+      return AddContext("cannot pin a consistent cut", cut.status());
+    }
+    std::this_thread::sleep_for(interval);
+    interval = std::min(2 * interval, kMaxBeginInterval);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
+  RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session));
+  std::unique_ptr<ClusterCut> cut(new ClusterCut(std::move(context), config.timeout));
+  for (int index = 0; index < pinned.status.shards_size(); ++index) {
+    cut->AddShard(pinned.status, pinned.status.shards(index), pinned.cut_ids[index], config);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(cut->DescribeShards());
+  return cut;
+}
+
+ClusterCut::~ClusterCut() {
+  pb::CutRequest request;
+  request.set_release(true);
+  for (Shard& shard : shards_) {
+    for (Replica& replica : shard.replicas) {
+      if (replica.failure.ok()) SendWithTimeout(replica, request, kReleaseTimeout, [](auto) {});
+    }
+  }
+  WaitForReplies();
+}
+
+void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& group,
+                          uint64_t cut_id, const ClientConfig& config) {
+  Shard& shard = shards_.emplace_back(Shard{.id = group.id()});
+  for (const NodeId node : group.replicas()) {
+    shard.replicas.push_back({shard.id, node, cut_id, Connect(status, node, config)});
+  }
+  std::ranges::stable_partition(shard.replicas,
+                                [&](const Replica& each) { return each.node != group.leader(); });
+}
+
+// A client that has one seed and sends only control requests never contacts another node.
+Status ClusterCut::Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config) {
+  if (clients_.contains(node_id)) return Status();
+  const auto node = std::ranges::find(status.nodes(), node_id, &pb::NodeStatus::id);
+  if (node == status.nodes().end() || node->state() == pb::NODE_STATE_DOWN) {
+    return Status(ErrorCode::kUnavailable, "the node is down");
+  }
+  config.seeds = {node->address()};
+  RIDGEWAY_ASSIGN_OR_RETURN(client, AsyncClient::Open(*context_, config));
+  clients_[node_id] = std::move(client);
+  return Status();
+}
+
+Status ClusterCut::DescribeShards() {
+  pb::CutRequest request;
+  request.set_describe(true);
+  for (Shard& shard : shards_) {
+    for (Replica& replica : shard.replicas) {
+      if (!replica.failure.ok()) continue;
+      SendWithTimeout(replica, request, timeout_, [&](const Result<pb::CutReply>& reply) {
+        if (!reply.ok()) return;
+        shard.partitions.assign(reply->partitions().begin(), reply->partitions().end());
+        ScheduleKeepAlive(replica);
+      });
+    }
+  }
+  WaitForReplies();
+  for (const Shard& shard : shards_) {
+    const auto is_readable = [](const Replica& replica) { return replica.failure.ok(); };
+    if (std::ranges::none_of(shard.replicas, is_readable)) return MakeUnreadableError(shard);
+  }
+  return Status();
+}
+
+Status ClusterCut::MakeUnreadableError(const Shard& shard) {
+  std::string message = fmt::format("no replica of shard {} can serve the cut", shard.id);
+  for (const Replica& replica : shard.replicas) {
+    message += fmt::format("; node {}: {}", replica.node, replica.failure.message());
+  }
+  return Status(ErrorCode::kUnavailable, std::move(message));
+}
+
+void ClusterCut::SendRequest(Replica& replica, pb::CutRequest request, ReplyCallback done) {
+  SendWithTimeout(replica, std::move(request), kRequestTimeout, std::move(done));
+}
+
+void ClusterCut::WaitForReplies() {
+  if (!pending_requests_.empty()) context_->Run();
+}
+
+void ClusterCut::SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
+                                 ReplyCallback done) {
+  RIDGEWAY_CHECK(replica.failure.ok());
+  const uint64_t request_id = ++last_request_id_;
+  pending_requests_[request_id] = {&replica, std::move(done)};
+  Transmit(replica, std::move(request), timeout,
+           [this, request_id](Result<pb::ControlReply> reply) {
+             CompleteRequest(request_id, std::move(*reply->mutable_cut()));
+           });
+}
+
+// Calls `done` only after a success.
+void ClusterCut::Transmit(Replica& replica, pb::CutRequest request, Duration timeout,
+                          ResultCallback<pb::ControlReply> done) {
+  request.set_shard(replica.shard);
+  request.set_cut_id(replica.cut_id);
+  pb::ControlRequest control;
+  *control.mutable_cut() = std::move(request);
+  SendControlRequest(*clients_.at(replica.node), control, timeout,
+                     [this, &replica, done = std::move(done)](Result<pb::ControlReply> reply) {
+                       if (!replica.failure.ok()) return;
+                       reply.ok() ? done(std::move(reply)) : FailReplica(replica, reply.status());
+                     });
+}
+
+void ClusterCut::CompleteRequest(uint64_t request_id, Result<pb::CutReply> result) {
+  pending_requests_.extract(request_id).mapped().done(std::move(result));
+  if (pending_requests_.empty()) context_->Stop();
+}
+
+void ClusterCut::FailReplica(Replica& replica, const Status& cause) {
+  replica.failure = cause;
+  std::vector<uint64_t> request_ids;
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request.replica == &replica) request_ids.push_back(request_id);
+  }
+  for (const uint64_t request_id : request_ids) CompleteRequest(request_id, cause);
+}
+
+void ClusterCut::ScheduleKeepAlive(Replica& replica) {
+  context_->StartTimer(kKeepAliveInterval, [this, &replica] {
+    pb::CutRequest request;
+    request.set_keep_alive(true);
+    Transmit(replica, request, timeout_, [this, &replica](auto) { ScheduleKeepAlive(replica); });
+  });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "cli/session.h"
+#include "protocol/audit.pb.h"
+#include "ridgeway/async_client.h"
+
+namespace ridgeway {
+
+// A consistent cut of all shards, and connections to the replicas that hold its parts. While
+// WaitForReplies runs, it keeps the cut pinned on those replicas and detects their failures. For
+// one thread.
+class ClusterCut {
+ public:
+  struct Replica {
+    ShardId shard = 0;
+    NodeId node = 0;
+    uint64_t cut_id = 0;
+    Status failure;  // Set once the replica is unreachable or does not hold the cut.
+  };
+
+  struct Shard {
+    ShardId id = 0;
+    std::vector<Replica> replicas;  // The leader is last.
+    std::vector<pb::Route> partitions;
+  };
+
+  using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
+
+  // Fails with unavailable unless every shard has a leader and a replica that holds the cut.
+  static Result<std::unique_ptr<ClusterCut>> Begin(Session& session);
+
+  // Releases the cut on the replicas.
+  ~ClusterCut();
+
+  // By id, from kFirstShard.
+  std::vector<Shard>& shards() { return shards_; }
+
+  // Returns the error for a shard all of whose replicas have failed.
+  static Status MakeUnreadableError(const Shard& shard);
+
+  // Requires that `replica` has not failed. `done` runs inside WaitForReplies. If it receives an
+  // error, Replica::failure is set.
+  void SendRequest(Replica& replica, pb::CutRequest request, ReplyCallback done);
+
+  // Returns when no request is pending. Callbacks may send further requests.
+  void WaitForReplies();
+
+ private:
+  struct PendingRequest {
+    Replica* replica;
+    ReplyCallback done;
+  };
+
+  ClusterCut(std::unique_ptr<ClientContext> context, Duration timeout)
+      : context_(std::move(context)), timeout_(timeout) {}
+
+  void AddShard(const pb::StatusReply& status, const pb::GroupStatus& group, uint64_t cut_id,
+                const ClientConfig& config);
+  Status Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config);
+  Status DescribeShards();
+  void SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
+                       ReplyCallback done);
+  void Transmit(Replica& replica, pb::CutRequest request, Duration timeout,
+                ResultCallback<pb::ControlReply> done);
+  void CompleteRequest(uint64_t request_id, Result<pb::CutReply> result);
+  void FailReplica(Replica& replica, const Status& cause);
+  void ScheduleKeepAlive(Replica& replica);
+
+  std::unique_ptr<ClientContext> context_;
+  const Duration timeout_;
+  std::map<NodeId, std::unique_ptr<AsyncClient>> clients_;
+  std::vector<Shard> shards_;
+  std::map<uint64_t, PendingRequest> pending_requests_;
+  uint64_t last_request_id_ = 0;
+};
+
+}  // namespace ridgeway
