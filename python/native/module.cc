@@ -141,20 +141,12 @@ py::object LookupMany(Backend& backend, py::handle paths, double max_staleness) 
       ConvertLookups);
 }
 
-py::object CreateMany(Backend& backend, py::handle files) {
+template <auto kConvertItems, auto kMakeBatch>
+py::object WriteMany(Backend& backend, py::handle items) {
   return ExecuteBatch(
       backend,
-      [files = ToNewFiles(files)](AsyncClient& client) mutable {
-        return MakeCreateBatch(client, std::move(files));
-      },
-      ConvertWrites);
-}
-
-py::object DeleteMany(Backend& backend, py::handle paths) {
-  return ExecuteBatch(
-      backend,
-      [paths = ToPaths(paths)](AsyncClient& client) mutable {
-        return MakeDeleteBatch(client, std::move(paths));
+      [items = kConvertItems(items)](AsyncClient& client) mutable {
+        return kMakeBatch(client, std::move(items));
       },
       ConvertWrites);
 }
@@ -197,8 +189,8 @@ PYBIND11_MODULE(_native, module) {
       .def("remove_tree", ExecuteMethod<&AsyncClient::RemoveTree>)
       .def("get_disk_usage", ExecuteMethod<&AsyncClient::GetDiskUsage>)
       .def("lookup_many", LookupMany)
-      .def("create_many", CreateMany)
-      .def("delete_many", DeleteMany)
+      .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)
+      .def("delete_many", WriteMany<ToPaths, MakeDeleteBatch>)
       .def("get_statistics", GetStatistics);
   BindBlockingBackend(module);
   BindAsyncBackend(module);
