@@ -5,22 +5,23 @@
 namespace ridgeway {
 namespace {
 
-// Items start in groups, so that each shard gets enough of them at once to fill large frames.
-constexpr size_t kGroupItemCount = 8192;
-constexpr size_t kMaxPendingItemCount = 2 * kGroupItemCount;
+// More pending lookups than this overflow the processor's cache and cost half as much again (see
+// journal/client-speed.md). Writes need more, to cover the latency of a commit.
+constexpr size_t kMaxPendingLookupCount = 2048;
+constexpr size_t kMaxPendingWriteCount = 8192;
 
 class BatchRun {
  public:
   BatchRun(ClientCore& core, Batch batch, BatchCallback done)
-      : core_(core),
-        batch_(std::move(batch)),
-        done_(std::move(done)),
-        results_(batch_.item_count, Status(ErrorCode::kUnavailable)) {}
+      : core_(core), batch_(std::move(batch)), done_(std::move(done)) {
+    results_.reserve(batch_.item_count);
+  }
 
   // Destroys the run after its last item.
   void Advance() {
     const bool is_abandoned = batch_.is_abandoned && batch_.is_abandoned();
-    if (!is_abandoned && pending_count_ + kGroupItemCount <= kMaxPendingItemCount) StartItems();
+    // Items start in groups, so that each shard gets enough of them at once to fill its frames.
+    if (!is_abandoned && pending_count_ <= batch_.max_pending_count / 2) StartItems();
     if (pending_count_ > 0) return;
     if (!is_abandoned) done_(std::move(results_));
     core_.ReleaseState(this);
@@ -28,10 +29,11 @@ class BatchRun {
 
  private:
   void StartItems() {
-    for (; next_index_ < batch_.item_count && pending_count_ < kMaxPendingItemCount;
-         ++next_index_) {
+    while (results_.size() < batch_.item_count && pending_count_ < batch_.max_pending_count) {
+      const size_t index = results_.size();
+      results_.emplace_back(Status(ErrorCode::kUnavailable));
       ++pending_count_;
-      batch_.start_item(next_index_, [this, index = next_index_](Result<Entry> result) {
+      batch_.start_item(index, [this, index](Result<Entry> result) {
         results_[index] = std::move(result);
         --pending_count_;
         Advance();
@@ -43,7 +45,6 @@ class BatchRun {
   Batch batch_;
   BatchCallback done_;
   std::vector<Result<Entry>> results_;
-  size_t next_index_ = 0;
   size_t pending_count_ = 0;
 };
 
@@ -51,21 +52,21 @@ class BatchRun {
 
 Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
                       const LookupOptions& options) {
-  return {paths.size(),
+  return {paths.size(), kMaxPendingLookupCount,
           [&client, paths = std::move(paths), options](size_t index, ResultCallback<Entry> done) {
             client.Lookup(paths[index], options, std::move(done));
           }};
 }
 
 Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files) {
-  return {files.size(),
+  return {files.size(), kMaxPendingWriteCount,
           [&client, files = std::move(files)](size_t index, ResultCallback<Entry> done) mutable {
             client.Create(files[index].path, std::move(files[index].options), std::move(done));
           }};
 }
 
 Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths) {
-  return {paths.size(),
+  return {paths.size(), kMaxPendingWriteCount,
           [&client, paths = std::move(paths)](size_t index, ResultCallback<Entry> done) {
             client.Delete(paths[index], std::move(done));
           }};
