@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "controller/balancer/options.h"
 #include "controller/partition_executor.h"
 #include "protocol/controller.pb.h"
 #include "runtime/event_loop.h"
@@ -29,6 +30,8 @@ struct ControllerContext {
 
   // Called on the leader with each committed delta, and with null when a term starts.
   std::function<void(const ClusterMap& map, const pb::MapDelta* delta)> on_map_committed;
+
+  BalancerOptions balancer;
 };
 
 }  // namespace ridgeway

@@ -27,6 +27,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       editor_(context.loop, group, state.map()),
       tracker_(context.loop, editor_, context.replacement_delay),
       placement_(context, editor_, tracker_),
+      balancer_(context, editor_, tracker_.reports()),
       key_activation_time_(context.loop.Now() + kKeyActivationDelay),
       periodic_timer_(context.loop),
       reconciliation_timer_(context.loop) {
@@ -64,6 +65,7 @@ void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, Reply
   switch (request.kind_case()) {
     case pb::ControllerRequest::kReport:
       if (tracker_.AcceptReport(request.report())) ScheduleReconciliation();
+      balancer_.HandleReport(request.report(), *reply.mutable_report());
       reply.mutable_report()->set_map_version(state_.map().version());
       reply.mutable_report()->set_controller_leader(group_.GetLeader());
       return respond(reply);
@@ -84,6 +86,7 @@ void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, Reply
     case pb::ControllerRequest::kRecordEvent:
       editor_.RecordEvent(request.record_event().kind(), request.record_event().description(),
                           request.record_event().reason());
+      balancer_.ObserveManualChange(request.record_event().manual_path());
       break;
     case pb::ControllerRequest::KIND_NOT_SET:
       status = Status(ErrorCode::kInvalidArgument, "unknown kind of controller request");

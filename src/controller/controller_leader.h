@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "controller/balancer/balancer.h"
 #include "controller/controller_context.h"
 #include "controller/controller_state.h"
 #include "controller/map_editor.h"
@@ -42,6 +43,7 @@ class ControllerLeader {
   MapEditor editor_;
   NodeTracker tracker_;
   PlacementDriver placement_;
+  Balancer balancer_;
   TimePoint key_activation_time_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;

@@ -69,7 +69,8 @@ ControllerContext ClusterMember::CreateControllerContext() {
                 message.mutable_leader_transfer()->set_target(target);
                 messenger_.SendNodeMessage(leader, message);
               },
-          .on_map_committed = std::bind_front(&MapRelay::Publish, &relay_)};
+          .on_map_committed = std::bind_front(&MapRelay::Publish, &relay_),
+          .balancer = options_.balancer};
 }
 
 ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
@@ -86,7 +87,8 @@ ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
               .on_routes_changed =
                   [this](ShardId shard) {
                     if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
-                  }},
+                  },
+              .request_report = [this] { reporter_.ReportSoon(); }},
           .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
 }
 

@@ -141,10 +141,10 @@ void ControlService::ChangePartitions(const pb::ControlRequest& request, Duratio
                                                                        : request.merge().path());
   if (!path.ok()) return done(path.status());
   const auto finish = [&](std::string kind, const std::string& detail) {
-    return [this, kind = std::move(kind), description = QuoteText(*path) + detail,
+    return [this, kind = std::move(kind), path = *path, description = QuoteText(*path) + detail,
             done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
       if (!result.ok()) return done(result.status());
-      RecordEvent(std::move(kind), std::move(description));
+      RecordEvent(std::move(kind), std::move(description), path);
       pb::ControlReply reply;
       *reply.mutable_partition_change() = *std::move(result);
       done(std::move(reply));
@@ -176,10 +176,12 @@ void ControlService::ForwardToController(const pb::ControlRequest& request, Dura
 }
 
 // The change itself does not need the controller, so a lost event is no error.
-void ControlService::RecordEvent(std::string kind, std::string description) {
+void ControlService::RecordEvent(std::string kind, std::string description,
+                                 const std::string& path) {
   pb::ControllerRequest call;
   call.mutable_record_event()->set_kind(std::move(kind));
   call.mutable_record_event()->set_description(std::move(description));
+  call.mutable_record_event()->set_manual_path(path);
   call.mutable_record_event()->set_reason("requested by an administrator");
   CallController(dependencies_.caller, call, kEventTimeout,
                  [](const Result<pb::ControllerReply>&) {});

@@ -47,7 +47,7 @@ class ControlService {
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
-  void RecordEvent(std::string kind, std::string description);
+  void RecordEvent(std::string kind, std::string description, const std::string& path);
   void Respond(const ClientOrigin& origin, uint64_t request_id,
                const Result<pb::ControlReply>& result);
 

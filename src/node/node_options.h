@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "controller/balancer/options.h"
 #include "protocol/cluster_map.pb.h"
 #include "raft/host.h"
 #include "runtime/client_port.h"
@@ -36,6 +37,7 @@ struct NodeOptions {
   Duration replacement_delay = 20s;
   raft::Options raft;
   SharedLogOptions log;
+  BalancerOptions balancer;
 
   // Required. Returns the addresses of the seeds. Runs on a background thread, and may block.
   std::function<std::vector<Address>()> resolve_seeds;

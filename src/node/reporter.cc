@@ -50,6 +50,10 @@ pb::NodeReport Reporter::CreateReport() const {
   for (const auto& [id, member] : dependencies_.replicas.members()) {
     if (id != kControllerGroup) report.set_replica_count(report.replica_count() + 1);
     const raft::Group& group = *member->group;
+    if (member->replica != nullptr) {
+      pb::ShardLoad load = member->replica->CreateLoadReport();
+      if (group.IsLeader() || load.has_total()) *report.add_loads() = std::move(load);
+    }
     if (!group.IsLeader()) continue;
     pb::GroupReport& group_report = *report.add_groups();
     group_report.set_group(id);
@@ -109,6 +113,9 @@ void Reporter::HandleReply(const Result<pb::ControllerReply>& reply) {
     first_controller_version_ = first_controller_version_.value_or(version);
     if (dependencies_.map.version() >= version) dependencies_.replicas.TrustMap();
     dependencies_.relay.ExpectVersion(version, reply->report().controller_leader());
+    for (const auto& [id, member] : dependencies_.replicas.members()) {
+      if (member->replica != nullptr) member->replica->SetBalancerHints(reply->report().hints());
+    }
   } else {
     dependencies_.relay.FetchFromAnyNode();
   }

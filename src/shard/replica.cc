@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "shard/call_service.h"
 #include "shard/cut/cut_store.h"
+#include "shard/load/load_tracker.h"
 #include "shard/maintenance.h"
 #include "shard/serving/read_service.h"
 #include "shard/state/snapshot.h"
@@ -41,6 +42,7 @@ struct Replica::Components {
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
         reads(context, responder, resolver),
         watermark_clock(node.loop),
+        load(context),
         cuts(node.loop) {}
 
   void ProposeResolve(pb::Resolve resolve) {
@@ -60,6 +62,10 @@ struct Replica::Components {
       const AppliedWrite applied = ApplyWrite(state, request, header);
       if (!leader) continue;
       leader->writes.OnWriteApplied(request, encoded, applied);
+      if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
+          applied.result->error == ErrorCode::kOk) {
+        load.ObserveNewDirectory(request.path);
+      }
       if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
     }
   }
@@ -89,6 +95,7 @@ struct Replica::Components {
   StatusResolver resolver;
   ReadService reads;
   WatermarkClock watermark_clock;
+  LoadTracker load;
   CutStore cuts;
   std::unique_ptr<Leader> leader;
   Request request;
@@ -107,6 +114,7 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
                                 {.error = ErrorCode::kInvalidArgument,
                                  .payload = "the request frame is empty or exceeds 65536 bytes"});
   }
+  parts.load.ObserveFrame(origin, frame);
   const Duration delay = parts.context.loop.Now() - arrival + parts.reads.GetBacklogDelay();
   parts.admission.ObserveDelay(delay);
   if (parts.admission.ShouldShed(delay)) {
@@ -151,6 +159,12 @@ std::vector<pb::Route> Replica::GetRoutes() const {
     routes.push_back(partition->GetRoute(space.shard()));
   }
   return routes;
+}
+
+pb::ShardLoad Replica::CreateLoadReport() { return components_->load.CreateReport(); }
+
+void Replica::SetBalancerHints(const pb::BalancerHints& hints) {
+  components_->load.SetHints(hints);
 }
 
 const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/audit.pb.h"
+#include "protocol/load.pb.h"
 #include "protocol/route.pb.h"
 #include "protocol/shard_admin.pb.h"
 #include "raft/group.h"
@@ -37,6 +38,11 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // From the applied state, without a read confirmation.
   pb::ShardSummary GetSummary() const;
   std::vector<pb::Route> GetRoutes() const;
+
+  // The exchange with the balancer. Each periodic call of SetBalancerHints also refreshes the
+  // sizes.
+  pb::ShardLoad CreateLoadReport();
+  void SetBalancerHints(const pb::BalancerHints& hints);
 
   const ReplicaMetrics& metrics() const;
 

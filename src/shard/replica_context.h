@@ -24,6 +24,9 @@ struct ReplicaContext {
 
   // Called when the result of Replica::GetRoutes has changed.
   std::function<void(ShardId)> on_routes_changed;
+
+  // Called when Replica::CreateLoadReport has something that the balancer should see at once.
+  std::function<void()> request_report = [] {};
 };
 
 // Counted since the replica object was created.

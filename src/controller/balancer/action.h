@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/name_hash.h"
+#include "protocol/shard_admin.pb.h"
+
+namespace ridgeway {
+
+struct SplitAction {
+  ShardId shard = 0;
+  std::vector<pb::SplitRequest> requests;
+};
+
+struct MigrateAction {
+  ShardId source = 0;
+  pb::MigrateRequest request;
+};
+
+// Gathers `range` of the directory `path` on `destination`, as one fragment.
+struct MergeAction {
+  std::string path;
+  HashRange range;
+  ShardId destination = 0;
+  bool into_parent = false;
+};
+
+struct LeaderAction {
+  ShardId shard = 0;
+  NodeId leader_override = kNoNode;  // kNoNode leaves the choice to placement.
+};
+
+struct BalancerAction {
+  uint64_t id = 0;
+  std::variant<SplitAction, MigrateAction, MergeAction, LeaderAction> change;
+  std::string description;  // See pb::Event.
+  std::string reason;
+};
+
+}  // namespace ridgeway

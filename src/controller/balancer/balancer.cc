@@ -1,0 +1,128 @@
+#include "controller/balancer/balancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+namespace ridgeway {
+namespace {
+
+// A round takes time in proportion to the routes, so their number bounds the rate of rounds.
+constexpr Duration kMinRoundInterval = 10ms;
+constexpr Duration kRoundIntervalPerRoute = 15us;
+constexpr Duration kSplitTimeout = 2s;
+constexpr Duration kMigrationTimeout = 60s;
+constexpr Duration kMergeTimeout = 10s;
+
+// In the order of BalancerAction::change.
+constexpr std::array kEventKinds = {"split", "migrate", "merge", "leader_move"};
+
+Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
+  if (!reply.ok()) return reply.status();
+  if (reply->error() == 0) return {};
+  return Status(static_cast<ErrorCode>(reply->error()), reply->message());
+}
+
+bool IsUrgent(const pb::ShardLoad& load, const BalancerOptions& options) {
+  const auto is_write_hot = [&](const pb::HotKey& directory) {
+    return directory.write_frames_per_second() >= options.hot_write_frames_per_second;
+  };
+  return !load.new_directories().empty() || std::ranges::any_of(load.directories(), is_write_hot);
+}
+
+}  // namespace
+
+Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports)
+    : context_(context),
+      editor_(editor),
+      reports_(reports),
+      policy_(context.balancer),
+      // The first round waits until every node has reported.
+      last_round_(context.loop.Now() + 2 * GetReportInterval(editor.map().nodes().size())),
+      timer_(context.loop) {
+  ScheduleRound(/*is_urgent=*/false);
+}
+
+void Balancer::HandleReport(const pb::NodeReport& report, pb::ReportReply& reply) {
+  if (!editor_.map().settings().balancer_enabled()) return;
+  *reply.mutable_hints() = policy_.hints();
+  if (std::ranges::any_of(report.loads(), [this](const pb::ShardLoad& load) {
+        return IsUrgent(load, context_.balancer);
+      })) {
+    ScheduleRound(/*is_urgent=*/true);
+  }
+}
+
+void Balancer::ScheduleRound(bool is_urgent) {
+  Duration interval = kMinRoundInterval;
+  for (const auto& [shard, routes] : editor_.map().routes()) {
+    interval += kRoundIntervalPerRoute * routes.routes.size();
+  }
+  if (!is_urgent) interval = std::max(interval, GetReportInterval(editor_.map().nodes().size()));
+  if (last_round_ + interval >= next_round_) return;
+  next_round_ = last_round_ + interval;
+  timer_.Start(std::max(next_round_ - context_.loop.Now(), Duration(0)), [this] { RunRound(); });
+}
+
+void Balancer::RunRound() {
+  last_round_ = context_.loop.Now();
+  next_round_ = TimePoint::max();
+  const bool is_enabled = editor_.map().settings().balancer_enabled();
+  if (is_enabled) {
+    const BalancerInput input{editor_.map(), reports_, context_.cluster.hash_seed(), last_round_};
+    for (BalancerAction& action : policy_.PlanActions(input)) {
+      StartAction(std::make_shared<BalancerAction>(std::move(action)));
+    }
+  }
+  ScheduleRound(/*is_urgent=*/is_enabled && policy_.HasPlannedMoves());
+}
+
+void Balancer::StartAction(const ActionPointer& action) {
+  if (std::holds_alternative<SplitAction>(action->change)) {
+    SendSplitRequest(action, 0);
+  } else if (const auto* migrate = std::get_if<MigrateAction>(&action->change)) {
+    pb::ShardAdminRequest request;
+    *request.mutable_migrate() = migrate->request;
+    context_.executor.CallShard(migrate->source, request, kMigrationTimeout,
+                                guard_.Wrap([this, action](const auto& reply) {
+                                  FinishAction(*action, GetStatus(reply));
+                                }));
+  } else if (const auto* merge = std::get_if<MergeAction>(&action->change)) {
+    const DirectoryLayout layout{{{merge->range, merge->destination}}, merge->into_parent};
+    context_.executor.ApplyLayout(
+        merge->path, [layout] { return Result<DirectoryLayout>(layout); }, kMergeTimeout,
+        guard_.Wrap([this, action](const auto& reply) {
+          FinishAction(*action, reply.ok() ? Status() : reply.status());
+        }));
+  } else {
+    const auto& leader = std::get<LeaderAction>(action->change);
+    pb::GroupRecord group = *editor_.map().FindGroup(leader.shard);
+    group.set_leader_override(leader.leader_override);
+    editor_.PutGroup(std::move(group));
+    FinishAction(*action, {});
+  }
+}
+
+void Balancer::SendSplitRequest(const ActionPointer& action, size_t request_index) {
+  const auto& split = std::get<SplitAction>(action->change);
+  if (request_index == split.requests.size()) return FinishAction(*action, {});
+  pb::ShardAdminRequest request;
+  *request.mutable_split() = split.requests[request_index];
+  context_.executor.CallShard(split.shard, request, kSplitTimeout,
+                              guard_.Wrap([this, action, request_index](const auto& reply) {
+                                const Status status = GetStatus(reply);
+                                if (!status.ok()) return FinishAction(*action, status);
+                                SendSplitRequest(action, request_index + 1);
+                              }));
+}
+
+void Balancer::FinishAction(const BalancerAction& action, const Status& status) {
+  policy_.FinishAction(action.id, status.ok(), context_.loop.Now());
+  const char* kind = kEventKinds[action.change.index()];
+  if (status.ok()) return editor_.RecordEvent(kind, action.description, action.reason);
+  spdlog::info("event={}_failed description=[{}] error=[{}]", kind, action.description,
+               status.ToString());
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,271 @@
+#include "controller/balancer/cluster_model.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/path.h"
+#include "protocol/frame.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kPartitionHistoryLifetime = 30s;
+constexpr double kDefaultBytesPerEntry = 64;
+constexpr uint64_t kMinEntryCountForDensity = 100'000;
+
+using Partition = ClusterModel::Partition;
+
+std::string_view GetPath(const Partition& partition) { return partition.path(); }
+
+double ComputeBytesPerEntry(const ReportTable& reports) {
+  uint64_t entry_count = 0;
+  uint64_t memory_bytes = 0;
+  for (const auto& [id, entry] : reports.nodes()) {
+    for (const pb::GroupReport& group : entry.report.groups()) {
+      entry_count += group.summary().entry_count();
+      memory_bytes += group.summary().memory_bytes();
+    }
+  }
+  if (entry_count < kMinEntryCountForDensity || memory_bytes == 0) return kDefaultBytesPerEntry;
+  return static_cast<double>(memory_bytes) / entry_count;
+}
+
+void ShiftEntries(const PlannedMove& move, std::vector<double>& entry_counts) {
+  entry_counts[move.source - kFirstShard] -= move.footprint.entry_count;
+  entry_counts[move.destination - kFirstShard] += move.footprint.entry_count;
+}
+
+}  // namespace
+
+ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& options,
+                           BalancerHistory& history)
+    : input_(input), options_(options) {
+  AddNodes();
+  AddShards();
+  AddPartitions(history);
+  ObserveReports(history);
+}
+
+void ClusterModel::AddNodes() {
+  const double bytes_per_entry = ComputeBytesPerEntry(input_.reports);
+  for (const auto& [id, entry] : input_.reports.nodes()) {
+    const pb::NodeRecord* record = input_.map.FindNode(id);
+    if (record == nullptr || !record->up() || entry.report.stopping()) continue;
+    const pb::NodeLoad& load = entry.report.load();
+    nodes_[id] = {.id = id,
+                  .max_entry_count = load.memory_limit_bytes() / bytes_per_entry,
+                  .accepts_entries = !load.space_exhausted()};
+  }
+}
+
+void ClusterModel::AddShards() {
+  shards_.resize(input_.map.GetShardCount());
+  for (ShardId id = kFirstShard; id <= shards_.size(); ++id) {
+    Shard& shard = GetShard(id);
+    shard.id = id;
+    const pb::GroupReport* group = input_.reports.FindGroup(id);
+    if (group == nullptr) continue;
+    for (const NodeId voter : group->observation().voters()) {
+      const auto node = nodes_.find(voter);
+      if (node == nodes_.end()) continue;
+      shard.replicas.push_back(&node->second);
+      if (voter == group->observation().leader()) shard.leader = &node->second;
+    }
+    if (shard.leader == nullptr) continue;
+    ++shard.leader->leader_count;
+    shard.has_all_replicas = std::ssize(shard.replicas) == group->observation().voters_size();
+    shard.summary = &group->summary();
+    shard.report = &pb::ShardLoad::default_instance();
+    for (const pb::ShardLoad& load : input_.reports.FindNode(shard.leader->id)->report.loads()) {
+      if (load.shard() == id) shard.report = &load;
+    }
+  }
+}
+
+void ClusterModel::AddPartitions(BalancerHistory& history) {
+  for (const auto& [shard, routes] : input_.map.routes()) {
+    if (shard > shards_.size()) continue;
+    for (const auto& [key, route] : routes.routes) {
+      partitions_.push_back({.route = &route,
+                             .shard = &GetShard(shard),
+                             .report = &pb::PartitionLoad::default_instance()});
+    }
+  }
+  // During a handover both shards may have a route. The higher version is the current one.
+  const auto get_key = [](const Partition& partition) {
+    return std::pair(GetPath(partition), partition.route->first_hash());
+  };
+  std::ranges::sort(partitions_, {}, [&](const Partition& partition) {
+    return std::tuple(get_key(partition), ~partition.route->version(), partition.shard->id);
+  });
+  partitions_.erase(std::ranges::unique(partitions_, {}, get_key).begin(), partitions_.end());
+
+  absl::erase_if(history.partitions, [this](const auto& item) {
+    return input_.now - item.second.last_seen > kPartitionHistoryLifetime;
+  });
+  for (Partition& partition : partitions_) {
+    partition.history =
+        &history.partitions
+             .try_emplace({partition.route->directory_id(), partition.range().first},
+                          PartitionHistory{.last_warm = input_.now, .first_seen = input_.now})
+             .first->second;
+    partition.history->last_seen = input_.now;
+    partition.is_locked =
+        partition.shard->leader == nullptr || input_.now < partition.history->locked_until;
+    partition.shard->partitions.push_back(&partition);
+  }
+}
+
+void ClusterModel::ObserveReports(const BalancerHistory& history) {
+  // A partition's offered load is the sum over the replicas that serve it.
+  struct Observation {
+    const pb::PartitionLoad* leader_report = nullptr;
+    double cpu = 0;
+  };
+  absl::flat_hash_map<std::tuple<ShardId, EntryId, NameHash, uint64_t>, Observation> observations;
+  observations.reserve(partitions_.size());
+  for (const auto& [id, entry] : input_.reports.nodes()) {
+    for (const pb::ShardLoad& shard : entry.report.loads()) {
+      if (shard.shard() < kFirstShard || shard.shard() > shards_.size()) continue;
+      for (const pb::PartitionLoad& load : shard.partitions()) {
+        Observation& observation =
+            observations[{shard.shard(), load.directory_id(), load.first_hash(), load.version()}];
+        observation.cpu += load.cpu();
+        if (GetShard(shard.shard()).report == &shard) observation.leader_report = &load;
+      }
+    }
+  }
+
+  const Duration elapsed = input_.now - history.last_round.value_or(input_.now);
+  const double weight = elapsed >= options_.smoothing_time
+                            ? 1
+                            : -std::expm1(-ToSeconds(elapsed) / ToSeconds(options_.smoothing_time));
+  for (Partition& partition : partitions_) {
+    const pb::Route& route = *partition.route;
+    const auto found = observations.find(
+        std::tuple(partition.shard->id, route.directory_id(), route.first_hash(), route.version()));
+    if (found == observations.end() || found->second.leader_report == nullptr) continue;
+    const auto [report, cpu] = found->second;
+    PartitionHistory& known = *partition.history;
+    partition.report = report;
+    if (report->has_entry_count()) {
+      known.footprint.entry_count = report->entry_count();
+      known.is_measured = true;
+    }
+    if (input_.now >= known.load_frozen_until) {
+      known.footprint.cpu += weight * (cpu - known.footprint.cpu);
+      known.footprint.follower_cpu +=
+          weight * (report->follower_cpu() - known.footprint.follower_cpu);
+    }
+    if (cpu > options_.cold_cpu) known.last_warm = input_.now;
+  }
+}
+
+void ClusterModel::SumFootprints() {
+  for (const Partition& partition : partitions_) {
+    AddFootprint(*partition.shard, partition.footprint());
+  }
+  for (const auto& [id, node] : nodes_) mean_node_cpu_ += node.cpu / nodes_.size();
+  for (const Shard& shard : shards_) {
+    mean_shard_entry_count_ += shard.footprint.entry_count / shards_.size();
+  }
+  size_cap_ = std::clamp<double>(mean_shard_entry_count_ / options_.caps_per_shard,
+                                 options_.min_size_cap, options_.max_size_cap);
+}
+
+void ClusterModel::AddFootprint(Shard& shard, const Footprint& footprint) {
+  shard.footprint.entry_count += footprint.entry_count;
+  shard.footprint.cpu += footprint.cpu;
+  shard.footprint.follower_cpu += footprint.follower_cpu;
+  for (Node* node : shard.replicas) {
+    node->entry_count += footprint.entry_count;
+    node->cpu += node == shard.leader ? footprint.cpu : footprint.follower_cpu;
+  }
+}
+
+std::span<Partition> ClusterModel::FindFragments(std::string_view path) {
+  return std::ranges::equal_range(partitions_, path, {}, GetPath);
+}
+
+Partition* ClusterModel::FindPartition(std::string_view path, HashRange range) {
+  const std::span<Partition> fragments = FindFragments(path);
+  const auto found = std::ranges::find(fragments, range, &Partition::range);
+  return found == fragments.end() ? nullptr : &*found;
+}
+
+Partition* ClusterModel::FindParent(std::string_view path) {
+  for (; !IsRootPath(path); path = GetParentPath(path)) {
+    const RouteKey key = GetEntryRouteKey(input_.hash_seed, path);
+    const std::span<Partition> fragments = FindFragments(key.directory);
+    for (Partition& fragment : fragments) {
+      if (fragment.range().Contains(key.hash)) return &fragment;
+    }
+    if (!fragments.empty()) break;
+  }
+  return nullptr;
+}
+
+const std::vector<double>& ClusterModel::GetEntryCountsBelow(std::string_view path) {
+  const auto [cached, is_new] = entry_counts_below_.try_emplace(std::string(path));
+  std::vector<double>& entry_counts = cached->second;
+  if (!is_new) return entry_counts;
+  entry_counts.resize(shards_.size());
+  for (auto partition = std::ranges::lower_bound(partitions_, path, {}, GetPath);
+       partition != partitions_.end() && partition->path().starts_with(path); ++partition) {
+    if (!HasPathPrefix(partition->path(), path)) continue;
+    entry_counts[partition->shard->id - kFirstShard] += partition->footprint().entry_count;
+  }
+  for (const PlannedMove* move : applied_moves_) {
+    if (HasPathPrefix(move->path, path)) ShiftEntries(*move, entry_counts);
+  }
+  return entry_counts;
+}
+
+ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view path) {
+  Concentration concentration{std::vector<double>(shards_.size())};
+  for (double previous_total = 0;; path = GetParentPath(path)) {
+    const std::vector<double>& entry_counts = GetEntryCountsBelow(path);
+    const double total = std::reduce(entry_counts.begin(), entry_counts.end());
+    // A chain of directories with nearly the same contents counts once.
+    if (total > 1.5 * previous_total || IsRootPath(path)) {
+      const double even_share = std::max(total / shards_.size(), size_cap_ / 2);
+      for (size_t index = 0; index < shards_.size(); ++index) {
+        concentration.scores[index] += entry_counts[index] / even_share;
+      }
+      concentration.score_per_entry += 1 / even_share;
+      previous_total = total;
+    }
+    if (IsRootPath(path)) return concentration;
+  }
+}
+
+void ClusterModel::ApplyMove(const PlannedMove& move) {
+  if (Partition* partition = FindPartition(move.path, move.range)) partition->is_locked = true;
+  if (move.source == move.destination) return;
+  Shard& source = GetShard(move.source);
+  Shard& destination = GetShard(move.destination);
+  AddFootprint(source, move.footprint.Scale(-1));
+  AddFootprint(destination, move.footprint);
+  ++source.outgoing_count;
+  ++destination.incoming_count;
+  applied_moves_.push_back(&move);
+  for (std::string_view path = move.path;; path = GetParentPath(path)) {
+    const auto cached = entry_counts_below_.find(path);
+    if (cached != entry_counts_below_.end()) ShiftEntries(move, cached->second);
+    if (IsRootPath(path)) return;
+  }
+}
+
+void ClusterModel::TransferLeadership(Shard& shard, Node& leader) {
+  const double cpu = shard.footprint.cpu - shard.footprint.follower_cpu;
+  shard.leader->cpu -= cpu;
+  --shard.leader->leader_count;
+  shard.leader = &leader;
+  leader.cpu += cpu;
+  ++leader.leader_count;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "controller/balancer/history.h"
+#include "controller/balancer/options.h"
+#include "controller/cluster_map.h"
+#include "controller/report_table.h"
+
+namespace ridgeway {
+
+struct BalancerInput {
+  const ClusterMap& map;
+  const ReportTable& reports;
+  uint64_t hash_seed = 0;
+  TimePoint now;
+};
+
+// The sizes and loads of the cluster as they will be once the planned moves are done. It lives for
+// one round, and points into the input and the history.
+class ClusterModel {
+ public:
+  struct Node {
+    NodeId id = kNoNode;
+    double cpu = 0;
+    double entry_count = 0;
+    double max_entry_count = 0;  // That fill the memory limit. 0 if there is none.
+    bool accepts_entries = false;
+    size_t leader_count = 0;
+
+    double GetMemoryFraction(double added_entry_count = 0) const {
+      return max_entry_count == 0 ? 0 : (entry_count + added_entry_count) / max_entry_count;
+    }
+  };
+
+  struct Partition;
+
+  struct Shard {
+    ShardId id = 0;
+    Node* leader = nullptr;       // Null if none reports. The balancer leaves such a shard alone.
+    std::vector<Node*> replicas;  // Those that are up.
+    bool has_all_replicas = false;
+    const pb::ShardSummary* summary = nullptr;
+    const pb::ShardLoad* report = nullptr;  // The leader's.
+    Footprint footprint;
+    std::vector<Partition*> partitions;  // Those that it has now.
+    size_t incoming_count = 0;
+    size_t outgoing_count = 0;
+  };
+
+  struct Partition {
+    const pb::Route* route = nullptr;
+    Shard* shard = nullptr;
+    PartitionHistory* history = nullptr;
+    const pb::PartitionLoad* report = nullptr;  // The leader's; never null.
+    bool is_locked = false;                     // It takes part in an action.
+
+    const std::string& path() const { return route->prefix(); }
+    HashRange range() const { return {route->first_hash(), route->last_hash()}; }
+    const Footprint& footprint() const { return history->footprint; }
+  };
+
+  // How much each shard holds of one directory and of each of its ancestors, as the sum of the
+  // multiples of an even share. A partition is best placed where the score is lowest.
+  struct Concentration {
+    std::vector<double> scores;  // By shard index.
+    double score_per_entry = 0;
+
+    double GetScore(const Shard& shard, double added_entry_count) const {
+      return scores[shard.id - kFirstShard] + added_entry_count * score_per_entry;
+    }
+  };
+
+  // Folds the reports into `history.partitions`. The caller then applies `history.moves`.
+  ClusterModel(const BalancerInput& input, const BalancerOptions& options,
+               BalancerHistory& history);
+  ClusterModel(const ClusterModel&) = delete;
+  ClusterModel& operator=(const ClusterModel&) = delete;
+
+  // Adds the partitions' footprints to their shards and nodes. Call it once, before ApplyMove.
+  void SumFootprints();
+
+  std::map<NodeId, Node>& nodes() { return nodes_; }  // Those that are up.
+  std::vector<Shard>& shards() { return shards_; }
+  Shard& GetShard(ShardId shard) { return shards_[shard - kFirstShard]; }
+  std::vector<Partition>& partitions() { return partitions_; }  // By path and first hash.
+
+  double mean_node_cpu() const { return mean_node_cpu_; }
+  double mean_shard_entry_count() const { return mean_shard_entry_count_; }
+  double size_cap() const { return size_cap_; }
+
+  // In hash order. Empty if `path` is not a boundary.
+  std::span<Partition> FindFragments(std::string_view path);
+  Partition* FindPartition(std::string_view path, HashRange range);
+
+  // Returns the partition that stores the entry `path`, or null.
+  Partition* FindParent(std::string_view path);
+
+  Concentration ComputeConcentration(std::string_view path);
+
+  void ApplyMove(const PlannedMove& move);
+  void TransferLeadership(Shard& shard, Node& leader);
+
+ private:
+  void AddNodes();
+  void AddShards();
+  void AddPartitions(BalancerHistory& history);
+  void ObserveReports(const BalancerHistory& history);
+  void AddFootprint(Shard& shard, const Footprint& footprint);
+  const std::vector<double>& GetEntryCountsBelow(std::string_view path);
+
+  const BalancerInput& input_;
+  const BalancerOptions& options_;
+  std::map<NodeId, Node> nodes_;
+  std::vector<Shard> shards_;
+  std::vector<Partition> partitions_;
+  std::vector<const PlannedMove*> applied_moves_;
+  std::map<std::string, std::vector<double>, std::less<>> entry_counts_below_;
+  double mean_node_cpu_ = 0;
+  double mean_shard_entry_count_ = 0;
+  double size_cap_ = 0;
+};
+
+}  // namespace ridgeway

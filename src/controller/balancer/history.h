@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/name_hash.h"
+#include "base/time.h"
+
+// What the balancer remembers between rounds. It is soft state of the controller's leader.
+namespace ridgeway {
+
+// The resources that a partition takes.
+struct Footprint {
+  double entry_count = 0;
+  double cpu = 0;           // On the leader's node.
+  double follower_cpu = 0;  // On each follower's node.
+
+  Footprint Scale(double factor) const {
+    return {entry_count * factor, cpu * factor, follower_cpu * factor};
+  }
+};
+
+struct PartitionHistory {
+  Footprint footprint;  // The load is smoothed.
+  bool is_measured = false;
+  bool is_planned = false;  // The balancer made this partition.
+  TimePoint last_seen;
+  TimePoint last_warm;
+  TimePoint first_seen;
+  TimePoint load_frozen_until;  // The replicas' rates still reflect the time before a change.
+  TimePoint locked_until;       // The reports may still predate an action.
+  TimePoint cooldown_end;
+  Duration cooldown{};
+};
+
+struct Departure {
+  HashRange range;
+  ShardId shard = 0;
+  TimePoint time;
+};
+
+// A partition that is to be on `destination`. A piece of a split has one even if it stays.
+struct PlannedMove {
+  enum class State : uint8_t { kAwaitingSplit, kQueued, kRunning, kAwaitingRoute };
+
+  std::string path;
+  HashRange range;
+  ShardId source = 0;
+  ShardId destination = 0;
+  Footprint footprint;
+  std::string reason;
+  State state = State::kQueued;
+  bool is_new_piece = false;  // `footprint` is yet to be copied to the partition's history.
+  uint64_t action_id = 0;     // Of the split or the migration that is running.
+  int failure_count = 0;
+  TimePoint planned_time;
+  TimePoint next_attempt;
+  TimePoint deadline;  // Does not apply while an action is running.
+};
+
+struct NodeHistory {
+  std::optional<TimePoint> overloaded_since;
+  bool is_shedding_memory = false;
+};
+
+// The siblings of a write-hot directory.
+struct WatchedPattern {
+  TimePoint last_hot;
+  int remaining_split_count = 0;  // Until a sibling is write-hot again.
+};
+
+struct BalancerHistory {
+  std::optional<TimePoint> last_round;
+  uint64_t last_action_id = 0;
+  // By directory id and first hash. Its iteration order must not affect a decision.
+  absl::node_hash_map<std::pair<EntryId, NameHash>, PartitionHistory> partitions;
+  std::map<EntryId, std::vector<Departure>> departures;
+  std::list<PlannedMove> moves;
+  std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
+  std::map<NodeId, NodeHistory> nodes;
+  std::map<ShardId, TimePoint> leader_changes;
+  std::map<std::string, WatchedPattern> watched_patterns;
+  std::map<std::string, TimePoint, std::less<>> manual_changes;  // By path.
+  std::map<std::string, TimePoint, std::less<>> wide_splits;     // By path.
+};
+
+}  // namespace ridgeway

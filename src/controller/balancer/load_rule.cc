@@ -1,0 +1,203 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "controller/balancer/planning_round.h"
+
+// Takes load off nodes that stay both busy and above the others, with the cheapest action that
+// helps: a leader transfer, the move of a partition, or the split of one that is the hot spot.
+namespace ridgeway {
+namespace {
+
+using Node = ClusterModel::Node;
+using Partition = ClusterModel::Partition;
+using Shard = ClusterModel::Shard;
+
+constexpr size_t kMaxNodesPerRound = 32;
+constexpr size_t kMaxDestinationCount = 4;
+// The cost of a move: one redirect for each client of a large cluster, and the copy.
+constexpr double kRedirectCpuSeconds = 0.2;
+constexpr double kCopyCpuSecondsPerEntry = 3e-6;
+
+// How much the busier of two nodes improves if `cpu` moves from `source` to `destination`.
+double ComputeGain(const Node& source, const Node& destination, double cpu) {
+  return std::min(cpu, source.cpu - destination.cpu - cpu);
+}
+
+// Less than half would mostly move the problem.
+bool IsEfficient(double gain, double cpu) { return gain >= cpu / 2; }
+
+std::string DescribeOverload(PlanningRound& round, const Node& node) {
+  return fmt::format("node {} was offered {:.3f} cores, and the mean was {:.3f}", node.id, node.cpu,
+                     round.model().mean_node_cpu());
+}
+
+bool CanChangeLeader(PlanningRound& round, const Shard& shard) {
+  const auto found = round.history().leader_changes.find(shard.id);
+  return found == round.history().leader_changes.end() ||
+         round.now() - found->second >= round.options().return_delay;
+}
+
+void ChangeLeader(PlanningRound& round, Shard& shard, Node& leader, std::string reason) {
+  const bool is_preferred = round.input().map.FindGroup(shard.id)->preferred_leader() == leader.id;
+  round.AddAction({.change = LeaderAction{shard.id, is_preferred ? kNoNode : leader.id},
+                   .description = fmt::format("shard {} from node {} to node {}", shard.id,
+                                              shard.leader->id, leader.id),
+                   .reason = std::move(reason)});
+  round.history().leader_changes[shard.id] = round.now();
+  // The reports show the old leader for a while, so its overload must be observed anew.
+  round.history().nodes[shard.leader->id].overloaded_since.reset();
+  round.model().TransferLeadership(shard, leader);
+}
+
+// Ends an override once the leader that placement prefers would be no busier than the current one.
+void RestorePreferredLeaders(PlanningRound& round) {
+  for (Shard& shard : round.model().shards()) {
+    const pb::GroupRecord& group = *round.input().map.FindGroup(shard.id);
+    if (group.leader_override() == kNoNode || shard.leader == nullptr) continue;
+    const auto preferred = std::ranges::find(shard.replicas, group.preferred_leader(), &Node::id);
+    if (preferred == shard.replicas.end() || !CanChangeLeader(round, shard)) continue;
+    const double cpu = (*preferred)->cpu + shard.footprint.cpu - shard.footprint.follower_cpu;
+    if (cpu <= std::max(shard.leader->cpu, round.options().min_busy_cpu)) {
+      ChangeLeader(round, shard, **preferred, "its preferred leader had capacity again");
+    }
+  }
+}
+
+bool TransferLeader(PlanningRound& round, const Node& node, const std::vector<Shard*>& shards) {
+  for (Shard* shard : shards) {
+    const double cpu = shard->footprint.cpu - shard->footprint.follower_cpu;
+    Node& target = **std::ranges::min_element(shard->replicas, {}, &Node::cpu);
+    if (cpu > round.options().min_busy_cpu / 2 && CanChangeLeader(round, *shard) &&
+        round.input().map.FindNode(target.id)->lifecycle() == pb::NodeRecord::ACTIVE &&
+        IsEfficient(ComputeGain(node, target, cpu), cpu)) {
+      ChangeLeader(round, *shard, target, DescribeOverload(round, node));
+      return true;
+    }
+  }
+  return false;
+}
+
+// The shards on the least loaded nodes that are not receiving a partition already.
+std::vector<Shard*> FindDestinations(PlanningRound& round) {
+  std::vector<Shard*> shards;
+  for (Shard& shard : round.model().shards()) {
+    if (shard.incoming_count == 0 && round.CanAccept(shard, {}) &&
+        shard.leader->cpu < round.model().mean_node_cpu()) {
+      shards.push_back(&shard);
+    }
+  }
+  std::ranges::stable_sort(shards, {}, [](const Shard* shard) { return shard->leader->cpu; });
+  shards.resize(std::min(shards.size(), kMaxDestinationCount));
+  return shards;
+}
+
+struct Candidate {
+  Partition* partition = nullptr;
+  Shard* destination = nullptr;
+  double net_gain = 0;
+};
+
+Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector<Shard*>& sources) {
+  const std::vector<Shard*> destinations = FindDestinations(round);
+  Candidate best;
+  for (const Shard* source : sources) {
+    for (Partition* partition : source->partitions) {
+      if (!round.IsMovable(*partition)) continue;
+      const Footprint& footprint = partition->footprint();
+      // A load that has ended since it entered the average is no reason to move.
+      const double cpu = std::min<double>(footprint.cpu, 2 * partition->report->cpu());
+      const double cost = (kRedirectCpuSeconds + kCopyCpuSecondsPerEntry * footprint.entry_count) /
+                          ToSeconds(round.options().payback_time);
+      for (Shard* destination : destinations) {
+        const double gain = std::min(cpu, ComputeGain(node, *destination->leader, footprint.cpu));
+        if (gain - cost > best.net_gain && IsEfficient(gain, footprint.cpu) &&
+            round.CanAccept(*destination, footprint) &&
+            !round.HasRecentlyLeft(*partition, partition->range(), *destination)) {
+          best = {partition, destination, gain - cost};
+        }
+      }
+    }
+  }
+  return best;
+}
+
+Shard& PlaceHotPiece(PlanningRound& round, const Partition& source, const Footprint& footprint) {
+  Shard* best = source.shard;
+  for (Shard& shard : round.model().shards()) {
+    if (round.CanAccept(shard, footprint) && shard.leader->cpu < best->leader->cpu &&
+        !round.HasRecentlyLeft(source, source.range(), shard)) {
+      best = &shard;
+    }
+  }
+  const double gain = ComputeGain(*source.shard->leader, *best->leader, footprint.cpu);
+  const bool helps = footprint.cpu > round.options().cold_cpu && IsEfficient(gain, footprint.cpu);
+  return helps ? *best : *source.shard;
+}
+
+// Splits the hottest partition if it has most of the load that the node must lose, or of a node's
+// even share, and no move of a whole partition achieves as much.
+bool SplitHotPartition(PlanningRound& round, const Node& node, const std::vector<Shard*>& sources,
+                       double move_gain) {
+  Partition* hottest = nullptr;
+  for (const Shard* source : sources) {
+    for (Partition* partition : source->partitions) {
+      if (!partition->report->load_split().empty() && round.IsMovable(*partition) &&
+          (hottest == nullptr || partition->footprint().cpu > hottest->footprint().cpu)) {
+        hottest = partition;
+      }
+    }
+  }
+  if (hottest == nullptr) return false;
+  const Footprint footprint = hottest->footprint();
+  const double mean_cpu = round.model().mean_node_cpu();
+  if (footprint.cpu < mean_cpu / 2 ||
+      3 * move_gain > std::min(footprint.cpu, node.cpu - mean_cpu)) {
+    return false;
+  }
+  const auto place_piece = [&](const pb::SplitPiece&, const Footprint& piece) -> Shard& {
+    return PlaceHotPiece(round, *hottest, piece);
+  };
+  round.PlanSplit(
+      *hottest, hottest->report->load_split(), footprint, place_piece,
+      fmt::format("it was offered {:.3f} cores; {}", footprint.cpu, DescribeOverload(round, node)));
+  return true;
+}
+
+void RelieveNode(PlanningRound& round, const Node& node) {
+  std::vector<Shard*> shards;
+  for (Shard& shard : round.model().shards()) {
+    if (shard.leader != &node) continue;
+    if (shard.outgoing_count > 0) return;
+    shards.push_back(&shard);
+  }
+  if (shards.size() > 1 && TransferLeader(round, node, shards)) return;
+  const Candidate move = FindBestMove(round, node, shards);
+  if (SplitHotPartition(round, node, shards, move.net_gain) || move.partition == nullptr) return;
+  round.PlanMove(*move.partition, *move.destination, DescribeOverload(round, node));
+}
+
+}  // namespace
+
+void BalanceLoad(PlanningRound& round) {
+  RestorePreferredLeaders(round);
+  const BalancerOptions& options = round.options();
+  std::vector<const Node*> overloaded_nodes;
+  for (const auto& [id, node] : round.model().nodes()) {
+    std::optional<TimePoint>& since = round.history().nodes[id].overloaded_since;
+    const bool is_shedding = since && round.now() - *since >= options.overload_delay;
+    const double watermark = is_shedding ? options.low_watermark : options.high_watermark;
+    if (node.cpu <= std::max(options.min_busy_cpu, watermark * round.model().mean_node_cpu())) {
+      since.reset();
+    } else if (is_shedding) {
+      overloaded_nodes.push_back(&node);
+    } else if (!since) {
+      since = round.now();
+    }
+  }
+  std::ranges::stable_sort(overloaded_nodes, std::greater(), &Node::cpu);
+  overloaded_nodes.resize(std::min(overloaded_nodes.size(), kMaxNodesPerRound));
+  for (const Node* node : overloaded_nodes) RelieveNode(round, *node);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,136 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/path.h"
+#include "controller/balancer/planning_round.h"
+
+// Removes the partitions that no longer pay for their routes.
+namespace ridgeway {
+namespace {
+
+using Partition = ClusterModel::Partition;
+using Shard = ClusterModel::Shard;
+
+constexpr size_t kMaxRunningMergeCount = 2;
+constexpr Duration kRenameSettleTime = 1s;
+// Parts of the size cap. A split leaves pieces of about half, so neither undoes the other.
+constexpr double kSmallSize = 0.125;
+constexpr double kMaxMergedSize = 0.75;
+
+double CountEntries(std::span<const Partition> fragments) {
+  double entry_count = 0;
+  for (const Partition& fragment : fragments) entry_count += fragment.footprint().entry_count;
+  return entry_count;
+}
+
+// How long the peak load of `partition` must have stayed low.
+Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
+  if (!partition.history->is_planned) return options.foreign_merge_delay;
+  return is_empty ? options.empty_merge_delay : options.merge_delay;
+}
+
+bool IsCold(PlanningRound& round, const Partition& partition, bool is_empty) {
+  const PartitionHistory& history = *partition.history;
+  if (partition.report->created_by_rename()) {
+    return round.now() - history.first_seen >= kRenameSettleTime &&
+           history.footprint.cpu < round.options().min_busy_cpu / 2;
+  }
+  return round.now() - history.last_warm >= GetMergeDelay(round.options(), partition, is_empty);
+}
+
+bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
+               const Shard& destination) {
+  const double entry_count = CountEntries(fragments);
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    const Partition& fragment = fragments[index];
+    if ((index > 0 && fragments[index - 1].range().last + 1 != fragment.range().first) ||
+        !IsCold(round, fragment, entry_count == 0) || !round.IsMovable(fragment) ||
+        round.HasRecentlyLeft(fragment, fragment.range(), destination)) {
+      return false;
+    }
+  }
+  return round.CanAccept(destination, {entry_count}) &&
+         !round.WasChangedManually(fragments[0].path(), round.options().foreign_merge_delay);
+}
+
+void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shard& destination,
+                Partition* parent) {
+  const MergeAction merge{fragments[0].path(),
+                          {fragments[0].range().first, fragments.back().range().last},
+                          destination.id,
+                          parent != nullptr};
+  TimePoint last_warm = TimePoint::min();
+  for (Partition& fragment : fragments) {
+    last_warm = std::max(last_warm, fragment.history->last_warm);
+    fragment.is_locked = true;
+    round.StartCooldown(fragment);
+  }
+  const std::string cause =
+      fragments[0].report->created_by_rename()
+          ? "a rename had made it a boundary"
+          : fmt::format("was cold for {:.0f} s", ToSeconds(round.now() - last_warm));
+  const uint64_t action_id = round.AddAction(
+      {.change = merge,
+       .description = fmt::format("{} {}on shard {}", FormatPartition(merge.path, merge.range),
+                                  merge.into_parent ? "into its parent " : "", destination.id),
+       .reason = fmt::format("it had {:.0f} entries in {} partitions, and {}",
+                             CountEntries(fragments), fragments.size(), cause)});
+  std::vector<std::string>& locked_paths = round.history().running_merges[action_id];
+  locked_paths.push_back(merge.path);
+  if (parent == nullptr) return;
+  parent->is_locked = true;
+  locked_paths.push_back(parent->path());
+}
+
+bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
+  const double size_cap = round.model().size_cap();
+  const double entry_count = CountEntries(fragments);
+  const bool was_renamed = fragments[0].report->created_by_rename();
+  if ((entry_count > kSmallSize * size_cap && !was_renamed) || fragments[0].range().first != 0 ||
+      fragments.back().range().last != kMaxNameHash ||
+      !IsCold(round, fragments[0], entry_count == 0)) {
+    return false;
+  }
+  Partition* parent = round.model().FindParent(fragments[0].path());
+  if (parent == nullptr || parent->is_locked || !parent->history->is_measured ||
+      (entry_count > 0 &&
+       parent->footprint().entry_count + entry_count > kMaxMergedSize * size_cap) ||
+      !CanGather(round, fragments, *parent->shard)) {
+    return false;
+  }
+  StartMerge(round, fragments, *parent->shard, parent);
+  return true;
+}
+
+// Joins the first two adjacent fragments that are small together, on the larger one's shard.
+void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
+  for (size_t index = 0; index + 1 < fragments.size(); ++index) {
+    const std::span<Partition> pair = fragments.subspan(index, 2);
+    const double entry_count = CountEntries(pair);
+    if (entry_count > kSmallSize * round.model().size_cap()) continue;
+    const Shard& destination =
+        *pair[pair[1].footprint().entry_count > pair[0].footprint().entry_count].shard;
+    if (CanGather(round, pair, destination)) return StartMerge(round, pair, destination, nullptr);
+  }
+}
+
+}  // namespace
+
+void MergeColdPartitions(PlanningRound& round) {
+  std::span<Partition> remaining = round.model().partitions();
+  while (!remaining.empty() && round.history().running_merges.size() < kMaxRunningMergeCount) {
+    const auto end = std::ranges::find_if(remaining, [&](const Partition& partition) {
+      return partition.route->directory_id() != remaining[0].route->directory_id();
+    });
+    const std::span<Partition> fragments(remaining.begin(), end);
+    remaining = remaining.subspan(fragments.size());
+    if (MergeIntoParent(round, fragments)) continue;
+    // The fragments of an empty directory wait, to merge into the parent in one step.
+    if (CountEntries(fragments) > 0 || IsRootPath(fragments[0].path())) {
+      JoinNeighbors(round, fragments);
+    }
+  }
+}
+
+}  // namespace ridgeway

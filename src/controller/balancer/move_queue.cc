@@ -1,0 +1,151 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "controller/balancer/planning_round.h"
+
+// Takes each PlannedMove from its decision to its new route, within the concurrency limits.
+namespace ridgeway {
+namespace {
+
+using Partition = ClusterModel::Partition;
+using State = PlannedMove::State;
+
+constexpr Duration kLoadFreezeTime = 1500ms;
+constexpr Duration kRouteTimeout = 3s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr int kMaxFailureCount = 8;
+constexpr size_t kMaxExportCount = 3;
+constexpr size_t kMinClusterMoveCount = 4;
+// Such a move is over in a few commits, so only its destination limits it.
+constexpr double kSmallEntryCount = 4096;
+
+void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
+  PartitionHistory& history = *partition.history;
+  if (partition.report->has_entry_count())
+    move.footprint.entry_count = history.footprint.entry_count;
+  history.footprint = move.footprint;
+  history.is_planned = true;
+  history.last_warm = round.now();
+  history.load_frozen_until = round.now() + kLoadFreezeTime;
+  move.is_new_piece = false;
+}
+
+void RecordDeparture(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
+  partition.history->load_frozen_until = round.now() + kLoadFreezeTime;
+  round.history().departures[partition.route->directory_id()].push_back(
+      {move.range, move.source, round.now()});
+}
+
+// Returns false once `move` is complete or obsolete.
+bool UpdateMove(PlanningRound& round, PlannedMove& move) {
+  if (move.state == State::kAwaitingSplit) return true;
+  Partition* partition = round.model().FindPartition(move.path, move.range);
+  if (partition != nullptr) {
+    if (move.is_new_piece) AdoptPiece(round, move, *partition);
+    if (partition->shard->id != move.source) {
+      RecordDeparture(round, move, *partition);
+      return false;
+    }
+    if (move.destination == move.source) return false;
+    move.footprint = partition->footprint();
+  }
+  if (move.state == State::kRunning) return true;
+  return round.now() < move.deadline && move.failure_count < kMaxFailureCount &&
+         !round.WasChangedManually(move.path, round.now() - move.planned_time);
+}
+
+void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partition) {
+  MigrateAction migrate{move.source};
+  migrate.request.set_directory_id(partition.route->directory_id());
+  migrate.request.set_first_hash(move.range.first);
+  migrate.request.set_last_hash(move.range.last);
+  migrate.request.set_destination(move.destination);
+  move.state = State::kRunning;
+  move.action_id = round.AddAction(
+      {.change = std::move(migrate),
+       .description = fmt::format("{} from shard {} to shard {} ({:.0f} entries, {:.3f} cores)",
+                                  FormatPartition(move.path, move.range), move.source,
+                                  move.destination, move.footprint.entry_count, move.footprint.cpu),
+       .reason = move.reason});
+}
+
+}  // namespace
+
+void TrackPlannedMoves(PlanningRound& round) {
+  BalancerHistory& history = round.history();
+  for (auto& [directory_id, departures] : history.departures) {
+    std::erase_if(departures, [&](const Departure& departure) {
+      return round.now() - departure.time >= round.options().return_delay;
+    });
+  }
+  std::erase_if(history.departures, [](const auto& item) { return item.second.empty(); });
+  history.moves.remove_if([&](PlannedMove& move) { return !UpdateMove(round, move); });
+
+  round.model().SumFootprints();
+  for (const PlannedMove& move : history.moves) round.model().ApplyMove(move);
+  for (const auto& [action_id, paths] : history.running_merges) {
+    for (const std::string& path : paths) {
+      for (Partition& fragment : round.model().FindFragments(path)) fragment.is_locked = true;
+    }
+  }
+}
+
+void StartQueuedMoves(PlanningRound& round) {
+  ClusterModel& model = round.model();
+  const size_t max_large_count = std::max(kMinClusterMoveCount, model.shards().size() / 2);
+  std::set<ShardId> importing_shards;
+  std::map<ShardId, size_t> export_counts;
+  size_t large_count = 0;
+  const auto count_move = [&](const PlannedMove& move) {
+    importing_shards.insert(move.destination);
+    if (move.footprint.entry_count <= kSmallEntryCount) return;
+    ++export_counts[move.source];
+    ++large_count;
+  };
+  for (const PlannedMove& move : round.history().moves) {
+    if (move.state == State::kRunning) count_move(move);
+  }
+  for (PlannedMove& move : round.history().moves) {
+    if (move.state != State::kQueued || move.is_new_piece || round.now() < move.next_attempt) {
+      continue;
+    }
+    const Partition* partition = model.FindPartition(move.path, move.range);
+    const ClusterModel::Shard& destination = model.GetShard(move.destination);
+    if (partition == nullptr || partition->shard->leader == nullptr ||
+        destination.leader == nullptr || importing_shards.contains(move.destination)) {
+      continue;
+    }
+    // A report may be a whole interval old, and a small move is urgent and cheap to attempt.
+    if (move.footprint.entry_count > kSmallEntryCount &&
+        (!destination.summary->can_import() || large_count >= max_large_count ||
+         export_counts[move.source] >= kMaxExportCount)) {
+      continue;
+    }
+    StartMove(round, move, *partition);
+    count_move(move);
+  }
+}
+
+void FinishAction(BalancerHistory& history, uint64_t action_id, bool has_succeeded, TimePoint now) {
+  history.running_merges.erase(action_id);
+  history.moves.remove_if([&](PlannedMove& move) {
+    if (move.action_id != action_id) return false;
+    if (move.state == State::kAwaitingSplit) {
+      move.state = State::kQueued;
+      return !has_succeeded;
+    }
+    if (has_succeeded) {
+      move.state = State::kAwaitingRoute;
+      move.deadline = now + kRouteTimeout;
+    } else {
+      move.state = State::kQueued;
+      move.next_attempt = now + kMinRetryDelay * (1 << move.failure_count++);
+      move.deadline = std::max(move.deadline, now + kRouteTimeout);
+    }
+    return false;
+  });
+}
+
+}  // namespace ridgeway

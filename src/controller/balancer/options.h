@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+// The balancer's thresholds; docs/balancer.md explains them. CPU figures are in cores.
+struct BalancerOptions {
+  // The size cap is the mean shard's entry count over `caps_per_shard`, within these limits. So a
+  // twentieth of the namespace has about one partition on each shard, whatever its size.
+  uint64_t min_size_cap = 32'000;
+  uint64_t max_size_cap = 250'000;
+  double caps_per_shard = 12;
+  // Entries move between two shards whose counts differ by this part of the mean.
+  double max_size_gap = 0.2;
+
+  double hot_write_frames_per_second = 8'000;
+  size_t max_fragment_count = 32;
+  Duration sibling_memory = 3h;
+
+  // A node sheds load once it has been above `min_busy_cpu` and `high_watermark` times the mean for
+  // `overload_delay`, and until it is below `low_watermark` times the mean.
+  double min_busy_cpu = 0.08;
+  double high_watermark = 1.2;
+  double low_watermark = 1.1;
+  Duration overload_delay = 3s;
+  Duration smoothing_time = 3s;
+  // A move's gain over this time must exceed its cost.
+  Duration payback_time = 60s;
+  Duration min_cooldown = 15s;
+  Duration max_cooldown = 16min;
+  Duration return_delay = 60s;
+
+  // Parts of a node's memory limit that its shards' entries take.
+  double high_memory_watermark = 0.6;
+  double low_memory_watermark = 0.5;
+
+  double cold_cpu = 0.002;
+  Duration empty_merge_delay = 10s;
+  Duration merge_delay = 3min;
+  // For a boundary that an administrator or an earlier leader of the controller made.
+  Duration foreign_merge_delay = 30min;
+  Duration manual_change_cooldown = 5min;
+};
+
+}  // namespace ridgeway

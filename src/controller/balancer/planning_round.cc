@@ -1,0 +1,130 @@
+#include "controller/balancer/planning_round.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kMaxQueueTime = 10s;
+// Leaves half of a shard's limit to renames and administrators.
+constexpr uint32_t kMaxPartitionCount = 2048;
+
+// One request for each directory, a parent before its subdirectories.
+std::vector<pb::SplitRequest> MakeSplitRequests(const ClusterModel::Partition& partition,
+                                                const PlanningRound::Pieces& pieces) {
+  std::map<std::string_view, pb::SplitRequest> by_path;
+  for (const pb::SplitPiece& piece : pieces) {
+    if (piece.path() == partition.path() && piece.first_hash() == partition.range().first) continue;
+    pb::SplitRequest& request = by_path[piece.path()];
+    request.set_path(piece.path());
+    if (piece.first_hash() != 0) request.add_cut_hashes(piece.first_hash());
+  }
+  std::vector<pb::SplitRequest> requests;
+  requests.reserve(by_path.size());
+  for (auto& [path, request] : by_path) requests.push_back(std::move(request));
+  return requests;
+}
+
+}  // namespace
+
+std::string FormatPartition(std::string_view path, HashRange range) {
+  if (range.IsFull()) return QuoteText(path);
+  return fmt::format("{} [{:08x}-{:08x}]", QuoteText(path), range.first, range.last);
+}
+
+bool PlanningRound::CanAccept(const Shard& destination, const Footprint& footprint) const {
+  return destination.has_all_replicas &&
+         destination.summary->partition_count() < kMaxPartitionCount &&
+         std::ranges::all_of(destination.replicas, [&](const Node* node) {
+           return node->accepts_entries &&
+                  node->GetMemoryFraction(footprint.entry_count) < options_.high_memory_watermark;
+         });
+}
+
+bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range,
+                                    const Shard& shard) const {
+  const auto found = history_.departures.find(partition.route->directory_id());
+  return found != history_.departures.end() &&
+         std::ranges::any_of(found->second, [&](const Departure& departure) {
+           return departure.shard == shard.id && departure.range.Overlaps(range);
+         });
+}
+
+bool PlanningRound::WasChangedManually(std::string_view path, Duration period) const {
+  const auto found = history_.manual_changes.find(path);
+  return found != history_.manual_changes.end() && now() - found->second < period;
+}
+
+bool PlanningRound::IsMovable(const Partition& partition) const {
+  return !partition.is_locked && partition.history->is_measured &&
+         now() >= partition.history->cooldown_end &&
+         !WasChangedManually(partition.path(), options_.manual_change_cooldown);
+}
+
+void PlanningRound::StartCooldown(Partition& partition) const {
+  PartitionHistory& history = *partition.history;
+  if (now() > history.cooldown_end + options_.max_cooldown) history.cooldown = {};
+  history.cooldown = std::clamp(2 * history.cooldown, options_.min_cooldown, options_.max_cooldown);
+  history.cooldown_end = now() + history.cooldown;
+}
+
+void PlanningRound::PlanMove(Partition& partition, Shard& destination, std::string reason) {
+  StartCooldown(partition);
+  QueueMove({.path = partition.path(),
+             .range = partition.range(),
+             .source = partition.shard->id,
+             .destination = destination.id,
+             .footprint = partition.footprint(),
+             .reason = std::move(reason)});
+}
+
+void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
+                              const Footprint& footprint, PlacementFunction place_piece,
+                              std::string reason) {
+  partition.is_locked = true;
+  partition.history->locked_until = now() + 2 * GetReportInterval(model_.nodes().size());
+  if (partition.shard->summary->partition_count() + pieces.size() > kMaxPartitionCount) return;
+  const bool is_one_directory = std::ranges::all_of(
+      pieces, [&](const pb::SplitPiece& piece) { return piece.path() == pieces[0].path(); });
+  const std::string subject = is_one_directory && pieces[0].path() != partition.path()
+                                  ? QuoteText(pieces[0].path())
+                                  : FormatPartition(partition.path(), partition.range());
+  const uint64_t action_id =
+      AddAction({.change = SplitAction{partition.shard->id, MakeSplitRequests(partition, pieces)},
+                 .description = fmt::format("{} on shard {} into {} partitions", subject,
+                                            partition.shard->id, pieces.size()),
+                 .reason = reason});
+
+  // The largest piece is placed last, when the others have left, so it is the likeliest to stay.
+  std::vector<const pb::SplitPiece*> order(pieces.pointer_begin(), pieces.pointer_end());
+  std::ranges::stable_sort(order, {}, &pb::SplitPiece::share);
+  for (const pb::SplitPiece* piece : order) {
+    const Footprint piece_footprint = footprint.Scale(piece->share());
+    QueueMove({.path = piece->path(),
+               .range = {piece->first_hash(), piece->last_hash()},
+               .source = partition.shard->id,
+               .destination = place_piece(*piece, piece_footprint).id,
+               .footprint = piece_footprint,
+               .reason = "follows a split: " + reason,
+               .state = PlannedMove::State::kAwaitingSplit,
+               .is_new_piece = true,
+               .action_id = action_id});
+  }
+}
+
+uint64_t PlanningRound::AddAction(BalancerAction action) {
+  action.id = ++history_.last_action_id;
+  return actions_.emplace_back(std::move(action)).id;
+}
+
+void PlanningRound::QueueMove(PlannedMove move) {
+  move.planned_time = now();
+  move.deadline = now() + kMaxQueueTime;
+  model_.ApplyMove(history_.moves.emplace_back(std::move(move)));
+}
+
+}  // namespace ridgeway

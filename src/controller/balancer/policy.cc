@@ -1,0 +1,43 @@
+#include "controller/balancer/policy.h"
+
+#include "controller/balancer/planning_round.h"
+
+namespace ridgeway {
+
+BalancerPolicy::BalancerPolicy(const BalancerOptions& options) : options_(options) {
+  hints_.set_max_partition_entry_count(options.max_size_cap);
+  hints_.set_hot_write_frames_per_second(options.hot_write_frames_per_second);
+}
+
+std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& input) {
+  std::erase_if(history_.manual_changes, [&](const auto& item) {
+    return input.now - item.second > options_.foreign_merge_delay;
+  });
+  PlanningRound round(input, options_, history_);
+  history_.last_round = input.now;
+  TrackPlannedMoves(round);
+  SplitHotDirectories(round);
+  SplitLargePartitions(round);
+  RelieveMemory(round);
+  BalanceLoad(round);
+  BalanceSizes(round);
+  MergeColdPartitions(round);
+  StartQueuedMoves(round);
+
+  hints_.set_max_partition_entry_count(round.model().size_cap());
+  hints_.clear_watched_patterns();
+  for (const auto& [pattern, watch] : history_.watched_patterns) {
+    hints_.add_watched_patterns(pattern);
+  }
+  return round.TakeActions();
+}
+
+void BalancerPolicy::FinishAction(uint64_t action_id, bool has_succeeded, TimePoint now) {
+  ridgeway::FinishAction(history_, action_id, has_succeeded, now);
+}
+
+void BalancerPolicy::ObserveManualChange(const std::string& path, TimePoint now) {
+  history_.manual_changes[path] = now;
+}
+
+}  // namespace ridgeway

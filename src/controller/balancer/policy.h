@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/balancer/action.h"
+#include "controller/balancer/cluster_model.h"
+
+namespace ridgeway {
+
+// Decides which partitions to split, migrate and merge, and which leaders to move. It does no I/O
+// and draws no random number: its actions are a function of the sequence of calls.
+class BalancerPolicy {
+ public:
+  explicit BalancerPolicy(const BalancerOptions& options);
+
+  // The caller reports the result of each action to FinishAction, whenever it has it.
+  std::vector<BalancerAction> PlanActions(const BalancerInput& input);
+
+  void FinishAction(uint64_t action_id, bool has_succeeded, TimePoint now);
+
+  // Keeps the balancer from undoing what an administrator did to the directory `path`.
+  void ObserveManualChange(const std::string& path, TimePoint now);
+
+  const pb::BalancerHints& hints() const { return hints_; }
+
+  // True while a move is queued or running. The next round should then come soon.
+  bool HasPlannedMoves() const { return !history_.moves.empty(); }
+
+ private:
+  const BalancerOptions options_;
+  BalancerHistory history_;
+  pb::BalancerHints hints_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,198 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "controller/balancer/planning_round.h"
+
+// Spreads entries before any load arrives: scatters large subtrees, evens out the shards' sizes,
+// and relieves nodes that are short of memory.
+namespace ridgeway {
+namespace {
+
+using Node = ClusterModel::Node;
+using Partition = ClusterModel::Partition;
+using Shard = ClusterModel::Shard;
+
+constexpr size_t kMaxSplitsPerRound = 64;
+constexpr size_t kMaxPairsPerRound = 32;
+constexpr size_t kMaxCandidateCount = 16;
+constexpr size_t kMaxQueuedMovesPerShard = 16;
+constexpr Duration kMaxMeasurementWait = 10s;
+// A piece below this part of the size cap is not worth a move.
+constexpr double kMinMovedSize = 0.1;
+
+// A directory with a fragment for each shard gains nothing from more of them.
+bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
+  const size_t wide_count =
+      std::min(round.model().shards().size(), round.options().max_fragment_count);
+  return partition.footprint().entry_count <= round.options().max_size_cap &&
+         round.model().FindFragments(partition.path()).size() >= wide_count &&
+         std::ranges::all_of(partition.report->size_split(), [&](const pb::SplitPiece& piece) {
+           return piece.path() == partition.path();
+         });
+}
+
+// True if a move for the sake of size would give the load rule something to undo.
+bool WouldOverload(PlanningRound& round, const Shard& destination, const Footprint& footprint) {
+  const double limit = std::max(round.options().min_busy_cpu,
+                                round.options().low_watermark * round.model().mean_node_cpu());
+  return footprint.cpu > round.options().cold_cpu &&
+         destination.leader->cpu + footprint.cpu > limit;
+}
+
+// Returns the shard that holds the least of the directory of `source` and of its ancestors.
+Shard& ScatterPiece(PlanningRound& round, const Partition& source, const Footprint& footprint) {
+  ClusterModel& model = round.model();
+  if (footprint.entry_count < kMinMovedSize * model.size_cap()) return *source.shard;
+  const ClusterModel::Concentration concentration = model.ComputeConcentration(source.path());
+  // Staying costs nothing, so a move must lower the concentration by half of the piece.
+  double best_score = concentration.GetScore(*source.shard, -1.5 * footprint.entry_count);
+  Shard* best = source.shard;
+  for (Shard& shard : model.shards()) {
+    const double score = concentration.GetScore(shard, 0);
+    if (score < best_score && &shard != source.shard && round.CanAccept(shard, footprint) &&
+        !round.HasRecentlyLeft(source, source.range(), shard)) {
+      best_score = score;
+      best = &shard;
+    }
+  }
+  return *best;
+}
+
+// Returns the partition of `source` with at most `max_entry_count` entries whose move to
+// `destination` improves the scattering most, or null.
+Partition* FindPartitionToShed(PlanningRound& round, const Shard& source, const Shard& destination,
+                               double max_entry_count) {
+  std::vector<Partition*> candidates;
+  for (Partition* partition : source.partitions) {
+    const Footprint& footprint = partition->footprint();
+    if (footprint.entry_count <= max_entry_count &&
+        footprint.entry_count >= kMinMovedSize * round.model().size_cap() &&
+        round.IsMovable(*partition) && round.CanAccept(destination, footprint) &&
+        !WouldOverload(round, destination, footprint) &&
+        !round.HasRecentlyLeft(*partition, partition->range(), destination)) {
+      candidates.push_back(partition);
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [](const Partition* partition) {
+    return partition->footprint().entry_count;
+  });
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  Partition* best = nullptr;
+  double best_gain = 0;
+  for (Partition* partition : candidates) {
+    const double entry_count = partition->footprint().entry_count;
+    const auto concentration = round.model().ComputeConcentration(partition->path());
+    const double gain = entry_count * (concentration.GetScore(source, -entry_count) -
+                                       concentration.GetScore(destination, 0));
+    if (best == nullptr || gain > best_gain) {
+      best = partition;
+      best_gain = gain;
+    }
+  }
+  return best;
+}
+
+// The shards that have a leader, in ascending order of entry count.
+std::vector<Shard*> SortShardsBySize(ClusterModel& model) {
+  std::vector<Shard*> shards;
+  for (Shard& shard : model.shards()) {
+    if (shard.leader != nullptr) shards.push_back(&shard);
+  }
+  std::ranges::stable_sort(shards, {},
+                           [](const Shard* shard) { return shard->footprint.entry_count; });
+  return shards;
+}
+
+bool HasSpareMemory(PlanningRound& round, const Shard& shard) {
+  return shard.incoming_count == 0 && round.CanAccept(shard, {}) &&
+         std::ranges::all_of(shard.replicas, [&](const Node* node) {
+           return node->GetMemoryFraction(round.model().size_cap()) <
+                  round.options().low_memory_watermark;
+         });
+}
+
+void ShedMemory(PlanningRound& round, const Node& node) {
+  const std::vector<Shard*> shards = SortShardsBySize(round.model());
+  const auto destination = std::ranges::find_if(
+      shards, [&](const Shard* shard) { return HasSpareMemory(round, *shard); });
+  if (destination == shards.end()) return;
+  for (auto source = shards.rbegin(); source != shards.rend(); ++source) {
+    if (std::ranges::count((*source)->replicas, &node) == 0) continue;
+    if ((*source)->outgoing_count > 0) return;
+    if (Partition* partition = FindPartitionToShed(round, **source, **destination, HUGE_VAL)) {
+      return round.PlanMove(*partition, **destination,
+                            fmt::format("entries took {:.0f}% of the memory limit of node {}",
+                                        100 * node.GetMemoryFraction(), node.id));
+    }
+  }
+}
+
+}  // namespace
+
+void SplitLargePartitions(PlanningRound& round) {
+  ClusterModel& model = round.model();
+  size_t split_count = 0;
+  for (Partition& partition : model.partitions()) {
+    const Footprint footprint = partition.footprint();
+    if (partition.is_locked || partition.report->size_split().empty() ||
+        footprint.entry_count <= model.size_cap() || IsSplitRedundant(round, partition) ||
+        partition.shard->outgoing_count > kMaxQueuedMovesPerShard ||
+        round.WasChangedManually(partition.path(), round.options().manual_change_cooldown)) {
+      continue;
+    }
+    const auto place_piece = [&](const pb::SplitPiece&, const Footprint& piece) -> Shard& {
+      return ScatterPiece(round, partition, piece);
+    };
+    round.PlanSplit(partition, partition.report->size_split(), footprint, place_piece,
+                    fmt::format("it had {:.0f} entries, and the size cap was {:.0f}",
+                                footprint.entry_count, model.size_cap()));
+    if (++split_count == kMaxSplitsPerRound) return;
+  }
+}
+
+void RelieveMemory(PlanningRound& round) {
+  size_t node_count = 0;
+  for (const auto& [id, node] : round.model().nodes()) {
+    bool& is_shedding = round.history().nodes[id].is_shedding_memory;
+    is_shedding = node.GetMemoryFraction() > (is_shedding ? round.options().low_memory_watermark
+                                                          : round.options().high_memory_watermark);
+    if (is_shedding && node_count++ < kMaxPairsPerRound) ShedMemory(round, node);
+  }
+}
+
+void BalanceSizes(PlanningRound& round) {
+  ClusterModel& model = round.model();
+  // A shard whose partitions are not measured yet would look empty.
+  if (std::ranges::any_of(model.partitions(), [&](const Partition& partition) {
+        return !partition.history->is_measured && !partition.history->is_planned &&
+               round.now() - partition.history->first_seen < kMaxMeasurementWait;
+      })) {
+    return;
+  }
+  const double min_gap = std::max<double>(
+      round.options().max_size_gap * model.mean_shard_entry_count(), model.size_cap());
+  std::vector<Shard*> sources = SortShardsBySize(model);
+  std::vector<Shard*> destinations = sources;
+  std::erase_if(destinations, [&](const Shard* shard) { return !HasSpareMemory(round, *shard); });
+  auto destination = destinations.begin();
+  for (size_t count = 0;
+       count < kMaxPairsPerRound && !sources.empty() && destination != destinations.end();
+       ++count, sources.pop_back()) {
+    const Shard& source = *sources.back();
+    const double source_count = source.footprint.entry_count;
+    const double destination_count = (*destination)->footprint.entry_count;
+    const double gap = source_count - destination_count;
+    if (gap <= min_gap || source_count < model.mean_shard_entry_count()) return;
+    if (source.outgoing_count > 0) continue;
+    Partition* partition = FindPartitionToShed(round, source, **destination, 0.6 * gap);
+    if (partition == nullptr) continue;
+    round.PlanMove(*partition, **destination,
+                   fmt::format("shard {} had {:.0f} entries, and shard {} had {:.0f}", source.id,
+                               source_count, (*destination)->id, destination_count));
+    ++destination;
+  }
+}
+
+}  // namespace ridgeway

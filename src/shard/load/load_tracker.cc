@@ -1,0 +1,253 @@
+#include "shard/load/load_tracker.h"
+
+#include <absl/algorithm/container.h>
+
+#include <cmath>
+
+#include "base/path.h"
+#include "shard/load/sibling_pattern.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr double kUnitsPerSample = 32;
+constexpr size_t kMaxSamplesPerFrame = 4;
+constexpr size_t kRecentRequestCount = 512;
+constexpr double kDecaySeconds = 0.5;
+constexpr Duration kDecayStep = 10ms;
+
+// Fixed costs, unlike measured CPU time, do not depend on batching, on other processes of the host,
+// or on whether the request was shed.
+constexpr double kFrameCpuSeconds = 8e-6;
+constexpr double kLookupCpuSeconds = 1.5e-6;
+constexpr double kScanCpuSeconds = 20e-6;
+constexpr double kWriteCpuSeconds = 4e-6;
+constexpr double kFollowerWriteCpuSeconds = 2e-6;
+
+constexpr size_t kMaxReportedPartitionCount = 256;
+constexpr size_t kMaxReportedKeyCount = 6;
+constexpr size_t kMaxSizeSplitCount = 4;
+constexpr size_t kMaxLoadSplitCount = 2;
+constexpr size_t kLoadSplitPieceCount = 4;
+constexpr size_t kMinLoadSplitSampleCount = 48;
+constexpr double kMinLoadSplitCpu = 0.02;
+constexpr double kMinReportedCpu = 1e-5;
+constexpr Duration kMinHotReportInterval = 250ms;
+constexpr Duration kNewDirectoryLifetime = 1s;
+
+double GetCpuSeconds(Operation operation) {
+  if (IsWrite(operation)) return kWriteCpuSeconds;
+  return operation == Operation::kLookup ? kLookupCpuSeconds : kScanCpuSeconds;
+}
+
+int GetGrowth(Operation operation) {
+  if (operation == Operation::kCreate || operation == Operation::kMkdir) return 1;
+  return operation == Operation::kDelete || operation == Operation::kRmdir ? -1 : 0;
+}
+
+// Returns the directory and hash that `request` reads or writes, which `partition` serves.
+RouteKey GetAccessedKey(uint64_t hash_seed, const Request& request, const Partition& partition) {
+  if (request.operation == Operation::kList || request.operation == Operation::kWalk) {
+    return {request.path, request.cursor.hash};
+  }
+  if (request.path == partition.prefix) return {request.path, 0};
+  return GetEntryRouteKey(hash_seed, request.path);
+}
+
+// Keeps the size splits of the largest partitions.
+void DropExcessSizeSplits(pb::ShardLoad& report) {
+  std::vector<pb::PartitionLoad*> loads;
+  for (pb::PartitionLoad& load : *report.mutable_partitions()) {
+    if (!load.size_split().empty()) loads.push_back(&load);
+  }
+  std::ranges::stable_sort(loads, std::greater(), &pb::PartitionLoad::entry_count);
+  for (; loads.size() > kMaxSizeSplitCount; loads.pop_back()) loads.back()->clear_size_split();
+}
+
+}  // namespace
+
+void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame) {
+  // Exponential gaps give a frame the same probability wherever it is in a periodic pattern.
+  const double uniform = (static_cast<double>(context_.loop.DrawRandom() >> 11) + 1) * 0x1p-53;
+  units_until_sample_ = 1 + static_cast<int64_t>(-std::log(uniform) * kUnitsPerSample);
+  const double frame_count = -1 / std::expm1(-CountUnits(frame) / kUnitsPerSample);
+  if (IsWrite(static_cast<Operation>(frame[0])) && !context_.group.IsLeader()) return;
+
+  encoded_requests_.clear();
+  for (ByteReader reader(frame); !reader.empty();) {
+    const std::string_view encoded = reader.remaining();
+    if (!DecodeRequest(reader, request_)) return;
+    encoded_requests_.push_back(encoded);
+  }
+  DecayRates();
+  const size_t request_count = encoded_requests_.size();
+  const size_t sample_count = std::min(request_count, kMaxSamplesPerFrame);
+  RequestRates rates;
+  for (size_t index = 0; index < sample_count; ++index) {
+    ByteReader reader(encoded_requests_[(2 * index + 1) * request_count / (2 * sample_count)]);
+    request_.cursor = {};
+    if (!DecodeRequest(reader, request_) || request_.operation == Operation::kControl ||
+        request_.path.size() > kMaxPathBytes || !IsCanonicalPath(request_.path)) {
+      continue;
+    }
+    rates.Add(RecordRequest(request_, frame_count * request_count / sample_count,
+                            frame_count / sample_count));
+  }
+  total_.Add(rates);
+  clients_.Add(origin.principal->name + '@' + origin.address.ToString(), rates);
+}
+
+RequestRates LoadTracker::RecordRequest(const Request& request, double request_count,
+                                        double frame_count) {
+  RequestRates rates{frame_count * kFrameCpuSeconds +
+                     request_count * GetCpuSeconds(request.operation)};
+  if (IsWrite(request.operation)) {
+    rates.writes_per_second = request_count;
+    rates.write_frames_per_second = frame_count;
+  } else {
+    rates.reads_per_second = request_count;
+  }
+  rates.Scale(1 / kDecaySeconds);
+
+  const Namespace& space = context_.state.space;
+  const Resolution resolution = space.Resolve(GetRouteKey(space.hash_seed(), request));
+  if (!resolution.owned()) return rates;
+  const Partition& partition = *resolution.partition;
+  const RouteKey key = GetAccessedKey(space.hash_seed(), request, partition);
+  partitions_[GetPartitionKey(partition)].Add(rates);
+  // A split can only name a directory that exists.
+  if (!space.Resolve(key).found()) return rates;
+  RecordDirectory(key.directory, rates);
+  RecordRecentRequest(partition, key, rates.cpu);
+  if (const int growth = GetGrowth(request.operation); growth != 0) {
+    sizer_.AddGrowth(partition, growth * request_count);
+  }
+  return rates;
+}
+
+void LoadTracker::RecordDirectory(std::string_view directory, const RequestRates& rates) {
+  const double frame_rate = directories_.Add(directory, rates).write_frames_per_second;
+  const double threshold = hints_.hot_write_frames_per_second();
+  if (frame_rate >= threshold && frame_rate - rates.write_frames_per_second < threshold &&
+      context_.loop.Now() >= next_hot_report_) {
+    next_hot_report_ = context_.loop.Now() + kMinHotReportInterval;
+    context_.node.request_report();
+  }
+}
+
+void LoadTracker::RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu) {
+  if (recent_requests_.size() < kRecentRequestCount) recent_requests_.emplace_back();
+  RecentRequest& recent = recent_requests_[recent_request_count_++ % kRecentRequestCount];
+  recent.partition = GetPartitionKey(partition);
+  recent.version = partition.version;
+  recent.key.directory.assign(key.directory);
+  recent.key.hash = key.hash;
+  recent.key.weight = cpu;
+}
+
+void LoadTracker::DecayRates() {
+  const Duration elapsed = context_.loop.Now() - last_decay_;
+  if (elapsed < kDecayStep) return;
+  last_decay_ += elapsed;
+  const double factor = std::exp(-ToSeconds(elapsed) / kDecaySeconds);
+  total_.Scale(factor);
+  if (total_.cpu < kMinReportedCpu) total_ = {};
+  directories_.Scale(factor);
+  clients_.Scale(factor);
+  for (auto& [key, rates] : partitions_) rates.Scale(factor);
+  std::erase_if(partitions_, [](const auto& item) { return item.second.cpu < kMinReportedCpu; });
+}
+
+void LoadTracker::ObserveNewDirectory(std::string_view path) {
+  if (hints_.watched_patterns().empty() || new_directories_.size() >= kMaxReportedKeyCount ||
+      !absl::c_linear_search(hints_.watched_patterns(), GetSiblingPattern(path))) {
+    return;
+  }
+  new_directories_.emplace_back(context_.loop.Now(), path);
+  context_.node.request_report();
+}
+
+void LoadTracker::SetHints(const pb::BalancerHints& hints) {
+  hints_ = hints;
+  sizer_.Update(context_.group.IsLeader() ? hints.max_partition_entry_count() : 0);
+}
+
+pb::ShardLoad LoadTracker::CreateReport() {
+  DecayRates();
+  pb::ShardLoad report;
+  report.set_shard(context_.state.shard());
+  if (total_.cpu > 0) total_.CopyTo(*report.mutable_total());
+  AddPartitions(report);
+  clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
+  directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
+  for (pb::HotKey& directory : *report.mutable_directories()) {
+    if (directory.writes_per_second() > directory.reads_per_second()) {
+      directory.set_sibling_pattern(GetSiblingPattern(directory.key()));
+    }
+  }
+  std::erase_if(new_directories_, [this](const auto& directory) {
+    return context_.loop.Now() - directory.first > kNewDirectoryLifetime;
+  });
+  for (const auto& [time, path] : new_directories_) {
+    pb::HotKey& directory = *report.add_new_directories();
+    directory.set_key(path);
+    directory.set_sibling_pattern(GetSiblingPattern(path));
+  }
+  return report;
+}
+
+// Reports the hottest partitions first. If not all of the others fit, they take turns.
+void LoadTracker::AddPartitions(pb::ShardLoad& report) {
+  const bool is_leader = context_.group.IsLeader();
+  if (!is_leader && partitions_.empty()) return;
+  std::vector<std::pair<RequestRates, const Partition*>> ranked;
+  for (const Partition* partition : context_.state.space.partitions().FindBelow("/")) {
+    const auto found = partitions_.find(GetPartitionKey(*partition));
+    if (found != partitions_.end()) {
+      ranked.emplace_back(found->second, partition);
+    } else if (is_leader) {
+      ranked.emplace_back(RequestRates(), partition);
+    }
+  }
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) { return item.first.cpu; });
+  if (ranked.size() > kMaxReportedPartitionCount) {
+    constexpr size_t kTurnSize = kMaxReportedPartitionCount / 2;
+    const auto first = ranked.begin() + kTurnSize;
+    next_partition_index_ = (next_partition_index_ + kTurnSize) % (ranked.size() - kTurnSize);
+    std::rotate(first, first + next_partition_index_, ranked.end());
+    ranked.resize(kMaxReportedPartitionCount);
+  }
+  for (const auto& [rates, partition] : ranked) {
+    pb::PartitionLoad& load = *report.add_partitions();
+    load.set_directory_id(partition->directory_id);
+    load.set_first_hash(partition->range.first);
+    load.set_version(partition->version);
+    load.set_cpu(rates.cpu);
+    if (!is_leader) continue;
+    load.set_follower_cpu(rates.writes_per_second * kFollowerWriteCpuSeconds);
+    load.set_created_by_rename(partition->created_by_rename);
+    sizer_.DescribePartition(*partition, load);
+    if (report.partitions().size() <= int{kMaxLoadSplitCount}) AddLoadSplit(*partition, load);
+  }
+  DropExcessSizeSplits(report);
+}
+
+void LoadTracker::AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const {
+  if (load.cpu() < kMinLoadSplitCpu) return;
+  const Namespace& space = context_.state.space;
+  std::vector<WeightedKey> samples;
+  for (const RecentRequest& recent : recent_requests_) {
+    if (recent.partition != GetPartitionKey(partition) || recent.version != partition.version) {
+      continue;
+    }
+    // A subdirectory may have become a boundary since, which does not change the version.
+    const Resolution resolution = space.Resolve({recent.key.directory, recent.key.hash});
+    if (resolution.found() && resolution.partition == &partition) samples.push_back(recent.key);
+  }
+  if (samples.size() < kMinLoadSplitSampleCount) return;
+  const std::vector<pb::SplitPiece> pieces = PlanSplit(
+      {space.hash_seed(), partition.prefix, partition.range, kLoadSplitPieceCount}, samples);
+  load.mutable_load_split()->Assign(pieces.begin(), pieces.end());
+}
+
+}  // namespace ridgeway

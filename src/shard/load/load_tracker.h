@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "shard/load/heavy_hitters.h"
+#include "shard/load/partition_sizer.h"
+#include "shard/load/split_planner.h"
+
+namespace ridgeway {
+
+// Measures the load that clients offer to one replica, from a sample of their frames. It sees a
+// frame before admission control does, so shed requests count, and it runs on followers too.
+class LoadTracker {
+ public:
+  explicit LoadTracker(const ShardContext& context) : context_(context), sizer_(context) {}
+
+  // `frame` is not empty, and may be malformed. A batch is sampled in proportion to its size.
+  void ObserveFrame(const ClientOrigin& origin, std::string_view frame) {
+    units_until_sample_ -= CountUnits(frame);
+    if (units_until_sample_ <= 0) [[unlikely]] {
+      SampleFrame(origin, frame);
+    }
+  }
+
+  // Called on the leader after each successful mkdir.
+  void ObserveNewDirectory(std::string_view path);
+
+  // Also starts the next size measurement, so call it periodically.
+  void SetHints(const pb::BalancerHints& hints);
+
+  pb::ShardLoad CreateReport();
+
+ private:
+  struct RecentRequest {
+    PartitionKey partition;
+    uint64_t version = 0;
+    WeightedKey key;
+  };
+
+  // A unit is about one request.
+  static int64_t CountUnits(std::string_view frame) { return 1 + frame.size() / 256; }
+
+  void SampleFrame(const ClientOrigin& origin, std::string_view frame);
+
+  // `request` stands for `request_count` requests in `frame_count` frames. Returns their rates.
+  RequestRates RecordRequest(const Request& request, double request_count, double frame_count);
+  void RecordDirectory(std::string_view directory, const RequestRates& rates);
+  void RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu);
+  void DecayRates();
+  void AddPartitions(pb::ShardLoad& report);
+  void AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const;
+
+  const ShardContext& context_;
+  int64_t units_until_sample_ = 0;
+  Request request_;
+  std::vector<std::string_view> encoded_requests_;
+
+  TimePoint last_decay_;
+  RequestRates total_;
+  std::map<PartitionKey, RequestRates> partitions_;
+  HeavyHitters directories_;
+  HeavyHitters clients_;
+  std::vector<RecentRequest> recent_requests_;  // A ring.
+  uint64_t recent_request_count_ = 0;
+
+  pb::BalancerHints hints_;
+  TimePoint next_hot_report_;
+  std::deque<std::pair<TimePoint, std::string>> new_directories_;
+  size_t next_partition_index_ = 0;
+  PartitionSizer sizer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,139 @@
+#include "shard/load/partition_sizer.h"
+
+#include <cmath>
+#include <memory>
+
+#include "shard/load/partition_walk.h"
+
+namespace ridgeway {
+namespace {
+
+// The pause after a walk keeps the scan thread under about a fifth of a core.
+constexpr Duration kPausePerEntry = 250ns;
+constexpr double kMaxDriftFraction = 0.25;
+constexpr double kMinDriftEntryCount = 256;
+constexpr double kMaxShardErrorFraction = 0.05;
+constexpr Duration kMinRefreshInterval = 5s;
+constexpr size_t kMaxPieceCount = 32;
+
+uint64_t ComputeShape(const Partition& partition) {
+  uint64_t shape = partition.version;
+  for (const auto& [path, boundary] : partition.boundaries) {
+    shape = shape * 0x9e3779b97f4a7c15 + boundary.directory_id;
+  }
+  return shape;
+}
+
+}  // namespace
+
+void PartitionSizer::Update(uint64_t max_entry_count) {
+  max_entry_count_ = max_entry_count;
+  std::erase_if(measurements_, [this](const auto& item) {
+    const auto [directory_id, first_hash] = item.first;
+    const Partition* partition =
+        context_.state.space.partitions().FindByDirectory(directory_id, first_hash);
+    return max_entry_count_ == 0 || partition == nullptr || partition->range.first != first_hash;
+  });
+  StartNextWalk();
+}
+
+void PartitionSizer::AddGrowth(const Partition& partition, double entry_count) {
+  const PartitionKey key = GetPartitionKey(partition);
+  if (key == walked_partition_) growth_during_walk_ += entry_count;
+  const auto found = measurements_.find(key);
+  if (found != measurements_.end()) found->second.growth += entry_count;
+}
+
+void PartitionSizer::DescribePartition(const Partition& partition, pb::PartitionLoad& load) const {
+  const Measurement* measurement = FindMeasurement(partition);
+  if (measurement == nullptr) return;
+  load.set_entry_count(std::llround(measurement->EstimateEntryCount()));
+  load.mutable_size_split()->Assign(measurement->split.begin(), measurement->split.end());
+}
+
+const PartitionSizer::Measurement* PartitionSizer::FindMeasurement(
+    const Partition& partition) const {
+  const auto found = measurements_.find(GetPartitionKey(partition));
+  if (found == measurements_.end() || found->second.shape != ComputeShape(partition))
+    return nullptr;
+  return &found->second;
+}
+
+// Returns 0 if the estimate is good enough.
+double PartitionSizer::GetWalkUrgency(const Partition& partition) const {
+  if (partition.outgoing.transaction != 0) return 0;
+  const Measurement* measurement = FindMeasurement(partition);
+  if (measurement == nullptr) return 2;
+  const Duration age = context_.loop.Now() - measurement->time;
+  const double fullness = measurement->EstimateEntryCount() / max_entry_count_;
+  if (fullness > 1 && measurement->split.empty() &&
+      (measurement->growth > kMinDriftEntryCount || age > kMinRefreshInterval)) {
+    return 1 + fullness;
+  }
+  // Sampled growth counts failed writes too, so it is an error bound and not only an estimate.
+  const double max_drift = age > kMinRefreshInterval ? 0 : kMinDriftEntryCount;
+  return std::abs(measurement->growth) > max_drift + kMaxDriftFraction * measurement->entry_count;
+}
+
+const Partition* PartitionSizer::FindPartitionToWalk() const {
+  const ShardState& state = context_.state;
+  const Partition* most_urgent = nullptr;
+  const Partition* oldest = nullptr;
+  double max_urgency = 0;
+  double estimated_count = 0;
+  TimePoint oldest_time = context_.loop.Now() - kMinRefreshInterval;
+  for (const Partition* partition : state.space.partitions().FindBelow("/")) {
+    if (const double urgency = GetWalkUrgency(*partition); urgency > max_urgency) {
+      max_urgency = urgency;
+      most_urgent = partition;
+    }
+    const Measurement* measurement = FindMeasurement(*partition);
+    if (measurement == nullptr) continue;
+    estimated_count += measurement->EstimateEntryCount();
+    if (measurement->time < oldest_time) {
+      oldest_time = measurement->time;
+      oldest = partition;
+    }
+  }
+  if (most_urgent != nullptr) return most_urgent;
+  // Samples miss remove_tree and incoming renames, but the shard's exact count reveals them.
+  const auto exact_count = static_cast<double>(state.space.tree().entry_count());
+  const bool is_comparable = !state.space.store().HasGarbage() && state.intents.import() == nullptr;
+  const bool is_wrong =
+      std::abs(estimated_count - exact_count) > kMaxShardErrorFraction * exact_count + 0.5;
+  return is_comparable && is_wrong ? oldest : nullptr;
+}
+
+void PartitionSizer::StartNextWalk() {
+  if (max_entry_count_ == 0 || walked_partition_ || timer_.IsRunning()) return;
+  const Partition* partition = FindPartitionToWalk();
+  if (partition == nullptr) return;
+  walked_partition_ = GetPartitionKey(*partition);
+  growth_during_walk_ = 0;
+  const Namespace& space = context_.state.space;
+  auto result = std::make_shared<Measurement>(
+      Measurement{.shape = ComputeShape(*partition), .time = context_.loop.Now()});
+  context_.loop.RunInBackground(
+      BackgroundLane::kScan,
+      [result, tree = space.tree(), directory = partition->directory_key, limit = max_entry_count_,
+       problem = SplitProblem{space.hash_seed(), partition->prefix, partition->range}]() mutable {
+        const PartitionWalk walk = WalkPartition(tree, {directory, problem.range}, problem.prefix);
+        result->entry_count = walk.entry_count;
+        if (walk.entry_count <= limit) return;
+        // Pieces of half the limit leave room for growth.
+        problem.piece_count = std::min(2 * walk.entry_count / limit, kMaxPieceCount);
+        result->split = PlanSplit(problem, walk.samples);
+      },
+      guard_.Wrap([this, result, key = *walked_partition_] { FinishWalk(key, *result); }));
+}
+
+void PartitionSizer::FinishWalk(PartitionKey key, Measurement measurement) {
+  walked_partition_.reset();
+  measurement.growth = growth_during_walk_;
+  timer_.Start(kPausePerEntry * measurement.entry_count, [this] { StartNextWalk(); });
+  const bool has_split = !measurement.split.empty();
+  measurements_[key] = std::move(measurement);
+  if (has_split) context_.node.request_report();
+}
+
+}  // namespace ridgeway

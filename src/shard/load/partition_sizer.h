@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/load.pb.h"
+#include "shard/shard_context.h"
+
+namespace ridgeway {
+
+using PartitionKey = std::pair<EntryId, NameHash>;
+
+inline PartitionKey GetPartitionKey(const Partition& partition) {
+  return {partition.directory_id, partition.range.first};
+}
+
+// Knows the approximate size of each partition of a leader, and how to split those that are too
+// large. A size is the count of a background walk plus the sampled growth since. A partition is
+// walked again only when that estimate may be wrong, and one walk runs at a time.
+class PartitionSizer {
+ public:
+  explicit PartitionSizer(const ShardContext& context) : context_(context), timer_(context.loop) {}
+
+  // Starts a walk if one is due. A `max_entry_count` of 0 stops the sizer, and drops the sizes.
+  void Update(uint64_t max_entry_count);
+
+  void AddGrowth(const Partition& partition, double entry_count);
+
+  // Sets the size and the size split of `load`, if they are known.
+  void DescribePartition(const Partition& partition, pb::PartitionLoad& load) const;
+
+ private:
+  struct Measurement {
+    uint64_t shape = 0;  // Changes with the partition's version and boundaries.
+    uint64_t entry_count = 0;
+    double growth = 0;
+    TimePoint time;
+    std::vector<pb::SplitPiece> split;
+
+    double EstimateEntryCount() const { return std::max(entry_count + growth, 0.0); }
+  };
+
+  const Measurement* FindMeasurement(const Partition& partition) const;
+  double GetWalkUrgency(const Partition& partition) const;
+  const Partition* FindPartitionToWalk() const;
+  void StartNextWalk();
+  void FinishWalk(PartitionKey key, Measurement measurement);
+
+  const ShardContext& context_;
+  uint64_t max_entry_count_ = 0;
+  std::map<PartitionKey, Measurement> measurements_;
+  std::optional<PartitionKey> walked_partition_;
+  double growth_during_walk_ = 0;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
