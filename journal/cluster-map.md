@@ -49,3 +49,21 @@ only after the controller has confirmed that the copy is as new as the process.
 A retransmitted call would pile up callbacks in a long handler, such as a migration. The receiving node keeps the calls in
 progress and acknowledges duplicates itself. That acknowledgement also tells a slow leader from a paused one: only without
 it does the caller probe another replica.
+
+## Measurements
+
+| Where | Nodes | Formation | Other |
+| --- | --- | --- | --- |
+| Processes on one shared 32-core host | 16 | 0.5 s, the whole of `cluster start` | An emptied disk is replaced in 0.5 s. Idle: 1.5-1.9% of a core a node, 2.4% on the controller's leader |
+| The same | 200 | 2.0 s | Idle: 1.2% of a core at the median node, 6.5% on the controller's leader (500 reports/s) |
+| Simulator, virtual time, no CPU cost | 80 | 0.3 s | Idle: at most 7 peers and 6.4 KB/s a node. A split is known everywhere 19 ms after it starts |
+| The same | 1,000 | 2.5 s | Idle: at most 7 peers and 6.2 KB/s a node. A split is known everywhere after 204 ms. The loss of 5% of the nodes is repaired 1 s after the replacement delay |
+
+The controller's CPU at 1,000 real nodes, with 1,000 reports/s, was not measured.
+
+## What random churn found
+
+- A replica that was moved away while its node was down learns of that from its old peers. After further moves none of them
+  was left (1 seed in 300), and it ran for ever. The node now points it at the leader in the map.
+- "Do not discard the files of a one-node cluster" was decided from the stored map, which can predate the other nodes by one
+  write interval. The seeds now count too.

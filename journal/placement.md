@@ -30,5 +30,7 @@ of the nodes receive one at a time. A group without a leader is left alone, sinc
 
 The resident size alone is a bad signal: the allocator keeps freed pages, so a node would refuse creates for ever after one
 peak. `SpaceGuard` records the size of the shards' state when the resident size reaches 85% of the limit, and lets the state
-grow back to that size. Followers store as much as leaders, so the flag is in the cluster map and stops creates on every shard
+grow back to that size. The first version also refused unconditionally above 95%. With a 60 MiB limit, an import took the leader to 65 MiB (10 MiB of it state) within one 125 ms sample, and it would have stayed there after any deletes. Growth above 95% now only lowers the permitted state.
+
+Followers store as much as leaders, so the flag is in the cluster map and stops creates on every shard
 with a replica on that node. With the controller down, only the leader's own limit is enforced.

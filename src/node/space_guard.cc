@@ -1,5 +1,7 @@
 #include "node/space_guard.h"
 
+#include <algorithm>
+
 namespace ridgeway {
 namespace {
 
@@ -7,6 +9,7 @@ namespace {
 constexpr double kResumeFraction = 0.80;
 constexpr double kSoftLimitFraction = 0.85;
 constexpr double kHardLimitFraction = 0.95;
+constexpr double kGrowthFraction = 0.02;
 
 // The fraction of its maximum to which the state must shrink before it may grow again.
 constexpr double kResumeStateFraction = 0.95;
@@ -16,11 +19,14 @@ constexpr double kResumeStateFraction = 0.95;
 void SpaceGuard::Update(uint64_t resident_bytes, uint64_t state_bytes) {
   if (limit_bytes_ == 0) return;
   const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
-  if (fraction < kResumeFraction) max_state_bytes_.reset();
-  if (fraction >= kSoftLimitFraction && !max_state_bytes_) max_state_bytes_ = state_bytes;
+  if (fraction < kResumeFraction) {
+    max_state_bytes_.reset();
+  } else if (fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
+    max_state_bytes_ = std::min(state_bytes, max_state_bytes_.value_or(UINT64_MAX));
+    next_fraction_ = std::max(fraction + kGrowthFraction, kHardLimitFraction);
+  }
   is_exhausted_ = max_state_bytes_ &&
-                  (fraction >= kHardLimitFraction ||
-                   state_bytes >= *max_state_bytes_ * (is_exhausted_ ? kResumeStateFraction : 1));
+                  state_bytes >= *max_state_bytes_ * (is_exhausted_ ? kResumeStateFraction : 1);
 }
 
 }  // namespace ridgeway

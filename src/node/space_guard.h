@@ -9,7 +9,8 @@ namespace ridgeway {
 //
 // An allocator seldom returns freed memory to the system, so the resident size alone would keep the
 // node refusing after deletes. The guard remembers how large the shards' state was when the
-// resident size reached the soft limit, and lets the state grow back to that size.
+// resident size reached the soft limit, and lets the state grow back to that size. Near the limit
+// itself, each further growth of the resident size lowers that maximum to the current state.
 class SpaceGuard {
  public:
   // A `limit_bytes` of 0 means no limit.
@@ -22,6 +23,7 @@ class SpaceGuard {
  private:
   const uint64_t limit_bytes_;
   std::optional<uint64_t> max_state_bytes_;
+  double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   bool is_exhausted_ = false;
 };
 

@@ -1,8 +1,7 @@
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
-
-#include <map>
-#include <set>
 
 #include "simulation/cluster/cluster_fixture.h"
 
@@ -47,8 +46,8 @@ class ScaleTest : public ClusterFixture {
  private:
   // Only the controller's leader talks to every node.
   void ExpectBoundedIdleTraffic() {
-    std::map<Address, std::set<Address>> peers;
-    std::map<Address, size_t> byte_counts;
+    absl::flat_hash_map<Address, absl::flat_hash_set<Address>> peers;
+    absl::flat_hash_map<Address, size_t> byte_counts;
     simulator_.GetNetwork().SetFilter([&](const Message& message) {
       peers[message.source].insert(message.destination);
       byte_counts[message.source] += message.bytes.size();

@@ -21,10 +21,14 @@ TEST(SpaceGuardTest, LetsTheStateReuseFreedMemory) {
   EXPECT_TRUE(guard.IsExhausted());
 }
 
-TEST(SpaceGuardTest, HardLimitHoldsWhateverTheState) {
+TEST(SpaceGuardTest, GrowthNearTheLimitStopsEvenASmallerState) {
   SpaceGuard guard(1000);
   guard.Update(860, 720);
   guard.Update(960, 100);
+  EXPECT_TRUE(guard.IsExhausted());
+  guard.Update(960, 50);  // The resident size may never fall, and deletes must still help.
+  EXPECT_FALSE(guard.IsExhausted());
+  guard.Update(990, 60);
   EXPECT_TRUE(guard.IsExhausted());
   guard.Update(500, 400);
   EXPECT_FALSE(guard.IsExhausted());
