@@ -30,6 +30,11 @@ class File {
   // Writes all of `data`. Until Sync, a power loss may keep any subset of the written blocks.
   virtual Status Write(uint64_t offset, std::string_view data) = 0;
 
+  // A hint, before any other call: bypass the page cache, until a write's offset or size is not a
+  // multiple of 4,096. It makes a small write with its Sync about 20% cheaper in CPU and 10% faster
+  // (journal/file-io.md). Off by default, because every read then goes to the disk.
+  virtual void PreferDirectIo() {}
+
   virtual Status Sync() = 0;
   virtual Status Truncate(uint64_t size_bytes) = 0;
   virtual Result<uint64_t> GetSize() = 0;

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -44,10 +45,12 @@ auto RetryOnInterrupt(SystemCall system_call) {
 // io_error.
 Status MakeSystemError(std::string_view action, std::string_view object = {});
 
-// These two continue after partial transfers. `name` is for the error message. ReadFully returns
+// These continue after partial transfers. `name` is for the error message. ReadFully returns
 // fewer than `byte_count` bytes only at the end of the file.
 Result<std::string> ReadFully(int descriptor, uint64_t offset, size_t byte_count,
                               std::string_view name);
+Result<size_t> ReadFully(int descriptor, uint64_t offset, std::span<char> buffer,
+                         std::string_view name);
 Status WriteFully(int descriptor, uint64_t offset, std::string_view data, std::string_view name);
 
 // Makes the entry of `path` in its parent directory durable.

@@ -21,21 +21,53 @@ namespace {
 // They are released after this many bytes, which makes the system call rare.
 constexpr uint64_t kMaxCachedBytes = 8 << 20;
 
+constexpr size_t kDirectIoAlignment = 4096;
+
+class AlignedBuffer {
+ public:
+  explicit AlignedBuffer(size_t size)
+      : size_(size), storage_(std::make_unique_for_overwrite<char[]>(size + kDirectIoAlignment)) {}
+
+  std::span<char> GetBytes() {
+    const size_t padding = -reinterpret_cast<uintptr_t>(storage_.get()) % kDirectIoAlignment;
+    return {&storage_[padding], size_};
+  }
+
+ private:
+  size_t size_;
+  std::unique_ptr<char[]> storage_;
+};
+
 class LinuxFile final : public File {
  public:
   LinuxFile(Descriptor descriptor, std::string path)
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<std::string> Read(uint64_t offset, size_t byte_count) override {
+    if (is_direct_) return ReadDirect(offset, byte_count);
     Result<std::string> data = ReadFully(descriptor_.get(), offset, byte_count, path_);
     if (data.ok()) ReleaseCachedPages(offset, data->size());
     return data;
   }
 
   Status Write(uint64_t offset, std::string_view data) override {
+    if (is_direct_) {
+      if ((offset | data.size()) % kDirectIoAlignment == 0) return WriteDirect(offset, data);
+      is_direct_ = fcntl(descriptor_.get(), F_SETFL, 0) != 0;
+    }
     RIDGEWAY_RETURN_IF_ERROR(WriteFully(descriptor_.get(), offset, data, path_));
     ReleaseCachedPages(offset, data.size());
     return {};
+  }
+
+  void PreferDirectIo() override {
+    // The attribute needs Linux 6.1. An alignment of 0 means that the file has no direct I/O.
+    struct statx attributes {};
+    is_direct_ = statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
+                 attributes.stx_dio_offset_align != 0 &&
+                 std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align) <=
+                     kDirectIoAlignment &&
+                 fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
   }
 
   Status Sync() override {
@@ -70,6 +102,24 @@ class LinuxFile final : public File {
     return result == 0 ? Status() : MakeSystemError(action, path_);
   }
 
+  Result<std::string> ReadDirect(uint64_t offset, size_t byte_count) {
+    const size_t lead_bytes = offset % kDirectIoAlignment;
+    const size_t block_count =
+        (lead_bytes + byte_count + kDirectIoAlignment - 1) / kDirectIoAlignment;
+    AlignedBuffer buffer(block_count * kDirectIoAlignment);
+    const Result<size_t> size =
+        ReadFully(descriptor_.get(), offset - lead_bytes, buffer.GetBytes(), path_);
+    if (!size.ok()) return size.status();
+    const std::string_view blocks(buffer.GetBytes().data(), *size);
+    return std::string(blocks.substr(std::min(lead_bytes, *size), byte_count));
+  }
+
+  Status WriteDirect(uint64_t offset, std::string_view data) {
+    AlignedBuffer buffer(data.size());
+    data.copy(buffer.GetBytes().data(), data.size());
+    return WriteFully(descriptor_.get(), offset, {buffer.GetBytes().data(), data.size()}, path_);
+  }
+
   // Drops the clean pages below `offset`, and starts the writeback of the dirty ones, which the
   // next call drops. It does not wait, and leaves any write error for Sync to report.
   void ReleaseCachedPages(uint64_t offset, size_t transferred_bytes) {
@@ -80,6 +130,7 @@ class LinuxFile final : public File {
 
   const Descriptor descriptor_;
   const std::string path_;
+  std::atomic<bool> is_direct_ = false;
   std::atomic<uint64_t> cached_bytes_ = 0;
 };
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <functional>
 
 #include "base/path.h"
 #include "runtime/linux/socket.h"
@@ -37,7 +38,7 @@ Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
     if (std::count(addresses.begin(), addresses.end(), address) == 0) addresses.push_back(address);
   }
   freeaddrinfo(results);
-  std::ranges::stable_partition(addresses, &Address::IsIpv4);
+  std::stable_partition(addresses.begin(), addresses.end(), std::mem_fn(&Address::IsIpv4));
   return addresses;
 }
 

@@ -33,7 +33,9 @@ class TimerQueue {
     TimePoint deadline;
     EventLoop::TimerId timer = 0;
 
-    auto operator<=>(const HeapEntry&) const = default;
+    bool operator>(const HeapEntry& other) const {
+      return deadline != other.deadline ? deadline > other.deadline : timer > other.timer;
+    }
   };
 
   bool IsPending(EventLoop::TimerId timer) const;

@@ -28,6 +28,19 @@ TEST_F(LinuxFileSystemTest, WritesReadsRenamesAndRemoves) {
   EXPECT_GT(*files->GetFreeBytes(), 0U);
 }
 
+TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  const auto file = *files->Open("log", kCreateOrTruncate);
+  file->PreferDirectIo();
+  ASSERT_TRUE(file->Write(0, std::string(4096, 'a') + std::string(4096, 'b')).ok());
+  EXPECT_EQ(*file->Read(4094, 4), "aabb");
+  ASSERT_TRUE(file->Truncate(4099).ok());
+  EXPECT_EQ(*file->Read(4095, 10000), "abbb");
+  EXPECT_EQ(*file->Read(5000, 1), "");
+  ASSERT_TRUE(file->Write(4097, "x").ok());
+  EXPECT_EQ(*file->Read(4095, 10), "abxb");
+}
+
 TEST_F(LinuxFileSystemTest, IdentitySurvivesRenameButNotCopy) {
   const auto files = *OpenLinuxFileSystem(directory);
   const FileIdentity identity = *(*files->Open("a", kCreateOrTruncate))->GetIdentity();
