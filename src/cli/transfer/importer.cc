@@ -7,6 +7,7 @@
 #include "cli/errors.h"
 #include "cli/transfer/bounded_queue.h"
 #include "cli/transfer/directory_creator.h"
+#include "cli/transfer/directory_spreader.h"
 #include "cli/transfer/import_tracker.h"
 #include "cli/transfer/progress_bar.h"
 #include "ridgeway/client.h"
@@ -114,11 +115,13 @@ void RunParserStage(const ImportSource& source, BoundedQueue<Chunk>& chunks,
   chunks.Close();
 }
 
-void RunDirectoryStage(DirectoryCreator& creator, BoundedQueue<Chunk>& chunks,
-                       BoundedQueue<Batch>& batches, ProgressBar& progress) {
+void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
+                       BoundedQueue<Chunk>& chunks, BoundedQueue<Batch>& batches,
+                       ProgressBar& progress) {
   while (std::optional<Chunk> next_chunk = chunks.Pop()) {
     const auto chunk = std::make_shared<const Chunk>(std::move(*next_chunk));
     creator.CreateDirectories(chunk->records);
+    spreader.SpreadDirectory(chunk->records);
     std::vector<const EntryRecord*> files;
     for (const EntryRecord& record : chunk->records) {
       if (record.type == EntryType::kDirectory) {
@@ -149,6 +152,8 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSour
                                     const ImportOptions& options) {
   ImportTracker tracker(options.keep_going);
   RIDGEWAY_ASSIGN_OR_RETURN(creator, DirectoryCreator::Open(config, source, tracker));
+  RIDGEWAY_ASSIGN_OR_RETURN(admin_client, Client::Open(config));
+  DirectorySpreader spreader(*admin_client);
   std::vector<std::unique_ptr<Client>> clients;
   while (clients.size() < options.thread_count) {
     RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
@@ -157,10 +162,10 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSour
 
   ProgressBar progress("import", source.size_bytes());
   BoundedQueue<Chunk> chunks(2);
-  BoundedQueue<Batch> batches(2 * kMaxChunkRecordCount / kMaxBatchRecordCount);
+  BoundedQueue<Batch> batches(4 * kMaxChunkRecordCount / kMaxBatchRecordCount);
   {
     std::vector<std::jthread> threads;
-    threads.emplace_back([&] { RunDirectoryStage(*creator, chunks, batches, progress); });
+    threads.emplace_back([&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); });
     for (const auto& client : clients) {
       threads.emplace_back([&] { RunFileStage(*client, batches, tracker, progress); });
     }
