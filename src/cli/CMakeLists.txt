@@ -3,9 +3,10 @@ find_package(nlohmann_json REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 ridgeway_add_library(cli ridgeway_client ridgeway_shard CLI11::CLI11 nlohmann_json::nlohmann_json
-  simdjson::simdjson tomlplusplus::tomlplusplus ${CSV_LIBRARY})
+  simdjson::simdjson tomlplusplus::tomlplusplus ${CSV_LIBRARY} PkgConfig::zstd)
 
 # The target name `ridgeway` is left to the client library.
 add_executable(ridgeway_command main.cc)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/path.h"
+
 namespace ridgeway {
 namespace {
 
@@ -16,6 +18,17 @@ uint64_t EstimatePageCount(const ScanRange& range) {
 }
 
 }  // namespace
+
+ScanRange GetContinuationRange(const ScanRange& range, const PageItem& continuation) {
+  const ScanCursor& cursor = continuation.cursor;
+  return {
+      .path = JoinPath(range.path, continuation.text),
+      .directory_id = cursor.directory_id,
+      .hash = cursor.hash,
+      .name = std::string(cursor.name),
+      .last_hash = cursor.last_hash,
+      .page_hash_count = continuation.text.empty() ? uint64_t{cursor.hash - range.hash} + 1 : 0};
+}
 
 ScanRange ScanFrontier::PopRange(size_t parallelism) {
   while (ranges_.size() < parallelism) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/frame.h"
+#include "protocol/page.h"
 
 namespace ridgeway {
 
@@ -18,6 +19,9 @@ struct ScanRange {
   // How many hashes the previous page of this directory covered. 0 before its first page.
   uint64_t page_hash_count = 0;
 };
+
+// The range of `continuation`, an item of the page that was requested for `range`.
+ScanRange GetContinuationRange(const ScanRange& range, const PageItem& continuation);
 
 // The ranges that remain of a scan. It is a stack, so it grows with the depth of the tree and not
 // with its size.

@@ -139,7 +139,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
           break;
         case PageItem::Kind::kContinuation:
           if (item.cursor.hash > item.cursor.last_hash) return false;
-          PushContinuation(range, item);
+          frontier_.PushRange(GetContinuationRange(range, item));
           break;
         case PageItem::Kind::kTotals:
           usage_.file_count += item.totals.file_count;
@@ -150,17 +150,6 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     }
     if (!page.empty()) pages_.push_back(std::move(page));
     return true;
-  }
-
-  void PushContinuation(const ScanRange& range, const PageItem& item) {
-    const ScanCursor& cursor = item.cursor;
-    frontier_.PushRange(
-        {.path = JoinPath(range.path, item.text),
-         .directory_id = cursor.directory_id,
-         .hash = cursor.hash,
-         .name = std::string(cursor.name),
-         .last_hash = cursor.last_hash,
-         .page_hash_count = item.text.empty() ? uint64_t{cursor.hash - range.hash} + 1 : 0});
   }
 
   ClientCore& core_;

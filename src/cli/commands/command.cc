@@ -137,8 +137,8 @@ int RunCommandLine(int argument_count, const char* const* arguments, const std::
           [&options](const std::string& text) { return ParseTimeout(text, options.timeout); },
           "How long to wait for each operation");
   for (const auto add_commands :
-       {AddEntryCommands, AddScanCommands, AddImportCommand, AddStatusCommand, AddAdminCommands,
-        AddCredentialCommands, AddDeploymentCommands}) {
+       {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddStatusCommand,
+        AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}) {
     add_commands(root);
   }
   try {

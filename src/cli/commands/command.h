@@ -92,6 +92,7 @@ class Command {
 void AddEntryCommands(Command& root);       // lookup, create, update, mv, rm, mkdir, rmdir
 void AddScanCommands(Command& root);        // ls, find, du, export
 void AddImportCommand(Command& root);       // import
+void AddBackupCommands(Command& root);      // backup, restore
 void AddStatusCommand(Command& root);       // status
 void AddAdminCommands(Command& root);       // route, admin
 void AddCheckCommand(Command& admin);       // admin check

@@ -1,10 +1,8 @@
-#include <algorithm>
-#include <thread>
-
 #include "base/check.h"
 #include "cli/commands/command.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
+#include "cli/transfer/import_source.h"
 #include "cli/transfer/importer.h"
 
 namespace ridgeway {
@@ -12,16 +10,14 @@ namespace {
 
 struct ImportArguments {
   std::string file_path;
-  ImportOptions options{.thread_count =
-                            std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U)};
+  ImportOptions options;
   bool dry_run = false;
 };
 
-Status PrintRecords(const ImportSource& source) {
-  RecordReader reader = source.CreateReader();
+Status PrintRecords(RecordSource& source) {
   std::string line;
   while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(record, reader.ReadRecord());
+    RIDGEWAY_ASSIGN_OR_RETURN(record, source.ReadRecord());
     if (!record) return Status();
     line.clear();
     AppendRecordJson(*record, line);
@@ -32,9 +28,9 @@ Status PrintRecords(const ImportSource& source) {
 
 Status RunImport(Session& session, const ImportArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path));
-  if (arguments.dry_run) return PrintRecords(source);
+  if (arguments.dry_run) return PrintRecords(*source);
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, source, arguments.options));
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, arguments.options));
   const uint64_t entry_count =
       summary.created_file_count + summary.existing_file_count + summary.directory_count;
   PrintMessage(fmt::format(

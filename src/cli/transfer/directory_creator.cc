@@ -14,7 +14,7 @@ constexpr size_t kMaxKnownDirectoryCount = 4'000'000;
 }  // namespace
 
 Result<std::unique_ptr<DirectoryCreator>> DirectoryCreator::Open(const ClientConfig& config,
-                                                                 const ImportSource& source,
+                                                                 const RecordSource& source,
                                                                  ImportTracker& tracker) {
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
   RIDGEWAY_ASSIGN_OR_RETURN(client, AsyncClient::Open(*context, config));

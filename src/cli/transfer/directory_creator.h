@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/transfer/import_source.h"
 #include "cli/transfer/import_tracker.h"
+#include "cli/transfer/record_source.h"
 #include "ridgeway/async_client.h"
 
 namespace ridgeway {
@@ -19,7 +19,7 @@ class DirectoryCreator {
  public:
   // `source` and `tracker` must outlive the result.
   static Result<std::unique_ptr<DirectoryCreator>> Open(const ClientConfig& config,
-                                                        const ImportSource& source,
+                                                        const RecordSource& source,
                                                         ImportTracker& tracker);
 
   // Creates the directories of `records` and all missing ancestors, each depth concurrently.
@@ -33,7 +33,7 @@ class DirectoryCreator {
   };
   using DirectoriesByDepth = std::map<size_t, std::vector<Directory>>;
 
-  DirectoryCreator(const ImportSource& source, ImportTracker& tracker)
+  DirectoryCreator(const RecordSource& source, ImportTracker& tracker)
       : source_(source), tracker_(tracker) {}
 
   DirectoriesByDepth PlanDirectories(const std::vector<EntryRecord>& records);
@@ -41,7 +41,7 @@ class DirectoryCreator {
   void CreateConcurrently(const std::vector<Directory>& directories);
   void RecordResult(const Directory& directory, const Status& status);
 
-  const ImportSource& source_;
+  const RecordSource& source_;
   ImportTracker& tracker_;
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<AsyncClient> client_;

@@ -31,7 +31,7 @@ class UnknownFieldReporter {
 
 }  // namespace
 
-Result<ImportSource> ImportSource::Open(const std::string& path) {
+Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path) {
   File file = path == "-" ? File(stdin, [](std::FILE*) { return 0; })
                           : File(std::fopen(path.c_str(), "re"), std::fclose);
   struct stat attributes {};
@@ -39,23 +39,23 @@ Result<ImportSource> ImportSource::Open(const std::string& path) {
     return MakeFileError("open", path, errno);
   }
   if (S_ISDIR(attributes.st_mode)) return MakeFileError("read", path, EISDIR);
-  return ImportSource(std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0);
+  return std::unique_ptr<ImportSource>(
+      new ImportSource(std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0));
 }
 
-RecordReader ImportSource::CreateReader() const {
-  return RecordReader(fileno(file_.get()),
-                      [reporter = std::make_shared<UnknownFieldReporter>()](std::string_view name) {
-                        reporter->ReportOnce(name);
-                      });
-}
+ImportSource::ImportSource(File file, uint64_t size_bytes)
+    : file_(std::move(file)),
+      size_bytes_(size_bytes),
+      reader_(fileno(file_.get()), [reporter = std::make_shared<UnknownFieldReporter>()](
+                                       std::string_view name) { reporter->ReportOnce(name); }) {}
 
 DirectoryTimes ImportSource::ScanDirectoryTimes() const {
   DirectoryTimes times;
   if (size_bytes_ == 0) return times;
   // Opens the same file with an offset of its own.
-  const Result<ImportSource> copy = Open(fmt::format("/proc/self/fd/{}", fileno(file_.get())));
+  const auto copy = Open(fmt::format("/proc/self/fd/{}", fileno(file_.get())));
   if (!copy.ok()) return times;
-  RecordReader reader(fileno(copy->file_.get()), [](std::string_view /*name*/) {});
+  RecordReader reader(fileno((*copy)->file_.get()), [](std::string_view /*name*/) {});
   while (true) {
     Result<std::optional<EntryRecord>> result = reader.ReadRecord();
     if (!result.ok()) continue;  // The main pass reports it.

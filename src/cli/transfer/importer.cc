@@ -89,21 +89,19 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
   if (!existing_records.empty()) VerifyExistingFiles(client, existing_records, tracker);
 }
 
-void RunParserStage(const ImportSource& source, BoundedQueue<Chunk>& chunks,
-                    ImportTracker& tracker) {
-  RecordReader reader = source.CreateReader();
+void RunParserStage(RecordSource& source, BoundedQueue<Chunk>& chunks, ImportTracker& tracker) {
   Chunk chunk;
   uint64_t start_offset = 0;
   while (!tracker.should_stop()) {
-    Result<std::optional<EntryRecord>> result = reader.ReadRecord();
+    Result<std::optional<EntryRecord>> result = source.ReadRecord();
     if (!result.ok()) {
-      tracker.AddFailure(reader.record_line_number(), result.status());
+      tracker.AddFailure(source.record_line_number(), result.status());
       continue;
     }
     std::optional<EntryRecord>& record = *result;
     if (!record) break;
     chunk.records.push_back(std::move(*record));
-    chunk.end_offset = reader.consumed_bytes();
+    chunk.end_offset = source.consumed_bytes();
     if (chunk.records.size() == kMaxChunkRecordCount ||
         chunk.end_offset - start_offset > kMaxChunkBytes) {
       start_offset = chunk.end_offset;
@@ -148,7 +146,7 @@ void RunFileStage(Client& client, BoundedQueue<Batch>& batches, ImportTracker& t
 
 }  // namespace
 
-Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSource& source,
+Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& source,
                                     const ImportOptions& options) {
   ImportTracker tracker(options.keep_going);
   RIDGEWAY_ASSIGN_OR_RETURN(creator, DirectoryCreator::Open(config, source, tracker));

@@ -1,16 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <thread>
 
-#include "cli/transfer/import_source.h"
+#include "cli/transfer/record_source.h"
 #include "ridgeway/client_config.h"
 #include "ridgeway/status.h"
 
 namespace ridgeway {
 
 struct ImportOptions {
-  size_t thread_count = 1;  // Each has a client of its own that creates files.
+  // Each has a client of its own that creates files.
+  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U);
   bool keep_going = false;  // Report each failed line and continue.
 };
 
@@ -25,7 +28,7 @@ struct ImportSummary {
 // Creates the entries of `source` and their parents. A file that exists with the record's
 // attributes is a success, so an interrupted import resumes when it is run again. After a bad line,
 // all lines before it have been imported, and possibly some after it.
-Result<ImportSummary> ImportEntries(const ClientConfig& config, const ImportSource& source,
+Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& source,
                                     const ImportOptions& options);
 
 }  // namespace ridgeway

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+// A backup file is kBackupMagic, a 32-bit format version, and one zstd frame with a checksum. The
+// frame's content is a sequence of blocks: each a 32-bit length and that many bytes of whole
+// records. A block of length 0 ends the sequence. See docs/formats.md.
+//
+// The records do not use the wire encoding of entries, because backups outlive protocol versions.
+namespace ridgeway {
+
+inline constexpr std::string_view kBackupMagic = "RWBACKUP";
+inline constexpr uint32_t kBackupFormatVersion = 1;
+inline constexpr size_t kMaxBackupBlockBytes = 4 << 20;
+
+enum class BackupRecordKind : uint8_t {
+  kParent = 0,     // The absolute path of the directory that holds the entries that follow.
+  kDirectory = 1,  // The name and mtime_ns. Precedes the records of the directory's children.
+  kFile = 2,       // The name, mtime_ns, size and locations.
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,145 @@
+#include "cli/backup/backup_reader.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "cli/backup/backup_format.h"
+#include "cli/errors.h"
+#include "storage/atomic_file.h"
+
+namespace ridgeway {
+
+BackupReader::BackupReader(std::string path)
+    : path_(std::move(path)), decompressor_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
+  RIDGEWAY_CHECK(decompressor_ != nullptr);
+}
+
+Result<std::unique_ptr<BackupReader>> BackupReader::Open(std::string path) {
+  std::unique_ptr<BackupReader> reader(new BackupReader(std::move(path)));
+  RIDGEWAY_RETURN_IF_ERROR(reader->ReadHeader());
+  return reader;
+}
+
+Status BackupReader::ReadHeader() {
+  // Without O_NONBLOCK, opening a named pipe would wait for a writer.
+  file_ = Descriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat attributes {};
+  if (!file_.IsOpen() || fstat(file_.get(), &attributes) != 0) {
+    return MakeFileError("open", path_, errno);
+  }
+  if (!S_ISREG(attributes.st_mode)) {
+    return MakeArgumentError("{} is not a regular file", QuoteText(path_));
+  }
+  size_bytes_ = attributes.st_size;
+  RIDGEWAY_RETURN_IF_ERROR(FillInput());
+  ByteReader header(compressed_);
+  if (header.ReadRaw(kBackupMagic.size()) != kBackupMagic) {
+    return MakeArgumentError("{} is not a backup; 'ridgeway import' reads JSON Lines and CSV",
+                             QuoteText(path_));
+  }
+  const auto version = header.ReadFixed<uint32_t>();
+  if (!header.ok()) return MakeDamageError("it is truncated");
+  input_.pos = input_.size - header.remaining().size();
+  return CheckFormatVersion(path_, version, kBackupFormatVersion);
+}
+
+Result<std::optional<EntryRecord>> BackupReader::ReadRecord() {
+  Result<std::optional<EntryRecord>> record = DecodeNextEntry();
+  if (!record.ok()) is_at_end_ = true;
+  return record;
+}
+
+Result<std::optional<EntryRecord>> BackupReader::DecodeNextEntry() {
+  while (!is_at_end_) {
+    if (records_.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(ReadBlock());
+      continue;
+    }
+    const auto kind = records_.ReadFixed<BackupRecordKind>();
+    if (kind == BackupRecordKind::kFile) return DecodeEntryRecord(EntryType::kFile);
+    if (kind == BackupRecordKind::kDirectory) return DecodeEntryRecord(EntryType::kDirectory);
+    parent_path_ = records_.ReadBytes();
+    if (kind != BackupRecordKind::kParent || !IsCanonicalPath(parent_path_)) {
+      return MakeDamageError("a record is malformed");
+    }
+  }
+  return std::optional<EntryRecord>();
+}
+
+Result<std::optional<EntryRecord>> BackupReader::DecodeEntryRecord(EntryType type) {
+  EntryRecord record{.line_number = ++entry_count_, .type = type};
+  const std::string_view name = records_.ReadBytes();
+  record.mtime_ns = records_.ReadFixed<int64_t>();
+  if (type == EntryType::kFile) {
+    record.size = records_.ReadVarint();
+    record.locations.resize(records_.ReadBoundedVarint(kMaxLocationCount));
+    for (Location& location : record.locations) {
+      location.server = records_.ReadBoundedVarint(UINT32_MAX);
+      location.object = records_.ReadVarint();
+    }
+  }
+  if (!records_.ok() || parent_path_.empty()) return MakeDamageError("a record is malformed");
+  record.path = JoinPath(parent_path_, name);
+  const std::string_view suffix = std::string_view(record.path).substr(record.path.rfind('/'));
+  if (name.empty() || suffix.substr(1) != name || !IsCanonicalPath(suffix)) {
+    return MakeDamageError("a name is invalid");
+  }
+  return std::optional(std::move(record));
+}
+
+Status BackupReader::ReadBlock() {
+  uint32_t length = 0;
+  RIDGEWAY_ASSIGN_OR_RETURN(length_bytes, Decompress(&length, sizeof(length)));
+  if (length_bytes != sizeof(length)) return MakeDamageError("its last block is missing");
+  if (length == 0) return CheckEnd();
+  if (length > kMaxBackupBlockBytes) return MakeDamageError("a block is too large");
+  block_.resize(length);
+  RIDGEWAY_ASSIGN_OR_RETURN(block_bytes, Decompress(block_.data(), length));
+  if (block_bytes != length) return MakeDamageError("a block is incomplete");
+  records_ = ByteReader(block_);
+  return Status();
+}
+
+// Reading to the end of the frame verifies its checksum.
+Status BackupReader::CheckEnd() {
+  is_at_end_ = true;
+  char byte = 0;
+  RIDGEWAY_ASSIGN_OR_RETURN(extra_bytes, Decompress(&byte, 1));
+  if (extra_bytes == 0 && input_.pos == input_.size && offset_ == size_bytes_) return Status();
+  return MakeDamageError("data follows its last block");
+}
+
+// Returns less than `byte_count` only at the end of the frame.
+Result<size_t> BackupReader::Decompress(void* buffer, size_t byte_count) {
+  ZSTD_outBuffer output{buffer, byte_count, 0};
+  while (output.pos < output.size && !is_frame_complete_) {
+    if (input_.pos == input_.size) RIDGEWAY_RETURN_IF_ERROR(FillInput());
+    const size_t result = ZSTD_decompressStream(decompressor_.get(), &output, &input_);
+    if (ZSTD_isError(result)) return MakeDamageError(ZSTD_getErrorName(result));
+    is_frame_complete_ = result == 0;
+    if (input_.size == 0 && output.pos < output.size && !is_frame_complete_) {
+      return MakeDamageError("it is truncated");
+    }
+  }
+  return output.pos;
+}
+
+Status BackupReader::FillInput() {
+  RIDGEWAY_ASSIGN_OR_RETURN(bytes, ReadFully(file_.get(), offset_, ZSTD_DStreamInSize(), path_));
+  compressed_ = std::move(bytes);
+  input_ = {compressed_.data(), compressed_.size(), 0};
+  offset_ += compressed_.size();
+  return Status();
+}
+
+Status BackupReader::MakeDamageError(std::string_view cause) const {
+  return Status(ErrorCode::kCorruption,
+                fmt::format("backup {} is damaged: {}", QuoteText(path_), cause));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <zstd.h>
+
+#include <memory>
+#include <string>
+
+#include "base/coding.h"
+#include "cli/transfer/record_source.h"
+#include "runtime/linux/descriptor.h"
+
+namespace ridgeway {
+
+// Streams the entries of a backup file (backup_format.h). A record's line number is its position
+// among the entries. A damaged file fails with corruption, possibly only at its end: read it once
+// before acting on its records. After an error, the reader is at the end.
+class BackupReader final : public RecordSource {
+ public:
+  // `path` must be a regular file. Fails with version_mismatch if it has another format version.
+  static Result<std::unique_ptr<BackupReader>> Open(std::string path);
+
+  Result<std::optional<EntryRecord>> ReadRecord() override;
+  uint64_t record_line_number() const override { return entry_count_; }
+  uint64_t consumed_bytes() const override { return offset_; }
+  uint64_t size_bytes() const override { return size_bytes_; }
+
+  // Empty, because each directory precedes its children.
+  DirectoryTimes ScanDirectoryTimes() const override { return {}; }
+
+ private:
+  explicit BackupReader(std::string path);
+
+  Status ReadHeader();
+  Status ReadBlock();
+  Status CheckEnd();
+  Result<std::optional<EntryRecord>> DecodeNextEntry();
+  Result<std::optional<EntryRecord>> DecodeEntryRecord(EntryType type);
+  Result<size_t> Decompress(void* buffer, size_t byte_count);
+  Status FillInput();
+  Status MakeDamageError(std::string_view cause) const;
+
+  const std::string path_;
+  Descriptor file_;
+  uint64_t size_bytes_ = 0;
+  uint64_t offset_ = 0;
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor_;
+  std::string compressed_;
+  ZSTD_inBuffer input_{};
+  bool is_frame_complete_ = false;
+  std::string block_;
+  ByteReader records_{{}};
+  std::string parent_path_;
+  uint64_t entry_count_ = 0;
+  bool is_at_end_ = false;
+};
+
+}  // namespace ridgeway

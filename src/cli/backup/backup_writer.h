@@ -1,0 +1,51 @@
+#pragma once
+
+#include <zstd.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "ridgeway/entry.h"
+#include "ridgeway/status.h"
+#include "runtime/linux/descriptor.h"
+
+namespace ridgeway {
+
+// Writes a backup file (backup_format.h) that only its owner can read. `path` keeps its old
+// contents until Publish succeeds. After any failure, only the destructor is valid.
+class BackupWriter {
+ public:
+  static Result<std::unique_ptr<BackupWriter>> Create(std::string path);
+
+  // Removes the temporary file unless it was published.
+  ~BackupWriter();
+
+  // A directory must be added before its children.
+  Status AddEntry(std::string_view parent_path, std::string_view name, const Entry& entry);
+
+  // Ends the file, syncs it, and durably renames it to its final path.
+  Status Publish();
+
+  uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  explicit BackupWriter(std::string path);
+
+  Status Open();
+  Status WriteBlock();
+  Status Compress(std::string_view bytes, ZSTD_EndDirective directive);
+  Status WriteBytes(std::string_view bytes);
+
+  const std::string path_;
+  std::string temporary_path_;  // Empty unless the file exists.
+  Descriptor file_;
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_;
+  std::string parent_path_;
+  std::string block_;
+  std::string compressed_;
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+
+#include "cli/cut/cluster_cut.h"
+#include "ridgeway/entry.h"
+
+namespace ridgeway {
+
+// Receives the child `name` of the directory with the absolute path `directory`. An error ends the
+// walk.
+using CutVisitor = absl::FunctionRef<Status(std::string_view directory, std::string_view name,
+                                            const Entry& entry)>;
+
+// Visits every entry of `cut` once, and each directory before its children. Reads the shards in
+// parallel, from followers where it can, and continues on another replica if one fails. Fails with
+// corruption if the partitions do not form one tree.
+Status WalkCut(ClusterCut& cut, CutVisitor visit);
+
+}  // namespace ridgeway
