@@ -7,3 +7,5 @@ target_link_libraries(ridgeway_simulated_faults PUBLIC
 
 add_executable(ridgeway-simulate main.cc)
 target_link_libraries(ridgeway-simulate PRIVATE ridgeway_simulated_faults CLI11::CLI11)
+
+ridgeway_add_test(seed ridgeway_simulated_faults)

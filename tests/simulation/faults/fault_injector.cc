@@ -7,11 +7,11 @@
 namespace ridgeway::simulation {
 
 FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
-                             const Address& client_address)
+                             std::vector<Address> clients)
     : simulator_(simulator),
       cluster_(cluster),
       random_(simulator.GetRandom()),
-      client_address_(client_address),
+      clients_(std::move(clients)),
       mean_interval_(random_.DrawDuration(100ms, 900ms)) {
   for (uint8_t kind = 0; kind < static_cast<uint8_t>(Kind::kCount); ++kind) {
     if (random_.DrawBool(0.35)) kinds_.push_back(static_cast<Kind>(kind));
@@ -100,11 +100,7 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       machine.Pause();
       return Undo([&machine] { machine.Resume(); });
     case Kind::kIsolation:
-      // Clients still reach the node, so a deposed leader gets the chance to answer them.
-      for (const Address& other : cluster_.GetAddresses()) {
-        if (other != machine.GetAddress())
-          network.Partition({&machine.GetAddress(), 1}, {&other, 1});
-      }
+      Isolate(machine.GetAddress());
       return Undo([&network] { network.Heal(); });
     case Kind::kOneWayPartition:
       for (const Address& other : cluster_.GetAddresses()) {
@@ -114,7 +110,7 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       }
       return Undo([&network] { network.Heal(); });
     case Kind::kClientPartition:
-      network.BlockOneWay(machine.GetAddress(), client_address_);
+      network.BlockOneWay(machine.GetAddress(), clients_[random_.DrawBelow(clients_.size())]);
       return Undo([&network] { network.Heal(); });
     case Kind::kDiskStall:
       disk.is_stalled = true;
@@ -132,6 +128,14 @@ void FaultInjector::Inject(Kind kind, size_t index) {
     default:
       return TransferLeadership(index);
   }
+}
+
+// One client reaches only the isolated node, so a deposed leader gets the chance to answer it.
+void FaultInjector::Isolate(const Address& node) {
+  std::vector<Address> others = cluster_.GetAddresses();
+  std::erase(others, node);
+  const Address minority[] = {node, clients_[random_.DrawBelow(clients_.size())]};
+  simulator_.GetNetwork().Partition(minority, others);
 }
 
 // The first call copies the disk. The second restores the copy, or damages the disk in another way.

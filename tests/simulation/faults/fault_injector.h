@@ -18,7 +18,7 @@ namespace ridgeway::simulation {
 // majority of each group keeps its data.
 class FaultInjector {
  public:
-  FaultInjector(Simulator& simulator, SimulatedCluster& cluster, const Address& client_address);
+  FaultInjector(Simulator& simulator, SimulatedCluster& cluster, std::vector<Address> clients);
 
   // Call after each simulator event. May crash a leader whose transaction state has just changed.
   void OnEvent();
@@ -51,6 +51,7 @@ class FaultInjector {
   void DrawNetworkConditions();
   void ScheduleFault();
   void Inject(Kind kind, size_t index);
+  void Isolate(const Address& node);
   void DamageDisk(size_t index);
   void TransferLeadership(size_t index);
   void Undo(Task undo);
@@ -59,7 +60,7 @@ class FaultInjector {
   Simulator& simulator_;
   SimulatedCluster& cluster_;
   Random& random_;
-  const Address client_address_;
+  const std::vector<Address> clients_;
   std::vector<Kind> kinds_;
   Duration mean_interval_;
   double step_fault_probability_ = 0;

@@ -17,7 +17,7 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr size_t kClientCount = 4;
-constexpr size_t kOperationsPerClient = 3;  // In flight.
+constexpr size_t kMaxRunningCount = 100;
 constexpr size_t kMaxOperationCount = 1200;
 constexpr Duration kFaultPhase = 3s;
 constexpr Duration kProgressTimeout = 120s;
@@ -45,7 +45,7 @@ class SeedRun {
         random_(simulator_.GetRandom()),
         cluster_(simulator_, DrawClusterOptions(random_)),
         checker_(simulator_, cluster_),
-        client_process_(simulator_.AddMachine().Start()),
+
         workload_({.seed = seed,
                    .tree_count = 3,
                    .large_tree_count = random_.DrawBool(0.2) ? 1U : 0U,
@@ -65,9 +65,11 @@ class SeedRun {
     std::vector<AsyncClient*> clients;
     for (size_t index = 0; index < kClientCount; ++index) {
       const Duration timeout = index % 2 == 0 ? 10s : random_.DrawDuration(300ms, 2s);
-      clients.push_back(&client_process_.Adopt(
-          CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
-                            cluster_.GetAddresses(), {.timeout = timeout})));
+      Process& process = *client_processes_.emplace_back(&simulator_.AddMachine().Start());
+      client_addresses_.push_back(process.GetAddress());
+      clients.push_back(
+          &process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
+                                           cluster_.GetAddresses(), {.timeout = timeout})));
     }
     return clients;
   }
@@ -95,7 +97,7 @@ class SeedRun {
 
   Status Await(std::string_view name, void (verify::Workload::*start)(StatusCallback)) {
     auto result = std::make_shared<std::optional<Status>>();
-    client_process_.GetLoop().StartTimer({}, [=, this] {
+    client_processes_[0]->GetLoop().StartTimer({}, [=, this] {
       (workload_.*start)([result](const Status& status) { *result = status; });
     });
     simulator_.RunUntil([&] { return result->has_value(); }, kProgressTimeout);
@@ -105,29 +107,30 @@ class SeedRun {
 
   void RunFaultPhase() {
     const RandomRepartitioner repartitioner(simulator_, cluster_, random_.DrawDuration(3ms, 40ms));
-    FaultInjector& injector = injector_.emplace(simulator_, cluster_, client_process_.GetAddress());
+    FaultInjector& injector = injector_.emplace(simulator_, cluster_, client_addresses_);
     operations_end_ = simulator_.Now() + kFaultPhase;
-    max_think_time_ = random_.DrawBool(0.3) ? 4ms : 40ms;
-    for (size_t index = 0; index < kClientCount * kOperationsPerClient; ++index) {
-      ScheduleOperation(index % kClientCount);
-    }
+    max_interval_ = random_.DrawBool(0.3) ? 2ms : 20ms;
+    for (size_t index = 0; index < kClientCount; ++index) ScheduleOperation(index);
     simulator_.RunUntil(
         [&] {
           injector.OnEvent();
-          return running_count_ == 0;
+          return operation_count_ == kMaxOperationCount && running_count_ == 0;
         },
         kFaultPhase);
     injector.Heal();
   }
 
+  // Open loop: a client whose writes hang at a deposed leader must go on reading from it.
   void ScheduleOperation(size_t client_index) {
-    if (simulator_.Now() >= operations_end_ || ++operation_count_ > kMaxOperationCount) return;
-    ++running_count_;
-    client_process_.GetLoop().StartTimer(random_.DrawDuration({}, max_think_time_), [=, this] {
-      workload_.StartOperation(client_index, [=, this] {
-        --running_count_;
-        ScheduleOperation(client_index);
-      });
+    EventLoop& loop = client_processes_[client_index]->GetLoop();
+    loop.StartTimer(random_.DrawDuration({}, max_interval_), [=, this] {
+      if (simulator_.Now() >= operations_end_ || operation_count_ == kMaxOperationCount) return;
+      if (running_count_ < kMaxRunningCount) {
+        ++operation_count_;
+        ++running_count_;
+        workload_.StartOperation(client_index, [this] { --running_count_; });
+      }
+      ScheduleOperation(client_index);
     });
   }
 
@@ -146,11 +149,12 @@ class SeedRun {
   Random& random_;
   SimulatedCluster cluster_;
   InvariantChecker checker_;
-  Process& client_process_;
+  std::vector<Process*> client_processes_;
+  std::vector<Address> client_addresses_;
   verify::Workload workload_;
   std::optional<FaultInjector> injector_;
   TimePoint operations_end_;
-  Duration max_think_time_{};
+  Duration max_interval_{};
   size_t operation_count_ = 0;
   size_t running_count_ = 0;
 };
