@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 
 add_subdirectory(verify)
 
-ridgeway_add_library(bench ridgeway_cli ridgeway_verify Boost::headers nlohmann_json::nlohmann_json)
+ridgeway_add_library(bench ridgeway_cli ridgeway_verify_cluster Boost::headers nlohmann_json::nlohmann_json)
 target_include_directories(ridgeway_bench PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(ridgeway-bench main.cc)

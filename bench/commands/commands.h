@@ -8,8 +8,9 @@
 
 namespace ridgeway::bench {
 
-void AddRunCommands(Command& root);   // run, load, replay, merge
-void AddFloorCommand(Command& root);  // floor
+void AddRunCommands(Command& root);    // run, load, replay, merge
+void AddFloorCommand(Command& root);   // floor
+void AddVerifyCommand(Command& root);  // verify
 
 // The longest --duration, and the longest replay.
 inline constexpr double kMaxDurationS = 86'400;

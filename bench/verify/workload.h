@@ -49,6 +49,7 @@ class Workload {
   void ReadEverything(StatusCallback done);
 
   // The directories that probably exist now, to split, migrate and merge. Never empty.
+  // The flat directories come first.
   std::vector<std::string> GetDirectoryPaths() const;
 
   // Returns true if `path` is a flat directory or below one. Operations there rarely conflict.

@@ -20,7 +20,7 @@ NodeDirectory::NodeDirectory(const fs::path& parent_path, uint32_t number)
 bool NodeDirectory::IsConfigured() const { return fs::exists(GetConfigPath()); }
 
 bool NodeDirectory::HasData() const {
-  return fs::exists(path_ / "data") && !fs::is_empty(path_ / "data");
+  return fs::exists(GetDataPath()) && !fs::is_empty(GetDataPath());
 }
 
 Status NodeDirectory::Configure(const NodeSettings& settings) const {

@@ -27,6 +27,7 @@ class NodeDirectory {
   uint32_t number() const { return number_; }
   std::filesystem::path GetConfigPath() const { return path_ / "node.toml"; }
   std::filesystem::path GetLogPath() const { return path_ / "ridgewayd.log"; }
+  std::filesystem::path GetDataPath() const { return path_ / "data"; }
 
   bool IsConfigured() const;
   bool HasData() const;

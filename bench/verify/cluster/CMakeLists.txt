@@ -1,0 +1,1 @@
+ridgeway_add_library(verify_cluster ridgeway_verify ridgeway_cli nlohmann_json::nlohmann_json)

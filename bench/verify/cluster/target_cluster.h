@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "bench/verify/cluster/private_network.h"
+#include "cli/deployment/local_cluster.h"
+#include "cli/deployment/node_directory.h"
+#include "protocol/control.pb.h"
+#include "ridgeway/client.h"
+
+namespace ridgeway::verify {
+
+// The processes, disks and network of the local cluster in one directory. It signals only processes
+// that run ridgewayd with a configuration from that directory. For one thread at a time.
+class TargetCluster {
+ public:
+  // Creates the cluster if there is none, and starts the nodes that are down. With
+  // `uses_private_network` no node may be running; see also PrivateNetwork::Enter.
+  static Result<std::unique_ptr<TargetCluster>> Open(const LocalClusterOptions& options,
+                                                     bool uses_private_network);
+
+  // Stops the cluster if none of its nodes was running before Open.
+  ~TargetCluster();
+
+  const std::vector<NodeDirectory>& nodes() const { return nodes_; }
+  const ClientConfig& client_config() const { return client_config_; }
+  const PrivateNetwork* network() const { return network_ ? &*network_ : nullptr; }
+
+  // These fail if a node has exited by itself. KillNodes returns once all have exited.
+  static Status SignalNode(const NodeDirectory& node, int signal_number);
+  static Status KillNodes(const std::vector<NodeDirectory>& nodes);
+
+  Status StartNode(const NodeDirectory& node) const;
+
+  // Splits the directory `path` into a fragment for each node, so that each node's fault is felt.
+  Status SpreadDirectory(const std::string& path);
+
+  // Waits until every node is up, and every group has a leader and all its voters on those nodes.
+  Status WaitUntilHealthy();
+
+ private:
+  TargetCluster() = default;
+
+  Status RestartInPrivateNetwork();
+  Status CheckHealth();
+
+  std::vector<NodeDirectory> nodes_;
+  bool stops_nodes_ = false;
+  std::optional<PrivateNetwork> network_;
+  ClientConfig client_config_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace ridgeway::verify
