@@ -23,7 +23,7 @@ uint64_t RaiseFileLimit() {
 uint64_t ChooseProcessCount(uint64_t client_count, double request_rate, uint64_t core_count,
                             uint64_t file_limit) {
   // About half of a core, so that queueing in the generator adds little latency.
-  constexpr double kRequestRatePerProcess = 40'000;
+  constexpr double kRequestRatePerProcess = 25'000;
   constexpr uint64_t kReservedFileCount = 64;
   constexpr uint64_t kFilesPerClient = 2;  // The datagram socket, and at times a connection.
   const uint64_t clients_per_process =
