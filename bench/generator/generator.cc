@@ -13,8 +13,9 @@ namespace {
 
 constexpr Duration kMaxLoopWait = 50ms;
 
-// Replies are polled at least this often, even while arrivals are overdue.
-constexpr int kMaxArrivalsPerIteration = 64;
+// As many as the loop receives replies in one iteration. More would turn a saturated generator's
+// lateness into retransmissions, and fewer would let timers starve the arrivals.
+constexpr int kMaxArrivalsPerIteration = 256;
 
 constexpr uint64_t kConnectConcurrency = 128;
 

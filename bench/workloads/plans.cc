@@ -75,7 +75,11 @@ double EstimateRequestRate(const RunOptions& options) {
   if (options.workload == "list") return options.rate * 4;
   if (options.workload == "checkpoint") return options.rate + GetCheckpointBackgroundRate(options);
   if (options.variant == "overload") return options.rate * kBlipOverloadFactor;
-  return options.rate;
+  // After a cut, its whole backlog is sent at once, or each client makes a TLS handshake of 2 ms.
+  if (options.variant == "restart") {
+    return options.rate + static_cast<double>(options.client_count) * 100;
+  }
+  return options.workload == "blip" ? options.rate * 10 : options.rate;
 }
 
 }  // namespace ridgeway::bench
