@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "bench/run/files.h"
 #include "cli/errors.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -51,7 +52,7 @@ ChildProcesses::~ChildProcesses() {
 
 Status ChildProcesses::Start(const std::function<Result<std::string>()>& run) {
   const int descriptor = memfd_create("ridgeway-bench-output", MFD_CLOEXEC);
-  if (descriptor < 0) return MakeSystemError("memfd_create");
+  if (descriptor < 0) return MakeSystemError("create a memory file");
   Child& child = children_.emplace_back(Child{.output_descriptor = descriptor});
   const pid_t parent_pid = getpid();
   child.pid = fork();

@@ -1,17 +1,12 @@
 #include "bench/run/files.h"
 
 #include <cerrno>
-#include <cstring>
 #include <fstream>
 #include <sstream>
 
 #include "cli/errors.h"
 
 namespace ridgeway::bench {
-
-Status MakeSystemError(std::string_view call_name) {
-  return Status(ErrorCode::kIoError, fmt::format("{} failed: {}", call_name, std::strerror(errno)));
-}
 
 Result<std::string> ReadFile(const std::string& path) {
   const std::ifstream file(path, std::ios::binary);

@@ -7,9 +7,6 @@
 
 namespace ridgeway::bench {
 
-// Describes errno after the failure of the system call `call_name`.
-Status MakeSystemError(std::string_view call_name);
-
 Result<std::string> ReadFile(const std::string& path);
 
 // Writes in place, so `path` may be a pipe or a descriptor's link in /proc.

@@ -13,9 +13,9 @@
 #include "base/check.h"
 #include "bench/measure/cpu_time.h"
 #include "bench/model/random.h"
-#include "bench/run/files.h"
 #include "bench/run/placement.h"
 #include "cli/errors.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -42,29 +42,30 @@ class Sockets {
     socklen_t length = sizeof(address_);
     if (bind(descriptor, GetAddress(), length) != 0 ||
         getsockname(descriptor, GetAddress(), &length) != 0) {
-      return MakeSystemError("bind");
+      return MakeSystemError("bind a socket");
     }
     return descriptor;
   }
 
   Result<int> OpenClient() {
     RIDGEWAY_ASSIGN_OR_RETURN(descriptor, OpenSocket());
-    if (connect(descriptor, GetAddress(), sizeof(address_)) != 0) return MakeSystemError("connect");
+    if (connect(descriptor, GetAddress(), sizeof(address_)) != 0)
+      return MakeSystemError("connect a socket");
     return descriptor;
   }
 
-  Result<int> OpenPoller() { return Adopt(epoll_create1(0), "epoll_create1"); }
+  Result<int> OpenPoller() { return Adopt(epoll_create1(0), "create an epoll instance"); }
 
  private:
   Result<int> OpenSocket() {
-    RIDGEWAY_ASSIGN_OR_RETURN(descriptor, Adopt(socket(AF_INET, SOCK_DGRAM, 0), "socket"));
+    RIDGEWAY_ASSIGN_OR_RETURN(descriptor, Adopt(socket(AF_INET, SOCK_DGRAM, 0), "create a socket"));
     const timeval timeout{.tv_usec = kReceiveTimeoutMs * 1000};
     setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
     return descriptor;
   }
 
-  Result<int> Adopt(int descriptor, std::string_view call_name) {
-    if (descriptor < 0) return MakeSystemError(call_name);
+  Result<int> Adopt(int descriptor, std::string_view action) {
+    if (descriptor < 0) return MakeSystemError(action);
     return descriptors_.emplace_back(descriptor);
   }
 
@@ -143,7 +144,7 @@ Result<LoadClient> OpenLoadClient(Sockets& sockets, uint64_t socket_count) {
     RIDGEWAY_ASSIGN_OR_RETURN(descriptor, sockets.OpenClient());
     epoll_event event{EPOLLIN, {.fd = descriptor}};
     if (epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event) != 0) {
-      return MakeSystemError("epoll_ctl");
+      return MakeSystemError("watch a socket");
     }
     client.descriptors.push_back(descriptor);
   }

@@ -8,10 +8,10 @@
 #include "base/check.h"
 #include "bench/run/child_processes.h"
 #include "bench/run/cluster_monitor.h"
-#include "bench/run/files.h"
 #include "bench/run/progress.h"
 #include "bench/workloads/plans.h"
 #include "cli/errors.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -161,7 +161,7 @@ Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& op
   }
   void* memory =
       mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return MakeSystemError("mmap");
+  if (memory == MAP_FAILED) return MakeSystemError("map shared memory");
   Result<RunResult> result = Runner(config, options, plan, *new (memory) SharedState, process_count)
                                  .Run(placement, clients, create_workload);
   munmap(memory, sizeof(SharedState));
