@@ -1,1 +1,1 @@
-ridgeway_add_test(verify ridgeway_verify)
+ridgeway_add_test(verify ridgeway_verify_cluster)
