@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <boost/locale/utf.hpp>
+
 #include "ridgeway/entry.h"
 
 namespace ridgeway {
@@ -12,6 +14,15 @@ Status MakePathError(ErrorCode code, std::string_view path, std::string_view cau
   constexpr size_t kMaxQuotedBytes = 300;
   return Status(code, fmt::format("path {}{} {}", QuoteText(path.substr(0, kMaxQuotedBytes)),
                                   path.size() > kMaxQuotedBytes ? "..." : "", cause));
+}
+
+// Control characters, the no-break space, zero-width characters, line separators and the controls
+// of bidirectional text.
+bool IsInvisible(uint32_t code_point) {
+  return code_point < 0x20 || (code_point >= 0x7f && code_point <= 0xa0) ||
+         (code_point >= 0x200b && code_point <= 0x200f) ||
+         (code_point >= 0x2028 && code_point <= 0x202f) ||
+         (code_point >= 0x2060 && code_point <= 0x206f) || code_point == 0xfeff;
 }
 
 }  // namespace
@@ -62,6 +73,30 @@ std::string JoinPath(std::string_view prefix, std::string_view relative_path) {
   return path;
 }
 
-std::string QuoteText(std::string_view text) { return fmt::format("{:?}", text); }
+// The "{:?}" format of fmt 9.1 decodes invalid UTF-8 wrongly, and can fail an assertion on it.
+std::string QuoteText(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  constexpr std::string_view kEscapedCharacters = "\"\\\n\r\t";
+  constexpr std::string_view kEscapeLetters = "\"\\nrt";
+  std::string quoted_text = "\"";
+  while (!text.empty()) {
+    const char* next = text.data();
+    const utf::code_point code_point =
+        utf::utf_traits<char>::decode(next, text.data() + text.size());
+    const bool is_valid = utf::is_valid_codepoint(code_point);
+    const size_t byte_count = is_valid ? next - text.data() : 1;
+    if (const size_t index = kEscapedCharacters.find(text[0]); index != std::string_view::npos) {
+      quoted_text += {'\\', kEscapeLetters[index]};
+    } else if (is_valid && !IsInvisible(code_point)) {
+      quoted_text += text.substr(0, byte_count);
+    } else if (byte_count == 1) {
+      quoted_text += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+    } else {
+      quoted_text += fmt::format("\\u{:04x}", code_point);
+    }
+    text.remove_prefix(byte_count);
+  }
+  return quoted_text + '"';
+}
 
 }  // namespace ridgeway

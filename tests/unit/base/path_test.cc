@@ -29,6 +29,13 @@ TEST(PathTest, PrefixMatchesWholeComponents) {
   EXPECT_EQ(JoinPath("/", GetRelativePath("/a/b", "/")), "/a/b");
 }
 
+TEST(PathTest, QuoteEscapesInvalidUtf8ByteByByte) {
+  EXPECT_EQ(QuoteText("\xff"), R"("\xff")");
+  EXPECT_EQ(QuoteText("/caf\xe9"), R"("/caf\xe9")");
+  EXPECT_EQ(QuoteText("\xe9\"\xf0\x9f"), R"("\xe9\"\xf0\x9f")");
+  EXPECT_EQ(QuoteText("\xc3\xa9\xc2\x9b"), "\"\xc3\xa9\\u009b\"");
+}
+
 TEST(PathTest, QuoteEscapesControlCharacters) { EXPECT_EQ(QuoteText("a\n\x1b"), R"("a\n\x1b")"); }
 
 TEST(NameHashTest, IgnoresOneTemporarySuffix) {
