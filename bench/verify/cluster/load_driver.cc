@@ -12,8 +12,11 @@ namespace {
 constexpr size_t kShortTimeoutPeriod = 4;
 constexpr Duration kShortTimeout = 200ms;
 constexpr size_t kOperationsPerClient = 2;
+constexpr size_t kIdleClientCount = 200;
+constexpr Duration kIdleClientInterval = 1s;
 constexpr size_t kConcurrentChangeCount = 3;
 constexpr Duration kChangeInterval = 20ms;
+constexpr Duration kMaxStopDelay = 50ms;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ Result<std::unique_ptr<LoadDriver>> LoadDriver::Open(const ClientConfig& config,
   std::unique_ptr<LoadDriver> driver(new LoadDriver(options));
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
   driver->context_ = std::move(context);
-  for (size_t number = 1; number <= options.client_count; ++number) {
+  for (size_t number = 1; number <= options.client_count + kIdleClientCount; ++number) {
     ClientConfig client_config = config;
     if (number % kShortTimeoutPeriod == 0) client_config.timeout = kShortTimeout;
     RIDGEWAY_ASSIGN_OR_RETURN(client, AsyncClient::Open(*driver->context_, client_config));
@@ -68,16 +71,23 @@ Status LoadDriver::RunUntilDone(const std::function<void(StatusCallback)>& start
 Result<std::vector<PartitionChange>> LoadDriver::RunLoad(Workload& workload, uint64_t seed,
                                                          const std::function<Status()>& task) {
   Repartitioner repartitioner(*clients_[0], workload, MakeClock(), seed);
-  const size_t operation_loop_count = clients_.size() * kOperationsPerClient;
+  const size_t operation_loop_count = options_.client_count * kOperationsPerClient;
   const size_t change_loop_count = options_.repartitions ? kConcurrentChangeCount : 0;
   const auto spacing = std::chrono::duration_cast<Duration>(1.0s / options_.rate);
   is_stopping_ = false;
-  running_loop_count_ = operation_loop_count + change_loop_count;
+  running_loop_count_ = operation_loop_count + kIdleClientCount + change_loop_count;
+  const auto make_starter = [&workload](size_t client_index) {
+    return [&workload, client_index](std::function<void()> done) {
+      workload.StartOperation(client_index, std::move(done));
+    };
+  };
   for (size_t index = 0; index < operation_loop_count; ++index) {
     RunPeriodically(spacing * operation_loop_count, spacing * index,
-                    [&workload, client_index = index % clients_.size()](auto done) {
-                      workload.StartOperation(client_index, std::move(done));
-                    });
+                    make_starter(index % options_.client_count));
+  }
+  for (size_t index = 0; index < kIdleClientCount; ++index) {
+    RunPeriodically(kIdleClientInterval, kIdleClientInterval * index / kIdleClientCount,
+                    make_starter(options_.client_count + index));
   }
   for (size_t index = 0; index < change_loop_count; ++index) {
     RunPeriodically(kChangeInterval, kChangeInterval,
@@ -95,11 +105,13 @@ Result<std::vector<PartitionChange>> LoadDriver::RunLoad(Workload& workload, uin
 }
 
 void LoadDriver::RunPeriodically(Duration interval, Duration delay, const Starter& start) {
-  context_->StartTimer(delay, [this, interval, start] {
+  const Duration step = std::min(delay, kMaxStopDelay);
+  context_->StartTimer(step, [this, interval, remaining_delay = delay - step, start] {
     if (is_stopping_) {
       if (--running_loop_count_ == 0) context_->Stop();
       return;
     }
+    if (remaining_delay > 0s) return RunPeriodically(interval, remaining_delay, start);
     start([this, interval, start, due_time = std::chrono::steady_clock::now() + interval] {
       const Duration remaining = due_time - std::chrono::steady_clock::now();
       RunPeriodically(interval, std::max(remaining, Duration::zero()), start);

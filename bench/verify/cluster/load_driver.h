@@ -21,7 +21,8 @@ struct LoadOptions {
 class LoadDriver {
  public:
   // Every fourth client gets a short timeout instead of that of `config`, so that faults cause
-  // unavailable and outcome_unknown.
+  // unavailable and outcome_unknown. Besides those of `options` there are mostly idle clients,
+  // whose outdated routes and leaders bring requests to nodes that must no longer answer them.
   static Result<std::unique_ptr<LoadDriver>> Open(const ClientConfig& config,
                                                   const LoadOptions& options);
 
