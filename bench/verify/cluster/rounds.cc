@@ -19,16 +19,6 @@ constexpr Duration kLoadTimeWithoutCluster = 5s;
 constexpr Duration kAvailabilityTimeout = 120s;
 constexpr size_t kRetainedRoundCount = 1;
 
-Status RetryWhileUnavailable(const std::function<Status()>& attempt) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kAvailabilityTimeout;
-  while (true) {
-    Status status = attempt();
-    const bool is_retryable =
-        status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kOutcomeUnknown;
-    if (!is_retryable || std::chrono::steady_clock::now() > deadline) return status;
-  }
-}
-
 class FaultTest {
  public:
   FaultTest(const FaultTestOptions& options, LoadDriver& driver, TargetCluster* cluster,
@@ -53,6 +43,17 @@ class FaultTest {
     std::string directory;
     std::unique_ptr<Workload> workload;
   };
+
+  Status RetryWhileUnavailable(const std::function<Status()>& attempt) const {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kAvailabilityTimeout;
+    while (true) {
+      Status status = attempt();
+      const bool is_retryable =
+          status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kOutcomeUnknown;
+      if (!is_retryable || std::chrono::steady_clock::now() > deadline) return status;
+      if (cluster_ != nullptr) RIDGEWAY_RETURN_IF_ERROR(cluster_->GetProcesses().status());
+    }
+  }
 
   Status PrepareRound() {
     // Not from the seed: no earlier run or attempt may have used the directory.

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
-#include <set>
 #include <thread>
 
 #include "base/address.h"
@@ -129,20 +128,23 @@ Status TargetCluster::WaitUntilHealthy() {
   Status status;
   const auto is_final = [&] {
     status = CheckHealth();
-    return status.ok() || !std::ranges::all_of(nodes_, [](const NodeDirectory& node) {
-             return node.FindProcess().has_value();
-           });
+    return status.ok() || !GetProcesses().ok();
   };
   if (WaitUntil(is_final, kRecoveryTimeout)) return status.ok() ? status : CheckHealth();
   return AddContext(fmt::format("no recovery in {} s", ToSeconds(kRecoveryTimeout)), status);
 }
 
-Status TargetCluster::CheckHealth() {
+Result<std::set<pid_t>> TargetCluster::GetProcesses() const {
   std::set<pid_t> pids;
   for (const NodeDirectory& node : nodes_) {
     RIDGEWAY_ASSIGN_OR_RETURN(pid, GetProcess(node));
     pids.insert(pid);
   }
+  return pids;
+}
+
+Status TargetCluster::CheckHealth() {
+  RIDGEWAY_ASSIGN_OR_RETURN(pids, GetProcesses());
   pb::ControlRequest request;
   request.mutable_status();
   RIDGEWAY_ASSIGN_OR_RETURN(reply, SendControlRequest(*client_, request, kStatusTimeout));

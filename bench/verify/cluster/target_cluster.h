@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "bench/verify/cluster/private_network.h"
@@ -29,6 +30,7 @@ class TargetCluster {
   const PrivateNetwork* network() const { return network_ ? &*network_ : nullptr; }
 
   // These fail if a node has exited by itself. KillNodes returns once all have exited.
+  Result<std::set<pid_t>> GetProcesses() const;
   static Status SignalNode(const NodeDirectory& node, int signal_number);
   static Status KillNodes(const std::vector<NodeDirectory>& nodes);
 
