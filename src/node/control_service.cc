@@ -9,6 +9,7 @@
 #include "node/controller_call.h"
 #include "node/frame_replies.h"
 #include "node/route_service.h"
+#include "node/top_report.h"
 
 namespace ridgeway {
 namespace {
@@ -79,6 +80,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
   switch (request.kind_case()) {
     case pb::ControlRequest::kStatus:
       return GetStatus(timeout, std::move(done));
+    case pb::ControlRequest::kTop:
+      return GetTop(timeout, std::move(done));
     case pb::ControlRequest::kListRoutes:
       return done(ListRoutes(dependencies_.copy));
     case pb::ControlRequest::kRelay:
@@ -102,6 +105,14 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
         reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
         done(std::move(reply));
       });
+}
+
+void ControlService::GetTop(Duration timeout, DoneCallback done) {
+  dependencies_.collector.Collect(timeout, [done = std::move(done)](const auto& reports) mutable {
+    pb::ControlReply reply;
+    *reply.mutable_top() = BuildTopReply(reports);
+    done(std::move(reply));
+  });
 }
 
 void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,

@@ -43,6 +43,7 @@ class ControlService {
                          const pb::ControlRequest& request);
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void GetStatus(Duration timeout, DoneCallback done);
+  void GetTop(Duration timeout, DoneCallback done);
   void RelayToShard(const pb::RelayRequest& request, Duration timeout, DoneCallback done);
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);

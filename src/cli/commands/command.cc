@@ -138,7 +138,7 @@ int RunCommandLine(int argument_count, const char* const* arguments, const std::
           "How long to wait for each operation");
   for (const auto add_commands :
        {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddStatusCommand,
-        AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}) {
+        AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}) {
     add_commands(root);
   }
   try {

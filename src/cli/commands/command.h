@@ -94,6 +94,7 @@ void AddScanCommands(Command& root);        // ls, find, du, export
 void AddImportCommand(Command& root);       // import
 void AddBackupCommands(Command& root);      // backup, restore
 void AddStatusCommand(Command& root);       // status
+void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin
 void AddCheckCommand(Command& admin);       // admin check
 void AddCredentialCommands(Command& root);  // credentials

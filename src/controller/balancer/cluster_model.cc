@@ -33,8 +33,12 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   return static_cast<double>(memory_bytes) / entry_count;
 }
 
-void ShiftEntries(const PlannedMove& move, std::vector<double>& entry_counts) {
-  entry_counts[move.source - kFirstShard] -= move.footprint.entry_count;
+// Updates the `entry_counts` of the partitions at or below `path`.
+void ShiftEntries(const PlannedMove& move, std::string_view path,
+                  std::vector<double>& entry_counts) {
+  if (!move.split_path || path.size() <= move.split_path->size()) {
+    entry_counts[move.source - kFirstShard] -= move.footprint.entry_count;
+  }
   entry_counts[move.destination - kFirstShard] += move.footprint.entry_count;
 }
 
@@ -153,6 +157,7 @@ void ClusterModel::ObserveReports(const BalancerHistory& history) {
     partition.report = report;
     if (report->has_entry_count()) {
       known.footprint.entry_count = report->entry_count();
+      known.peak_entry_count = std::max(known.peak_entry_count, known.footprint.entry_count);
       known.is_measured = true;
     }
     if (input_.now >= known.load_frozen_until) {
@@ -219,12 +224,13 @@ const std::vector<double>& ClusterModel::GetEntryCountsBelow(std::string_view pa
     entry_counts[partition->shard->id - kFirstShard] += partition->footprint().entry_count;
   }
   for (const PlannedMove* move : applied_moves_) {
-    if (HasPathPrefix(move->path, path)) ShiftEntries(*move, entry_counts);
+    if (HasPathPrefix(move->path, path)) ShiftEntries(*move, path, entry_counts);
   }
   return entry_counts;
 }
 
-ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view path) {
+ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view path,
+                                                               std::string_view partition_path) {
   Concentration concentration{std::vector<double>(shards_.size())};
   for (double previous_total = 0;; path = GetParentPath(path)) {
     const std::vector<double>& entry_counts = GetEntryCountsBelow(path);
@@ -235,7 +241,7 @@ ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view 
       for (size_t index = 0; index < shards_.size(); ++index) {
         concentration.scores[index] += entry_counts[index] / even_share;
       }
-      concentration.score_per_entry += 1 / even_share;
+      if (path.size() <= partition_path.size()) concentration.score_per_entry += 1 / even_share;
       previous_total = total;
     }
     if (IsRootPath(path)) return concentration;
@@ -244,17 +250,18 @@ ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view 
 
 void ClusterModel::ApplyMove(const PlannedMove& move) {
   if (Partition* partition = FindPartition(move.path, move.range)) partition->is_locked = true;
-  if (move.source == move.destination) return;
-  Shard& source = GetShard(move.source);
-  Shard& destination = GetShard(move.destination);
-  AddFootprint(source, move.footprint.Scale(-1));
-  AddFootprint(destination, move.footprint);
-  ++source.outgoing_count;
-  ++destination.incoming_count;
+  if (move.source != move.destination) {
+    Shard& source = GetShard(move.source);
+    Shard& destination = GetShard(move.destination);
+    AddFootprint(source, move.footprint.Scale(-1));
+    AddFootprint(destination, move.footprint);
+    ++source.outgoing_count;
+    ++destination.incoming_count;
+  }
   applied_moves_.push_back(&move);
   for (std::string_view path = move.path;; path = GetParentPath(path)) {
     const auto cached = entry_counts_below_.find(path);
-    if (cached != entry_counts_below_.end()) ShiftEntries(move, cached->second);
+    if (cached != entry_counts_below_.end()) ShiftEntries(move, path, cached->second);
     if (IsRootPath(path)) return;
   }
 }

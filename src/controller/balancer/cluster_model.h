@@ -100,7 +100,8 @@ class ClusterModel {
   // Returns the partition that stores the entry `path`, or null.
   Partition* FindParent(std::string_view path);
 
-  Concentration ComputeConcentration(std::string_view path);
+  // For entries below `path` that are now in a partition of `partition_path`, a prefix of it.
+  Concentration ComputeConcentration(std::string_view path, std::string_view partition_path);
 
   void ApplyMove(const PlannedMove& move);
   void TransferLeadership(Shard& shard, Node& leader);

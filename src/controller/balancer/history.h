@@ -26,10 +26,17 @@ struct Footprint {
   }
 };
 
+enum class PartitionOrigin : uint8_t {
+  kForeign,  // An administrator, a rename, or an earlier leader of the controller made it.
+  kSizeSplit,
+  kLoadSplit,
+};
+
 struct PartitionHistory {
   Footprint footprint;  // The load is smoothed.
   bool is_measured = false;
-  bool is_planned = false;  // The balancer made this partition.
+  PartitionOrigin origin = PartitionOrigin::kForeign;
+  double peak_entry_count = 0;
   TimePoint last_seen;
   TimePoint last_warm;
   TimePoint first_seen;
@@ -56,8 +63,11 @@ struct PlannedMove {
   Footprint footprint;
   std::string reason;
   State state = State::kQueued;
-  bool is_new_piece = false;  // `footprint` is yet to be copied to the partition's history.
-  uint64_t action_id = 0;     // Of the split or the migration that is running.
+  // Until a piece of a split has its own route, it counts as a part of the partition with this
+  // path.
+  std::optional<std::string> split_path;
+  PartitionOrigin origin = PartitionOrigin::kForeign;
+  uint64_t action_id = 0;  // Of the split or the migration that is running.
   int failure_count = 0;
   TimePoint planned_time;
   TimePoint next_attempt;

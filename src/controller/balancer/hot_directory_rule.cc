@@ -83,7 +83,8 @@ bool SplitWide(PlanningRound& round, const std::string& path, double cpu,
     const auto place_piece = [&](const pb::SplitPiece& piece, const Footprint&) -> Shard& {
       return placer.PlacePiece(source, piece);
     };
-    round.PlanSplit(source, CutEvenly(path, range, fragment_count), footprint, place_piece, reason);
+    round.PlanSplit(source, CutEvenly(path, range, fragment_count), footprint,
+                    PartitionOrigin::kLoadSplit, place_piece, reason);
     round.history().wide_splits[path] = round.now();
   };
 

@@ -159,7 +159,7 @@ bool SplitHotPartition(PlanningRound& round, const Node& node, const std::vector
     return PlaceHotPiece(round, *hottest, piece);
   };
   round.PlanSplit(
-      *hottest, hottest->report->load_split(), footprint, place_piece,
+      *hottest, hottest->report->load_split(), footprint, PartitionOrigin::kLoadSplit, place_piece,
       fmt::format("it was offered {:.3f} cores; {}", footprint.cpu, DescribeOverload(round, node)));
   return true;
 }

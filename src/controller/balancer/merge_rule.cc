@@ -26,7 +26,7 @@ double CountEntries(std::span<const Partition> fragments) {
 
 // How long the peak load of `partition` must have stayed low.
 Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
-  if (!partition.history->is_planned) return options.foreign_merge_delay;
+  if (partition.history->origin == PartitionOrigin::kForeign) return options.foreign_merge_delay;
   return is_empty ? options.empty_merge_delay : options.merge_delay;
 }
 
@@ -37,6 +37,16 @@ bool IsCold(PlanningRound& round, const Partition& partition, bool is_empty) {
            history.footprint.cpu < round.options().min_busy_cpu / 2;
   }
   return round.now() - history.last_warm >= GetMergeDelay(round.options(), partition, is_empty);
+}
+
+// A split by size may leave a small remainder. Merging it would move data in an idle cluster.
+bool IsNeededForSize(std::span<const Partition> fragments) {
+  double peak_entry_count = 0;
+  for (const Partition& fragment : fragments) {
+    if (fragment.history->origin != PartitionOrigin::kSizeSplit) return false;
+    peak_entry_count += fragment.history->peak_entry_count;
+  }
+  return CountEntries(fragments) >= peak_entry_count / 2;
 }
 
 bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
@@ -50,7 +60,7 @@ bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
       return false;
     }
   }
-  return round.CanAccept(destination, {entry_count}) &&
+  return !IsNeededForSize(fragments) && round.CanAccept(destination, {entry_count}) &&
          !round.WasChangedManually(fragments[0].path(), round.options().foreign_merge_delay);
 }
 

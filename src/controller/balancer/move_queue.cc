@@ -26,10 +26,11 @@ void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
   if (partition.report->has_entry_count())
     move.footprint.entry_count = history.footprint.entry_count;
   history.footprint = move.footprint;
-  history.is_planned = true;
+  history.origin = move.origin;
+  history.peak_entry_count = 0;
   history.last_warm = round.now();
   history.load_frozen_until = round.now() + kLoadFreezeTime;
-  move.is_new_piece = false;
+  move.split_path.reset();
 }
 
 void RecordDeparture(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
@@ -43,7 +44,7 @@ bool UpdateMove(PlanningRound& round, PlannedMove& move) {
   if (move.state == State::kAwaitingSplit) return true;
   Partition* partition = round.model().FindPartition(move.path, move.range);
   if (partition != nullptr) {
-    if (move.is_new_piece) AdoptPiece(round, move, *partition);
+    if (move.split_path) AdoptPiece(round, move, *partition);
     if (partition->shard->id != move.source) {
       RecordDeparture(round, move, *partition);
       return false;
@@ -108,7 +109,7 @@ void StartQueuedMoves(PlanningRound& round) {
     if (move.state == State::kRunning) count_move(move);
   }
   for (PlannedMove& move : round.history().moves) {
-    if (move.state != State::kQueued || move.is_new_piece || round.now() < move.next_attempt) {
+    if (move.state != State::kQueued || move.split_path || round.now() < move.next_attempt) {
       continue;
     }
     const Partition* partition = model.FindPartition(move.path, move.range);

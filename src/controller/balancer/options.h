@@ -12,9 +12,10 @@ struct BalancerOptions {
   // twentieth of the namespace has about one partition on each shard, whatever its size.
   uint64_t min_size_cap = 32'000;
   uint64_t max_size_cap = 250'000;
-  double caps_per_shard = 12;
-  // Entries move between two shards whose counts differ by this part of the mean.
-  double max_size_gap = 0.2;
+  double caps_per_shard = 16;
+  // Entries move while a shard's count is outside these multiples of the mean.
+  double high_size_watermark = 1.15;
+  double low_size_watermark = 0.8;
 
   double hot_write_frames_per_second = 8'000;
   size_t max_fragment_count = 32;

@@ -83,8 +83,8 @@ void PlanningRound::PlanMove(Partition& partition, Shard& destination, std::stri
 }
 
 void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
-                              const Footprint& footprint, PlacementFunction place_piece,
-                              std::string reason) {
+                              const Footprint& footprint, PartitionOrigin origin,
+                              PlacementFunction place_piece, std::string reason) {
   partition.is_locked = true;
   partition.history->locked_until = now() + 2 * GetReportInterval(model_.nodes().size());
   if (partition.shard->summary->partition_count() + pieces.size() > kMaxPartitionCount) return;
@@ -111,7 +111,8 @@ void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
                .footprint = piece_footprint,
                .reason = "follows a split: " + reason,
                .state = PlannedMove::State::kAwaitingSplit,
-               .is_new_piece = true,
+               .split_path = partition.path(),
+               .origin = origin,
                .action_id = action_id});
   }
 }

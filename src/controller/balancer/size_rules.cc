@@ -14,13 +14,15 @@ using Node = ClusterModel::Node;
 using Partition = ClusterModel::Partition;
 using Shard = ClusterModel::Shard;
 
-constexpr size_t kMaxSplitsPerRound = 64;
-constexpr size_t kMaxPairsPerRound = 32;
+constexpr size_t kMaxSplitsPerRound = 256;
+constexpr size_t kMaxPairsPerRound = 128;
 constexpr size_t kMaxCandidateCount = 16;
 constexpr size_t kMaxQueuedMovesPerShard = 16;
 constexpr Duration kMaxMeasurementWait = 10s;
 // A piece below this part of the size cap is not worth a move.
 constexpr double kMinMovedSize = 0.1;
+// Staying costs nothing, so a move must lower the concentration by this part of an even share.
+constexpr double kStayBonus = 0.25;
 
 // A directory with a fragment for each shard gains nothing from more of them.
 bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
@@ -41,13 +43,13 @@ bool WouldOverload(PlanningRound& round, const Shard& destination, const Footpri
          destination.leader->cpu + footprint.cpu > limit;
 }
 
-// Returns the shard that holds the least of the directory of `source` and of its ancestors.
-Shard& ScatterPiece(PlanningRound& round, const Partition& source, const Footprint& footprint) {
+// Returns the shard that holds the least of the piece's directory `path` and of its ancestors.
+Shard& ScatterPiece(PlanningRound& round, const Partition& source, std::string_view path,
+                    const Footprint& footprint) {
   ClusterModel& model = round.model();
   if (footprint.entry_count < kMinMovedSize * model.size_cap()) return *source.shard;
-  const ClusterModel::Concentration concentration = model.ComputeConcentration(source.path());
-  // Staying costs nothing, so a move must lower the concentration by half of the piece.
-  double best_score = concentration.GetScore(*source.shard, -1.5 * footprint.entry_count);
+  const ClusterModel::Concentration concentration = model.ComputeConcentration(path, source.path());
+  double best_score = concentration.GetScore(*source.shard, -footprint.entry_count) - kStayBonus;
   Shard* best = source.shard;
   for (Shard& shard : model.shards()) {
     const double score = concentration.GetScore(shard, 0);
@@ -83,7 +85,8 @@ Partition* FindPartitionToShed(PlanningRound& round, const Shard& source, const 
   double best_gain = 0;
   for (Partition* partition : candidates) {
     const double entry_count = partition->footprint().entry_count;
-    const auto concentration = round.model().ComputeConcentration(partition->path());
+    const auto concentration =
+        round.model().ComputeConcentration(partition->path(), partition->path());
     const double gain = entry_count * (concentration.GetScore(source, -entry_count) -
                                        concentration.GetScore(destination, 0));
     if (best == nullptr || gain > best_gain) {
@@ -142,10 +145,12 @@ void SplitLargePartitions(PlanningRound& round) {
         round.WasChangedManually(partition.path(), round.options().manual_change_cooldown)) {
       continue;
     }
-    const auto place_piece = [&](const pb::SplitPiece&, const Footprint& piece) -> Shard& {
-      return ScatterPiece(round, partition, piece);
+    const auto place_piece = [&](const pb::SplitPiece& piece,
+                                 const Footprint& piece_footprint) -> Shard& {
+      return ScatterPiece(round, partition, piece.path(), piece_footprint);
     };
-    round.PlanSplit(partition, partition.report->size_split(), footprint, place_piece,
+    round.PlanSplit(partition, partition.report->size_split(), footprint,
+                    PartitionOrigin::kSizeSplit, place_piece,
                     fmt::format("it had {:.0f} entries, and the size cap was {:.0f}",
                                 footprint.entry_count, model.size_cap()));
     if (++split_count == kMaxSplitsPerRound) return;
@@ -166,13 +171,13 @@ void BalanceSizes(PlanningRound& round) {
   ClusterModel& model = round.model();
   // A shard whose partitions are not measured yet would look empty.
   if (std::ranges::any_of(model.partitions(), [&](const Partition& partition) {
-        return !partition.history->is_measured && !partition.history->is_planned &&
+        return !partition.history->is_measured &&
+               partition.history->origin == PartitionOrigin::kForeign &&
                round.now() - partition.history->first_seen < kMaxMeasurementWait;
       })) {
     return;
   }
-  const double min_gap = std::max<double>(
-      round.options().max_size_gap * model.mean_shard_entry_count(), model.size_cap());
+  const double mean_count = model.mean_shard_entry_count();
   std::vector<Shard*> sources = SortShardsBySize(model);
   std::vector<Shard*> destinations = sources;
   std::erase_if(destinations, [&](const Shard* shard) { return !HasSpareMemory(round, *shard); });
@@ -184,7 +189,9 @@ void BalanceSizes(PlanningRound& round) {
     const double source_count = source.footprint.entry_count;
     const double destination_count = (*destination)->footprint.entry_count;
     const double gap = source_count - destination_count;
-    if (gap <= min_gap || source_count < model.mean_shard_entry_count()) return;
+    const bool is_uneven = source_count > round.options().high_size_watermark * mean_count ||
+                           destination_count < round.options().low_size_watermark * mean_count;
+    if (!is_uneven || gap <= model.size_cap() || source_count < mean_count) return;
     if (source.outgoing_count > 0) continue;
     Partition* partition = FindPartitionToShed(round, source, **destination, 0.6 * gap);
     if (partition == nullptr) continue;

@@ -67,7 +67,8 @@ double PartitionSizer::GetWalkUrgency(const Partition& partition) const {
   const Duration age = context_.loop.Now() - measurement->time;
   const double fullness = measurement->EstimateEntryCount() / max_entry_count_;
   if (fullness > 1 && measurement->split.empty() &&
-      (measurement->growth > kMinDriftEntryCount || age > kMinRefreshInterval)) {
+      (measurement->growth > kMinDriftEntryCount || age > kMinRefreshInterval ||
+       measurement->limit > 2 * max_entry_count_)) {
     return 1 + fullness;
   }
   // Sampled growth counts failed writes too, so it is an error bound and not only an estimate.
@@ -111,17 +112,17 @@ void PartitionSizer::StartNextWalk() {
   walked_partition_ = GetPartitionKey(*partition);
   growth_during_walk_ = 0;
   const Namespace& space = context_.state.space;
-  auto result = std::make_shared<Measurement>(
-      Measurement{.shape = ComputeShape(*partition), .time = context_.loop.Now()});
+  auto result = std::make_shared<Measurement>(Measurement{
+      .shape = ComputeShape(*partition), .limit = max_entry_count_, .time = context_.loop.Now()});
   context_.loop.RunInBackground(
       BackgroundLane::kScan,
-      [result, tree = space.tree(), directory = partition->directory_key, limit = max_entry_count_,
+      [result, tree = space.tree(), directory = partition->directory_key,
        problem = SplitProblem{space.hash_seed(), partition->prefix, partition->range}]() mutable {
         const PartitionWalk walk = WalkPartition(tree, {directory, problem.range}, problem.prefix);
         result->entry_count = walk.entry_count;
-        if (walk.entry_count <= limit) return;
+        if (walk.entry_count <= result->limit) return;
         // Pieces of half the limit leave room for growth.
-        problem.piece_count = std::min(2 * walk.entry_count / limit, kMaxPieceCount);
+        problem.piece_count = std::min(2 * walk.entry_count / result->limit, kMaxPieceCount);
         result->split = PlanSplit(problem, walk.samples);
       },
       guard_.Wrap([this, result, key = *walked_partition_] { FinishWalk(key, *result); }));

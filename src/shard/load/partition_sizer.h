@@ -35,6 +35,7 @@ class PartitionSizer {
     uint64_t shape = 0;  // Changes with the partition's version and boundaries.
     uint64_t entry_count = 0;
     double growth = 0;
+    uint64_t limit = 0;  // The size cap at the time of the walk.
     TimePoint time;
     std::vector<pb::SplitPiece> split;
 

@@ -1,0 +1,63 @@
+#include "node/top_report.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/ids.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxRowCount = 100;
+
+using KeyTotals = std::map<std::string_view, pb::HotKey>;
+
+void AddRates(const pb::HotKey& rates, pb::HotKey& total) {
+  total.set_key(rates.key());
+  total.set_cpu(total.cpu() + rates.cpu());
+  total.set_reads_per_second(total.reads_per_second() + rates.reads_per_second());
+  total.set_writes_per_second(total.writes_per_second() + rates.writes_per_second());
+}
+
+template <typename Key, typename Row, typename GetCpu>
+void AppendHottest(const std::map<Key, Row>& totals, GetCpu get_cpu,
+                   google::protobuf::RepeatedPtrField<Row>& output) {
+  std::vector<Row> rows;
+  rows.reserve(totals.size());
+  for (const auto& [key, row] : totals) rows.push_back(row);
+  std::ranges::stable_sort(rows, std::greater(), get_cpu);
+  output.Assign(rows.begin(), rows.begin() + std::min(rows.size(), kMaxRowCount));
+}
+
+}  // namespace
+
+pb::TopReply BuildTopReply(const std::vector<pb::NodeReport>& reports) {
+  KeyTotals directories;
+  KeyTotals clients;
+  std::map<ShardId, pb::TopShard> shards;
+  for (const pb::NodeReport& report : reports) {
+    for (const pb::ShardLoad& load : report.loads()) {
+      for (const pb::HotKey& key : load.directories()) AddRates(key, directories[key.key()]);
+      for (const pb::HotKey& key : load.clients()) AddRates(key, clients[key.key()]);
+      shards[load.shard()].set_shard(load.shard());
+      AddRates(load.total(), *shards[load.shard()].mutable_load());
+    }
+    for (const pb::GroupReport& group : report.groups()) {
+      if (group.group() == kControllerGroup) continue;
+      pb::TopShard& shard = shards[group.group()];
+      shard.set_shard(group.group());
+      shard.set_leader(report.node());
+      shard.set_entry_count(group.summary().entry_count());
+      shard.set_partition_count(group.summary().partition_count());
+    }
+  }
+  pb::TopReply reply;
+  AppendHottest(directories, &pb::HotKey::cpu, *reply.mutable_directories());
+  AppendHottest(clients, &pb::HotKey::cpu, *reply.mutable_clients());
+  AppendHottest(
+      shards, [](const pb::TopShard& shard) { return shard.load().cpu(); },
+      *reply.mutable_shards());
+  return reply;
+}
+
+}  // namespace ridgeway

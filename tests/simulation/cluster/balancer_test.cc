@@ -1,0 +1,142 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "simulation/cluster/cluster_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr size_t kNodeCount = 4;
+
+// The thresholds are a tenth of the defaults or less, which keeps the simulated traffic small.
+class BalancerTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    StartCluster({.node_count = kNodeCount, .configure_node = [](size_t, NodeOptions& options) {
+                    options.balancer.min_size_cap = 3000;
+                    options.balancer.hot_write_frames_per_second = 800;
+                    options.balancer.min_busy_cpu = 0.01;
+                  }});
+  }
+
+  void MakeDirectory(const std::string& path) {
+    ASSERT_EQ(Await([&](auto done) { client_->Mkdir(path, {}, done); }), ErrorCode::kOk);
+  }
+
+  // Starts `count` operations at `rate` a second, and expects each to succeed.
+  template <typename Start>
+  void SendAtRate(int count, int rate, Start start) {
+    int success_count = 0;
+    for (int index = 0; index < count; ++index) {
+      start(index, [&success_count](const auto& result) { success_count += result.ok(); });
+      simulator_.RunFor(Duration(1s) / rate);
+    }
+    simulator_.RunUntil([&] { return success_count == count; }, 60s);
+    ASSERT_EQ(success_count, count);
+  }
+
+  void CreateFiles(const std::string& directory, int count, int rate) {
+    SendAtRate(count, rate, [&](int index, auto done) {
+      client_->Create(fmt::format("{}/{}", directory, index), {}, done);
+    });
+  }
+
+  void LookUpFiles(const std::string& directory, int file_count, int count, int rate) {
+    SendAtRate(count, rate, [&](int index, auto done) {
+      client_->Lookup(fmt::format("{}/{}", directory, index % file_count), {}, done);
+    });
+  }
+
+  size_t CountShardsOf(const std::string& path) {
+    pb::ControlRequest request;
+    request.mutable_locate()->set_path(path);
+    const Result<pb::ControlReply> reply = cluster_->Control(request);
+    std::set<ShardId> shards;
+    for (const pb::Route& route : reply->locate().fragments()) shards.insert(route.shard());
+    return shards.size();
+  }
+
+  std::string GetReasons(const std::string& kind) {
+    pb::ControlRequest request;
+    request.mutable_events();
+    const Result<pb::ControlReply> reply = cluster_->Control(request);
+    std::string reasons;
+    for (const pb::Event& event : reply->events().events()) {
+      if (event.kind() == kind) reasons += event.reason() + '\n';
+    }
+    return reasons;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BalancerTest, GetTestSeeds());
+
+TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndItsNextSiblingStartsSplit) {
+  MakeDirectory("/step-1");
+  CreateFiles("/step-1", 2500, 2500);
+  EXPECT_EQ(CountShardsOf("/step-1"), kNodeCount);
+  EXPECT_THAT(GetReasons("split"), testing::HasSubstr("writes/s"));
+  LookUpFiles("/step-1", 2500, 2500, 10'000);
+
+  MakeDirectory("/step-2");
+  MakeDirectory("/logs");
+  simulator_.RunFor(300ms);
+  EXPECT_EQ(CountShardsOf("/step-2"), kNodeCount);
+  EXPECT_EQ(CountShardsOf("/logs"), 1);
+
+  // The predicted burst never comes.
+  simulator_.RunFor(65s);
+  EXPECT_EQ(CountShardsOf("/step-2"), 1);
+  EXPECT_THAT(GetReasons("merge"), testing::HasSubstr("0 entries in 4 partitions"));
+}
+
+TEST_P(BalancerTest, LargeDirectoryIsScatteredWhileItGrowsSlowly) {
+  MakeDirectory("/large");
+  CreateFiles("/large", 8000, 400);
+  simulator_.RunFor(2s);
+  EXPECT_GE(CountShardsOf("/large"), 3);
+  EXPECT_THAT(GetReasons("migrate"), testing::HasSubstr("size cap"));
+  LookUpFiles("/large", 8000, 8000, 20'000);
+}
+
+TEST_P(BalancerTest, ReadHotDirectoryIsSplitAndTopShowsIt) {
+  MakeDirectory("/hot");
+  CreateFiles("/hot", 200, 200);
+  LookUpFiles("/hot", 200, 40'000, 5000);
+  EXPECT_GE(CountShardsOf("/hot"), 3);
+  EXPECT_THAT(GetReasons("split"), testing::HasSubstr("was offered"));
+
+  pb::ControlRequest request;
+  request.mutable_top();
+  const pb::TopReply top = cluster_->Control(request)->top();
+  ASSERT_EQ(top.directories_size(), 1);
+  EXPECT_EQ(top.directories(0).key(), "/hot");
+  EXPECT_NEAR(top.directories(0).reads_per_second(), 5000, 1500);
+  EXPECT_EQ(top.shards_size(), kNodeCount);
+  EXPECT_EQ(top.clients_size(), 1);
+}
+
+TEST_P(BalancerTest, NothingHappensWhileItIsOff) {
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(false);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  MakeDirectory("/hot");
+  CreateFiles("/hot", 5000, 2500);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(GetStatus().counters().splits(), 0);
+
+  request.mutable_set_balancer()->set_enabled(true);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  simulator_.RunFor(3s);
+  EXPECT_GE(CountShardsOf("/hot"), 2);
+}
+
+TEST_P(BalancerTest, ManualSplitOfAnEmptyDirectoryStays) {
+  MakeDirectory("/manual");
+  ASSERT_TRUE(Split("/manual", kNodeCount).ok());
+  simulator_.RunFor(90s);
+  EXPECT_EQ(CountShardsOf("/manual"), kNodeCount);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation

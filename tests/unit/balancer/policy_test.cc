@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "unit/balancer/trace_cluster.h"
+
+namespace ridgeway::balancer_test {
+namespace {
+
+constexpr size_t kNodeCount = 16;
+constexpr double kCpu = 0.4 * kNodeCount;
+constexpr Duration kForever = 24h;
+
+void KeepUnchanged(Duration /*time*/, std::vector<Cell>& /*cells*/) {}
+
+size_t CountActions(const ReplayResult& result) {
+  return result.split_count + result.move_count + result.merge_count + result.leader_change_count;
+}
+
+std::vector<Cell> MakeDirectoryCells(const std::string& path) {
+  std::vector<Cell> cells;
+  for (NameHash index = 0; index < 256; ++index)
+    cells.push_back({path, index << 24, kDatasetCount});
+  return cells;
+}
+
+// Sets the cells that MakeDirectoryCells made.
+Trace MakeDirectoryTrace(double entry_count, double write_rate) {
+  return [=](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) {
+      if (cell.dataset != kDatasetCount) continue;
+      cell.entry_count = entry_count / 256;
+      cell.write_frames_per_second = write_rate / 256;
+      cell.cpu = cell.write_frames_per_second * 12e-6;
+    }
+  };
+}
+
+// The parameter is the seed of a namespace of 10M entries, which was imported at 1M/s.
+class PolicyTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  TraceCluster cluster_{kNodeCount, GenerateCells(8000, GetParam())};
+  ReplayResult import_ = cluster_.Replay(MakeImportTrace(10e6, 10s), 20s);
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PolicyTest, testing::Range<uint64_t>(0, 3));
+
+TEST_P(PolicyTest, ImportEndsEvenWithFewPartitionsAndMoves) {
+  EXPECT_LE(cluster_.GetSizeImbalance(), 1.2);
+  EXPECT_LE(cluster_.partitions().size(), 32 * kNodeCount);
+  EXPECT_LE(import_.move_count, 1.2 * cluster_.partitions().size());
+  EXPECT_EQ(import_.refused_move_count, 0);
+}
+
+// A release sends 30% of the load to one cold dataset, before any move could help.
+TEST_P(PolicyTest, EveryDatasetIsScatteredBeforeItsRelease) {
+  for (size_t dataset = 0; dataset < kDatasetCount; ++dataset) {
+    const std::vector<double> shares = cluster_.SumByShard([&](const Cell& cell) {
+      return cell.entry_count / 10e6 * (0.7 + (cell.dataset == dataset ? 0.3 * kDatasetCount : 0));
+    });
+    EXPECT_LE(std::ranges::max(shares) * kNodeCount, 1.6) << "dataset " << dataset;
+  }
+}
+
+TEST_P(PolicyTest, IdleOrEvenClusterMovesNothing) {
+  EXPECT_EQ(CountActions(cluster_.Replay(KeepUnchanged, 60s)), 0);
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeUniformTrace(kCpu), 60s)), 0);
+}
+
+TEST_P(PolicyTest, SkewOnNodesThatAreNotBusyMovesNothing) {
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeOscillationTrace(0.2, kForever), 30s)), 0);
+  EXPECT_GT(cluster_.GetLoadImbalance(), 1.25);
+}
+
+TEST_P(PolicyTest, SteadySkewConvergesWithin30Seconds) {
+  const ReplayResult result = cluster_.Replay(MakeOscillationTrace(kCpu, kForever), 120s);
+  EXPECT_GT(result.move_count, 0);
+  EXPECT_LE(ToSeconds(result.last_move_time), 30);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+  EXPECT_LE(cluster_.GetSizeImbalance(), 1.25);
+}
+
+TEST_P(PolicyTest, NewLeaderLeavesABalancedClusterAlone) {
+  const Trace trace = MakeOscillationTrace(kCpu, kForever);
+  cluster_.Replay(trace, 40s);
+  cluster_.ReplacePolicy(BalancerOptions());
+  EXPECT_EQ(CountActions(cluster_.Replay(trace, 30s)), 0);
+}
+
+TEST_P(PolicyTest, NewNodeReceivesItsShareOfTheEntries) {
+  cluster_.AddNode();
+  const ReplayResult result = cluster_.Replay(KeepUnchanged, 30s);
+  EXPECT_GE(cluster_.SumByShard(&Cell::entry_count).back(), 0.8 * 10e6 / (kNodeCount + 1));
+  EXPECT_LE(result.move_count, 1.5 * cluster_.partitions().size() / kNodeCount);
+}
+
+TEST_P(PolicyTest, NodeThatLeadsTwoShardsTransfersOneInsteadOfMovingData) {
+  cluster_.SetLeader(1, 2);
+  const ReplayResult result = cluster_.Replay(MakeUniformTrace(kCpu), 20s);
+  EXPECT_EQ(result.leader_change_count, 1);
+  EXPECT_EQ(result.move_count, 0);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+}
+
+TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
+  const auto count_entries = [this] {  // Node 3 has replicas of shards 1 to 3.
+    const std::vector<double> entry_counts = cluster_.SumByShard(&Cell::entry_count);
+    return entry_counts[0] + entry_counts[1] + entry_counts[2];
+  };
+  const double max_entry_count = count_entries() / 0.8;
+  cluster_.SetMemoryLimit(3, max_entry_count * TraceCluster::kBytesPerEntry);
+  cluster_.Replay(KeepUnchanged, 40s);
+  EXPECT_THAT(count_entries() / max_entry_count,
+              testing::AllOf(testing::Gt(0.4), testing::Lt(0.6)));
+  EXPECT_EQ(CountActions(cluster_.Replay(KeepUnchanged, 90s)), 0);
+}
+
+TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
+  const std::string path = "/data/3/step-1";
+  cluster_.AddCells(MakeDirectoryCells(path));
+  cluster_.Replay(MakeDirectoryTrace(1000, 50'000), 1s);
+  const std::vector<double> rates = cluster_.SumByShard(&Cell::write_frames_per_second);
+  EXPECT_THAT(rates, testing::Each(testing::DoubleNear(50'000.0 / kNodeCount, 1)));
+
+  // Its fragments outgrow the size cap, but another split would spread nothing.
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(2e6, 50'000), 10s)), 0);
+  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(2e6, 0), 5min).merge_count, 0);
+  cluster_.Replay(MakeDirectoryTrace(0, 0), 15s);
+  EXPECT_EQ(cluster_.CountFragments(path), 0);
+}
+
+TEST(PolicyOnSmallNamespaceTest, PartitionThatIsTheHotSpotIsSplit) {
+  TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
+  EXPECT_EQ(CountActions(cluster.Replay(MakeImportTrace(20'000, 1s), 5s)), 0);
+  const ReplayResult result = cluster.Replay(MakeUniformTrace(kCpu), 60s);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
+  EXPECT_LE(ToSeconds(result.last_move_time), 30);
+
+  // The peak load counts: a pause of a minute merges nothing.
+  EXPECT_EQ(cluster.Replay(MakeUniformTrace(0), 60s).merge_count, 0);
+  const size_t partition_count = cluster.partitions().size();
+  cluster.Replay(KeepUnchanged, 10min);
+  EXPECT_LT(cluster.partitions().size(), partition_count / 3);
+}
+
+TEST(PolicyOnSmallNamespaceTest, SingleHotFileIsNotChased) {
+  TraceCluster cluster(kNodeCount, {{"/hot", 1, 0, 1, 2.0}, {"/cold", 1, 0, 1, 0.01}});
+  EXPECT_EQ(CountActions(cluster.Replay(KeepUnchanged, 2min)), 0);
+}
+
+TEST(PolicyOnSmallNamespaceTest, RenameBoundaryMergesAtOnceAndManualOneStays) {
+  TraceCluster cluster(3,
+                       {{"/manual", 1, 0, 0}, {"/renamed", 1, 0, 5000}, {"/large", 1, 0, 26'000}});
+  cluster.SplitManually("/manual", /*by_rename=*/false);
+  cluster.SplitManually("/renamed", /*by_rename=*/true);
+  cluster.SplitManually("/large", /*by_rename=*/true);
+  cluster.Replay(KeepUnchanged, 2s);
+  EXPECT_EQ(cluster.CountFragments("/renamed"), 0);
+  cluster.Replay(KeepUnchanged, 20min);
+  EXPECT_EQ(cluster.CountFragments("/manual"), 1);
+  EXPECT_EQ(cluster.CountFragments("/large"), 1) << "its parent would be near the size cap";
+}
+
+TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {
+  TraceCluster cluster(1000, GenerateCells(60'000, 0));
+  // The rate of an import grows with the number of shards that share it.
+  const Trace import = [](Duration time, std::vector<Cell>& cells) {
+    const double entry_count = std::min(100e3 * std::exp2(ToSeconds(time) / 4), 100e6);
+    for (Cell& cell : cells) cell.entry_count = entry_count / cells.size();
+  };
+  cluster.Replay(import, 80s);
+  EXPECT_LE(cluster.GetSizeImbalance(), 1.35);
+
+  const Trace skew = [](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) cell.cpu = (cell.dataset == 0 ? 8 : 1) * 300.0 / cells.size();
+  };
+  EXPECT_EQ(cluster.Replay(skew, 45s).return_count, 0);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.35);
+}
+
+}  // namespace
+}  // namespace ridgeway::balancer_test

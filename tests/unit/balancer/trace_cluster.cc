@@ -1,0 +1,306 @@
+#include "unit/balancer/trace_cluster.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "protocol/frame.h"
+#include "shard/load/sibling_pattern.h"
+#include "shard/load/split_planner.h"
+
+namespace ridgeway::balancer_test {
+namespace {
+
+constexpr uint64_t kHashSeed = 7;
+constexpr Duration kCopyTimePerEntry = 2us;
+constexpr double kCpuPerSample = 32 * 9.5e-6;  // That of the replicas' sampler.
+
+HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
+
+double ComputeImbalance(const std::vector<double>& values) {
+  const double sum = std::reduce(values.begin(), values.end());
+  return sum == 0 ? 1 : std::ranges::max(values) * values.size() / sum;
+}
+
+}  // namespace
+
+TraceCluster::TraceCluster(size_t node_count, std::vector<Cell> cells,
+                           const BalancerOptions& options) {
+  while (leaders_.size() < node_count) AddNode();
+  PutPartition("/", {}, kFirstShard);
+  AddCells(cells);
+  ReplacePolicy(options);
+}
+
+void TraceCluster::ReplacePolicy(const BalancerOptions& options) {
+  policy_ = std::make_unique<BalancerPolicy>(options);
+}
+
+void TraceCluster::AddCells(const std::vector<Cell>& cells) {
+  for (const Cell& cell : cells) {
+    cells_.push_back(cell);
+    ReassignCells({cells_.size() - 1});
+  }
+}
+
+void TraceCluster::AddNode() {
+  const NodeId id = leaders_.size() + 1;
+  leaders_[id] = id;
+}
+
+void TraceCluster::SplitManually(const std::string& path, bool by_rename) {
+  pb::SplitRequest request;
+  request.set_path(path);
+  Split(FindOwner(path, 0).route.shard(), request);
+  FindOwner(path, 0).created_by_rename = by_rename;
+  if (!by_rename) policy_->ObserveManualChange(path, now_);
+}
+
+ReplayResult TraceCluster::Replay(const Trace& trace, Duration duration) {
+  const Duration step = GetReportInterval(leaders_.size());
+  result_ = {};
+  for (replay_start_ = now_; now_ < replay_start_ + duration; now_ += step) {
+    trace(now_ - replay_start_, cells_);
+    FinishMigrations();
+    ClusterMap map;
+    ReportTable reports;
+    PublishState(map, reports);
+    const BalancerInput input{map, reports, kHashSeed, now_};
+    for (const BalancerAction& action : plan_ ? plan_(input) : policy_->PlanActions(input)) {
+      ApplyAction(action);
+    }
+    result_.mean_imbalance += GetLoadImbalance() * ToSeconds(step) / ToSeconds(duration);
+  }
+  return result_;
+}
+
+size_t TraceCluster::CountFragments(const std::string& path) const {
+  return std::distance(partitions_.lower_bound({path, 0}),
+                       partitions_.upper_bound({path, kMaxNameHash}));
+}
+
+std::vector<double> TraceCluster::SumByShard(
+    const std::function<double(const Cell&)>& get_value) const {
+  std::vector<double> sums(leaders_.size());
+  for (const auto& [key, partition] : partitions_) {
+    for (const size_t index : partition.cell_indexes) {
+      sums[partition.route.shard() - 1] += get_value(cells_[index]);
+    }
+  }
+  return sums;
+}
+
+double TraceCluster::GetLoadImbalance() const {
+  const std::vector<double> shard_loads = SumByShard(&Cell::cpu);
+  std::vector<double> node_loads(leaders_.size());
+  for (const auto& [shard, leader] : leaders_) node_loads[leader - 1] += shard_loads[shard - 1];
+  return ComputeImbalance(node_loads);
+}
+
+double TraceCluster::GetSizeImbalance() const {
+  return ComputeImbalance(SumByShard(&Cell::entry_count));
+}
+
+TraceCluster::Partition& TraceCluster::FindOwner(std::string_view directory, NameHash hash) {
+  for (RouteKey key{directory, hash};; key = GetEntryRouteKey(kHashSeed, key.directory)) {
+    const auto next = partitions_.upper_bound({std::string(key.directory), key.hash});
+    if (std::prev(next)->first.first == key.directory) return std::prev(next)->second;
+  }
+}
+
+TraceCluster::Partition& TraceCluster::PutPartition(const std::string& path, HashRange range,
+                                                    ShardId shard) {
+  Partition& partition = partitions_[{path, range.first}];
+  partition.route.set_prefix(path);
+  partition.route.set_directory_id(
+      directory_ids_.try_emplace(path, directory_ids_.size() + 1).first->second);
+  partition.route.set_first_hash(range.first);
+  partition.route.set_last_hash(range.last);
+  partition.route.set_shard(shard);
+  partition.route.set_version(++version_);
+  return partition;
+}
+
+void TraceCluster::ReassignCells(const std::vector<size_t>& cell_indexes) {
+  for (const size_t index : cell_indexes) {
+    FindOwner(cells_[index].directory, cells_[index].hash).cell_indexes.push_back(index);
+  }
+}
+
+void TraceCluster::Split(ShardId shard, const pb::SplitRequest& request) {
+  if (CountFragments(request.path()) == 0) {
+    Partition& parent = FindOwner(request.path(), 0);
+    PutPartition(request.path(), {}, parent.route.shard());
+    ReassignCells(std::exchange(parent.cell_indexes, {}));
+  }
+  for (const NameHash cut : request.cut_hashes()) {
+    Partition& low = FindOwner(request.path(), cut);
+    const HashRange range = GetRange(low.route);
+    if (range.first == cut || low.route.shard() != shard) continue;
+    PutPartition(request.path(), {range.first, cut - 1}, shard);
+    PutPartition(request.path(), {cut, range.last}, shard).departures = low.departures;
+    ReassignCells(std::exchange(low.cell_indexes, {}));
+  }
+}
+
+void TraceCluster::Merge(const MergeAction& merge) {
+  std::vector<size_t> cell_indexes;
+  for (auto fragment = partitions_.find({merge.path, merge.range.first});
+       fragment != partitions_.upper_bound({merge.path, merge.range.last});
+       fragment = partitions_.erase(fragment)) {
+    std::ranges::copy(fragment->second.cell_indexes, std::back_inserter(cell_indexes));
+  }
+  if (merge.into_parent) {
+    RIDGEWAY_CHECK(FindOwner(merge.path, 0).route.shard() == merge.destination);
+  } else {
+    PutPartition(merge.path, merge.range, merge.destination);
+  }
+  ReassignCells(cell_indexes);
+}
+
+void TraceCluster::StartMigration(uint64_t action_id, const MigrateAction& migrate) {
+  const auto found = std::ranges::find_if(partitions_, [&](const auto& item) {
+    const pb::Route& route = item.second.route;
+    return route.directory_id() == migrate.request.directory_id() &&
+           route.shard() == migrate.source &&
+           GetRange(route) == HashRange{migrate.request.first_hash(), migrate.request.last_hash()};
+  });
+  const ShardId destination = migrate.request.destination();
+  if (found == partitions_.end() ||
+      std::ranges::count(migrations_, destination, &Migration::destination) > 0) {
+    ++result_.refused_move_count;
+    return FinishAction(action_id, false);
+  }
+  double entry_count = 0;
+  for (const size_t index : found->second.cell_indexes) entry_count += cells_[index].entry_count;
+  migrations_.push_back(
+      {action_id, found->first, destination, now_ + std::llround(entry_count) * kCopyTimePerEntry});
+}
+
+void TraceCluster::FinishMigrations() {
+  std::erase_if(migrations_, [this](const Migration& migration) {
+    if (migration.end > now_) return false;
+    Partition& partition = partitions_.at(migration.partition);
+    const auto departure = partition.departures.find(migration.destination);
+    result_.return_count +=
+        departure != partition.departures.end() && now_ - departure->second < 60s;
+    ++result_.move_count;
+    result_.last_move_time = now_ - replay_start_;
+    partition.departures[partition.route.shard()] = now_;
+    partition.route.set_shard(migration.destination);
+    partition.route.set_version(++version_);
+    FinishAction(migration.action_id, true);
+    return true;
+  });
+}
+
+void TraceCluster::ApplyAction(const BalancerAction& action) {
+  RIDGEWAY_CHECK(!action.reason.empty());
+  if (const auto* migrate = std::get_if<MigrateAction>(&action.change)) {
+    return StartMigration(action.id, *migrate);
+  }
+  if (const auto* split = std::get_if<SplitAction>(&action.change)) {
+    ++result_.split_count;
+    for (const pb::SplitRequest& request : split->requests) Split(split->shard, request);
+  } else if (const auto* merge = std::get_if<MergeAction>(&action.change)) {
+    ++result_.merge_count;
+    Merge(*merge);
+  } else {
+    ++result_.leader_change_count;
+    const auto [shard, leader] = std::get<LeaderAction>(action.change);
+    leaders_[shard] = leader == kNoNode ? shard : leader;
+  }
+  FinishAction(action.id, true);
+}
+
+void TraceCluster::FinishAction(uint64_t action_id, bool has_succeeded) {
+  if (!plan_) policy_->FinishAction(action_id, has_succeeded, now_);
+}
+
+void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& report) {
+  Footprint footprint;
+  std::map<std::string_view, double> write_rates;
+  for (const size_t index : partition.cell_indexes) {
+    const Cell& cell = cells_[index];
+    footprint.entry_count += cell.entry_count;
+    footprint.cpu += cell.cpu;
+    if (cell.write_frames_per_second > 0)
+      write_rates[cell.directory] += cell.write_frames_per_second;
+  }
+  for (const auto& [directory, rate] : write_rates) {
+    pb::HotKey& key = *report.add_directories();
+    key.set_key(std::string(directory));
+    key.set_write_frames_per_second(rate);
+    key.set_sibling_pattern(GetSiblingPattern(directory));
+  }
+  const pb::Route& route = partition.route;
+  pb::PartitionLoad& load = *report.add_partitions();
+  load.set_directory_id(route.directory_id());
+  load.set_first_hash(route.first_hash());
+  load.set_version(route.version());
+  load.set_entry_count(std::llround(footprint.entry_count));
+  load.set_created_by_rename(partition.created_by_rename);
+  const double noise =
+      std::normal_distribution()(random_) * std::sqrt(footprint.cpu * kCpuPerSample);
+  load.set_cpu(std::max(footprint.cpu + noise, 0.0));
+
+  const auto plan_split = [&](double Cell::*weight, size_t piece_count, auto& output) {
+    std::vector<WeightedKey> samples;
+    for (const size_t index : partition.cell_indexes) {
+      samples.push_back({cells_[index].directory, cells_[index].hash, cells_[index].*weight});
+    }
+    const auto pieces =
+        PlanSplit({kHashSeed, route.prefix(), GetRange(route), piece_count}, samples);
+    output.Assign(pieces.begin(), pieces.end());
+  };
+  const uint64_t cap = policy_->hints().max_partition_entry_count();
+  if (load.entry_count() > cap) {
+    plan_split(&Cell::entry_count, std::min<size_t>(2 * load.entry_count() / cap, 32),
+               *load.mutable_size_split());
+  }
+  if (footprint.cpu > 0.1) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+}
+
+void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
+  std::map<ShardId, pb::MapChange> routes;
+  std::map<ShardId, pb::ShardLoad> loads;
+  for (const auto& [key, partition] : partitions_) {
+    *routes[partition.route.shard()].mutable_routes()->add_added() = partition.route;
+    DescribePartition(partition, loads[partition.route.shard()]);
+  }
+  std::map<NodeId, pb::NodeReport> node_reports;
+  for (const auto& [shard, leader] : leaders_) {
+    routes[shard].mutable_routes()->set_shard(shard);
+    map.ApplyChange(routes[shard]);
+    pb::MapChange change;
+    change.mutable_node()->set_id(shard);
+    change.mutable_node()->set_up(true);
+    change.mutable_node()->set_lifecycle(pb::NodeRecord::ACTIVE);
+    map.ApplyChange(change);
+    change.mutable_group()->set_id(shard);
+    change.mutable_group()->set_preferred_leader(shard);
+    map.ApplyChange(change);
+
+    node_reports[shard].set_node(shard);
+    node_reports[shard].mutable_load()->set_memory_limit_bytes(memory_limits_[shard]);
+    pb::GroupReport& group = *node_reports[leader].add_groups();
+    group.set_group(shard);
+    group.mutable_observation()->set_leader(leader);
+    for (size_t offset = 0; offset < 3; ++offset) {
+      group.mutable_observation()->add_voters((shard - 1 + offset) % leaders_.size() + 1);
+    }
+    pb::ShardSummary& summary = *group.mutable_summary();
+    summary.set_can_import(std::ranges::count(migrations_, shard, &Migration::destination) == 0);
+    for (const pb::PartitionLoad& load : loads[shard].partitions()) {
+      summary.set_entry_count(summary.entry_count() + load.entry_count());
+    }
+    summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
+    loads[shard].set_shard(shard);
+    *node_reports[leader].add_loads() = std::move(loads[shard]);
+  }
+  for (auto& [node, report] : node_reports) reports.Put(std::move(report), now_);
+}
+
+}  // namespace ridgeway::balancer_test
