@@ -11,7 +11,8 @@ namespace {
 
 class PartitionAuditor {
  public:
-  explicit PartitionAuditor(const std::vector<pb::ShardAudit>& shards) : shard_count_(shards.size()) {
+  explicit PartitionAuditor(const std::vector<pb::ShardAudit>& shards)
+      : shard_count_(shards.size()) {
     for (const pb::ShardAudit& shard : shards) {
       for (const pb::Partition& partition : shard.space().partitions()) {
         unvisited_[partition.route().directory_id()].push_back(&partition);
@@ -53,7 +54,8 @@ class PartitionAuditor {
       }
       if (!IsReachable(boundary, route.first_hash(), route.shard()) ||
           !IsReachable(boundary, route.last_hash(), route.shard())) {
-        Report(path, fmt::format("has no hint that leads to its fragment on shard {}", route.shard()));
+        Report(path,
+               fmt::format("has no hint that leads to its fragment on shard {}", route.shard()));
       }
       for (auto& [relative_path, child] : Partition::FromProto(*fragment).boundaries) {
         pending_.emplace_back(JoinPath(path, relative_path), std::move(child));

@@ -12,7 +12,8 @@ constexpr size_t kBlockBytes = 1 << 20;
 
 class ShardSnapshotSource final : public raft::SnapshotSource {
  public:
-  explicit ShardSnapshotSource(const ShardState& state) : image_(state), tree_writer_(image_.tree) {}
+  explicit ShardSnapshotSource(const ShardState& state)
+      : image_(state), tree_writer_(image_.tree) {}
 
   bool ReadBlock(std::string& block) override {
     block.clear();
