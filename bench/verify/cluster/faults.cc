@@ -87,8 +87,12 @@ class FaultInjector {
     for (const NodeDirectory& node : cluster_.nodes()) {
       if (node.number() != number) others.push_back(node.number());
     }
-    if (random_.DrawChance(0.5)) others.push_back(kClientEndpoint);
-    return CutLinks({number}, others, /*is_one_way=*/false);
+    const uint64_t variant = random_.DrawBelow(3);
+    if (variant == 0) others.push_back(kClientEndpoint);
+    const bool resets_peers = variant == 1;
+    RIDGEWAY_RETURN_IF_ERROR(CutLinks({number}, others, /*is_one_way=*/resets_peers));
+    // The peers then elect at once, while the node still acts as leader and clients reach it.
+    return resets_peers ? cluster_.network()->RejectPackets(others, {number}) : Status();
   }
 
   Status CutRandomLinks() {

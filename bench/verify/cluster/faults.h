@@ -12,7 +12,7 @@ enum class FaultKind : uint8_t {
   kNone,
   kKill,       // SIGKILL for one node, and a restart.
   kPause,      // SIGSTOP for one node.
-  kPartition,  // One node is cut off from its peers, and in half of the cases from the clients.
+  kPartition,  // One node is cut off from its peers, silently or with resets; or from everyone.
   kEmptyDisk,  // One node is killed, and restarts with an empty data directory.
   kKillAll,    // SIGKILL for every node at once, and a restart.
   // Overlapping kills and pauses of any number of nodes. In a private network, also partitions

@@ -54,6 +54,18 @@ Status PrivateNetwork::AddNode(uint32_t node_number, uint16_t port) {
 
 Status PrivateNetwork::DropPackets(const EndpointList& senders,
                                    const EndpointList& receivers) const {
+  return AddRules(senders, receivers, "drop");
+}
+
+Status PrivateNetwork::RejectPackets(const EndpointList& senders,
+                                     const EndpointList& receivers) const {
+  // The resets must pass the rules that drop the opposite direction.
+  RIDGEWAY_RETURN_IF_ERROR(RunNft("insert rule inet verify drops tcp flags & rst == rst accept"));
+  return AddRules(senders, receivers, "meta l4proto tcp reject with tcp reset");
+}
+
+Status PrivateNetwork::AddRules(const EndpointList& senders, const EndpointList& receivers,
+                                std::string_view action) const {
   std::string commands;
   const auto add_rule = [&](std::string_view direction, const EndpointList& initiators,
                             std::string_view port_field, const EndpointList& listeners) {
@@ -63,8 +75,8 @@ Status PrivateNetwork::DropPackets(const EndpointList& senders,
     }
     if (initiators.empty() || ports.empty()) return;
     commands += fmt::format(
-        "add rule inet verify drops ct direction {} ct mark {{ {} }} th {} {{ {} }} drop;",
-        direction, fmt::join(initiators, ","), port_field, fmt::join(ports, ","));
+        "add rule inet verify drops ct direction {} ct mark {{ {} }} th {} {{ {} }} {};", direction,
+        fmt::join(initiators, ","), port_field, fmt::join(ports, ","), action);
   };
   add_rule("original", senders, "dport", receivers);
   add_rule("reply", receivers, "sport", senders);
@@ -76,7 +88,7 @@ Status PrivateNetwork::Heal() const { return RunNft("flush chain inet verify dro
 Status PrivateNetwork::RunNft(const std::string& commands) const {
   const Result<pid_t> pid = SpawnDetachedProcess({std::string(kNftPath), commands}, log_path_);
   if (!pid.ok()) return AddContext("partitions need the package nftables", pid.status());
-  const Status status = WaitForChild(*pid);
+  Status status = WaitForChild(*pid);
   if (status.ok()) return status;
   return Status(status.code(),
                 fmt::format("nft {}: {}", status.message(), ReadFileTail(log_path_, 400)));

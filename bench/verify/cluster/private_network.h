@@ -31,6 +31,10 @@ class PrivateNetwork {
 
   // Drops every packet from one of `senders` to one of `receivers`, until Heal.
   Status DropPackets(const EndpointList& senders, const EndpointList& receivers) const;
+
+  // The same for nodes only, but each sender gets a TCP reset, as if the receiver had died.
+  Status RejectPackets(const EndpointList& senders, const EndpointList& receivers) const;
+
   Status Heal() const;
 
  private:
@@ -38,6 +42,8 @@ class PrivateNetwork {
 
   explicit PrivateNetwork(std::filesystem::path log_path) : log_path_(std::move(log_path)) {}
 
+  Status AddRules(const EndpointList& senders, const EndpointList& receivers,
+                  std::string_view action) const;
   Status RunNft(const std::string& commands) const;
 
   std::filesystem::path log_path_;
