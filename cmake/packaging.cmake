@@ -31,6 +31,7 @@ install(EXPORT Ridgeway NAMESPACE Ridgeway:: FILE RidgewayConfig.cmake
 install(FILES ${PROJECT_BINARY_DIR}/RidgewayConfigVersion.cmake
   DESTINATION ${cmake_package_directory})
 install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${packaging_directory}/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/ridgeway)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway RENAME copyright)
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/cluster_status.h"
 #include "node/controller_call.h"
 #include "node/frame_replies.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kJoinTimeout = 1s;
 constexpr size_t kMaxPendingCallsForJoin = 4096;
+constexpr Duration kEventsTimeout = 500ms;
+constexpr Duration kReportsTimeout = 3s;
 constexpr Duration kHandoverTimeout = 500ms;
 
 // After the handover, the node keeps redirecting for this long, so that clients learn the new
@@ -238,6 +241,7 @@ std::string ClusterMember::GetHealthProblem() const {
 }
 
 NodeMetrics ClusterMember::GetMetrics() const {
+  const SharedLog& log = replicas_.host().GetLog();
   NodeMetrics metrics{.node = id(),
                       .health_problem = GetHealthProblem(),
                       .is_controller_reachable = reporter_.IsControllerReachable(),
@@ -247,7 +251,10 @@ NodeMetrics ClusterMember::GetMetrics() const {
                       .route_query_count = control_service_.route_query_count(),
                       .misdirected_frame_count = misdirected_frame_count_,
                       .dropped_peer_message_count = messenger_.dropped_message_count(),
-                      .retained_log_bytes = replicas_.host().GetRetainedLogBytes()};
+                      .retained_log_bytes = log.GetRetainedBytes(),
+                      .unsynced_log_age = log.GetUnsyncedAge(),
+                      .log_commit_latency = log.GetCommitLatency(),
+                      .requests = replicas_.GetTotalMetrics()};
   for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
     NodeMetrics::Group& group = metrics.groups.emplace_back(NodeMetrics::Group{status});
     if (const Replica* replica = replicas_.FindReplica(status.group)) {
@@ -256,6 +263,25 @@ NodeMetrics ClusterMember::GetMetrics() const {
     }
   }
   return metrics;
+}
+
+void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback done) {
+  pb::ControllerRequest call;
+  call.mutable_control()->mutable_events()->set_after_sequence(after_sequence);
+  auto collect_reports =
+      [this, done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {
+        pb::EventsReply events = reply.ok() ? reply->control().events() : pb::EventsReply();
+        collector_.Collect(kReportsTimeout, [this, events = std::move(events),
+                                             done = std::move(done)](const auto& reports) mutable {
+          done({.node = id(),
+                .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
+                .status = BuildClusterStatus(copy_.map(), reports),
+                .routes = copy_.route_table().GetAllRoutes(),
+                .reports = reports,
+                .events = {events.events().begin(), events.events().end()}});
+        });
+      };
+  CallController(caller_, call, kEventsTimeout, std::move(collect_reports));
 }
 
 }  // namespace ridgeway

@@ -3,6 +3,7 @@
 #include "node/call_client.h"
 #include "node/call_server.h"
 #include "node/control_service.h"
+#include "node/dashboard/cluster_snapshot.h"
 #include "node/load_monitor.h"
 #include "node/map_copy.h"
 #include "node/map_relay.h"
@@ -41,6 +42,9 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReplicaSet& replicas() { return replicas_; }
   raft::GroupCaller& caller() { return caller_; }
   NodeMetrics GetMetrics() const;
+
+  // The snapshot has the controller's events after `after_sequence`, or none if it does not answer.
+  void CollectSnapshot(uint64_t after_sequence, SnapshotCallback done);
 
  private:
   void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,

@@ -53,6 +53,10 @@ void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   load_.set_cpu_utilization(ToSeconds(usage.cpu_time - window_cpu_time_) / seconds);
   load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
   load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
+  load_.set_lookup_p99_ms(ToMilliseconds(
+      (metrics.lookup_latency - window_metrics_.lookup_latency).EstimateQuantile(0.99)));
+  load_.set_write_p99_ms(ToMilliseconds(
+      (metrics.write_latency - window_metrics_.write_latency).EstimateQuantile(0.99)));
   window_start_ = runtime_.loop.Now();
   window_cpu_time_ = usage.cpu_time;
   window_metrics_ = metrics;

@@ -28,6 +28,9 @@ struct NodeMetrics {
   uint64_t misdirected_frame_count = 0;
   uint64_t dropped_peer_message_count = 0;
   uint64_t retained_log_bytes = 0;
+  Duration unsynced_log_age{};
+  LatencyHistogram log_commit_latency;
+  ReplicaMetrics requests;  // Summed over all replicas, removed ones included.
   std::vector<Group> groups;
 };
 

@@ -21,6 +21,8 @@ void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.redirect_count += metrics.redirect_count;
   total.shed_count += metrics.shed_count;
   total.malformed_count += metrics.malformed_count;
+  total.lookup_latency += metrics.lookup_latency;
+  total.write_latency += metrics.write_latency;
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
   std::vector<GroupStatus> GetGroupStatuses() const override;
   bool IsDiskNearlyFull() const override { return log->IsNearlyFull(); }
-  uint64_t GetRetainedLogBytes() const override { return log->GetRetainedBytes(); }
+  const SharedLog& GetLog() const override { return *log; }
   void HandOverLeadership(Duration timeout, Task done) override;
 
  private:

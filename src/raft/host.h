@@ -92,7 +92,7 @@ class Host {
   // While true, writes that grow the state must be refused.
   virtual bool IsDiskNearlyFull() const = 0;
 
-  virtual uint64_t GetRetainedLogBytes() const = 0;
+  virtual const SharedLog& GetLog() const = 0;
 
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
   // inside this call, once this node leads no group that has another voter, or after `timeout`.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/latency_histogram.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
 #include "runtime/client_port.h"
@@ -38,6 +39,12 @@ struct ReplicaMetrics {
   uint64_t redirect_count = 0;
   uint64_t shed_count = 0;
   uint64_t malformed_count = 0;
+
+  // From arrival to reply, for one request in kLatencySamplePeriod, since a sample reads the clock.
+  // The period is prime, so that it does not follow the size of the clients' batches.
+  static constexpr uint64_t kLatencySamplePeriod = 17;
+  LatencyHistogram lookup_latency;
+  LatencyHistogram write_latency;
 };
 
 }  // namespace ridgeway

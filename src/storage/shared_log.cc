@@ -117,6 +117,7 @@ class SegmentedLog final : public SharedLog {
   uint64_t GetRetainedBytes() const override { return segments_.GetRetainedBytes(); }
   uint64_t GetSyncedPosition() const override { return synced_position_; }
   FileIdentity GetIdentity() const override { return index_.GetCheckpoint().log_identity; }
+  const LatencyHistogram& GetCommitLatency() const override { return commit_latency_; }
   bool IsNearlyFull() const override { return segments_.IsNearlyFull(); }
 
   Duration GetUnsyncedAge() const override {
@@ -149,6 +150,7 @@ class SegmentedLog final : public SharedLog {
     commit_->header = {synced_position_ + 1,
                        index_.GetOldestGeneration(commit_->location.generation)};
     commit_->is_encoded = false;
+    commit_start_time_ = loop_.Now();
     SubmitCommit();
   }
 
@@ -177,6 +179,7 @@ class SegmentedLog final : public SharedLog {
       return;
     }
     if (!commit_->status.ok()) return handler_->OnLogFailure(commit_->status);
+    commit_latency_.Record(loop_.Now() - commit_start_time_);
 
     std::string& batch = commit_->batch;
     RIDGEWAY_CHECK(index_.ApplyBatch(
@@ -234,6 +237,8 @@ class SegmentedLog final : public SharedLog {
   bool is_committing_ = false;  // Stays true after a failure.
   std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
   size_t payload_bytes_ = 0;
+  TimePoint commit_start_time_;
+  LatencyHistogram commit_latency_;
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 
   Timer seal_timer_{loop_};

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/latency_histogram.h"
 #include "base/time.h"
 #include "ridgeway/status.h"
 #include "runtime/event_loop.h"
@@ -152,6 +153,9 @@ class SharedLog {
 
   // The age of the oldest write that is not durable, or zero if there is none.
   virtual Duration GetUnsyncedAge() const = 0;
+
+  // The time to write and sync each batch since the log was opened.
+  virtual const LatencyHistogram& GetCommitLatency() const = 0;
 
   // True while the disk has less than reserve_bytes free. The log still accepts writes; callers
   // must refuse those that grow the state. On a disk with no space at all, commits are retried and

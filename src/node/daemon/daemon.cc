@@ -14,6 +14,7 @@
 #include "node/daemon/host_resources.h"
 #include "node/daemon/http_server.h"
 #include "node/daemon/metrics_text.h"
+#include "node/dashboard/dashboard.h"
 #include "node/node.h"
 #include "node/node_files.h"
 #include "runtime/linux/linux_file_system.h"
@@ -25,6 +26,7 @@ namespace {
 
 constexpr double kDefaultMemoryFraction = 0.8;
 constexpr Duration kMetricsTimeout = 2s;
+constexpr Duration kSnapshotTimeout = 5s;
 
 Status AddKeyName(std::string_view key, const Status& error) {
   return Status(error.code(), fmt::format("key \"{}\": {}", key, error.message()));
@@ -181,8 +183,11 @@ class Daemon {
   }
 
   // Runs on a thread of the HTTP server. The loop only copies the counters.
-  HttpResponse ServePage(std::string_view path) {
-    if (path != "/metrics" && path != "/health") return {404, "try /metrics or /health\n"};
+  HttpResponse ServePage(const HttpRequest& request) {
+    if (std::optional<HttpResponse> response = dashboard_.Serve(request))
+      return *std::move(response);
+    const std::string_view path = request.path;
+    if (path != "/metrics" && path != "/health") return {404, "try /, /metrics or /health\n"};
     std::future<DaemonMetrics> future = RequestMetrics();
     if (future.wait_for(kMetricsTimeout) != std::future_status::ready) {
       return {503, "the node is starting, or its event loop is stalled\n"};
@@ -202,6 +207,20 @@ class Daemon {
     return future;
   }
 
+  std::optional<ClusterSnapshot> FetchSnapshot(uint64_t after_sequence) {
+    std::promise<std::optional<ClusterSnapshot>> promise;
+    auto future = promise.get_future();
+    loop_->Post([this, after_sequence, promise = std::move(promise)]() mutable {
+      if (node_->GetMember() == nullptr) return promise.set_value(std::nullopt);
+      node_->GetMember()->CollectSnapshot(
+          after_sequence, [promise = std::move(promise)](ClusterSnapshot snapshot) mutable {
+            promise.set_value(std::move(snapshot));
+          });
+    });
+    return future.wait_for(kSnapshotTimeout) == std::future_status::ready ? future.get()
+                                                                          : std::nullopt;
+  }
+
   void Stop() {
     if (std::exchange(is_stopping_, true)) return;
     spdlog::info("event=stopping");
@@ -214,6 +233,7 @@ class Daemon {
   std::unique_ptr<LinuxEventLoop> loop_;
   std::unique_ptr<NodeEndpoint> endpoint_;
   std::unique_ptr<Node> node_;
+  Dashboard dashboard_{std::bind_front(&Daemon::FetchSnapshot, this)};
   std::unique_ptr<HttpServer> http_server_;
   bool is_stopping_ = false;
 };

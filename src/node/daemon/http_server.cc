@@ -4,6 +4,26 @@
 #include <fmt/format.h>
 
 namespace ridgeway {
+namespace {
+
+// No inline script or style and no other origin, so even markup in a name could run nothing.
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "frame-ancestors 'none'";
+
+HttpRequest DescribeRequest(const mg_connection* connection, const mg_request_info& info) {
+  const char* host = mg_get_header(connection, "Host");
+  const std::string_view ip = info.remote_addr;
+  const bool is_ipv6 = ip.find(':') != std::string_view::npos;
+  const Result<Address> client =
+      Address::Parse(is_ipv6 ? fmt::format("[{}]:{}", ip, info.remote_port)
+                             : fmt::format("{}:{}", ip, info.remote_port));
+  return {.path = info.local_uri,
+          .host = host == nullptr ? "" : host,
+          .client = client.ok() ? *client : Address()};
+}
+
+}  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(const Address& address, Handler handler) {
   std::unique_ptr<HttpServer> server(new HttpServer(address, std::move(handler)));
@@ -38,13 +58,15 @@ int HttpServer::ServeRequest(mg_connection* connection) {
   const auto& server = *static_cast<const HttpServer*>(request.user_data);
   const HttpResponse response =
       std::string_view(request.request_method) == "GET" && request.local_uri != nullptr
-          ? server.handler_(request.local_uri)
+          ? server.handler_(DescribeRequest(connection, request))
           : HttpResponse{405, "only GET is supported\n"};
   mg_response_header_start(connection, response.status_code);
   mg_response_header_add(connection, "Content-Type", response.content_type.c_str(), -1);
   mg_response_header_add(connection, "Content-Length", std::to_string(response.body.size()).c_str(),
                          -1);
   mg_response_header_add(connection, "X-Content-Type-Options", "nosniff", -1);
+  mg_response_header_add(connection, "Content-Security-Policy", kContentSecurityPolicy, -1);
+  mg_response_header_add(connection, "Cache-Control", "no-store", -1);
   mg_response_header_send(connection);
   mg_write(connection, response.body.data(), response.body.size());
   return response.status_code;

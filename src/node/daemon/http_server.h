@@ -13,6 +13,12 @@ struct mg_context;
 
 namespace ridgeway {
 
+struct HttpRequest {
+  std::string_view path;
+  std::string_view host;  // The Host header. Empty if there is none.
+  Address client;         // The unspecified address if it cannot be parsed.
+};
+
 struct HttpResponse {
   int status_code = 200;
   std::string body;
@@ -22,8 +28,8 @@ struct HttpResponse {
 // Answers GET requests on threads of its own.
 class HttpServer {
  public:
-  // Called concurrently, with the path of the request.
-  using Handler = std::function<HttpResponse(std::string_view path)>;
+  // Called concurrently.
+  using Handler = std::function<HttpResponse(const HttpRequest& request)>;
 
   // Port 0 picks a free port.
   static Result<std::unique_ptr<HttpServer>> Start(const Address& address, Handler handler);

@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <limits>
 #include <map>
 
 #include "node/daemon/host_resources.h"
@@ -18,13 +19,22 @@ class MetricList {
 
   void Add(const std::string& name, double value, const char* help) {
     const bool is_counter = name.ends_with("_total");
-    prometheus::MetricFamily& family = families_[name];
-    family.name = "ridgeway_" + name;
-    family.help = help;
-    family.type = is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    prometheus::ClientMetric& sample = family.metric.emplace_back();
-    sample.label = labels_;
+    prometheus::ClientMetric& sample = AddSample(
+        name, is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge, help);
     (is_counter ? sample.counter.value : sample.gauge.value) = value;
+  }
+
+  void AddHistogram(const std::string& name, const LatencyHistogram& latency, const char* help) {
+    auto& histogram = AddSample(name, prometheus::MetricType::Histogram, help).histogram;
+    const auto& bounds = LatencyHistogram::kUpperBounds;
+    histogram.sample_sum = ToSeconds(latency.sum());
+    for (size_t index = 0; index < latency.counts().size(); ++index) {
+      histogram.sample_count += latency.counts()[index];
+      histogram.bucket.push_back({.cumulative_count = histogram.sample_count,
+                                  .upper_bound = index < bounds.size()
+                                                     ? ToSeconds(bounds[index])
+                                                     : std::numeric_limits<double>::infinity()});
+    }
   }
 
   std::string Serialize() const {
@@ -35,6 +45,15 @@ class MetricList {
   }
 
  private:
+  prometheus::ClientMetric& AddSample(const std::string& name, prometheus::MetricType type,
+                                      const char* help) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "ridgeway_" + name;
+    family.help = help;
+    family.type = type;
+    return family.metric.emplace_back(prometheus::ClientMetric{.label = labels_});
+  }
+
   std::map<std::string, prometheus::MetricFamily> families_;
   std::vector<prometheus::ClientMetric::Label> labels_;
 };
@@ -50,6 +69,14 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
   list.Add("free_disk_bytes", node.load.free_disk_bytes(), "Free space for the data directory.");
   list.Add("space_exhausted", node.load.space_exhausted(), "1 while creates get no_space.");
   list.Add("log_bytes", node.retained_log_bytes, "The size of the log segments in use.");
+  list.Add("log_unsynced_seconds", ToSeconds(node.unsynced_log_age),
+           "The age of the oldest log write that is not durable.");
+  list.AddHistogram("log_sync_seconds", node.log_commit_latency,
+                    "Time to write and sync one batch of the log.");
+  list.AddHistogram("lookup_latency_seconds", node.requests.lookup_latency,
+                    "Time from arrival to reply, for a sample of the lookups.");
+  list.AddHistogram("write_latency_seconds", node.requests.write_latency,
+                    "Time from arrival to reply, for a sample of the writes.");
   list.Add("map_version", node.map_version, "The version of the node's cluster map.");
   list.Add("routes", node.route_count, "Routes in the node's route table.");
   list.Add("route_queries_total", node.route_query_count, "Route queries answered.");
@@ -103,6 +130,13 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
   list.Add("splits_total", summary.counters().splits(), "Splits of the shard.");
   list.Add("merges_total", summary.counters().merges(), "Merges of the shard.");
   list.Add("migrations_total", summary.counters().migrations(), "Migrations from the shard.");
+  list.Add("aborted_migrations_total", summary.counters().aborted_migrations(),
+           "Migrations from the shard that were aborted.");
+  list.Add("committed_transactions_total", summary.counters().committed_transactions(),
+           "Transactions that the shard coordinated and committed.");
+  list.Add("aborted_transactions_total", summary.counters().aborted_transactions(),
+           "Transactions that the shard coordinated and aborted.");
+  list.Add("open_intents", summary.intent_count(), "Unresolved intents of transactions.");
   list.Add("write_pause_seconds_total", summary.counters().total_write_pause_us() / 1e6,
            "Time for which migrations held writes.");
 }

@@ -134,7 +134,9 @@ size_t ReadService::ServeBatch() {
 }
 
 void ReadService::ServeLookup(Read& read) {
-  ++context_.metrics.lookup_count;
+  if (++context_.metrics.lookup_count % ReplicaMetrics::kLatencySamplePeriod == 0) {
+    context_.metrics.lookup_latency.Record(context_.loop.Now() - read.frame->arrival);
+  }
   EntrySlot& slot = read.slot;
   if (read.needs_entry) context_.state.space.LoadEntry(slot);
   if (!slot.exists) return Answer(read, slot.parent, {.error = slot.GetMissingError()});

@@ -30,8 +30,9 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     std::string_view encoded = reader.remaining();
     if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
     encoded.remove_suffix(reader.remaining().size());
-    ++context_.metrics.write_count;
-    const Waiter waiter{origin, request_.request_id};
+    const bool is_sampled =
+        ++context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
+    const Waiter waiter{origin, request_.request_id, is_sampled ? arrival : TimePoint()};
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
     if (request_.write_id.issued_at_us > max_issued_at_us) {
       Answer(waiter, {Disposition::kExpired});
@@ -78,6 +79,7 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
   const Waiter& waiter = proposed_.front();
   if (applied.result != nullptr) {
     const WriteResult& result = *applied.result;
+    RecordLatency(waiter);
     responder_.Send(
         waiter.origin, request,
         {.disposition = result.disposition, .error = result.error, .entry = result.entry},
@@ -107,7 +109,15 @@ void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<C
 }
 
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
-  if (const auto node = in_transaction_.extract(number)) Answer(node.mapped(), result);
+  const auto node = in_transaction_.extract(number);
+  if (!node) return;
+  RecordLatency(node.mapped());
+  Answer(node.mapped(), result);
+}
+
+void WriteService::RecordLatency(const Waiter& waiter) {
+  if (waiter.sampled_arrival == TimePoint()) return;
+  context_.metrics.write_latency.Record(context_.loop.Now() - waiter.sampled_arrival);
 }
 
 void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {

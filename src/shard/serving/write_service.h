@@ -33,7 +33,8 @@ class WriteService {
   struct Waiter {
     ClientOrigin origin;
     uint64_t request_id = 0;
-    TimePoint park_deadline;  // Set when the write is first parked.
+    TimePoint sampled_arrival;  // Set if the write is a latency sample.
+    TimePoint park_deadline;    // Set when the write is first parked.
   };
 
   bool IsOverloaded(const Request& request) const;
@@ -41,6 +42,7 @@ class WriteService {
   void FlushBatch();
   void Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
             std::string_view path);
+  void RecordLatency(const Waiter& waiter);
   void Answer(const Waiter& waiter, const WriteResult& result);
 
   const ShardContext& context_;

@@ -1,0 +1,156 @@
+#include "node/dashboard/cluster_snapshot.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/name_hash.h"
+#include "base/path.h"
+#include "node/top_report.h"
+
+namespace ridgeway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxHotDirectoryCount = 10;
+
+struct PartitionRow {
+  const pb::Route* route = nullptr;
+  double cpu = 0;
+  std::optional<uint64_t> entry_count;
+};
+
+using ShardPartitions = std::map<std::pair<EntryId, NameHash>, PartitionRow>;
+
+std::string EscapePath(std::string_view path) {
+  const std::string quoted = QuoteText(path);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+std::map<ShardId, ShardPartitions> JoinRoutesAndLoads(const ClusterSnapshot& snapshot) {
+  std::map<ShardId, ShardPartitions> shards;
+  for (const pb::Route& route : snapshot.routes) {
+    shards[route.shard()][{route.directory_id(), route.first_hash()}].route = &route;
+  }
+  for (const pb::NodeReport& report : snapshot.reports) {
+    for (const pb::ShardLoad& shard_load : report.loads()) {
+      ShardPartitions& partitions = shards[shard_load.shard()];
+      for (const pb::PartitionLoad& load : shard_load.partitions()) {
+        const auto row = partitions.find({load.directory_id(), load.first_hash()});
+        if (row == partitions.end()) continue;
+        row->second.cpu += load.cpu();
+        if (load.has_entry_count()) row->second.entry_count = load.entry_count();
+      }
+    }
+  }
+  return shards;
+}
+
+// Partitions that were not measured get equal shares of the rest of the shard's entries.
+uint64_t EstimateUnmeasuredEntryCount(const pb::GroupStatus& shard,
+                                      const ShardPartitions& partitions) {
+  uint64_t remaining_count = shard.summary().entry_count();
+  uint64_t unmeasured_count = 0;
+  for (const auto& [key, row] : partitions) {
+    remaining_count -= std::min(remaining_count, row.entry_count.value_or(0));
+    unmeasured_count += !row.entry_count;
+  }
+  return remaining_count / std::max<uint64_t>(unmeasured_count, 1);
+}
+
+Json ListPartitions(const ClusterSnapshot& snapshot) {
+  std::map<ShardId, ShardPartitions> shards = JoinRoutesAndLoads(snapshot);
+  Json list = Json::array();
+  for (const pb::GroupStatus& shard : snapshot.status.shards()) {
+    const ShardPartitions& partitions = shards[shard.id()];
+    const uint64_t estimate = EstimateUnmeasuredEntryCount(shard, partitions);
+    for (const auto& [key, row] : partitions) {
+      list.push_back({{"path", EscapePath(row.route->prefix())},
+                      {"first_hash", row.route->first_hash()},
+                      {"last_hash", row.route->last_hash()},
+                      {"shard", shard.id()},
+                      {"entry_count", row.entry_count.value_or(estimate)},
+                      {"is_measured", row.entry_count.has_value()},
+                      {"cpu", row.cpu}});
+    }
+  }
+  return list;
+}
+
+Json ListNodes(const pb::StatusReply& status) {
+  Json list = Json::array();
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const pb::NodeLoad& load = node.load();
+    list.push_back({{"id", node.id()},
+                    {"state", pb::NodeState_Name(node.state())},
+                    {"address", node.address()},
+                    {"replica_count", node.replica_count()},
+                    {"leader_count", node.leader_count()},
+                    {"cpu", load.cpu_utilization()},
+                    {"lookups_per_second", load.lookups_per_second()},
+                    {"writes_per_second", load.writes_per_second()},
+                    {"lookup_p99_ms", load.lookup_p99_ms()},
+                    {"write_p99_ms", load.write_p99_ms()},
+                    {"resident_bytes", load.resident_bytes()}});
+  }
+  return list;
+}
+
+Json ListShards(const pb::StatusReply& status) {
+  Json list = Json::array();
+  for (const pb::GroupStatus& shard : status.shards()) {
+    list.push_back({{"id", shard.id()},
+                    {"leader", shard.leader()},
+                    {"entry_count", shard.summary().entry_count()}});
+  }
+  return list;
+}
+
+Json ListHotDirectories(const std::vector<pb::NodeReport>& reports) {
+  const pb::TopReply top = BuildTopReply(reports);
+  Json list = Json::array();
+  for (const pb::HotKey& directory : top.directories()) {
+    if (list.size() == kMaxHotDirectoryCount) break;
+    list.push_back({{"path", EscapePath(directory.key())},
+                    {"reads_per_second", directory.reads_per_second()},
+                    {"writes_per_second", directory.writes_per_second()}});
+  }
+  return list;
+}
+
+Json ListEvents(const std::deque<pb::Event>& events) {
+  Json list = Json::array();
+  for (const pb::Event& event : events) {
+    list.push_back({{"wall_time_us", event.wall_time_us()},
+                    {"kind", event.kind()},
+                    {"description", event.description()},
+                    {"reason", event.reason()}});
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string FormatSnapshotJson(const ClusterSnapshot& snapshot) {
+  const pb::StatusReply& status = snapshot.status;
+  const Json document = {
+      {"node", snapshot.node},
+      {"wall_time_us", snapshot.wall_time_us},
+      {"serving", status.serving()},
+      {"balancer_enabled", status.balancer_enabled()},
+      {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
+      {"splits", status.counters().splits()},
+      {"merges", status.counters().merges()},
+      {"migrations", status.counters().migrations()},
+      {"max_write_pause_us", status.counters().max_write_pause_us()},
+      {"nodes", ListNodes(status)},
+      {"shards", ListShards(status)},
+      {"partitions", ListPartitions(snapshot)},
+      {"hot_directories", ListHotDirectories(snapshot.reports)},
+      {"events", ListEvents(snapshot.events)}};
+  return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/controller.pb.h"
+
+namespace ridgeway {
+
+// What the dashboard shows. The event loop only copies it, and any thread may read it.
+struct ClusterSnapshot {
+  NodeId node = kNoNode;
+  int64_t wall_time_us = 0;
+  pb::StatusReply status;
+  std::vector<pb::Route> routes;
+  std::vector<pb::NodeReport> reports;
+  std::deque<pb::Event> events;  // Oldest first.
+};
+
+using SnapshotCallback = absl::AnyInvocable<void(ClusterSnapshot)>;
+
+// The document that dashboard.js reads. Control characters and invalid UTF-8 in paths are escaped
+// as QuoteText does.
+std::string FormatSnapshotJson(const ClusterSnapshot& snapshot);
+
+}  // namespace ridgeway

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "node/daemon/http_server.h"
+#include "node/dashboard/cluster_snapshot.h"
+
+namespace ridgeway {
+
+// True if the client is on this host and named it by a loopback address or as "localhost". The
+// second condition stops a web page whose own host name was rebound to a loopback address.
+bool IsLocalRequest(const HttpRequest& request);
+
+// Serves the read-only web page and its data, to local requests only. Thread-safe.
+class Dashboard {
+ public:
+  // Blocks. Returns a snapshot with the events after `after_sequence`, or nothing if the node
+  // cannot answer.
+  using SnapshotSource = std::function<std::optional<ClusterSnapshot>(uint64_t after_sequence)>;
+
+  explicit Dashboard(SnapshotSource source) : source_(std::move(source)) {}
+
+  // Returns nothing if the path is not one of the dashboard's.
+  std::optional<HttpResponse> Serve(const HttpRequest& request);
+
+ private:
+  HttpResponse ServeData();
+  std::optional<std::string> FetchJson();
+
+  const SnapshotSource source_;
+  std::deque<pb::Event> events_;  // Belongs to the thread that set `is_refreshing_`.
+
+  std::mutex mutex_;
+  bool is_refreshing_ = false;
+  TimePoint refresh_time_;
+  std::optional<std::string> json_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,52 @@
+#include "node/dashboard/dashboard.h"
+
+#include <gmock/gmock.h>
+
+namespace ridgeway {
+namespace {
+
+using testing::HasSubstr;
+
+HttpRequest MakeRequest(std::string_view client, std::string_view host) {
+  return {.path = "/dashboard.json", .host = host, .client = *Address::Parse(client)};
+}
+
+TEST(DashboardTest, AcceptsOnlyLoopbackHostHeaders) {
+  for (const char* host : {"localhost", "LocalHost:80", "127.0.0.1:7001", "[::1]", "[::1]:7001"}) {
+    EXPECT_TRUE(IsLocalRequest(MakeRequest("127.0.0.1:5000", host))) << host;
+  }
+  for (const char* host : {"", "rebound.example:7001", "localhost.example", "127.0.0.1.example:1",
+                           "localhost:1@rebound.example:1", "192.0.2.1:7001", "[2001:db8::1]"}) {
+    EXPECT_FALSE(IsLocalRequest(MakeRequest("127.0.0.1:5000", host))) << host;
+  }
+}
+
+TEST(DashboardTest, RefusesRemoteClientsWithoutCollectingData) {
+  testing::MockFunction<std::optional<ClusterSnapshot>(uint64_t)> source;
+  EXPECT_CALL(source, Call).Times(0);
+  Dashboard dashboard(source.AsStdFunction());
+  const auto response = dashboard.Serve(MakeRequest("192.0.2.1:5000", "localhost"));
+  EXPECT_THAT(response, testing::Optional(testing::Field(&HttpResponse::status_code, 403)));
+}
+
+TEST(DashboardTest, UnmeasuredPartitionsShareTheRestOfTheShard) {
+  ClusterSnapshot snapshot;
+  pb::GroupStatus& shard = *snapshot.status.add_shards();
+  shard.set_id(1);
+  shard.mutable_summary()->set_entry_count(1000);
+  for (const EntryId directory_id : {1, 2, 3}) {
+    pb::Route& route = snapshot.routes.emplace_back();
+    route.set_shard(1);
+    route.set_directory_id(directory_id);
+  }
+  pb::ShardLoad& load = *snapshot.reports.emplace_back().add_loads();
+  load.set_shard(1);
+  load.add_partitions()->set_directory_id(2);
+  load.mutable_partitions(0)->set_entry_count(400);
+  const std::string json = FormatSnapshotJson(snapshot);
+  EXPECT_THAT(json, HasSubstr(R"("entry_count":400,"first_hash":0,"is_measured":true)"));
+  EXPECT_THAT(json, HasSubstr(R"("entry_count":300,"first_hash":0,"is_measured":false)"));
+}
+
+}  // namespace
+}  // namespace ridgeway
