@@ -7,6 +7,7 @@ const HASH_COUNT = 2 ** 32;
 const MAX_LEGEND_SHARD_COUNT = 16;
 const MAX_LISTED_EVENT_COUNT = 100;
 const MIN_TIMELINE_SPAN_US = 60e6;
+const TIMELINE_UNIT_US = 10e6;
 const MIN_HEAT_SCALE_CORES = 0.01;
 const HEAT_COLORS = [[38, 50, 78], [98, 58, 130], [196, 72, 104], [246, 138, 62], [253, 226, 110]];
 const LANES = [
@@ -40,6 +41,13 @@ function createSwatch(color) {
   const swatch = createElement("i", "swatch");
   swatch.style.background = color;
   return swatch;
+}
+
+// A narrow cell shortens the parent's path, and keeps the last name.
+function createPath(path) {
+  const index = path.lastIndexOf("/");
+  return createElement("div", "path", createElement("span", "", path.slice(0, index)),
+                       createElement("span", "", path.slice(index)));
 }
 
 // Steps of the golden angle keep the hues of any few shards far apart.
@@ -124,6 +132,7 @@ function renderTreemap(id, tree, paintTile) {
     const element = createElement("div", isFrame ? "directory" : "partition", label);
     Object.assign(element.style,
                   {left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px`});
+    if (width < 24 || height < 32) element.classList.add("small");
     if (!isFrame) paintTile(element, node);
     element.addEventListener("click", () => zoomTo(node.names));
     tooltips.set(element, describeTreeNode(node));
@@ -149,6 +158,7 @@ function renderNamespace() {
   renderTreemap("shard-map", tree, (element, node) => {
     while (!node.partition) node = node.children[0];
     element.style.background = getShardColor(node.partition.shard);
+    element.dataset.shard = node.partition.shard;
   });
   const legendShards = snapshot.shards.length <= MAX_LEGEND_SHARD_COUNT ? snapshot.shards : [];
   renderLegend("shard-legend", legendShards.map(({id}) => [getShardColor(id), id]));
@@ -182,7 +192,7 @@ function renderLoad() {
     ["Leads", "", (node) => `${node.leader_count} of ${node.replica_count}`],
   ], snapshot.nodes);
   renderTable("directories", [
-    ["Directory", "long", (directory) => directory.path],
+    ["Directory", "long", (directory) => createPath(directory.path)],
     ["Reads/s", "", (directory) => formatCount(directory.reads_per_second)],
     ["Writes/s", "", (directory) => formatCount(directory.writes_per_second)],
   ], snapshot.hot_directories);
@@ -191,10 +201,13 @@ function renderLoad() {
 function renderTimeline() {
   const {events, wall_time_us: endUs} = snapshot;
   const spanUs = Math.max(endUs - (events[0]?.wall_time_us ?? endUs), MIN_TIMELINE_SPAN_US);
+  // Age is on a logarithmic scale, so that a recent burst is not reduced to one mark.
+  const axisLength = Math.log1p(spanUs / TIMELINE_UNIT_US);
   const getLane = (event) => LANES.find((lane) => lane.pattern.test(event.kind)) ?? LANES.at(-1);
   const createMark = (event) => {
     const mark = createSwatch(getLane(event).color);
-    mark.style.left = `${100 * Math.min(1 - (endUs - event.wall_time_us) / spanUs, 1)}%`;
+    const ageUs = Math.max(endUs - event.wall_time_us, 0);
+    mark.style.right = `${100 * Math.log1p(ageUs / TIMELINE_UNIT_US) / axisLength}%`;
     tooltips.set(mark, `${formatTime(event.wall_time_us)} ${event.kind}\n` +
                        `${event.description}\n${event.reason}`);
     return mark;
@@ -205,8 +218,8 @@ function renderTimeline() {
   getElement("timeline").replaceChildren(
     ...LANES.map((lane) =>
       createLane(lane.label, "track", events.filter((event) => getLane(event) === lane).map(createMark))),
-    createLane("", "axis", [1, 0.75, 0.5, 0.25, 0].map((age) =>
-      createElement("span", "", formatTime(endUs - age * spanUs)))));
+    createLane("", "axis", [1, 0.75, 0.5, 0.25, 0].map((position) => createElement(
+      "span", "", formatTime(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength))))));
   renderTable("events", [
     ["Time", "text", (event) => formatTime(event.wall_time_us)],
     ["Kind", "text", (event) => [createSwatch(getLane(event).color), event.kind]],
