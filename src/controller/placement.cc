@@ -83,7 +83,11 @@ void RepairGroups(PlacementModel& model, const PlacementInput& input) {
 void AddShards(PlacementModel& model, const PlacementInput& input) {
   const size_t node_count = model.GetServingNodes().size();
   const size_t shard_count = input.groups.size() - 1;
-  if (shard_count == 0 && node_count < input.initial_node_count) return;
+  // A new leader of the controller has heard from only some nodes, and they would get every shard.
+  const bool awaits_reports = absl::c_any_of(model.GetServingNodes(), [](const Node* node) {
+    return node->condition != NodeCondition::kAvailable;
+  });
+  if (shard_count == 0 && (node_count < input.initial_node_count || awaits_reports)) return;
   if (shard_count < node_count) {
     model.CreateShards(node_count - shard_count, input.replica_count,
                        fmt::format("{} nodes had {} shards", node_count, shard_count));

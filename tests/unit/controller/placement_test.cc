@@ -100,6 +100,16 @@ TEST_F(PlacementTest, WaitsForTheInitialNodes) {
   EXPECT_THAT(input_.groups, SizeIs(6));
 }
 
+TEST_F(PlacementTest, CreatesTheFirstShardsOnlyOnceEveryNodeHasReported) {
+  AddNodes(12);
+  for (NodeId node = 5; node <= 12; ++node) GetNode(node).condition = NodeCondition::kSuspect;
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups, SizeIs(1));
+  for (PlacementNode& node : input_.nodes) node.condition = NodeCondition::kAvailable;
+  EXPECT_EQ(RunUntilQuiet(), 12);
+  ExpectEvenSpread(0);
+}
+
 TEST_F(PlacementTest, SpreadsANewClusterOverDomains) {
   AddNodes(48, 4);
   RunUntilQuiet();
