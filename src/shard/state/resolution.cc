@@ -67,7 +67,7 @@ void AbortIntent(Namespace& space, const pb::Intent& intent) {
 void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
   std::vector<const pb::Intent*> intents = state.intents.FindByTransaction(resolve.transaction());
   // A replaced directory's partitions must go before the renamed ones take their prefix.
-  std::ranges::stable_partition(intents, DestroysPartitions);
+  std::stable_partition(intents.begin(), intents.end(), DestroysPartitions);
   for (const pb::Intent* stored : intents) {
     const pb::Intent intent = state.intents.Remove(stored->id());
     const auto& committed_ids = resolve.committed_intent_ids();

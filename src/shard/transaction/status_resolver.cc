@@ -28,12 +28,12 @@ void StatusResolver::SendQuery(ShardId coordinator) {
   for (const auto& [number, tasks] : waiters) request.mutable_status()->add_numbers(number);
   caller_.Call(coordinator, request, kQueryTimeout,
                [this, coordinator, waiters = std::move(waiters)](const auto& reply) mutable {
-                 OnReply(coordinator, std::move(waiters), reply);
+                 OnReply(coordinator, waiters, reply);
                  SendQuery(coordinator);
                });
 }
 
-void StatusResolver::OnReply(ShardId coordinator, Waiters waiters, const pb::ShardReply& reply) {
+void StatusResolver::OnReply(ShardId coordinator, Waiters& waiters, const pb::ShardReply& reply) {
   if (static_cast<size_t>(reply.statuses_size()) != waiters.size()) return;
   auto status = reply.statuses().begin();
   for (auto& [number, tasks] : waiters) {

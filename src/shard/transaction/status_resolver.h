@@ -25,7 +25,7 @@ class StatusResolver {
   using Waiters = std::map<uint64_t, std::vector<Task>>;  // By transaction number.
 
   void SendQuery(ShardId coordinator);
-  void OnReply(ShardId coordinator, Waiters waiters, const pb::ShardReply& reply);
+  void OnReply(ShardId coordinator, Waiters& waiters, const pb::ShardReply& reply);
 
   const ShardContext& context_;
   ShardCaller caller_;
