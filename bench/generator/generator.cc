@@ -17,6 +17,9 @@ constexpr Duration kMaxLoopWait = 50ms;
 // lateness into retransmissions, and fewer would let timers starve the arrivals.
 constexpr int kMaxArrivalsPerIteration = 256;
 
+// Under load, arrivals and replies wait for up to this long. That counts as latency.
+constexpr Duration kBatchingInterval = 125us;
+
 constexpr uint64_t kConnectConcurrency = 128;
 
 struct ScanReader {
@@ -39,6 +42,7 @@ Result<std::unique_ptr<Generator>> Generator::Create(const ClientConfig& config,
                                                      const RunOptions& options, const Plan& plan,
                                                      IndexRange client_range) {
   RIDGEWAY_ASSIGN_OR_RETURN(loop, LinuxEventLoop::Create());
+  loop->EnableBatching(kBatchingInterval);
   RIDGEWAY_ASSIGN_OR_RETURN(clients, ClientPool::Create(*loop, config, client_range.size()));
   return std::unique_ptr<Generator>(new Generator(std::move(loop), std::move(clients),
                                                   config.timeout, options, plan, client_range));

@@ -48,6 +48,10 @@ struct NodeConfig {
 
   // How long a node stays down before the controller replaces its replicas.
   uint32_t replace_after_seconds = 20;
+
+  // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each
+  // packet.
+  uint32_t batching_interval_us = 200;
 };
 
 // Fails with invalid_argument and a message that names the key, for an unknown key too.

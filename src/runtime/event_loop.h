@@ -53,6 +53,10 @@ class EventLoop {
   // Runs `work` on the thread of `lane`, then `done` on the loop. Both are destroyed on the loop.
   virtual void RunInBackground(BackgroundLane lane, Task work, Task done) = 0;
 
+  // Zero on a quiet loop. Under load, the interval at which the loop polls the network; work with a
+  // high fixed cost may then wait for a few intervals to form larger batches.
+  virtual Duration GetBatchingInterval() const = 0;
+
   // Returns a uniform duration in [0, limit].
   Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }
 };

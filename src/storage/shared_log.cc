@@ -19,6 +19,11 @@ constexpr Duration kFullDiskRetryDelay = 100ms;
 constexpr Duration kFreeSpacePollInterval = 1s;
 constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 
+// A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
+// spaces its commits, unless they are large already.
+constexpr int kBatchingIntervalsPerCommit = 5;
+constexpr size_t kFullCommitBytes = 64 << 10;
+
 // The one batch in flight. The log lane owns it from submission to completion.
 struct Commit {
   void Run() {
@@ -129,12 +134,27 @@ class SegmentedLog final : public SharedLog {
   LogSequence Write(const wal::Record& record) {
     RIDGEWAY_CHECK(handler_ != nullptr);
     // Deferred, so that one commit takes all writes of this loop iteration.
-    if (!std::exchange(is_committing_, true)) loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
+    if (!is_committing_ && !DelayCommit()) {
+      is_committing_ = true;
+      loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
+    }
     return buffer_.Add(record, loop_.Now());
+  }
+
+  // On a loaded loop, starts a timer for the next commit and returns true.
+  bool DelayCommit() {
+    const Duration interval = kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
+    const Duration delay = commit_time_ + interval - loop_.Now();
+    if (delay <= 0ns || payload_bytes_ >= kFullCommitBytes) return false;
+    RIDGEWAY_COVER("log.commit_delayed");
+    is_committing_ = true;
+    commit_timer_.Start(delay, [this] { StartCommit(); });
+    return true;
   }
 
   void StartCommit() {
     is_committing_ = true;
+    commit_time_ = loop_.Now();
     std::string& batch = commit_->batch;
     batch.assign(wal::kBatchHeaderBytes, '\0');
     buffer_.StartCommit(batch);
@@ -191,7 +211,7 @@ class SegmentedLog final : public SharedLog {
     is_committing_ = false;
     // The disk starts on the next batch before the handler's work.
     if (!buffer_.IsEmpty()) {
-      StartCommit();
+      if (!DelayCommit()) StartCommit();
     } else if (payload_bytes_ > 0 && !seal_timer_.IsRunning()) {
       ScheduleSeal();
     }
@@ -241,6 +261,8 @@ class SegmentedLog final : public SharedLog {
   LatencyHistogram commit_latency_;
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 
+  TimePoint commit_time_;
+  Timer commit_timer_{loop_};
   Timer seal_timer_{loop_};
   Timer retry_timer_{loop_};
   Timer free_space_timer_{loop_};

@@ -80,6 +80,7 @@ class Daemon {
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
+    loop_->EnableBatching(config_.batching_interval_us * 1us);
     RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());
     RIDGEWAY_RETURN_IF_ERROR(

@@ -87,6 +87,8 @@ void DatagramChannel::ReceiveReplies() {
   Resources& resources = resources_;
   ReceiveBatch& received = resources.received;
   const size_t count = received.Receive(socket_);
+  resources.loop.CountArrivals(count);
+  if (count == kSlotCount) resources.loop.ReportBacklog();
   for (size_t index = 0; index < count; ++index) {
     const std::string_view datagrams = received.GetDatagram(index);
     const int offload_bytes = received.FindControl<int>(index, SOL_UDP, UDP_GRO).value_or(0);

@@ -42,6 +42,8 @@ Status DatagramServer::Bind(const Address& address) {
 void DatagramServer::ReceiveDatagrams(const Descriptor& socket) {
   const size_t count = received_.Receive(socket);
   statistics_.received_datagram_count += count;
+  loop_.CountArrivals(count);
+  if (count == kDatagramsPerQueueAndIteration) loop_.ReportBacklog();
   batch_time_ = loop_.Now();
   batch_wall_time_ = Duration(loop_.GetWallTimeNs());
   for (size_t index = 0; index < count; ++index) {

@@ -9,9 +9,11 @@
 #include <csignal>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "base/check.h"
 #include "runtime/linux/background_thread.h"
+#include "runtime/linux/batch_pacer.h"
 #include "runtime/linux/descriptor.h"
 #include "runtime/linux/timer_queue.h"
 
@@ -19,6 +21,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxEventsPerIteration = 256;
+// The kernel's default timer slack, which it adds to every sleep.
+constexpr Duration kMinBatchingSleep = 50us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -86,8 +90,13 @@ class EpollEventLoop final : public LinuxEventLoop {
     }
   }
 
+  void EnableBatching(Duration interval) override { pacer_.SetInterval(interval); }
+  void CountArrivals(size_t frame_count) override { pacer_.CountArrivals(frame_count); }
+  void ReportBacklog() override { has_backlog_ = true; }
+  Duration GetBatchingInterval() const override { return pacer_.GetActiveInterval(); }
+
   void RunOnce(Duration max_wait) override {
-    const int event_count = WaitForEvents(GetSleepTime(max_wait));
+    const int event_count = PollEvents(max_wait);
     due_yielded_tasks_.swap(yielded_tasks_);
     for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
     timers_.RunDueTimers(Now());
@@ -174,6 +183,22 @@ class EpollEventLoop final : public LinuxEventLoop {
     return std::clamp(std::min(max_wait, timers_.GetNextDeadline() - Now()), 0ns, kMaxSleep);
   }
 
+  // The batching sleep is outside epoll, so that no sender has to wake this thread.
+  int PollEvents(Duration max_wait) {
+    Duration timeout = GetSleepTime(max_wait);
+    if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
+      const Duration delay = pacer_.GetNextPollTime() - Now();
+      if (delay >= kMinBatchingSleep) {
+        std::this_thread::sleep_for(delay - kMinBatchingSleep + 1ns);
+        timeout = GetSleepTime(max_wait - delay);
+      }
+    }
+    const int event_count = WaitForEvents(timeout);
+    has_backlog_ = event_count == kMaxEventsPerIteration;
+    pacer_.RecordPoll(Now());
+    return event_count;
+  }
+
   int WaitForEvents(Duration timeout) {
     if (has_precise_wait_) {
       const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
@@ -210,6 +235,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   CallbackWatcher wakeup_watcher_{[this] { RunPostedTasks(); }};
   std::unique_ptr<CallbackWatcher> signal_watcher_;
   std::mt19937_64 random_ = CreateRandomGenerator();
+  BatchPacer pacer_;
+  bool has_backlog_ = false;  // The last poll left input unread.
   TimerQueue timers_;
   std::vector<Flusher*> flushers_;
   std::vector<Task> deferred_tasks_;

@@ -41,9 +41,18 @@ class LinuxEventLoop : public EventLoop {
   // Runs iterations until `is_done` returns true, and returns false if `timeout` passes first.
   bool RunUntil(absl::FunctionRef<bool()> is_done, Duration timeout = Duration::max());
 
-  // Runs one iteration, which sleeps for at most `max_wait`. A signal handler ends the sleep. Tasks
-  // deferred and output queued since the last iteration are run and flushed without sleeping.
+  // Runs one iteration, which sleeps for at most `max_wait`, or for the batching interval. A signal
+  // handler ends the sleep. Tasks deferred and output queued since the last iteration are run and
+  // flushed without sleeping.
   virtual void RunOnce(Duration max_wait) = 0;
+
+  // Lets the loop poll at most once per `interval` while CountArrivals shows a high request rate.
+  // Packets, timers and posted tasks then wait for up to `interval`. Zero, the default, is off.
+  virtual void EnableBatching(Duration interval) = 0;
+  virtual void CountArrivals(size_t frame_count) = 0;
+
+  // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
+  virtual void ReportBacklog() = 0;
 
   // Makes the current or the next Run return. Thread-safe.
   void Stop();

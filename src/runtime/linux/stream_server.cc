@@ -70,6 +70,7 @@ void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_
   ByteReader reader(message);
   const auto header = reader.ReadFixed<StreamHeader>();
   if (header.type == StreamHeader::Type::kFrame) {
+    server.loop_.CountArrivals(1);
     server.handler_.OnClientFrame(header.argument, origin, reader.remaining(), last_use_time);
   } else if (header.type == StreamHeader::Type::kTicketRequest) {
     server.SendTickets(*this, header.argument);

@@ -58,6 +58,7 @@ Result<Segment> OpenSegment(FileSystem& file_system, Generation generation,
                             FileSystem::OpenMode mode) {
   auto file = file_system.Open(GetSegmentName(generation), mode);
   if (!file.ok()) return file.status();
+  (*file)->PreferDirectIo();
   const auto size_bytes = (*file)->GetSize();
   if (!size_bytes.ok()) return size_bytes.status();
   const auto identity = (*file)->GetIdentity();

@@ -27,6 +27,11 @@ class SimulatedLoop final : public EventLoop {
   void Yield(Task task) override;
   void RunInBackground(BackgroundLane lane, Task work, Task done) override;
 
+  // Alternates every 500 ms, so that each run covers both modes and the changes between them.
+  Duration GetBatchingInterval() const override {
+    return Now().time_since_epoch() / 500ms % 2 == 0 ? 0us : 200us;
+  }
+
   // Runs `task` now, or after the pause, or never if the loop has stopped.
   template <typename Callback>
   void Dispatch(Callback task) {
