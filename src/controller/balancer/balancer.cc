@@ -24,13 +24,6 @@ Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
   return Status(static_cast<ErrorCode>(reply->error()), reply->message());
 }
 
-bool IsUrgent(const pb::ShardLoad& load, const BalancerOptions& options) {
-  const auto is_write_hot = [&](const pb::HotKey& directory) {
-    return directory.write_frames_per_second() >= options.hot_write_frames_per_second;
-  };
-  return !load.new_directories().empty() || std::ranges::any_of(load.directories(), is_write_hot);
-}
-
 }  // namespace
 
 Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports)
@@ -47,10 +40,8 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
 void Balancer::HandleReport(const pb::NodeReport& report, pb::ReportReply& reply) {
   if (!editor_.map().settings().balancer_enabled()) return;
   *reply.mutable_hints() = policy_.hints();
-  if (std::ranges::any_of(report.loads(), [this](const pb::ShardLoad& load) {
-        return IsUrgent(load, context_.balancer);
-      })) {
-    ScheduleRound(/*is_urgent=*/true);
+  for (const pb::ShardLoad& load : report.loads()) {
+    if (policy_.IsUrgent(load)) ScheduleRound(/*is_urgent=*/true);
   }
 }
 

@@ -105,7 +105,11 @@ void ClusterModel::AddPartitions(BalancerHistory& history) {
   std::ranges::sort(partitions_, {}, [&](const Partition& partition) {
     return std::tuple(get_key(partition), ~partition.route->version(), partition.shard->id);
   });
-  partitions_.erase(std::ranges::unique(partitions_, {}, get_key).begin(), partitions_.end());
+  const auto has_same_key = [&](const Partition& left, const Partition& right) {
+    return get_key(left) == get_key(right);
+  };
+  partitions_.erase(std::unique(partitions_.begin(), partitions_.end(), has_same_key),
+                    partitions_.end());
 
   absl::erase_if(history.partitions, [this](const auto& item) {
     return input_.now - item.second.last_seen > kPartitionHistoryLifetime;
@@ -192,7 +196,8 @@ void ClusterModel::AddFootprint(Shard& shard, const Footprint& footprint) {
 }
 
 std::span<Partition> ClusterModel::FindFragments(std::string_view path) {
-  return std::ranges::equal_range(partitions_, path, {}, GetPath);
+  return {std::ranges::lower_bound(partitions_, path, {}, GetPath),
+          std::ranges::upper_bound(partitions_, path, {}, GetPath)};
 }
 
 Partition* ClusterModel::FindPartition(std::string_view path, HashRange range) {

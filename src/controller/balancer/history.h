@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -96,6 +97,7 @@ struct BalancerHistory {
   std::map<NodeId, NodeHistory> nodes;
   std::map<ShardId, TimePoint> leader_changes;
   std::map<std::string, WatchedPattern> watched_patterns;
+  std::set<std::string> hot_directories;                         // In the last round.
   std::map<std::string, TimePoint, std::less<>> manual_changes;  // By path.
   std::map<std::string, TimePoint, std::less<>> wide_splits;     // By path.
 };

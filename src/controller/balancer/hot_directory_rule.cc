@@ -158,8 +158,10 @@ void SplitHotDirectories(PlanningRound& round) {
       directory.sibling_pattern = key.sibling_pattern();
     }
   }
+  round.history().hot_directories.clear();
   for (const auto& [path, directory] : directories) {
     if (directory.write_frames_per_second < round.options().hot_write_frames_per_second) continue;
+    round.history().hot_directories.emplace(path);
     WatchSiblings(round, directory.sibling_pattern);
     SplitWide(round, std::string(path), directory.cpu,
               fmt::format("it took {:.0f} writes/s in {:.0f} frames/s", directory.writes_per_second,

@@ -43,7 +43,7 @@ struct BalancerOptions {
   Duration merge_delay = 3min;
   // For a boundary that an administrator or an earlier leader of the controller made.
   Duration foreign_merge_delay = 30min;
-  Duration manual_change_cooldown = 5min;
+  Duration manual_change_cooldown = 1min;
 };
 
 }  // namespace ridgeway

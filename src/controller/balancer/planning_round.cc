@@ -84,7 +84,7 @@ void PlanningRound::PlanMove(Partition& partition, Shard& destination, std::stri
 
 void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
                               const Footprint& footprint, PartitionOrigin origin,
-                              PlacementFunction place_piece, std::string reason) {
+                              PlacementFunction place_piece, const std::string& reason) {
   partition.is_locked = true;
   partition.history->locked_until = now() + 2 * GetReportInterval(model_.nodes().size());
   if (partition.shard->summary->partition_count() + pieces.size() > kMaxPartitionCount) return;

@@ -47,7 +47,7 @@ class PlanningRound {
 
   // Splits `partition`, and queues the moves of the pieces. Their shares divide `footprint`.
   void PlanSplit(Partition& partition, const Pieces& pieces, const Footprint& footprint,
-                 PartitionOrigin origin, PlacementFunction place_piece, std::string reason);
+                 PartitionOrigin origin, PlacementFunction place_piece, const std::string& reason);
 
   void StartCooldown(Partition& partition) const;
 

@@ -1,5 +1,7 @@
 #include "controller/balancer/policy.h"
 
+#include <algorithm>
+
 #include "controller/balancer/planning_round.h"
 
 namespace ridgeway {
@@ -34,6 +36,14 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
 
 void BalancerPolicy::FinishAction(uint64_t action_id, bool has_succeeded, TimePoint now) {
   ridgeway::FinishAction(history_, action_id, has_succeeded, now);
+}
+
+bool BalancerPolicy::IsUrgent(const pb::ShardLoad& load) const {
+  return !load.new_directories().empty() ||
+         std::ranges::any_of(load.directories(), [this](const pb::HotKey& directory) {
+           return directory.write_frames_per_second() >= options_.hot_write_frames_per_second &&
+                  !history_.hot_directories.contains(directory.key());
+         });
 }
 
 void BalancerPolicy::ObserveManualChange(const std::string& path, TimePoint now) {

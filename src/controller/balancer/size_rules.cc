@@ -35,6 +35,13 @@ bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
          });
 }
 
+// An import splits its directory by hand and then fills it, and must not wait for the cooldown.
+bool WouldUndoManualChange(PlanningRound& round, const Partition& partition) {
+  return round.WasChangedManually(partition.path(), round.options().manual_change_cooldown) &&
+         (partition.range().IsFull() ||
+          partition.footprint().entry_count <= round.options().max_size_cap);
+}
+
 // True if a move for the sake of size would give the load rule something to undo.
 bool WouldOverload(PlanningRound& round, const Shard& destination, const Footprint& footprint) {
   const double limit = std::max(round.options().min_busy_cpu,
@@ -142,7 +149,7 @@ void SplitLargePartitions(PlanningRound& round) {
     if (partition.is_locked || partition.report->size_split().empty() ||
         footprint.entry_count <= model.size_cap() || IsSplitRedundant(round, partition) ||
         partition.shard->outgoing_count > kMaxQueuedMovesPerShard ||
-        round.WasChangedManually(partition.path(), round.options().manual_change_cooldown)) {
+        WouldUndoManualChange(round, partition)) {
       continue;
     }
     const auto place_piece = [&](const pb::SplitPiece& piece,

@@ -87,7 +87,9 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
     ByteReader reader(encoded_requests_[(2 * index + 1) * request_count / (2 * sample_count)]);
     request_.cursor = {};
     if (!DecodeRequest(reader, request_) || request_.operation == Operation::kControl ||
-        request_.path.size() > kMaxPathBytes || !IsCanonicalPath(request_.path)) {
+        request_.path.size() > kMaxPathBytes || !IsCanonicalPath(request_.path) ||
+        !origin.principal->Permits(request_.path,
+                                   IsWrite(request_.operation) ? Access::kWrite : Access::kRead)) {
       continue;
     }
     rates.Add(RecordRequest(request_, frame_count * request_count / sample_count,
@@ -181,7 +183,7 @@ pb::ShardLoad LoadTracker::CreateReport() {
   clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
   directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
   for (pb::HotKey& directory : *report.mutable_directories()) {
-    if (directory.writes_per_second() > directory.reads_per_second()) {
+    if (directory.writes_per_second() >= 1) {
       directory.set_sibling_pattern(GetSiblingPattern(directory.key()));
     }
   }

@@ -26,7 +26,7 @@ double ComputeImbalance(const std::vector<double>& values) {
 
 }  // namespace
 
-TraceCluster::TraceCluster(size_t node_count, std::vector<Cell> cells,
+TraceCluster::TraceCluster(size_t node_count, const std::vector<Cell>& cells,
                            const BalancerOptions& options) {
   while (leaders_.size() < node_count) AddNode();
   PutPartition("/", {}, kFirstShard);

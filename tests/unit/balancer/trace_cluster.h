@@ -35,7 +35,8 @@ class TraceCluster {
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;
   using PlanFunction = std::function<std::vector<BalancerAction>(const BalancerInput&)>;
 
-  TraceCluster(size_t node_count, std::vector<Cell> cells, const BalancerOptions& options = {});
+  TraceCluster(size_t node_count, const std::vector<Cell>& cells,
+               const BalancerOptions& options = {});
 
   ReplayResult Replay(const Trace& trace, Duration duration);
 
