@@ -73,7 +73,10 @@ std::string InvariantChecker::DescribeRemainingWork() {
   VisitReplicas(cluster_, [&](size_t, raft::Group& group, const Replica& replica) {
     shards.insert(replica.state().shard());
     if (!group.IsLeader()) return;
-    led_shards.insert(replica.state().shard());
+    if (!led_shards.insert(replica.state().shard()).second) {
+      work =
+          fmt::format("a deposed leader of shard {} has not stepped down", replica.state().shard());
+    }
     if (const std::string remaining = DescribeWork(replica.state()); !remaining.empty()) {
       work = fmt::format("shard {} still has {}", replica.state().shard(), remaining);
     }
