@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxNodeCount = 4096;
 
+constexpr Duration kResponderLifetime = 10ms;
+
 // Bounds how long a client stays idle after the network returns.
 constexpr Duration kMaxProbeInterval = 800ms;
 
@@ -42,7 +44,9 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   pending.kind = request.kind_case();
   pending.deadline = loop_.Now() + timeout;
   pending.done = std::move(done);
-  pending.node_index = loop_.DrawRandom() % nodes_.size();
+  // A new client's second query goes to the node that answered its first, which is not paused.
+  const bool is_responder_known = loop_.Now() < responder_expiry_;
+  pending.node_index = is_responder_known ? responder_index_ : loop_.DrawRandom() % nodes_.size();
   SendAttempt(request_id);
 }
 
@@ -51,7 +55,8 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
-  request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  if (request.attempt_count > 0)
+    request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
   const auto remaining =
       std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
   std::string frame;
@@ -121,6 +126,10 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
     return;
   }
   last_failure_.clear();
+  if (const size_t index = position->second.node_index; nodes_[index] == node) {
+    responder_index_ = index;
+    responder_expiry_ = loop_.Now() + kResponderLifetime;
+  }
   if (reply.error != ErrorCode::kOk) {
     return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));
   }

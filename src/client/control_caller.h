@@ -60,6 +60,8 @@ class ControlCaller {
   ClientStatistics& statistics_;
   std::vector<Address> nodes_;
   absl::flat_hash_set<Address> known_nodes_;
+  size_t responder_index_ = 0;  // Of the node that answered last.
+  TimePoint responder_expiry_;
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;

@@ -13,8 +13,16 @@ using State = Call::State;
 // Two redirects are normal for a stale cache. More mean a handover or a loop.
 constexpr uint32_t kImmediateRedirectCount = 2;
 
-// After an outage, a backlog is sent at about this interval for each call.
-constexpr Duration kBacklogInterval = 20ms;
+constexpr uint32_t kBusyLeaderRetryCount = 2;
+
+// Calls that started this recently may have started after the network returned.
+constexpr Duration kMinBacklogAge = 1s;
+
+// A call of the backlog is sent alone when only this much of its timeout is left.
+constexpr Duration kBacklogDeadlineMargin = 100ms;
+
+// A shorter silence is a failover or a queue, and all of the shard's clients would query at once.
+constexpr Duration kMinSilenceForRecheck = 500ms;
 
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
@@ -48,6 +56,9 @@ void Dispatcher::StartCall(Call& call) {
   call.request.path = call.path;
   call.progress.started_at = loop_.Now();
   DispatchCall(call);
+  if (ShardChannel* const channel = call.binding.channel) {
+    sender_.EnqueueBacklog(channel->GetLane(call.GetLane()));
+  }
 }
 
 void Dispatcher::DispatchCall(Call& call) {
@@ -93,29 +104,39 @@ void Dispatcher::OnUnreachable(const Address& node) {
 void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
   const TimePoint now = loop_.Now();
   Call::Binding& binding = call.binding;
-  binding.channel->replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
+  TimeoutBackoff& backoff = binding.channel->timeout_backoff;
   binding.needs_token = is_timeout;
   binding.was_hinted = false;
   if (is_timeout) {
     ++statistics_.timeout_count;
+    backoff.OnTimeout(binding.sent_at);
     binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, now);
+  }
+  // A follower would only send the write back to its busy leader.
+  ReplicaSet& replicas = binding.channel->replicas;
+  if (!is_timeout || !call.IsInDoubt() || !replicas.IsBusy(now) ||
+      binding.failure_count >= kBusyLeaderRetryCount) {
+    replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
   }
   outage_.OnSilence(binding.node, control_.GetNodeCount(), now);
   if (outage_.IsOffline()) {
     RIDGEWAY_COVER("client.offline");
-    sender_.SetPaused(true);
+    sender_.Pause();
     router_.ProbeCluster();
   }
   if (++binding.failure_count == 1) return RetryCall(call, Duration::zero());
-  router_.RecheckRoute(call);
+  if (!is_timeout || backoff.GetSilenceDuration(now) >=
+                         kMinSilenceForRecheck + loop_.DrawDuration(3 * kMinSilenceForRecheck)) {
+    router_.RecheckRoute(call);
+  }
   RetryCall(call, DrawBackoff(binding.first_sent_at));
 }
 
 void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   const TimePoint now = loop_.Now();
-  if (const std::optional<Duration> duration = outage_.OnFrame(now)) {
-    sender_.SetPaused(false);
-    SpreadBacklog(*duration);
+  if (outage_.OnFrame(now)) {
+    sender_.Resume();
+    ScheduleBacklog(now);
   }
   ByteReader reader(frame);
   Reply reply;
@@ -128,26 +149,34 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   }
 }
 
-// All clients return together, each with the requests of the whole outage. Those of one shard go at
-// one random time, in shared frames, while new requests go at once.
-void Dispatcher::SpreadBacklog(Duration outage_duration) {
-  std::vector<Call*> backlog;
+// All clients return together, each with the calls of the whole outage. Recent calls go at once.
+// The others wait for frames of new calls, but no longer than they took to arrive, so a client that
+// was blocked on its calls sends them at once.
+void Dispatcher::ScheduleBacklog(TimePoint now) {
+  std::vector<Call*> calls;
   for (const std::unique_ptr<Call>& call : calls_.calls()) {
     const State state = call->progress.state;
-    if (state == State::kQueued || state == State::kBackingOff) backlog.push_back(call.get());
+    if (state == State::kQueued || state == State::kBackingOff) calls.push_back(call.get());
   }
-  const Duration period = std::min(outage_duration / 2, kBacklogInterval * std::ssize(backlog));
-  std::map<const ShardChannel*, Duration> delays;
-  for (Call* call : backlog) {
-    const auto [delay, is_new] = delays.try_emplace(call->binding.channel);
-    if (is_new) delay->second = loop_.DrawDuration(period);
-    RetryCall(*call, std::min(delay->second, GetDeadline(*call) - loop_.Now() - 100ms));
+  if (calls.empty()) return;
+  std::ranges::stable_sort(calls, {}, [](const Call* call) { return call->progress.started_at; });
+  const Duration period = calls.back()->progress.started_at - calls.front()->progress.started_at;
+  const Duration delay = period / 2 + loop_.DrawDuration(period / 2);
+  for (Call* call : calls) {
+    const bool is_recent = now - call->progress.started_at < kMinBacklogAge;
+    RetryCall(*call, is_recent
+                         ? Duration::zero()
+                         : std::min(delay, GetDeadline(*call) - now - kBacklogDeadlineMargin));
+    if (call->progress.state == State::kBackingOff && call->binding.channel != nullptr) {
+      call->binding.channel->GetLane(call->GetLane()).backlog.push_back(*call);
+    }
   }
 }
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ReplicaSet& replicas = call.binding.channel->replicas;
   replicas.OnReply(node, now);
+  call.binding.channel->timeout_backoff.OnReply(now);
   if (reply.busy) replicas.SpreadReads(now);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&

@@ -43,7 +43,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnNotLeader(Call& call, const Address& node, bool names_leader);
   void OnOverloaded(Call& call, Duration retry_after);
-  void SpreadBacklog(Duration outage_duration);
+  void ScheduleBacklog(TimePoint now);
 
   Duration DrawBackoff(TimePoint failing_since);
   void RetryCall(Call& call, Duration delay);

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-// The three mechanisms that limit what a client sends to one shard. A process may hold a million of
+// The mechanisms that limit what a client sends to one shard. A process may hold a million of
 // each, so they are small.
 namespace ridgeway {
 
@@ -37,6 +37,33 @@ class RoundTripEstimator {
 
   float mean_ns_ = 0;
   float deviation_ns_ = 0;
+};
+
+// Doubles the timeout while a shard sends no reply at all. The state is the shard's and not the
+// call's, so that new calls do not start again from the short timeout.
+class TimeoutBackoff {
+ public:
+  void OnReply(TimePoint now) {
+    replied_at_ = now;
+    silent_since_ = TimePoint::max();
+  }
+
+  void OnTimeout(TimePoint sent_at) {
+    if (sent_at >= replied_at_) silent_since_ = std::min(silent_since_, sent_at);
+  }
+
+  // The time since the first attempt that timed out with no reply after it, or 0.
+  Duration GetSilenceDuration(TimePoint now) const { return now - std::min(silent_since_, now); }
+
+  Duration GetMinTimeout(TimePoint now) const {
+    return std::min(GetSilenceDuration(now), kMaxTimeout);
+  }
+
+ private:
+  static constexpr Duration kMaxTimeout = 500ms;
+
+  TimePoint replied_at_;
+  TimePoint silent_since_ = TimePoint::max();
 };
 
 // Limits the requests in flight. It doubles in each round trip until the first congestion signal,

@@ -16,6 +16,14 @@ constexpr Duration kUnmeasuredTimeout = 100ms;
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
 
+// A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
+// drains at twice the rate at which it arrived, for 40% more load.
+constexpr size_t kBacklogCallsPerNewCall = 2;
+
+// All clients return from an outage together, and the queues that they cause are not losses.
+constexpr Duration kRecoveryDuration = 2s;
+constexpr Duration kRecoveryTimeout = 500ms;
+
 // How long a refused write keeps its issue time, which is its priority in lock conflicts.
 constexpr int64_t kMaxInheritedAgeUs = 5'000'000;
 
@@ -49,6 +57,19 @@ void FrameSender::EnqueueCall(Call& call) {
   call.progress.state = Call::State::kQueued;
   new_calls_.push_back(&call);
   RequestFlush(*call.binding.channel);
+}
+
+void FrameSender::EnqueueBacklog(ShardChannel::LaneState& lane) {
+  for (size_t count = 0; count < kBacklogCallsPerNewCall && !lane.backlog.empty(); ++count) {
+    Call& call = lane.backlog.front();
+    lane.backlog.pop_front();
+    EnqueueCall(call);
+  }
+}
+
+void FrameSender::Resume() {
+  is_paused_ = false;
+  recovery_end_ = loop_.Now() + kRecoveryDuration;
 }
 
 void FrameSender::RequestFlush(ShardChannel& channel) {
@@ -141,7 +162,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
 
   ++statistics_.attempt_count;
   call.progress.state = Call::State::kInFlight;
-  timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery)));
+  timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery, now)));
 }
 
 void FrameSender::AssignSequence(Call& call, TimePoint now) {
@@ -165,13 +186,16 @@ void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {
   initial_round_trips_[static_cast<size_t>(call.GetLane())].AddSample(round_trip);
 }
 
-Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery) const {
+Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery, TimePoint now) const {
   const auto lane_index = static_cast<size_t>(call.GetLane());
   const Duration slack =
       delivery == Delivery::kStream ? kStreamTimeoutSlack : kTimeoutSlack[lane_index];
   const RoundTripEstimator& own = call.binding.channel->lanes[lane_index].round_trip;
   const RoundTripEstimator& estimator = own.HasSample() ? own : initial_round_trips_[lane_index];
-  return estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout);
+  return std::max(
+      {estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout),
+       call.binding.channel->timeout_backoff.GetMinTimeout(now),
+       now < recovery_end_ ? kRecoveryTimeout : Duration::zero()});
 }
 
 }  // namespace ridgeway

@@ -21,13 +21,17 @@ class FrameSender {
   // Queues a call that is bound to a channel, and wakes it if it waits for long.
   void EnqueueCall(Call& call);
 
+  // Queues a few calls of the lane's backlog, to share the frame of a new call.
+  void EnqueueBacklog(ShardChannel::LaneState& lane);
+
   // Call this when a window or the budget of `channel` may have grown.
   void RequestFlush(ShardChannel& channel);
 
   void AddRoundTrip(const Call& call, Duration round_trip);
 
   // While paused, calls stay in their queues.
-  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+  void Pause() { is_paused_ = true; }
+  void Resume();
 
  private:
   struct Frame {
@@ -41,7 +45,8 @@ class FrameSender {
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
-  Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery) const;
+  Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
+                             TimePoint now) const;
 
   EventLoop& loop_;
   ClientTransport& transport_;
@@ -52,6 +57,7 @@ class FrameSender {
   const ClientId client_id_;
   uint64_t last_serial_;
   bool is_paused_ = false;
+  TimePoint recovery_end_;
   std::string buffer_;
   std::vector<ShardChannel*> pending_channels_;
   std::vector<Call*> new_calls_;  // Queued since the last flush.

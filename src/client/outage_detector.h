@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <optional>
+#include <utility>
 
 #include "base/address.h"
 #include "base/time.h"
@@ -23,22 +23,27 @@ class OutageDetector {
       silent_nodes_.push_back(node);
     }
     is_offline_ |= silent_nodes_.size() >= std::min(kSilentNodeLimit, node_count) &&
-                   now - silent_since_ >= kMinOutageDuration;
+                   now - silent_since_ >= GetMinOutageDuration(now);
   }
 
-  // Returns the duration of the outage that this frame ends, if there was one.
-  std::optional<Duration> OnFrame(TimePoint now) {
+  // Returns true if this frame ends an outage.
+  bool OnFrame(TimePoint now) {
     silent_nodes_.clear();
-    if (!std::exchange(is_offline_, false)) return std::nullopt;
-    return now - silent_since_;
+    if (!std::exchange(is_offline_, false)) return false;
+    cooldown_end_ = now + kCooldownDuration;
+    return true;
   }
 
  private:
   static constexpr size_t kSilentNodeLimit = 6;  // More than the replicas of one shard.
-  static constexpr Duration kMinOutageDuration = 100ms;
+  static constexpr Duration kCooldownDuration = 10s;
+
+  // An overloaded cluster is silent often and briefly, and probes would add to its load.
+  Duration GetMinOutageDuration(TimePoint now) const { return now < cooldown_end_ ? 2s : 100ms; }
 
   absl::InlinedVector<Address, kSilentNodeLimit> silent_nodes_;
   TimePoint silent_since_;
+  TimePoint cooldown_end_;
   bool is_offline_ = false;
 };
 

@@ -34,7 +34,7 @@ bool ReplicaSet::ApplyLocation(const pb::GroupLocation& location, bool is_redire
 const Address& ReplicaSet::ChooseReplica(bool is_read, EventLoop& loop) const {
   const TimePoint now = loop.Now();
   const size_t first_index =
-      is_read && now < spread_until_ ? loop.DrawRandom() % replicas_.size() : leader_index_;
+      is_read && IsBusy(now) ? loop.DrawRandom() % replicas_.size() : leader_index_;
   const Replica* best = &replicas_[first_index];
   // If all are suspected, this finds the one that failed longest ago, so retries take turns.
   for (size_t offset = 1; offset < replicas_.size() && best->suspected_until > now; ++offset) {

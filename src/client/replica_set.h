@@ -37,6 +37,7 @@ class ReplicaSet {
   void SuspectReplica(const Address& node, TimePoint silent_since, TimePoint now);
 
   void SpreadReads(TimePoint now) { spread_until_ = now + kSpreadDuration; }
+  bool IsBusy(TimePoint now) const { return now < spread_until_; }
 
  private:
   // Both outlast the gap between one client's requests to one shard, which is about a second.

@@ -17,6 +17,7 @@ struct ShardChannel {
     RoundTripEstimator round_trip;
     CallQueue retry_queue;  // Each call in it needs a token of the retry budget.
     CallQueue queue;
+    CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.
   };
 
   explicit ShardChannel(ShardId shard) : shard(shard) {}
@@ -31,6 +32,7 @@ struct ShardChannel {
   bool is_flush_pending = false;
   ReplicaSet replicas;
   RetryBudget retry_budget;
+  TimeoutBackoff timeout_backoff;
   uint64_t next_sequence = 1;
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
   // In the order of Lane. A page is up to 64 KiB, so its window is small.

@@ -1,9 +1,11 @@
 """The operations of the blocking Python client, against a real cluster."""
 
+import bisect
 import errno
 import os
 import pathlib
 import pickle
+import time
 
 import pytest
 
@@ -124,6 +126,21 @@ def test_staleness_is_only_on_request(client, cluster, directory):
     assert client.lookup(path, max_staleness=3600).size == 1
     assert client.lookup(path).size == 2
     assert client.get_statistics().cache_hit_count == 1
+
+
+def test_stale_lookups_stay_within_their_bound(client, cluster, directory):
+    path = f"{directory}/f"
+    max_staleness_s = 0.02
+    writer = ridgeway.Client(cluster.config_path)
+    writer.create(path, size=0)
+    acknowledged_at = [time.monotonic()]  # Indexed by size.
+    while client.get_statistics().cache_hit_count < 500 or len(acknowledged_at) < 500:
+        writer.update(path, size=len(acknowledged_at))
+        acknowledged_at.append(time.monotonic())
+        for _ in range(3):
+            oldest_allowed = time.monotonic() - max_staleness_s
+            size = client.lookup(path, max_staleness=max_staleness_s).size
+            assert size >= bisect.bisect(acknowledged_at, oldest_allowed) - 1
 
 
 def test_clients_entries_and_errors_pickle(client, directory):

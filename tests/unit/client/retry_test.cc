@@ -182,6 +182,35 @@ TEST_F(ClientRetryTest, OutageAddsFewAttemptsAndEndsWithinASecond) {
   EXPECT_LT(statistics.attempt_count + statistics.route_query_count, 495 * 1.15);
 }
 
+TEST_F(ClientRetryTest, BacklogSharesTheFramesOfNewCalls) {
+  network_.Isolate(client_machine_.GetAddress());
+  OfferLookups(6s);
+  network_.Heal();
+  OfferLookups(1s);
+  const size_t previous_frame_count = cluster_.frame_count;
+  EXPECT_LT(success_count_, 250);
+  OfferLookups(2800ms);
+  EXPECT_EQ(success_count_, 490);
+  EXPECT_LT(cluster_.frame_count - previous_frame_count, 140 + 10);
+}
+
+TEST_F(ClientRetryTest, CallThatStartsAfterAnOutageIsNotBacklog) {
+  network_.Isolate(client_machine_.GetAddress());
+  OfferLookups(8s);
+  network_.Heal();
+  EXPECT_LT(MeasureCreate("/3/f"), 810ms);
+}
+
+// A shard whose queue is longer than the timeout must not get a copy for each timeout.
+TEST_F(ClientRetryTest, SilentShardGetsFewCopiesAndCausesNoEarlyRouteQuery) {
+  const ClientStatistics before = client_->GetStatistics();
+  PauseShard(2);
+  client_->Lookup("/2/first", {}, [](const auto&) {});
+  simulator_.RunFor(450ms);
+  EXPECT_LE(client_->GetStatistics().attempt_count - before.attempt_count, 6);
+  EXPECT_EQ(client_->GetStatistics().route_query_count, before.route_query_count);
+}
+
 TEST_F(ClientRetryTest, BusyLeaderSpreadsReadsButNotWrites) {
   cluster_.is_busy = true;
   for (int index = 0; index < 30; ++index) {
