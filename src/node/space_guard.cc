@@ -11,6 +11,9 @@ constexpr double kSoftLimitFraction = 0.85;
 constexpr double kHardLimitFraction = 0.95;
 constexpr double kGrowthFraction = 0.02;
 
+// The leaders on other nodes learn of a full node this many updates later, and go on writing to it.
+constexpr double kReactionUpdateCount = 3;
+
 // The fraction of its maximum to which the state must shrink before it may grow again.
 constexpr double kResumeStateFraction = 0.95;
 
@@ -25,8 +28,11 @@ void SpaceGuard::Update(uint64_t resident_bytes, uint64_t state_bytes) {
     max_state_bytes_ = std::min(state_bytes, max_state_bytes_.value_or(UINT64_MAX));
     next_fraction_ = std::max(fraction + kGrowthFraction, kHardLimitFraction);
   }
-  is_exhausted_ = max_state_bytes_ &&
-                  state_bytes >= *max_state_bytes_ * (is_exhausted_ ? kResumeStateFraction : 1);
+  is_state_full_ = max_state_bytes_ &&
+                   state_bytes >= *max_state_bytes_ * (is_state_full_ ? kResumeStateFraction : 1);
+  const double growth = fraction - previous_fraction_.value_or(fraction);
+  is_growing_too_fast_ = growth >= kGrowthFraction && fraction + kReactionUpdateCount * growth >= 1;
+  previous_fraction_ = fraction;
 }
 
 }  // namespace ridgeway

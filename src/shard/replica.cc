@@ -117,7 +117,7 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   parts.load.ObserveFrame(origin, frame);
   const Duration delay = parts.context.loop.Now() - arrival + parts.reads.GetBacklogDelay();
   parts.admission.ObserveDelay(delay);
-  if (parts.admission.ShouldShed(delay)) {
+  if (parts.admission.ShouldShed(frame, delay)) {
     parts.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
   } else if (!IsWrite(static_cast<Operation>(frame[0]))) {
     parts.reads.Enqueue(origin, frame, arrival);

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <string_view>
 
+#include "protocol/frame.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -27,10 +28,14 @@ class Admission {
   // Followers should share the reads.
   bool IsBusy() const { return standing_delay_ > kBusyDelay; }
 
-  // A refusal costs as much kernel time as an answer, so only a sample of the late frames is
-  // refused. That is enough to shrink the clients' windows.
-  bool ShouldShed(Duration delay) {
-    return standing_delay_ > kTargetDelay && delay > 2 * kTargetDelay &&
+  // For a frame with one lookup or write, a refusal costs almost as much as the answer, and the
+  // retry costs the same again. So only costly frames are refused, and only a sample of the late
+  // ones, which is enough to shrink their clients' windows. The kernel drops any other excess.
+  bool ShouldShed(std::string_view frame, Duration delay) {
+    const auto operation = static_cast<Operation>(frame[0]);
+    const bool is_costly = frame.size() >= kMinCostlyFrameBytes ||
+                           (operation != Operation::kLookup && !IsWrite(operation));
+    return is_costly && standing_delay_ > kTargetDelay && delay > 2 * kTargetDelay &&
            loop_.DrawRandom() % kShedPeriod == 0;
   }
 
@@ -44,6 +49,7 @@ class Admission {
   static constexpr Duration kBusyDelay = 500us;
   static constexpr Duration kTargetDelay = 5ms;
   static constexpr uint64_t kShedPeriod = 8;
+  static constexpr size_t kMinCostlyFrameBytes = 1024;  // About eight requests.
 
   EventLoop& loop_;
   TimePoint interval_end_;

@@ -8,8 +8,9 @@ namespace {
 
 // One log entry is applied without a break, so its size bounds a turn: about 100 writes.
 constexpr size_t kTargetBatchBytes = 12 << 10;
-// About 50 ms of work. Beyond it a queue adds delay and no throughput.
-constexpr size_t kMaxUnappliedBytes = 4 << 20;
+// About 8,000 writes, or a client's timeout of work. Beyond it a queue adds delay, duplicates and
+// several copies of itself in buffers, and no throughput.
+constexpr size_t kMaxUnappliedBytes = 1 << 20;
 constexpr size_t kMaxTransactionCount = 1024;
 constexpr Duration kMaxParkTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.

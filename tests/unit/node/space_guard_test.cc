@@ -34,5 +34,16 @@ TEST(SpaceGuardTest, GrowthNearTheLimitStopsEvenASmallerState) {
   EXPECT_FALSE(guard.IsExhausted());
 }
 
+TEST(SpaceGuardTest, FastGrowthIsStoppedBelowTheSoftLimit) {
+  SpaceGuard guard(1000);
+  guard.Update(500, 300);
+  guard.Update(600, 400);
+  EXPECT_FALSE(guard.IsExhausted());
+  guard.Update(720, 500);
+  EXPECT_TRUE(guard.IsExhausted());
+  guard.Update(730, 500);
+  EXPECT_FALSE(guard.IsExhausted());
+}
+
 }  // namespace
 }  // namespace ridgeway
