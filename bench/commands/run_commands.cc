@@ -59,6 +59,10 @@ Status CheckRunArguments(Session& session, const RunArguments& arguments) {
   if (options.workload != "blip" && options.variant != RunOptions().variant) {
     return session.ReportUsageError("--variant applies only to the blip workload");
   }
+  if (options.workload != "isolation" &&
+      (options.fault != RunOptions().fault || options.target != RunOptions().target)) {
+    return session.ReportUsageError("--fault and --target apply only to the isolation workload");
+  }
   return CheckGeneratorIndex(session, arguments);
 }
 
@@ -194,7 +198,15 @@ void AddRunCommand(Command& root) {
   AddNumber(command, "--duration", options.duration_s, "Seconds (default 30)", 0.1, kMaxDurationS);
   AddNumber(command, "--background-rate", options.background_rate,
             "checkpoint: operations per second beside the burst (default: --rate)", 1, kMaxRate);
+  AddNumber(command, "--overload-rate", options.overload_rate,
+            "isolation: lookups per second of one file of the target (default: 10 times --rate)", 1,
+            kMaxRate);
   command.AddChoice("--variant", options.variant, GetBlipVariants(), "blip: what follows the cut")
+      .AddChoice("--fault", options.fault,
+                 {kIsolationFaultNames.begin(), kIsolationFaultNames.end()},
+                 "isolation: what happens to the target")
+      .AddChoice("--target", options.target, {"shard", "root", "controller"},
+                 "isolation: an ordinary shard, the root's shard or the controller")
       .AddInteger<uint64_t>("--batch-size", options.batch_size,
                             "lookup-batch: paths in a call (default 256)", Presence::kOptional,
                             {1, 65'536})

@@ -87,9 +87,14 @@ Status ClientPool::AddClients(size_t count) {
 Status ClientPool::Restart() {
   const size_t count = clients_.size();
   for (FilteredTransport* transport : std::exchange(transports_, {})) transport->Close();
-  for (auto& client : std::exchange(clients_, {})) replaced_clients_.push_back(std::move(client));
+  for (auto& client : std::exchange(clients_, {})) extra_clients_.push_back(std::move(client));
   network_options_.tickets_per_handshake = 1;
   return AddClients(count);
+}
+
+AsyncClient& ClientPool::AddExtraClient() {
+  return *extra_clients_.emplace_back(
+      CreateAsyncClient(loop_, networks_.back()->CreateTransport(), seeds_, config_));
 }
 
 Counters ClientPool::TakeStatistics() {
@@ -97,7 +102,7 @@ Counters ClientPool::TakeStatistics() {
   for (const auto& [name, member] : kStatistics) {
     uint64_t sum = 0;
     for (const auto& client : clients_) sum += client->GetStatistics().*member;
-    for (const auto& client : replaced_clients_) sum += client->GetStatistics().*member;
+    for (const auto& client : extra_clients_) sum += client->GetStatistics().*member;
     increases[name] = sum - std::exchange(taken_statistics_[name], sum);
   }
   return increases;

@@ -28,6 +28,9 @@ class ClientPool {
   // make. The old clients lose their sockets, and their pending operations time out.
   Status Restart();
 
+  // Returns a new client without a route or a ticket. It is not counted in size().
+  AsyncClient& AddExtraClient();
+
   // The sums of ClientStatistics since the previous call.
   Counters TakeStatistics();
 
@@ -46,7 +49,7 @@ class ClientPool {
   std::vector<std::unique_ptr<ClientNetwork>> networks_;
   std::vector<FilteredTransport*> transports_;  // Owned by clients_.
   std::vector<std::unique_ptr<AsyncClient>> clients_;
-  std::vector<std::unique_ptr<AsyncClient>> replaced_clients_;
+  std::vector<std::unique_ptr<AsyncClient>> extra_clients_;  // Also those that Restart replaced.
   Counters taken_statistics_;
 };
 

@@ -16,10 +16,13 @@ struct RunOptions {
   double rate = 10'000;
   double duration_s = 30;
   uint64_t seed = 1;
-  double background_rate = 0;   // checkpoint. 0: equal to `rate`.
-  std::string variant = "cut";  // blip.
-  uint64_t batch_size = 256;    // lookup-batch.
-  uint64_t list_limit = 100;    // list.
+  double background_rate = 0;      // checkpoint. 0: equal to `rate`.
+  std::string variant = "cut";     // blip.
+  uint64_t batch_size = 256;       // lookup-batch.
+  uint64_t list_limit = 100;       // list.
+  std::string fault = "overload";  // isolation, like the next two.
+  std::string target = "shard";
+  double overload_rate = 0;  // 0: ten times `rate`.
   double round_trip_ms = 0;
   uint64_t generator_count = 1;  // The number of machines.
   uint64_t run_key = 0;          // Makes the writers' names differ from those of every other run.

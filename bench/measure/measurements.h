@@ -21,9 +21,16 @@ enum class TrafficClass : uint8_t {
   kCheckpointStart,  // A checkpoint's writes in its first 2 s.
   kHotSubtree,
   kForeground,  // The only traffic of a single-operation workload or a replay.
+  // The classes of `isolation`; see FaultDomain.
+  kTarget,
+  kColocated,
+  kRemote,
+  kNewClient,  // The first lookup of a client that has no ticket and no route.
+  kOverload,
 };
-inline constexpr std::array<std::string_view, 6> kTrafficClassNames = {
-    "background", "release", "checkpoint", "checkpoint_start", "hot_subtree", "foreground"};
+inline constexpr std::array<std::string_view, 11> kTrafficClassNames = {
+    "background", "release",   "checkpoint", "checkpoint_start", "hot_subtree", "foreground",
+    "target",     "colocated", "remote",     "new_client",       "overload"};
 
 enum class RequestKind : uint8_t { kLookup, kWrite, kList };
 inline constexpr std::array<std::string_view, 3> kRequestKindNames = {"lookup", "write", "list"};

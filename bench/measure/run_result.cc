@@ -29,7 +29,8 @@ namespace ridgeway::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOptions, workload, entry_count, client_count, rate,
                                    duration_s, seed, background_rate, variant, batch_size,
-                                   list_limit, round_trip_ms, generator_count, run_key)
+                                   list_limit, fault, target, overload_rate, round_trip_ms,
+                                   generator_count, run_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "bench/measure/analysis.h"
@@ -24,6 +26,27 @@ void AddIsolationFigures(const RunResult& result, Json& figures) {
   for (size_t phase = 1; phase < result.plan.phases.size(); ++phase) {
     figures["background_p99_ratio_in_" + result.plan.phases[phase].name] =
         MakeRatio(get_p99_s(phase), get_p99_s(0));
+  }
+}
+
+// The p99 of the paths that the fault does not own, relative to the quiet phase.
+void AddFaultFigures(const RunResult& result, Json& figures) {
+  figures["fault"] = result.options.fault;
+  figures["target"] = result.options.target;
+  for (const TrafficClass traffic_class :
+       {TrafficClass::kColocated, TrafficClass::kRemote, TrafficClass::kNewClient}) {
+    const auto class_index = static_cast<size_t>(traffic_class);
+    for (size_t kind_index = 0; kind_index < kRequestKindNames.size(); ++kind_index) {
+      const auto get_p99_s = [&](size_t phase) {
+        return ToSeconds(
+            result.measurements.phases[phase].series[class_index][kind_index].latency.GetPercentile(
+                0.99));
+      };
+      if (get_p99_s(kIsolationQuietPhase) == 0) continue;
+      figures[fmt::format("{}_{}_p99_ratio", kTrafficClassNames[class_index],
+                          kRequestKindNames[kind_index])] =
+          MakeRatio(get_p99_s(kIsolationFaultPhase), get_p99_s(kIsolationQuietPhase));
+    }
   }
 }
 
@@ -122,6 +145,8 @@ Json BuildWorkloadFigures(const RunResult& result) {
   if (options.workload == "oscillate" && phase_count > kOscillateSteadyPhase)
     AddOscillationFigures(result, figures);
   if (options.workload == "blip" && phase_count > kBlipReturnPhase) AddBlipFigures(result, figures);
+  if (options.workload == "isolation" && phase_count > kIsolationFaultPhase)
+    AddFaultFigures(result, figures);
   if (options.workload == "lookup-batch") figures["paths_per_batch"] = options.batch_size;
   if (options.workload == "list") {
     figures["listed_entries_per_s"] =

@@ -31,7 +31,7 @@ void AddBlipPhases(Duration duration, Plan& plan) {
 }  // namespace
 
 std::vector<std::string> GetWorkloadNames() {
-  return {"peak",   "checkpoint",   "release", "oscillate", "blip",
+  return {"peak",   "checkpoint",   "release", "oscillate", "blip", "isolation",
           "lookup", "lookup-batch", "create",  "rename",    "list"};
 }
 
@@ -53,6 +53,11 @@ Plan MakePlan(const RunOptions& options) {
     plan.AddPhase("steady", duration - plan.duration());
   } else if (options.workload == "blip") {
     AddBlipPhases(duration, plan);
+  } else if (options.workload == "isolation") {
+    plan.AddPhase("warm_up", duration / 6);
+    plan.AddPhase("quiet", duration / 3);
+    plan.AddPhase("fault", duration / 3);
+    plan.AddPhase("after", duration - plan.duration());
   } else {
     plan.AddPhase("all", duration);
   }
@@ -67,6 +72,12 @@ double GetCheckpointBackgroundRate(const RunOptions& options) {
   return options.background_rate > 0 ? options.background_rate : options.rate;
 }
 
+double GetIsolationOverloadRate(const RunOptions& options) {
+  constexpr double kDefaultFactor = 10;
+  if (options.fault != "overload") return 0;
+  return options.overload_rate > 0 ? options.overload_rate : kDefaultFactor * options.rate;
+}
+
 double EstimateRequestRate(const RunOptions& options) {
   // A path in a batch costs about a tenth of a request, and a listing several requests.
   if (options.workload == "lookup-batch") {
@@ -74,6 +85,7 @@ double EstimateRequestRate(const RunOptions& options) {
   }
   if (options.workload == "list") return options.rate * 4;
   if (options.workload == "checkpoint") return options.rate + GetCheckpointBackgroundRate(options);
+  if (options.workload == "isolation") return options.rate + GetIsolationOverloadRate(options);
   if (options.variant == "overload") return options.rate * kBlipOverloadFactor;
   // After a cut, its whole backlog is sent at once, or each client makes a TLS handshake of 2 ms.
   if (options.variant == "restart") {

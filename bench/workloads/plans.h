@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -19,12 +20,20 @@ Duration GetCycleLength(const RunOptions& options);
 // The rate of the background traffic beside the `checkpoint` workload.
 double GetCheckpointBackgroundRate(const RunOptions& options);
 
+// The rate that `isolation` adds to an overloaded shard, or 0 for a pause.
+double GetIsolationOverloadRate(const RunOptions& options);
+
 // The number of requests per second that costs the generators as much as the workload does.
 double EstimateRequestRate(const RunOptions& options);
 
 inline constexpr double kBlipOverloadFactor = 20;
 
+// Indexed by IsolationFault.
+inline constexpr std::array kIsolationFaultNames = {"overload", "pause-leader", "pause-replicas"};
+
 // Indexes of Plan::phases.
+inline constexpr size_t kIsolationQuietPhase = 1;
+inline constexpr size_t kIsolationFaultPhase = 2;
 inline constexpr size_t kBlipCutPhase = 1;
 inline constexpr size_t kBlipReturnPhase = 2;
 inline constexpr size_t kOscillateSteadyPhase = 3;

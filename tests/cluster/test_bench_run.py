@@ -74,6 +74,21 @@ def test_scenario_reports_its_figure(cluster: LocalCluster, arguments: list[str]
     assert report["figures"][figure] > 0
 
 
+@pytest.mark.parametrize(("fault", "target"), [
+    ("overload", "shard"), ("overload", "controller"), ("pause-leader", "root")])
+def test_isolation_reports_the_other_shards(create_cluster: Callable[..., LocalCluster],
+                                            fault: str, target: str) -> None:
+    cluster = create_cluster()
+    root = run_bench(cluster, "load", "--entries", ENTRY_COUNT)["root"]
+    cluster.run("admin", "balancer", "off")
+    datasets = sorted({path for path in export_namespace(cluster, root) if path.count("/") == 2})
+    for index, dataset in enumerate(datasets[:6]):
+        cluster.run("admin", "migrate", dataset, "--to", 2 + index % 2)
+    report = run_clean_workload(cluster, "isolation", "--fault", fault, "--target", target)
+    assert report["figures"]["colocated_lookup_p99_ratio"] > 0
+    assert ("target" in report["classes"]) == (target != "controller")
+
+
 def test_blip_longer_than_the_timeout_gives_failures_but_no_wrong_answer(
         cluster: LocalCluster) -> None:
     report = run_bench(cluster, "run", "blip", "--entries", ENTRY_COUNT, "--clients", 20,
