@@ -254,11 +254,13 @@ ClusterModel::Concentration ClusterModel::ComputeConcentration(std::string_view 
 }
 
 void ClusterModel::ApplyMove(const PlannedMove& move) {
-  if (Partition* partition = FindPartition(move.path, move.range)) partition->is_locked = true;
+  Partition* partition = FindPartition(move.path, move.range);
+  if (partition != nullptr) partition->is_locked = true;
   if (move.source != move.destination) {
     Shard& source = GetShard(move.source);
     Shard& destination = GetShard(move.destination);
-    AddFootprint(source, move.footprint.Scale(-1));
+    // During a handover the source may have withdrawn its route before the destination reports one.
+    if (partition != nullptr || move.split_path) AddFootprint(source, move.footprint.Scale(-1));
     AddFootprint(destination, move.footprint);
     ++source.outgoing_count;
     ++destination.incoming_count;

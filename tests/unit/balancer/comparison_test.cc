@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "unit/balancer/trace_cluster.h"
 
@@ -79,6 +80,7 @@ TEST(AblationTest, DISABLED_PrintTable) {
                  sum.mean_imbalance / 3);
     }
     fmt::print("|\n");
+    std::fflush(stdout);
   };
   const BalancerOptions all;
   const std::vector<std::pair<std::string, void (*)(BalancerOptions&, const BalancerOptions&)>>

@@ -1,0 +1,92 @@
+# Balancer
+
+Three problems: a release is faster than any reaction, a checkpoint saturates one node, and a single threshold makes
+partitions bounce. Real-cluster figures are from one 32-core host with a load average of 45 to 78 from other work, so they
+show what the balancer did and say nothing about latency.
+
+## One split planner for size and load
+
+A walk yields about 1,000 evenly spaced entries, and the sampler keeps the last 512 requests. Both are lists of weighted
+(directory, hash) keys, so one bottom-up tree partitioner plans both kinds of split. I considered a hierarchical heavy-hitter
+sketch for subtree load; the ring of samples gives the same answer at the only moment that it is needed, and the flat sketch
+remains for the fast path and `top`.
+
+A split and its moves are separate actions. A split cancels the export of the partition that it cuts, so all cuts go first,
+and then the pieces move in parallel. `PartitionExecutor::Split` migrates fragments one after another, so only merges use it.
+
+## The size cap follows the namespace
+
+With 10M entries on 16 shards, a fixed cap of 250,000 puts a 5% dataset on two or three shards. Busiest node over the mean
+when that dataset takes 30% of the load (trace model, 10 seeds, 20 datasets each):
+
+| Cap | Partitions | Moves | Mean dataset | Worst dataset |
+| --- | --- | --- | --- | --- |
+| 250,000 | 75 | 56 | 2.82 | 3.48 |
+| Mean shard / 12 | 314 | 289 | 1.22 | 1.52 |
+| Mean shard / 20 | 501 | 459 | 1.18 | 1.31 |
+
+The choice is 1/16: about 25 partitions a shard, which one route scope still holds at 16 shards. It has a second benefit: the
+cuts are made early, while there is little to copy, and then the pieces grow with the cap. A real import of 50M entries into
+16 nodes (71 s, 700,000 entries/s) made 319 of its 400 migrations in the first 10M entries, and ended with 481 partitions and
+the largest shard at 1.08 times the mean. Nothing moved afterwards.
+
+Wrong guesses: I expected the weight of the root's term in the placement score, and the bonus for staying, to matter for
+the worst dataset. Dividing the first by 10 and the second by 5 changed it by 0.05 at most. Only the cap matters.
+
+## What each defence gains
+
+`balancer_test --gtest_also_run_disabled_tests --gtest_filter='Ablation*'`. The traces are generated from seeds, not captured
+from a cluster: 16 nodes, 10M entries, 70% of the load on one of two datasets, reports with the sampler's noise. Each cell is
+moves / returns within 60 s / mean ratio of the busiest node to the mean, over 10 minutes, averaged over 3 seeds.
+
+| Policy | Swap 2 s | Swap 10 s | Swap 30 s | Steady |
+| --- | --- | --- | --- | --- |
+| no balancing by load | 0 / 0 / 1.65 | 0 / 0 / 1.65 | 0 / 0 / 1.65 | 0 / 0 / 1.58 |
+| single threshold | 9518 / 9337 / 1.78 | 9308 / 9122 / 1.78 | 9301 / 9118 / 1.77 | 7912 / 7828 / 1.79 |
+| none of the defences | 352 / 84 / 1.08 | 536 / 164 / 1.08 | 522 / 192 / 1.08 | 342 / 130 / 1.07 |
+| only two watermarks | 40 / 2 / 1.11 | 78 / 9 / 1.11 | 123 / 23 / 1.11 | 503 / 223 / 1.11 |
+| only smoothing | 503 / 327 / 1.18 | 567 / 205 / 1.14 | 644 / 159 / 1.12 | 67 / 5 / 1.08 |
+| only overload delay | 2 / 0 / 1.57 | 70 / 7 / 1.11 | 132 / 24 / 1.12 | 787 / 344 / 1.12 |
+| only gain above cost | 433 / 133 / 1.08 | 687 / 254 / 1.08 | 355 / 94 / 1.07 | 356 / 141 / 1.07 |
+| only cooldown | 407 / 24 / 1.08 | 558 / 47 / 1.12 | 419 / 33 / 1.09 | 214 / 24 / 1.07 |
+| only no return | 240 / 0 / 1.07 | 394 / 0 / 1.08 | 378 / 0 / 1.08 | 336 / 0 / 1.07 |
+| all defences | 7 / 0 / 1.69 | 26 / 0 / 1.16 | 30 / 0 / 1.15 | 7 / 0 / 1.14 |
+
+- The single threshold sends the hottest partition to the coldest shard. It is worse than doing nothing, because it moves the
+  hot spot itself. "None of the defences" already splits a hot spot and requires that a move improves the pair of nodes; that
+  is the largest single gain, 15 to 25 times fewer moves.
+- No time-based defence is enough alone, and they fail in different cases. Smoothing alone stops the moves under a steady
+  skew, but lags behind swaps. The overload delay and the two watermarks ignore swaps, but react to noise.
+- The gain-above-cost test does nothing measurable here, since these partitions are small. It stays for large, lukewarm ones.
+- The price of all of them: swaps every 2 s are not balanced at all (1.69), and the rest sit at 1.15 instead of 1.08.
+
+Real `oscillate` (12 nodes, 3M entries, 100,000/s, 70 s): 35 migrations, no return, none in the steady phase, busiest node
+at 1.04 times the mean. The write holds summed to 0.85% of the run, 13 ms each on the overloaded host, which misses 0.1%.
+
+## Fast path
+
+The trigger counts write *frames*. Counting writes would fire for every mid-sized directory of a batched import, which is
+finished before the split is. Real `checkpoint` at 60,000 creates/s on 12 nodes: the split came when the decaying rate had
+reached 8,759 frames/s, and the 11 migrations followed within the next second.
+
+"A new directory starts fragmented when a sibling was hot" would fragment every unrelated `mkdir` in a busy parent, and make
+its later rename a transaction over all shards. So the names must match apart from their numbers, and three predictions that
+stay cold end the watch.
+
+## Fixed costs instead of measured CPU
+
+A node that wakes up for each datagram spends far more on a request than a busy one, which batches (50 µs an operation in a
+`peak` at 140,000/s on 12 nodes), so measured CPU hides a skew; and a shed request costs less than it asks for. Fixed costs also make the simulator deterministic.
+
+## Cost of a round
+
+The model is rebuilt in every round: 0.13 ms for 411 routes on 16 nodes, and 9 to 13 ms for 5,400 routes on 1,000 nodes. A round
+runs once in a report interval; while moves are queued, every 10 ms plus 15 µs a route, which is about 15% of a core at worst.
+
+## Failures on the way
+
+- A split by size can leave a nearly empty remainder of its parent. The merge rule removed those 10 s after an import, so an
+  idle cluster moved data. A piece of a size split now merges only after it has lost half of its peak size.
+- The first size rule moved whenever two shards differed by 20% of the mean. In a real `peak`, 3 of 15 moves were by size,
+  each within seconds of a move by load. It now has its own two watermarks.
+- The first round of the 1,000-node trace allowed 64 splits, and the import outran it (largest shard at 2.08). It allows 256.
