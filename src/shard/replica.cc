@@ -40,7 +40,8 @@ struct Replica::Components {
         responder(context, admission),
         read_barrier(group),
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
-        reads(context, responder, resolver),
+        lookups(context, responder, resolver),
+        scans(context, responder, resolver),
         watermark_clock(node.loop),
         load(context),
         cuts(node.loop) {}
@@ -50,6 +51,11 @@ struct Replica::Components {
     pb::ShardCommand command;
     *command.mutable_resolve() = std::move(resolve);
     leader->commands.Run(command, nullptr);
+  }
+
+  void OnIntentsResolved() {
+    lookups.OnIntentsResolved();
+    scans.OnIntentsResolved();
   }
 
   void ApplyWriteBatch(ByteReader& reader) {
@@ -81,7 +87,7 @@ struct Replica::Components {
     }
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
     if (command.has_resolve() || command.has_decide()) {
-      reads.OnIntentsResolved();
+      OnIntentsResolved();
       if (leader) leader->conflicts.Poll();
     }
   }
@@ -93,7 +99,9 @@ struct Replica::Components {
   Responder responder;
   ReadBarrier read_barrier;
   StatusResolver resolver;
-  ReadService reads;
+  // Two queues, so that a lookup waits for one page of a parallel scan and not for all of them.
+  ReadService lookups;
+  ReadService scans;
   WatermarkClock watermark_clock;
   LoadTracker load;
   CutStore cuts;
@@ -115,12 +123,15 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
                                  .payload = "the request frame is empty or exceeds 65536 bytes"});
   }
   parts.load.ObserveFrame(origin, frame);
-  const Duration delay = parts.context.loop.Now() - arrival + parts.reads.GetBacklogDelay();
+  const auto operation = static_cast<Operation>(frame[0]);
+  const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
+  ReadService& reads = is_scan ? parts.scans : parts.lookups;
+  const Duration delay = parts.context.loop.Now() - arrival + reads.GetBacklogDelay();
   parts.admission.ObserveDelay(delay);
   if (parts.admission.ShouldShed(frame, delay)) {
     parts.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
-  } else if (!IsWrite(static_cast<Operation>(frame[0]))) {
-    parts.reads.Enqueue(origin, frame, arrival);
+  } else if (!IsWrite(operation)) {
+    reads.Enqueue(origin, frame, arrival);
   } else if (parts.leader) {
     parts.leader->writes.Enqueue(origin, frame, arrival);
   } else {
@@ -197,7 +208,7 @@ std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
 
 std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&parts = *components_] {
-    parts.reads.OnIntentsResolved();
+    parts.OnIntentsResolved();
     parts.context.node.on_routes_changed(parts.state.shard());
   });
 }
@@ -218,12 +229,14 @@ void Replica::OnLeadershipEnded() {
 }
 
 void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
-  components_->reads.OnReadsConfirmed(ticket);
+  components_->lookups.OnReadsConfirmed(ticket);
+  components_->scans.OnReadsConfirmed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/true);
 }
 
 void Replica::OnReadsFailed(raft::ReadTicket ticket) {
-  components_->reads.OnReadsFailed(ticket);
+  components_->lookups.OnReadsFailed(ticket);
+  components_->scans.OnReadsFailed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/false);
 }
 

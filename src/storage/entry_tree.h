@@ -44,7 +44,8 @@ class EntryTree {
 
   // Visits in order the entries of `after.directory` that sort after `after` and whose hash is at
   // most `last_hash`. `visitor` must not modify this copy, but may start another scan of it.
-  void Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor) const;
+  void Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor,
+            EntryFilter filter = AcceptAnyEntry) const;
 
   // Like Scan, and erases each entry for which `visitor` returns true.
   void EraseWhile(const EntryKey& after, NameHash last_hash, EntryVisitor visitor);

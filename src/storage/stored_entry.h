@@ -35,4 +35,9 @@ struct StoredEntry {
 // The arguments are valid during the call. Returning false ends the scan.
 using EntryVisitor = absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)>;
 
+// Sees each entry of a scan before its name is decoded. Returning false skips the visitor.
+using EntryFilter = absl::FunctionRef<bool(const StoredEntry&)>;
+
+inline bool AcceptAnyEntry(const StoredEntry& /*entry*/) { return true; }
+
 }  // namespace ridgeway

@@ -30,14 +30,16 @@ class PageScanner {
     const size_t continuation_bytes = path_.size() + kContinuationOverheadBytes;
     reserved_bytes_ += continuation_bytes;
     bool finished = true;
-    tree_.Scan({directory, cursor.hash, cursor.name}, last_hash,
-               [&](const EntryKey& key, const StoredEntry& entry) {
-                 VisitEntry(key.name, entry);
-                 if (!IsFull()) return true;
-                 AppendPageContinuation(
-                     path_, {cursor.directory_id, key.hash, key.name, cursor.last_hash}, page_);
-                 return finished = false;
-               });
+    tree_.Scan(
+        {directory, cursor.hash, cursor.name}, last_hash,
+        [&](const EntryKey& key, const StoredEntry& entry) {
+          VisitEntry(key.name, entry);
+          if (!IsFull()) return true;
+          AppendPageContinuation(path_, {cursor.directory_id, key.hash, key.name, cursor.last_hash},
+                                 page_);
+          return finished = false;
+        },
+        [this](const StoredEntry& entry) { return CountEntry(entry.attributes); });
     // A full page must stay full while the scans of the ancestors end.
     if (finished) reserved_bytes_ -= continuation_bytes;
     return finished;
@@ -61,11 +63,16 @@ class PageScanner {
     });
   }
 
+  // Returns true if the entry's name is needed: for the page, a subdirectory or a continuation.
+  bool CountEntry(const Entry& entry) {
+    ++visited_count_;
+    ++(entry.is_directory() ? totals_.directory_count : totals_.file_count);
+    totals_.size_bytes += entry.size;
+    return IsSelected(entry) || entry.is_directory() || IsFull();
+  }
+
   void VisitEntry(std::string_view name, const StoredEntry& entry) {
     const Entry& attributes = entry.attributes;
-    ++visited_count_;
-    ++(attributes.is_directory() ? totals_.directory_count : totals_.file_count);
-    totals_.size_bytes += attributes.size;
     if (IsSelected(attributes)) {
       if (!is_path_current_) AppendPageDirectory(path_, page_);
       is_path_current_ = true;

@@ -87,13 +87,14 @@ bool EntryTree::Erase(const EntryKey& key) {
   return position.found;
 }
 
-void EntryTree::Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor) const {
+void EntryTree::Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor,
+                     EntryFilter filter) const {
   StoredEntry entry;
   for (Cursor cursor = SeekAndPrefetch(pages_, after); cursor.leaf != nullptr;
        cursor.AdvanceLeaf()) {
     cursor.PrefetchNextLeaf(after.directory);
     const SlotRange range = FindScanRange(*cursor.leaf, after, last_hash);
-    const size_t end = cursor.leaf->VisitSlots(range.begin, range.end, entry, visitor);
+    const size_t end = cursor.leaf->VisitSlots(range.begin, range.end, entry, visitor, filter);
     if (end < range.end || range.is_last) return;
   }
 }

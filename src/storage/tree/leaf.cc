@@ -62,7 +62,8 @@ bool Leaf::HasCapacity(const EntryKey& key, const StoredEntry& entry) const {
   return CanGrow(slot_count, size_bytes, key, entry) || CountEntries() == 1;
 }
 
-size_t Leaf::VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor) const {
+size_t Leaf::VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor,
+                        EntryFilter filter) const {
   if (begin >= end) return end;
   RunBase base = GetBase(begin);
   NameBuffer buffer;
@@ -73,6 +74,7 @@ size_t Leaf::VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisit
     }
     const RecordReader reader(base, GetSlotData(slot));
     reader.DecodeEntry(entry);
+    if (!filter(entry)) continue;
     if (!visitor({base.directory, tags()[slot], reader.DecodeName(buffer)}, entry)) return slot;
   }
   return end;

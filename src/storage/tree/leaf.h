@@ -101,7 +101,8 @@ struct Leaf : Page {
 
   // Visits the entries in the slots from `begin` up to `end`, decoding each into `entry`. Returns
   // the slot for which `visitor` returned false, or `end`.
-  size_t VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor) const;
+  size_t VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor,
+                    EntryFilter filter = AcceptAnyEntry) const;
 
   // These do not read the leaf, so they do not wait for it. They assume a typical size.
   void PrefetchIndex() const { PrefetchBytes(this, GetIndexBytes(kMaxLeafSlotCount * 7 / 8)); }
