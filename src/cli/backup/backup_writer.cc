@@ -16,6 +16,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kTargetBlockBytes = 256 << 10;
+// Digests and object ids make up most of the input, and a higher level gains little on them.
+constexpr int kCompressionLevel = 1;
 constexpr int kCompressionThreadCount = 2;
 
 }  // namespace
@@ -26,6 +28,8 @@ BackupWriter::BackupWriter(std::string path)
       compressed_(ZSTD_CStreamOutSize(), '\0') {
   RIDGEWAY_CHECK(compressor_ != nullptr);
   RIDGEWAY_CHECK(!ZSTD_isError(ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_checksumFlag, 1)));
+  RIDGEWAY_CHECK(!ZSTD_isError(
+      ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, kCompressionLevel)));
   // A library without thread support refuses this, and compresses on the calling thread.
   ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_nbWorkers, kCompressionThreadCount);
 }
