@@ -83,10 +83,17 @@ A node that wakes up for each datagram spends far more on a request than a busy 
 The model is rebuilt in every round: 0.13 ms for 411 routes on 16 nodes, and 9 to 13 ms for 5,400 routes on 1,000 nodes. A round
 runs once in a report interval; while moves are queued, every 10 ms plus 15 µs a route, which is about 15% of a core at worst.
 
+In a profile of `peak` at 200,000/s, the sampler's and the sizer's own functions took about 0.3% of the nodes' CPU. The run made
+33 migrations in 60 s, 11 of them for the second checkpoint, and 2.2% of the operations met a redirect.
+
 ## Failures on the way
 
 - A split by size can leave a nearly empty remainder of its parent. The merge rule removed those 10 s after an import, so an
   idle cluster moved data. A piece of a size split now merges only after it has lost half of its peak size.
 - The first size rule moved whenever two shards differed by 20% of the mean. In a real `peak`, 3 of 15 moves were by size,
   each within seconds of a move by load. It now has its own two watermarks.
+- In a real `peak` a write-hot directory was noticed and not split. After any attempt, even a failed one, the fast path waited
+  2 s, and by then the rate was below the threshold. It now retries at the next report.
+- The same run scattered two warm pieces onto a busy node, which then shed load again. Scattering now skips a destination that
+  it would overload.
 - The first round of the 1,000-node trace allowed 64 splits, and the import outran it (largest shard at 2.08). It allows 256.

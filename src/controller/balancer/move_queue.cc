@@ -135,6 +135,11 @@ void FinishAction(BalancerHistory& history, uint64_t action_id, bool has_succeed
     if (move.action_id != action_id) return false;
     if (move.state == State::kAwaitingSplit) {
       move.state = State::kQueued;
+      if (!has_succeeded) {
+        // The fast path tries again at the next report.
+        history.wide_splits.erase(move.path);
+        history.hot_directories.erase(move.path);
+      }
       return !has_succeeded;
     }
     if (has_succeeded) {

@@ -43,9 +43,10 @@ bool WouldUndoManualChange(PlanningRound& round, const Partition& partition) {
 }
 
 // True if a move for the sake of size would give the load rule something to undo.
-bool WouldOverload(PlanningRound& round, const Shard& destination, const Footprint& footprint) {
-  const double limit = std::max(round.options().min_busy_cpu,
-                                round.options().low_watermark * round.model().mean_node_cpu());
+bool WouldOverload(PlanningRound& round, const Shard& destination, const Footprint& footprint,
+                   double watermark) {
+  const double limit =
+      std::max(round.options().min_busy_cpu, watermark * round.model().mean_node_cpu());
   return footprint.cpu > round.options().cold_cpu &&
          destination.leader->cpu + footprint.cpu > limit;
 }
@@ -61,6 +62,8 @@ Shard& ScatterPiece(PlanningRound& round, const Partition& source, std::string_v
   for (Shard& shard : model.shards()) {
     const double score = concentration.GetScore(shard, 0);
     if (score < best_score && &shard != source.shard && round.CanAccept(shard, footprint) &&
+        (shard.leader->cpu + footprint.cpu < source.shard->leader->cpu ||
+         !WouldOverload(round, shard, footprint, round.options().high_watermark)) &&
         !round.HasRecentlyLeft(source, source.range(), shard)) {
       best_score = score;
       best = &shard;
@@ -79,7 +82,7 @@ Partition* FindPartitionToShed(PlanningRound& round, const Shard& source, const 
     if (footprint.entry_count <= max_entry_count &&
         footprint.entry_count >= kMinMovedSize * round.model().size_cap() &&
         round.IsMovable(*partition) && round.CanAccept(destination, footprint) &&
-        !WouldOverload(round, destination, footprint) &&
+        !WouldOverload(round, destination, footprint, round.options().low_watermark) &&
         !round.HasRecentlyLeft(*partition, partition->range(), destination)) {
       candidates.push_back(partition);
     }

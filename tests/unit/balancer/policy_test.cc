@@ -130,6 +130,14 @@ TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   EXPECT_EQ(cluster_.CountFragments(path), 0);
 }
 
+// A split fails if its parent has just migrated.
+TEST_P(PolicyTest, FailedSplitOfAWriteHotDirectoryIsRetriedAtOnce) {
+  cluster_.AddCells(MakeDirectoryCells("/data/3/step-1"));
+  cluster_.FailNextSplit();
+  cluster_.Replay(MakeDirectoryTrace(1000, 50'000), 500ms);
+  EXPECT_EQ(cluster_.CountFragments("/data/3/step-1"), kNodeCount);
+}
+
 TEST(PolicyOnSmallNamespaceTest, PartitionThatIsTheHotSpotIsSplit) {
   TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
   EXPECT_EQ(CountActions(cluster.Replay(MakeImportTrace(20'000, 1s), 5s)), 0);

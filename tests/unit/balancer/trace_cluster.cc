@@ -202,6 +202,7 @@ void TraceCluster::ApplyAction(const BalancerAction& action) {
     return StartMigration(action.id, *migrate);
   }
   if (const auto* split = std::get_if<SplitAction>(&action.change)) {
+    if (std::exchange(fails_next_split_, false)) return FinishAction(action.id, false);
     ++result_.split_count;
     for (const pb::SplitRequest& request : split->requests) Split(split->shard, request);
   } else if (const auto* merge = std::get_if<MergeAction>(&action.change)) {

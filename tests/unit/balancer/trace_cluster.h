@@ -48,6 +48,7 @@ class TraceCluster {
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
+  void FailNextSplit() { fails_next_split_ = true; }
   void SplitManually(const std::string& path, bool by_rename);
 
   const Partitions& partitions() const { return partitions_; }
@@ -91,6 +92,7 @@ class TraceCluster {
   std::unique_ptr<BalancerPolicy> policy_;
   PlanFunction plan_;  // Replaces `policy_` if set.
   std::mt19937_64 random_{1};
+  bool fails_next_split_ = false;
   uint64_t version_ = 0;
   TimePoint now_ = TimePoint(1h);
   TimePoint replay_start_;
