@@ -26,7 +26,7 @@ def import_records(cluster: LocalCluster, records: list[dict[str, object]]) -> N
 
 
 def create_renamed_entries(cluster: LocalCluster) -> list[str]:
-    """Creates entries with unique names, in parents on different shards. Returns those to rename."""
+    """Creates uniquely named entries in parents on different shards. Returns those to rename."""
     files = [f"/first/file-{index}" for index in range(RENAMED_FILE_COUNT)]
     directories = ["/first/plain", "/first/delegated", "/first/fragmented"]
     children = [f"{directory}/{Path(directory).name}-{index}"

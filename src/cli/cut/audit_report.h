@@ -22,6 +22,7 @@ struct IntentKey {
   ShardId coordinator = 0;
   uint64_t number = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const IntentKey&) const = default;
 };
 

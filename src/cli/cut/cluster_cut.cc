@@ -90,8 +90,8 @@ void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& 
   for (const NodeId node : group.replicas()) {
     shard.replicas.push_back({shard.id, node, cut_id, Connect(status, node, config)});
   }
-  std::ranges::stable_partition(shard.replicas,
-                                [&](const Replica& each) { return each.node != group.leader(); });
+  std::stable_partition(shard.replicas.begin(), shard.replicas.end(),
+                        [&](const Replica& each) { return each.node != group.leader(); });
 }
 
 // A client that has one seed and sends only control requests never contacts another node.

@@ -18,7 +18,8 @@ const LANES = [
   {label: "Nodes, other", color: "#8f9bad", pattern: /./},
 ];
 
-const compactFormat = new Intl.NumberFormat("en", {notation: "compact", maximumSignificantDigits: 3});
+const compactFormat =
+  new Intl.NumberFormat("en", {notation: "compact", maximumSignificantDigits: 3});
 const tooltips = new WeakMap();
 let snapshot = null;
 let zoomNames = [];
@@ -127,7 +128,8 @@ function renderTreemap(id, tree, paintTile) {
   const container = getElement(id);
   const bounds = {x: 0, y: 0, width: container.clientWidth, height: container.clientHeight};
   const elements = document.createDocumentFragment();
-  for (const {node, x, y, width, height, isFrame} of tree ? layOutTree({node: tree, ...bounds}) : []) {
+  const tiles = tree ? layOutTree({node: tree, ...bounds}) : [];
+  for (const {node, x, y, width, height, isFrame} of tiles) {
     const label = width >= 40 && height >= 15 ? node.label : "";
     const element = createElement("div", isFrame ? "directory" : "partition", label);
     Object.assign(element.style,
@@ -164,7 +166,8 @@ function renderNamespace() {
   renderLegend("shard-legend", legendShards.map(({id}) => [getShardColor(id), id]));
 
   // A square root scale, so that warm partitions stay visible beside the hottest.
-  const maxCpu = snapshot.partitions.reduce((max, {cpu}) => Math.max(max, cpu), MIN_HEAT_SCALE_CORES);
+  const maxCpu =
+    snapshot.partitions.reduce((max, {cpu}) => Math.max(max, cpu), MIN_HEAT_SCALE_CORES);
   renderTreemap("heat-map", tree, (element, node) => {
     const heat = Math.sqrt(Math.min(node.cpu / maxCpu, 1));
     element.style.background = getHeatColor(heat);
@@ -175,8 +178,9 @@ function renderNamespace() {
 }
 
 function renderLoad() {
-  const createState = ({state}) => createElement("span", state === "NODE_STATE_DOWN" ? "bad" : "good",
-                                                 state.replace("NODE_STATE_", "").toLowerCase());
+  const createState = ({state}) =>
+    createElement("span", state === "NODE_STATE_DOWN" ? "bad" : "good",
+                  state.replace("NODE_STATE_", "").toLowerCase());
   const createCpuMeter = ({cpu}) => [
     Object.assign(createElement("meter", ""), {value: cpu, low: 0.6, high: 0.85, optimum: 0}),
     formatPercent(cpu)];
@@ -216,8 +220,8 @@ function renderTimeline() {
     createElement("div", "lane", createElement("span", "", label),
                   createElement("div", className, ...children));
   getElement("timeline").replaceChildren(
-    ...LANES.map((lane) =>
-      createLane(lane.label, "track", events.filter((event) => getLane(event) === lane).map(createMark))),
+    ...LANES.map((lane) => createLane(
+      lane.label, "track", events.filter((event) => getLane(event) === lane).map(createMark))),
     createLane("", "axis", [1, 0.75, 0.5, 0.25, 0].map((position) => createElement(
       "span", "", formatTime(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength))))));
   renderTable("events", [
@@ -240,7 +244,8 @@ function showTooltip({target, clientX, clientY}) {
 
 async function refreshPage() {
   try {
-    const response = await fetch("dashboard.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const response = await fetch("dashboard.json", {signal});
     if (!response.ok) throw new Error(await response.text());
     snapshot = await response.json();
     for (const render of [renderSummary, renderLoad, renderTimeline, renderNamespace]) render();

@@ -20,7 +20,7 @@ function createNode(names, label, partition = null) {
   return {names, label, partition, children: [], subdirectories: new Map()};
 }
 
-// Sums the subtree, sorts it by weight, and replaces each directory that has one child by the child.
+// Sums the subtree, sorts it by weight, and replaces a directory with one child by that child.
 function summarize(node, minWeight) {
   if (node.partition) {
     const {entry_count: entryCount, cpu} = node.partition;
@@ -40,7 +40,7 @@ function summarize(node, minWeight) {
   return node;
 }
 
-// Returns the tree of the partitions at or below the directory `rootNames`, or null if there is none.
+// Returns the tree of the partitions at or below the directory `rootNames`, or null if none.
 export function buildTree(partitions, rootNames) {
   const root = createNode(rootNames, "");
   let entryCount = 0;
