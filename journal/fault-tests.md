@@ -74,3 +74,21 @@ the longer ones, up to 120 ms, came before it or at least 0.5 s after it.
 The last row misses the targets, and `peak` itself saw waits of 2.2 and 4.2 s. It says little about failover: the load
 average was 70, the median lookup took 19 to 78 ms, and `peak` stalled for 149 ms at 60,000/s with no fault at all.
 The stall at half of the capacity still needs a quiet machine.
+
+## Open: long stalls under repartitioning
+
+21 minutes of `--faults all` on 3 nodes and the shared disk passed: 261 rounds, 4.4 million operations, 7,380 unknown
+outcomes, 28,314 partition changes, a write delay of at most 142 ms, and 119 MB of memory. But its stalls miss the targets.
+
+| Run with `repartition` | No fault | Kill | Partition |
+| --- | --- | --- | --- |
+| That run, 37 or 38 rounds each | 44 / 336 | 136 / 1,198 | 322 / 3,628 |
+| 5 nodes on tmpfs, the first 23 or 24 rounds each | 19 / 41 | 68 / 684 | 282 / 339 |
+
+- The kills are not explained by the machine's load, since the rounds with no fault beside them are short. They get worse
+  as a run goes on. Untested guesses: the restarted node answers slowly while it replays a longer log; or a write waits
+  for a migration whose coordinator died.
+- In the round with 3,628 ms, the logs show new leaders within 20 ms and a partition of 1.7 s. So that request waited
+  for something other than an election, and for longer than the fault. The cause is unknown.
+
+Next step: run `--faults kill,partition,repartition --history FILE`, and compare the slow operations' times with the logs.
