@@ -67,7 +67,8 @@ at 1.04 times the mean. The write holds summed to 0.85% of the run, 13 ms each o
 
 The trigger counts write *frames*. Counting writes would fire for every mid-sized directory of a batched import, which is
 finished before the split is. Real `checkpoint` at 60,000 creates/s on 12 nodes: the split came when the decaying rate had
-reached 8,759 frames/s, and the 11 migrations followed within the next second.
+reached 8,759 frames/s, and the 11 migrations followed within the next second. At 100,000/s on 16 nodes, all 15 were done
+83 ms after the split.
 
 "A new directory starts fragmented when a sibling was hot" would fragment every unrelated `mkdir` in a busy parent, and make
 its later rename a transaction over all shards. So the names must match apart from their numbers, and three predictions that
@@ -93,7 +94,8 @@ In a profile of `peak` at 200,000/s, the sampler's and the sizer's own functions
 - The first size rule moved whenever two shards differed by 20% of the mean. In a real `peak`, 3 of 15 moves were by size,
   each within seconds of a move by load. It now has its own two watermarks.
 - In a real `peak` a write-hot directory was noticed and not split. After any attempt, even a failed one, the fast path waited
-  2 s, and by then the rate was below the threshold. It now retries at the next report.
+  2 s, and by then the rate was below the threshold. It now retries at the next report, but only after `unavailable`: retrying
+  every error sent 17 splits for the old name of a renamed checkpoint.
 - The same run scattered two warm pieces onto a busy node, which then shed load again. Scattering now skips a destination that
   it would overload.
 - The first round of the 1,000-node trace allowed 64 splits, and the import outran it (largest shard at 2.08). It allows 256.

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "protocol/shard_admin.pb.h"
+#include "ridgeway/status.h"
 
 namespace ridgeway {
 

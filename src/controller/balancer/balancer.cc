@@ -109,7 +109,7 @@ void Balancer::SendSplitRequest(const ActionPointer& action, size_t request_inde
 }
 
 void Balancer::FinishAction(const BalancerAction& action, const Status& status) {
-  policy_.FinishAction(action.id, status.ok(), context_.loop.Now());
+  policy_.FinishAction(action.id, status.code(), context_.loop.Now());
   const char* kind = kEventKinds[action.change.index()];
   if (status.ok()) return editor_.RecordEvent(kind, action.description, action.reason);
   spdlog::info("event={}_failed description=[{}] error=[{}]", kind, action.description,

@@ -129,20 +129,20 @@ void StartQueuedMoves(PlanningRound& round) {
   }
 }
 
-void FinishAction(BalancerHistory& history, uint64_t action_id, bool has_succeeded, TimePoint now) {
+void FinishAction(BalancerHistory& history, uint64_t action_id, ErrorCode result, TimePoint now) {
   history.running_merges.erase(action_id);
   history.moves.remove_if([&](PlannedMove& move) {
     if (move.action_id != action_id) return false;
     if (move.state == State::kAwaitingSplit) {
       move.state = State::kQueued;
-      if (!has_succeeded) {
-        // The fast path tries again at the next report.
+      if (result == ErrorCode::kUnavailable) {
+        // The fast path tries again at the next report. A renamed directory fails with not_found.
         history.wide_splits.erase(move.path);
         history.hot_directories.erase(move.path);
       }
-      return !has_succeeded;
+      return result != ErrorCode::kOk;
     }
-    if (has_succeeded) {
+    if (result == ErrorCode::kOk) {
       move.state = State::kAwaitingRoute;
       move.deadline = now + kRouteTimeout;
     } else {

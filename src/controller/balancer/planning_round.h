@@ -80,6 +80,6 @@ void MergeColdPartitions(PlanningRound& round);  // merge_rule.cc
 void StartQueuedMoves(PlanningRound& round);
 
 // Advances the moves and merges that wait for the action `action_id`.
-void FinishAction(BalancerHistory& history, uint64_t action_id, bool has_succeeded, TimePoint now);
+void FinishAction(BalancerHistory& history, uint64_t action_id, ErrorCode result, TimePoint now);
 
 }  // namespace ridgeway

@@ -34,8 +34,8 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   return round.TakeActions();
 }
 
-void BalancerPolicy::FinishAction(uint64_t action_id, bool has_succeeded, TimePoint now) {
-  ridgeway::FinishAction(history_, action_id, has_succeeded, now);
+void BalancerPolicy::FinishAction(uint64_t action_id, ErrorCode result, TimePoint now) {
+  ridgeway::FinishAction(history_, action_id, result, now);
 }
 
 bool BalancerPolicy::IsUrgent(const pb::ShardLoad& load) const {

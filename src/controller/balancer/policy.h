@@ -17,7 +17,7 @@ class BalancerPolicy {
   // The caller reports the result of each action to FinishAction, whenever it has it.
   std::vector<BalancerAction> PlanActions(const BalancerInput& input);
 
-  void FinishAction(uint64_t action_id, bool has_succeeded, TimePoint now);
+  void FinishAction(uint64_t action_id, ErrorCode result, TimePoint now);
 
   // Keeps the balancer from undoing what an administrator did to the directory `path`.
   void ObserveManualChange(const std::string& path, TimePoint now);

@@ -217,7 +217,9 @@ void TraceCluster::ApplyAction(const BalancerAction& action) {
 }
 
 void TraceCluster::FinishAction(uint64_t action_id, bool has_succeeded) {
-  if (!plan_) policy_->FinishAction(action_id, has_succeeded, now_);
+  if (!plan_)
+    policy_->FinishAction(action_id, has_succeeded ? ErrorCode::kOk : ErrorCode::kUnavailable,
+                          now_);
 }
 
 void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& report) {
