@@ -176,6 +176,8 @@ void AddMeasurementOptions(Command& command, Placement& placement, double& round
   command.AddInteger<uint64_t>("--processes", placement.process_count,
                                "Generator processes (default: from the cores and the rate)",
                                Presence::kOptional, {1, 1024});
+  command.AddFlag("--pin", placement.pins_processes,
+                  "Bind each generator process to one core, from the last core down");
   AddNumber(command, "--round-trip-ms", round_trip_ms,
             "The round trip of a network slower than loopback; raises the SLO limits", 0, 1000);
 }

@@ -9,6 +9,7 @@ namespace ridgeway::bench {
 struct Placement {
   uint64_t generator_index = 0;
   uint64_t process_count = 0;          // 0: chosen from the cores, the rate and the file limit.
+  bool pins_processes = false;         // Binds each process to one core, from the last core down.
   std::optional<double> start_time_s;  // Unix time. Default: as soon as the clients are connected.
 };
 

@@ -1,7 +1,6 @@
 #include "bench/run/runner.h"
 
 #include <sys/mman.h>
-#include <sys/prctl.h>
 
 #include <thread>
 
@@ -12,6 +11,7 @@
 #include "bench/workloads/plans.h"
 #include "cli/errors.h"
 #include "runtime/linux/descriptor.h"
+#include "runtime/linux/thread_scheduling.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -47,6 +47,7 @@ class Runner {
                         const WorkloadFactory& create_workload) {
     for (uint64_t index = 0; index < process_count_; ++index) {
       RIDGEWAY_RETURN_IF_ERROR(children_.Start([&] {
+        if (placement.pins_processes) PinToCore(CountCores() - 1 - index % CountCores());
         return RunProcess(index, clients.GetPart(index, process_count_), create_workload);
       }));
     }
@@ -74,8 +75,7 @@ class Runner {
  private:
   Result<std::string> RunProcess(uint64_t index, IndexRange clients,
                                  const WorkloadFactory& create_workload) {
-    // The default slack of 50 us would delay every send that follows a sleep.
-    prctl(PR_SET_TIMERSLACK, 1000);
+    PreferLowLatency();
     RIDGEWAY_ASSIGN_OR_RETURN(generator, Generator::Create(config_, options_, plan_, clients));
     const std::unique_ptr<Workload> workload = create_workload(*generator);
     RIDGEWAY_RETURN_IF_ERROR(workload->Prepare());

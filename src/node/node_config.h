@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,6 +53,11 @@ struct NodeConfig {
   // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each
   // packet.
   uint32_t batching_interval_us = 200;
+
+  // Binds the event loop to this core, counted from 0 among those that the process may use. That
+  // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.
+  // Off by default, because it harms where other work uses the core. See journal/batching.md.
+  std::optional<uint32_t> core_index;
 };
 
 // Fails with invalid_argument and a message that names the key, for an unknown key too.

@@ -79,7 +79,8 @@ Command& AddStartOptions(Command& command, Options& options) {
                                      Presence::kOptional, {3, 5})
       .template AddInteger<uint32_t>(
           "--memory-limit-mib", options.memory_limit_mib,
-          "For each new node; default: an equal share of 80% of the memory");
+          "For each new node; default: an equal share of 80% of the memory")
+      .AddFlag("--pin", options.pins_nodes, "Bind new node N to core N-1; for a dedicated host");
 }
 
 void AddStopCommand(Command& group, Presence directory_presence) {

@@ -54,6 +54,7 @@ std::string FormatNodeConfig(const NodeSettings& settings) {
   insert_if_set("failure_domain", settings.failure_domain);
   insert_if_set("nodes_per_host", settings.nodes_per_host);
   insert_if_set("memory_limit_mib", settings.memory_limit_mib);
+  if (settings.core_index) table.insert("core_index", *settings.core_index);
   return FormatToml(table);
 }
 

@@ -22,6 +22,7 @@ struct NodeSettings {
   std::string failure_domain;
   uint32_t nodes_per_host = 0;
   uint32_t memory_limit_mib = 0;
+  std::optional<uint32_t> core_index;
 };
 
 // Returns "HOST:PORT", with an IPv6 address in brackets.

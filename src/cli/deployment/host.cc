@@ -39,7 +39,8 @@ NodeSettings GetNodeSettings(const HostOptions& options, uint32_t number, uint32
                        : options.seeds,
           .failure_domain = options.failure_domain,
           .nodes_per_host = node_count,
-          .memory_limit_mib = options.memory_limit_mib};
+          .memory_limit_mib = options.memory_limit_mib,
+          .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt};
 }
 
 Status CheckAddresses(const HostOptions& options) {

@@ -22,6 +22,7 @@ struct HostOptions {
   std::string metrics_host = "127.0.0.1";
   std::string failure_domain;     // Default: the host name.
   uint32_t memory_limit_mib = 0;  // For each node. 0: the node's default.
+  bool pins_nodes = false;        // Binds each new node's event loop to a core of its own.
 
   bool bootstrap = false;                      // For the first host of a new cluster only.
   std::optional<uint32_t> initial_node_count;  // Default: `node_count`.

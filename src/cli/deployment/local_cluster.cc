@@ -81,7 +81,8 @@ Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
          .seeds = seeds,
          .failure_domain = fmt::format("local-{}", number),
          .nodes_per_host = last_number,
-         .memory_limit_mib = options.memory_limit_mib}));
+         .memory_limit_mib = options.memory_limit_mib,
+         .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt}));
   }
   if (fs::exists(nodes.path() / "client.toml")) return Status();
   return WriteTextFile(nodes.path() / "client.toml",

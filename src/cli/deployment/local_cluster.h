@@ -22,6 +22,7 @@ struct LocalClusterOptions {
   std::optional<uint16_t> base_port;   // An existing cluster keeps its own.
   uint32_t replica_count = 3;          // For a new cluster.
   uint32_t memory_limit_mib = 0;       // For each new node. 0: the node's default.
+  bool pins_nodes = false;             // Binds each new node's event loop to a core of its own.
 };
 
 struct LocalClusterSummary {

@@ -17,9 +17,12 @@
 #include "node/dashboard/dashboard.h"
 #include "node/node.h"
 #include "node/node_files.h"
+#include "runtime/linux/background_thread.h"
 #include "runtime/linux/linux_file_system.h"
 #include "runtime/linux/node_endpoint.h"
 #include "runtime/linux/resolver.h"
+#include "runtime/linux/thread_scheduling.h"
+#include "storage/tree/arena_pool.h"
 
 namespace ridgeway {
 namespace {
@@ -76,6 +79,11 @@ class Daemon {
 
   Status Run() {
     RaiseFileLimit();
+    StartThread("ridgeway-arena", [] {
+      PreferThroughput();
+      tree::MaintainArenas();
+    }).detach();
+    PreferLowLatency();
     std::signal(SIGPIPE, SIG_IGN);
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
@@ -98,6 +106,7 @@ class Daemon {
           "event=no_seeds message=[to join a cluster, set `seeds`; to start one, run "
           "ridgewayd with --bootstrap first]");
     }
+    if (config_.core_index) PinToCore(*config_.core_index);
     loop_->Run();
     spdlog::info("event=stopped");
     ExitProcess(EXIT_SUCCESS);

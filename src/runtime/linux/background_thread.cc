@@ -1,21 +1,17 @@
 #include "runtime/linux/background_thread.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <array>
 #include <csignal>
 
 #include "runtime/linux/linux_event_loop.h"
+#include "runtime/linux/thread_scheduling.h"
 
 namespace ridgeway {
 namespace {
 
 constexpr std::array kLaneNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan"};
-
-// A tenth of a contended core: the loop wins, but a snapshot still ends on a saturated host.
-constexpr int kLowPriorityNiceIncrement = 10;
 
 }  // namespace
 
@@ -26,6 +22,7 @@ std::thread StartThread(const char* name, Task body) {
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   std::thread thread([name, body = std::move(body)]() mutable {
     pthread_setname_np(pthread_self(), name);
+    UnpinFromCore();
     body();
   });
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
@@ -55,11 +52,7 @@ void BackgroundThread::Submit(Task work, Task done) {
 }
 
 void BackgroundThread::RunJobs(BackgroundLane lane) {
-  if (lane != BackgroundLane::kLog) {
-    const id_t thread_id = gettid();  // On Linux the nice value belongs to the thread.
-    setpriority(PRIO_PROCESS, thread_id,
-                getpriority(PRIO_PROCESS, thread_id) + kLowPriorityNiceIncrement);
-  }
+  if (lane != BackgroundLane::kLog) PreferThroughput();
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });

@@ -21,8 +21,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxEventsPerIteration = 256;
-// The kernel's default timer slack, which it adds to every sleep.
-constexpr Duration kMinBatchingSleep = 50us;
+// A shorter sleep costs more than it saves.
+constexpr Duration kMinBatchingSleep = 30us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -189,7 +189,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
       const Duration delay = pacer_.GetNextPollTime() - Now();
       if (delay >= kMinBatchingSleep) {
-        std::this_thread::sleep_for(delay - kMinBatchingSleep + 1ns);
+        std::this_thread::sleep_for(delay);
         timeout = GetSleepTime(max_wait - delay);
       }
     }

@@ -1,17 +1,16 @@
 #include "storage/tree/page_heap.h"
 
 #include <absl/base/config.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
 #include <new>
-#include <utility>
+
+#include "storage/tree/arena_pool.h"
 
 namespace ridgeway::tree {
 namespace {
 
-constexpr size_t kArenaBytes = size_t{2} << 20;
 constexpr size_t kArenaLineCount = kArenaBytes / kCacheLineBytes;
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
@@ -19,19 +18,6 @@ constexpr size_t kMallocLimitBytes = SIZE_MAX;
 #else
 constexpr size_t kMallocLimitBytes = kArenaBytes;
 #endif
-
-void* MapArena() {
-  void* mapping =
-      mmap(nullptr, 2 * kArenaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) throw std::bad_alloc();
-  // The highest aligned range adjoins the previous arena, so the kernel merges their mappings.
-  const size_t tail_bytes = reinterpret_cast<uintptr_t>(mapping) % kArenaBytes;
-  char* arena = static_cast<char*>(mapping) + kArenaBytes - tail_bytes;
-  munmap(mapping, kArenaBytes - tail_bytes);
-  if (tail_bytes > 0) munmap(arena + kArenaBytes, tail_bytes);
-  madvise(arena, kArenaBytes, MADV_HUGEPAGE);  // On failure, the arena uses base pages.
-  return arena;
-}
 
 }  // namespace
 
@@ -57,10 +43,6 @@ struct PageHeap::Block {
   Block* next;
   Block* previous;
 };
-
-PageHeap::~PageHeap() {
-  if (spare_arena_ != nullptr) munmap(spare_arena_, kArenaBytes);
-}
 
 void* PageHeap::Allocate(size_t page_bytes) {
   static_assert(offsetof(Block, next) == kHeaderBytes);
@@ -96,8 +78,7 @@ size_t PageHeap::GetArenaCount() const {
 
 PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
   if (nonempty_list_mask_ >> line_count == 0) {
-    void* arena = spare_arena_ != nullptr ? std::exchange(spare_arena_, nullptr) : MapArena();
-    LinkFreeBlock(arena, kArenaLineCount);
+    LinkFreeBlock(AcquireArena(), kArenaLineCount);
     ++arena_count_;
   }
   Block* block = free_lists_[line_count + std::countr_zero(nonempty_list_mask_ >> line_count)];
@@ -129,8 +110,7 @@ void PageHeap::FreeToArena(Block* block) {
     return;
   }
   --arena_count_;
-  if (spare_arena_ != nullptr) munmap(spare_arena_, kArenaBytes);
-  spare_arena_ = block;
+  ReleaseArena(block);
 }
 
 void PageHeap::LinkFreeBlock(void* address, size_t line_count) {

@@ -13,7 +13,7 @@ inline constexpr size_t kCacheLineBytes = 64;
 //
 // Pages come from 2 MiB arenas that the kernel backs with huge pages. The allocator is best-fit and
 // coalescing, because leaves grow in step and would strand memory in slabs of fixed size classes.
-// An arena is unmapped when it becomes empty. The first 2 MiB come from malloc, so that a small
+// An arena is released when it becomes empty. The first 2 MiB come from malloc, so that a small
 // tree maps no arena; under AddressSanitizer, everything does.
 class PageHeap {
  public:
@@ -25,7 +25,7 @@ class PageHeap {
   PageHeap& operator=(const PageHeap&) = delete;
 
   // Requires that every page has been freed.
-  ~PageHeap();
+  ~PageHeap() = default;
 
   // Returns the memory that a page of `page_bytes` occupies. A page may grow or shrink in place as
   // long as this value stays the same.
@@ -55,7 +55,6 @@ class PageHeap {
   std::array<Block*, kFreeListCount> free_lists_{};
   size_t malloc_bytes_ = 0;
   size_t arena_count_ = 0;
-  void* spare_arena_ = nullptr;  // Avoids repeated mapping when usage oscillates at a boundary.
 };
 
 }  // namespace ridgeway::tree

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+// Scheduling hints for the calling thread, which the threads that it starts inherit. They need no
+// privilege, and a failure leaves the thread as it was.
+namespace ridgeway {
+
+// For a thread that runs in short bursts: precise sleeps, and a short time slice, with which it
+// preempts other threads when it wakes (Linux 6.12 and later). Its share of the CPU is unchanged.
+void PreferLowLatency();
+
+// For long work: it never preempts another thread, and gets a tenth of a contended core.
+void PreferThroughput();
+
+// Binds the thread to the core at `core_index` among those that the process may use, modulo their
+// count. Threads from StartThread do not inherit this.
+void PinToCore(size_t core_index);
+
+// Gives the thread the cores that the process had before any PinToCore.
+void UnpinFromCore();
+
+}  // namespace ridgeway
