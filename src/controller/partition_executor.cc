@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/coverage.h"
 #include "base/path.h"
@@ -14,6 +15,7 @@ namespace ridgeway {
 namespace {
 
 constexpr uint32_t kMaxFragmentCount = 1024;
+constexpr size_t kMaxMigrationCount = 16;  // Concurrent ones, for each change.
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kRoutePollInterval = 2ms;
@@ -62,7 +64,7 @@ class PartitionExecutor::Change {
 
   void DiscoverFragments() {
     const uint64_t gap = FindFirstGap();
-    if (gap > kMaxNameHash) return MigrateNextFragment();
+    if (gap > kMaxNameHash) return StartMigrationRound();
     const Result<ShardId> shard = executor_.FindOwner({path_, static_cast<NameHash>(gap)});
     if (!shard.ok()) return Fail(shard.status());
 
@@ -95,30 +97,45 @@ class PartitionExecutor::Change {
     });
   }
 
-  void MigrateNextFragment() {
+  // A shard imports one partition at a time, so a round has one migration for each destination.
+  void StartMigrationRound() {
+    std::set<ShardId> destinations;
     for (const FragmentTarget& target : layout_.targets) {
       for (auto found = fragments_.lower_bound(target.range.first);
            found != fragments_.end() && found->first <= target.range.last; ++found) {
-        if (found->second.shard() != target.shard) return Migrate(found->second, target.shard);
+        if (found->second.shard() != target.shard && destinations.size() < kMaxMigrationCount &&
+            destinations.insert(target.shard).second) {
+          Migrate(found->second, target.shard);
+        }
       }
     }
-    JoinTargets(0);
+    pending_migration_count_ = destinations.size();
+    if (destinations.empty()) JoinTargets(0);
   }
 
-  void Migrate(pb::Route& fragment, ShardId destination) {
+  void Migrate(const pb::Route& fragment, ShardId destination) {
     pb::ShardAdminRequest request;
     pb::MigrateRequest& migrate = *request.mutable_migrate();
     migrate.set_directory_id(fragment.directory_id());
     migrate.set_first_hash(fragment.first_hash());
     migrate.set_last_hash(fragment.last_hash());
     migrate.set_destination(destination);
-    RunStep(fragment.shard(), request, [this, &fragment, destination](const auto& reply) {
-      result_.set_max_write_pause_ms(
-          std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
-      retry_delay_ = kMinRetryDelay;
-      fragment.set_shard(destination);
-      ListFragments(destination, [this] { MigrateNextFragment(); });
-    });
+    RunStep(fragment.shard(), request,
+            [this, first_hash = fragment.first_hash(), destination](const auto& reply) {
+              result_.set_max_write_pause_ms(
+                  std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
+              retry_delay_ = kMinRetryDelay;
+              fragments_.erase(first_hash);
+              ListFragments(destination, [this] { FinishMigration(Status()); });
+            });
+  }
+
+  // A round ends only after all its calls, so that none of them completes in a later attempt.
+  void FinishMigration(const Status& status) {
+    if (round_status_.ok()) round_status_ = status;
+    if (--pending_migration_count_ > 0) return;
+    if (!round_status_.ok()) return Fail(std::exchange(round_status_, Status()));
+    DiscoverFragments();
   }
 
   void JoinTargets(size_t first_target_index) {
@@ -175,6 +192,7 @@ class PartitionExecutor::Change {
   }
 
   void Fail(const Status& error) {
+    if (pending_migration_count_ > 0) return FinishMigration(error);
     if (error.code() != ErrorCode::kUnavailable || loop_.Now() + retry_delay_ >= deadline_) {
       return Finish(Status(error.code(), fmt::format("{}: {}", QuoteText(path_), error.message())));
     }
@@ -197,6 +215,8 @@ class PartitionExecutor::Change {
   ChangeCallback done_;
   DirectoryLayout layout_;
   std::map<NameHash, pb::Route> fragments_;  // By first hash.
+  size_t pending_migration_count_ = 0;
+  Status round_status_;
   pb::PartitionChangeReply result_;
   Duration retry_delay_ = kMinRetryDelay;
   Timer timer_;
