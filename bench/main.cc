@@ -30,6 +30,7 @@ int RunProgram(int argument_count, const char* const* arguments) {
             kMaxDurationS);
   AddRunCommands(root);
   AddFloorCommand(root);
+  AddOperationsCommand(root);
   AddVerifyCommand(root);
   try {
     app.parse(argument_count, arguments);

@@ -8,7 +8,7 @@ namespace {
 // More pending lookups than this overflow the processor's cache and cost half as much again (see
 // journal/client-speed.md). Writes need more, to cover the latency of a commit.
 constexpr size_t kMaxPendingLookupCount = 2048;
-constexpr size_t kMaxPendingWriteCount = 8192;
+constexpr size_t kMaxPendingWriteCount = 2048;
 
 class BatchRun {
  public:

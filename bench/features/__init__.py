@@ -1,0 +1,1 @@
+"""Times the features outside the main workload. scripts/time-features runs it."""
