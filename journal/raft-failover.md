@@ -24,3 +24,9 @@ Virtual time from the fault to the next leader's first commit, under load, 300 s
 
 The slow kills fit one lost turn (20 ms) and one retry (40-80 ms), as when the first pre-vote reaches the other follower
 before its own disconnection signal does.
+
+## Leadership went to a node that was still replaying
+
+Stalls after a kill grew during a long fault test, up to 684 ms. The history of one 184 ms stall and the logs showed that it
+came after the restart: the controller gave the leadership back to a node whose log matched, but which took another 169 ms to
+apply it. A follower with more than 1 MiB of unapplied entries now declines a transfer, and campaigns after the other voters.

@@ -49,3 +49,12 @@ two shards it would add a third to the latency and protect no other shard.
 
 A cross-shard file rename takes three commits before the answer (begin, prepare, decide) and two after
 it (resolve, and a share of a batched finish).
+
+## A prepare must not wait for a migration's hold
+
+At first it did. Histories from real clusters under constant repartitioning then showed directory operations that took
+100 to 110 ms with no fault, which is the hold's timeout. There were two wait cycles. A hold waits for a partition's
+intents to drain, while one of those transactions waits to prepare on the held partition. Or a handover's last chunk
+waits for a subtree lock on the destination, while that transaction waits to lock the source. Now a destination's prepare
+is refused at once and the client retries, and a subtree prepare cancels a handover in progress. It still does not cancel
+a copy.

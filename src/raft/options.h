@@ -48,6 +48,10 @@ struct Options {
   // A follower stops acknowledging while more committed entries than this are unapplied.
   size_t max_apply_backlog_bytes = 64 << 20;
 
+  // A new leader serves nothing until it has applied its log. With more committed bytes than this
+  // unapplied (about 10 ms of work), a follower declines transfers and campaigns after the others.
+  size_t max_candidate_backlog_bytes = 1 << 20;
+
   // A group takes a snapshot once its log exceeds both min_snapshot_log_bytes and its last
   // snapshot's size times snapshot_log_ratio, times a random factor from 1 to 1.5.
   uint64_t min_snapshot_log_bytes = 16 << 20;

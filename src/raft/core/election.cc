@@ -209,7 +209,8 @@ Duration Election::GetStaggerDelay() const {
     ++candidate_count;
   }
   if (candidate_count == 0) return {};
-  return state_.options.campaign_stagger * ((rank + state_.group) % candidate_count);
+  const size_t penalty = state_.IsBehindInApply() ? candidate_count : 0;
+  return state_.options.campaign_stagger * ((rank + state_.group) % candidate_count + penalty);
 }
 
 Duration Election::DrawRetryDelay() {

@@ -71,10 +71,7 @@ void Follower::Reject(const Message& append) {
 
 LogIndex Follower::GetAcknowledgeableIndex() {
   // Withholding acknowledgements closes the leader's window, which bounds the unapplied entries.
-  const EntryCache& cache = state_.log.GetCache();
-  const size_t backlog_bytes = cache.GetBytesAfter(state_.conditions.applied_index) -
-                               cache.GetBytesAfter(state_.commit_index);
-  if (backlog_bytes > state_.options.max_apply_backlog_bytes) {
+  if (state_.GetApplyBacklogBytes() > state_.options.max_apply_backlog_bytes) {
     RIDGEWAY_COVER("raft.acknowledgement_withheld");
     return session_.acknowledged_index;
   }
@@ -85,7 +82,7 @@ LogIndex Follower::GetAcknowledgeableIndex() {
 uint8_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
-         GetFlagIf(state_.CanCampaign(), kCanLead);
+         GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply(), kCanLead);
 }
 
 }  // namespace ridgeway::raft

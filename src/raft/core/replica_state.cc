@@ -36,6 +36,11 @@ bool ReplicaState::CanCampaign() const {
          log.GetLast() >= metadata.vote_floor.position;
 }
 
+size_t ReplicaState::GetApplyBacklogBytes() const {
+  const EntryCache& cache = log.GetCache();
+  return cache.GetBytesAfter(conditions.applied_index) - cache.GetBytesAfter(commit_index);
+}
+
 MembershipRecord ReplicaState::GetCommittedMembership() const {
   MembershipRecord record = log.GetMembershipAt(commit_index);
   record.position = std::max(record.position, log.GetPosition(commit_index));

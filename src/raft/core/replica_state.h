@@ -43,6 +43,10 @@ class ReplicaState {
   const std::vector<NodeId>& GetVoters() const { return GetMembership().voters; }
   bool IsVoter() const { return ContainsNode(GetVoters(), self); }
   bool CanCampaign() const;
+  size_t GetApplyBacklogBytes() const;
+  bool IsBehindInApply() const {
+    return GetApplyBacklogBytes() > options.max_candidate_backlog_bytes;
+  }
 
   // The membership at the commit index, with the newest position at which it is known to hold.
   MembershipRecord GetCommittedMembership() const;

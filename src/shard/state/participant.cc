@@ -29,9 +29,10 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   EntrySlot slot;
   state.space.FindEntry(destination.path(), slot);
   if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
-  if (auto conflict = FindHoldConflict(*slot.parent.partition); conflict && is_new) {
+  // It must not wait: the hold may itself wait for this transaction's source intent.
+  if (is_new && slot.parent.partition->outgoing.held) {
     RIDGEWAY_COVER("shard.prepare_meets_hold");
-    return CommandResult::FromConflict(std::move(*conflict));
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
 
   std::optional<EntryType> source_type;
@@ -61,9 +62,7 @@ std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::I
       return conflict;
     }
   }
-  for (const Partition* partition : state.space.partitions().FindBelow(subtree.prefix())) {
-    if (auto conflict = FindHoldConflict(*partition)) return conflict;
-  }
+
   const pb::Intent* import = state.intents.import();
   if (import != nullptr && import->staged().has_prepared() &&
       HasPathPrefix(import->staged().prepared().route().prefix(), subtree.prefix())) {
@@ -89,6 +88,16 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
   CommandResult result;
   DescribeSubtree(state.space, subtree.prefix(), result.reply);
   return result;
+}
+
+// Waiting for a handover could deadlock: its last chunk may wait for this transaction's lock on the
+// destination.
+void CancelHandovers(const Namespace& space, std::string_view prefix) {
+  for (Partition* partition : space.partitions().FindBelow(prefix)) {
+    if (!partition->outgoing.held) continue;
+    RIDGEWAY_COVER("shard.subtree_cancels_handover");
+    partition->outgoing = {};
+  }
 }
 
 CommandResult CheckImport(const ShardState& state, bool is_new) {
@@ -125,9 +134,9 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
   CommandResult result = intent.has_destination() ? CheckDestination(state, intent, is_new)
                          : intent.has_subtree()   ? CheckSubtree(state, intent, is_new)
                                                   : CheckImport(state, is_new);
-  if (result.reply.outcome() == pb::ShardReply::OK) {
-    result.reply.set_id(is_new ? state.AddIntent(intent).id() : existing->id());
-  }
+  if (result.reply.outcome() != pb::ShardReply::OK) return result;
+  if (is_new && intent.has_subtree()) CancelHandovers(state.space, intent.subtree().prefix());
+  result.reply.set_id(is_new ? state.AddIntent(intent).id() : existing->id());
   return result;
 }
 

@@ -43,6 +43,21 @@ TEST(ConsensusTest, EntryCommitsOnlyWhenAMajorityHasSyncedIt) {
   EXPECT_EQ(group.GetState(1).commit_index, 3);
 }
 
+// A restarted node has a matching log long before it has replayed it.
+TEST(ConsensusTest, LeadershipIsNotTransferredToAFollowerThatIsBehindInApply) {
+  CoreGroup group(3, {.max_candidate_backlog_bytes = 1000});
+  group.SetApplyStalled(2, true);
+  Propose(group, 1, std::string(2000, 'a'));
+  for (const bool is_stalled : {true, false}) {
+    group.SetApplyStalled(2, is_stalled);
+    group.Tick(1);
+    group.Tick(1);
+    group.GetLeader(1).TransferLeadership(2);
+    group.Settle();
+    EXPECT_EQ(group.GetState(3).leader, is_stalled ? 1 : 2);
+  }
+}
+
 TEST(ConsensusTest, VoteIsSentOnlyAfterItsSync) {
   CoreGroup group(3);
   group.Connect({2, 3});

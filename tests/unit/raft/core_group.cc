@@ -16,7 +16,8 @@ class CoreGroup::Node final : public Environment {
 
   // Returns true if a write became durable.
   bool Flush() {
-    consensus->GetConditions().applied_index = consensus->GetState().commit_index;
+    if (!is_apply_stalled)
+      consensus->GetConditions().applied_index = consensus->GetState().commit_index;
     consensus->Flush();
     if (is_disk_stalled || durable_sequence_ == sequence_) return false;
     consensus->HandleDurable(durable_sequence_ = sequence_);
@@ -58,6 +59,7 @@ class CoreGroup::Node final : public Environment {
   PersistentState disk;
   uint64_t disk_epoch = 0;
   bool is_disk_stalled = false;
+  bool is_apply_stalled = false;
   std::unique_ptr<Consensus> consensus;
 
  private:
@@ -133,6 +135,10 @@ void CoreGroup::Deliver(const Envelope& envelope) {
 
 void CoreGroup::SetDiskStalled(NodeId node, bool is_stalled) {
   nodes_.at(node - 1)->is_disk_stalled = is_stalled;
+}
+
+void CoreGroup::SetApplyStalled(NodeId node, bool is_stalled) {
+  nodes_.at(node - 1)->is_apply_stalled = is_stalled;
 }
 
 void CoreGroup::Campaign(NodeId node) {

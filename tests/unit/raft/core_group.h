@@ -43,6 +43,7 @@ class CoreGroup {
   void Deliver(const Envelope& envelope);
 
   void SetDiskStalled(NodeId node, bool is_stalled);
+  void SetApplyStalled(NodeId node, bool is_stalled);
 
   // Advances the time past every timeout, lets only `node` notice that, and settles.
   void Campaign(NodeId node);
