@@ -13,8 +13,10 @@ namespace {
 constexpr size_t kMaxHeldFrameCount = 256;
 constexpr Duration kMaxHoldTime = 2s;
 
-// While a fetch is unanswered, a frame starts another after this time, which doubles.
-constexpr Duration kMinFetchInterval = 200ms;
+// While a fetch is unanswered, a frame starts another after this time, which quadruples: the
+// node may be paused, but if it is busy with a cold start, every further handshake adds to its
+// load.
+constexpr Duration kMinFetchInterval = 50ms;
 constexpr Duration kMaxFetchInterval = 3s;
 
 // Far below the usage limits of AES-GCM, even if each request draws a whole train.
@@ -93,13 +95,16 @@ class LinuxClientTransport final : public ClientTransport,
   }
 
   void FetchTicket(const Address& node, TimePoint now) {
-    if (now < next_fetch_time_) return;
+    if (now < next_fetch_time_ || (fetch_count_ > 0 && shared_.fetcher.IsSaturated())) return;
+    ++fetch_count_;
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.DrawDuration(fetch_interval_);
-    fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
+    fetch_interval_ = std::min(4 * fetch_interval_, kMaxFetchInterval);
     shared_.fetcher.RequestTicket(
-        node, guard_.Wrap([this, node, replaced_count = ticket_count_](
-                              const IssuedTicket* ticket, const ConnectionError& error) {
+        node, this,
+        guard_.Wrap([this, node, replaced_count = ticket_count_](const IssuedTicket* ticket,
+                                                                 const ConnectionError& error) {
           if (replaced_count != ticket_count_) return;  // A concurrent fetch was faster.
+          --fetch_count_;
           if (ticket == nullptr) return OnFetchFailed(node, error);
           InstallTicket(*ticket);
         }));
@@ -110,6 +115,7 @@ class LinuxClientTransport final : public ClientTransport,
     const Duration lifetime = ticket.lifetime_ms * 1ms;
     channel_.SetTicket(ticket);
     ++ticket_count_;
+    if (std::exchange(fetch_count_, 0) > 0) shared_.fetcher.CancelRequests(this);
     ticket_generation_ = shared_.probe.GetTicketGeneration();
     ticket_expiry_ = now + lifetime;
     renewal_time_ = now + lifetime / 2 + shared_.loop.DrawDuration(lifetime / 4);
@@ -175,6 +181,7 @@ class LinuxClientTransport final : public ClientTransport,
   TimePoint silence_start_;
   uint32_t ticket_generation_ = 0;
   uint32_t ticket_count_ = 0;
+  uint32_t fetch_count_ = 0;     // Unanswered.
   uint32_t datagram_count_ = 0;  // Sent with the current ticket.
   uint32_t unanswered_count_ = 0;
   DatagramChannel channel_;

@@ -24,7 +24,7 @@ TicketFetcher::TicketFetcher(LinuxEventLoop& loop, const TlsContext& context,
       context_(context),
       tickets_per_handshake_(std::clamp<size_t>(tickets_per_handshake, 1, kMaxTicketsPerRequest)) {}
 
-void TicketFetcher::RequestTicket(const Address& node, Callback callback) {
+void TicketFetcher::RequestTicket(const Address& node, const void* requester, Callback callback) {
   if (node == rejecting_node_ && loop_.Now() < rejection_expiry_) {
     return loop_.Yield([callback = std::move(callback), error = last_rejection_]() mutable {
       callback(nullptr, error);
@@ -35,12 +35,23 @@ void TicketFetcher::RequestTicket(const Address& node, Callback callback) {
     for (auto fetch = fetches->rbegin(); fetch != fetches->rend() && count < kMaxSearchedFetchCount;
          ++fetch, ++count) {
       if (fetch->node == node && !fetch->is_request_sent &&
-          fetch->callbacks.size() < tickets_per_handshake_) {
-        return fetch->callbacks.push_back(std::move(callback));
+          fetch->requests.size() < tickets_per_handshake_) {
+        return fetch->requests.push_back({requester, std::move(callback)});
       }
     }
   }
-  waiting_fetches_.emplace_back(*this, node).callbacks.push_back(std::move(callback));
+  waiting_fetches_.emplace_back(*this, node).requests.push_back({requester, std::move(callback)});
+  StartWaitingFetches();
+}
+
+void TicketFetcher::CancelRequests(const void* requester) {
+  for (std::list<Fetch>* fetches : {&running_fetches_, &waiting_fetches_}) {
+    for (Fetch& fetch : *fetches) {
+      std::erase_if(fetch.requests,
+                    [&](const Request& request) { return request.requester == requester; });
+    }
+    fetches->remove_if([](const Fetch& fetch) { return fetch.requests.empty(); });
+  }
   StartWaitingFetches();
 }
 
@@ -64,20 +75,20 @@ void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
     rejecting_node_ = fetch.node;
     rejection_expiry_ = loop_.Now() + kRejectionLifetime;
   }
-  std::vector<Callback> callbacks = std::move(fetch.callbacks);
+  std::vector<Request> requests = std::move(fetch.requests);
   running_fetches_.remove_if([&fetch](const Fetch& other) { return &other == &fetch; });
   StartWaitingFetches();
   ByteReader reader(tickets);
-  for (Callback& callback : callbacks) {
+  for (Request& request : requests) {
     const auto ticket = reader.ReadFixed<IssuedTicket>();
-    callback(reader.ok() ? &ticket : nullptr, error);
+    request.callback(reader.ok() ? &ticket : nullptr, error);
   }
 }
 
 void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
   is_request_sent = true;
   SendStreamMessage(connection,
-                    {StreamHeader::Type::kTicketRequest, static_cast<uint32_t>(callbacks.size())});
+                    {StreamHeader::Type::kTicketRequest, static_cast<uint32_t>(requests.size())});
 }
 
 void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view message) {

@@ -19,9 +19,20 @@ class TicketFetcher {
 
   TicketFetcher(LinuxEventLoop& loop, const TlsContext& context, size_t tickets_per_handshake);
 
-  void RequestTicket(const Address& node, Callback callback);
+  void RequestTicket(const Address& node, const void* requester, Callback callback);
+
+  // Drops the callbacks of `requester`, and abandons the handshakes that nobody else needs.
+  void CancelRequests(const void* requester);
+
+  // True if a new request would wait for other handshakes of this process.
+  bool IsSaturated() const { return !waiting_fetches_.empty(); }
 
  private:
+  struct Request {
+    const void* requester;
+    Callback callback;
+  };
+
   struct Fetch final : TlsConnection::Handler {
     Fetch(TicketFetcher& owner, const Address& address)
         : fetcher(owner), node(address), timer(owner.loop_) {}
@@ -31,7 +42,7 @@ class TicketFetcher {
 
     TicketFetcher& fetcher;
     const Address node;
-    std::vector<Callback> callbacks;
+    std::vector<Request> requests;
     std::unique_ptr<TlsConnection> tls;
     Timer timer;
     bool is_request_sent = false;
