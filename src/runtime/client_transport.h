@@ -10,7 +10,7 @@ namespace ridgeway {
 
 // One client's endpoint: its datagram socket, its ticket, and TCP connections on demand. It obtains
 // and renews the ticket by itself, and holds a bounded number of frames until it has one. Frames
-// may be lost, duplicated and reordered.
+// may be lost, duplicated and reordered. A held frame for kNodeService may go to another node.
 class ClientTransport {
  public:
   enum class Delivery : uint8_t {

@@ -89,6 +89,8 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
 void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list) {
   list.Add("received_datagrams_total", endpoint.received_datagram_count, "Datagrams received.");
   list.Add("sent_datagrams_total", endpoint.sent_datagram_count, "Datagrams sent.");
+  list.Add("stale_datagrams_total", endpoint.stale_datagram_count,
+           "Datagrams dropped after 200 ms in an overloaded queue.");
   list.Add("rejected_datagrams_total", endpoint.rejected_datagram_count,
            "Datagrams that were malformed, unauthenticated, expired or revoked.");
   list.Add("handshakes_total", endpoint.handshake_count, "TLS handshakes.");

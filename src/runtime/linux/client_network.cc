@@ -13,10 +13,9 @@ namespace {
 constexpr size_t kMaxHeldFrameCount = 256;
 constexpr Duration kMaxHoldTime = 2s;
 
-// While a fetch is unanswered, a frame starts another after this time, which quadruples: the
-// node may be paused, but if it is busy with a cold start, every further handshake adds to its
-// load.
-constexpr Duration kMinFetchInterval = 50ms;
+// While a fetch is unanswered, a frame starts another after this time, which doubles. The node may
+// be paused; if it is only busy, the other fetches are abandoned before they cost much.
+constexpr Duration kMinFetchInterval = 10ms;
 constexpr Duration kMaxFetchInterval = 3s;
 
 // Far below the usage limits of AES-GCM, even if each request draws a whole train.
@@ -98,7 +97,7 @@ class LinuxClientTransport final : public ClientTransport,
     if (now < next_fetch_time_ || (fetch_count_ > 0 && shared_.fetcher.IsSaturated())) return;
     ++fetch_count_;
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.DrawDuration(fetch_interval_);
-    fetch_interval_ = std::min(4 * fetch_interval_, kMaxFetchInterval);
+    fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
     shared_.fetcher.RequestTicket(
         node, this,
         guard_.Wrap([this, node, replaced_count = ticket_count_](const IssuedTicket* ticket,
@@ -107,6 +106,7 @@ class LinuxClientTransport final : public ClientTransport,
           --fetch_count_;
           if (ticket == nullptr) return OnFetchFailed(node, error);
           InstallTicket(*ticket);
+          SendHeldFrames(node);
         }));
   }
 
@@ -122,10 +122,23 @@ class LinuxClientTransport final : public ClientTransport,
     datagram_count_ = unanswered_count_ = 0;
     fetch_interval_ = kMinFetchInterval;
     next_fetch_time_ = now;
-    for (const HeldFrame& held : std::exchange(held_frames_, {})) {
-      if (now - held.time < kMaxHoldTime)
+  }
+
+  // The held frames for the node service are attempts of one query, which any node can answer. Only
+  // the last is sent, to the node that has just proved responsive.
+  void SendHeldFrames(const Address& responsive_node) {
+    const TimePoint now = shared_.loop.Now();
+    const std::vector<HeldFrame> frames = std::exchange(held_frames_, {});
+    const HeldFrame* query = nullptr;
+    for (const HeldFrame& held : frames) {
+      if (now - held.time >= kMaxHoldTime) continue;
+      if (held.destination == kNodeService) {
+        query = &held;
+      } else {
         SendDatagram(held.node, held.destination, held.frame, now);
+      }
     }
+    if (query != nullptr) SendDatagram(responsive_node, kNodeService, query->frame, now);
   }
 
   void OnFetchFailed(const Address& node, const ConnectionError& error) {
@@ -141,6 +154,7 @@ class LinuxClientTransport final : public ClientTransport,
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override {
     unanswered_count_ = 0;
+    shared_.probe.ReportReply(channel_.GetTicket());
     if (type == DatagramType::kReplyFrame) {
       OnStreamFrame(node, payload);
     } else if (type == DatagramType::kIdentityRequired) {

@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kDatagramsPerQueueAndIteration = 32;
 constexpr size_t kMaxParkedFrameCount = 1024;
 
+// The senders of older datagrams have sent them again. Dropping one unopened costs a tenth of
+// serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
+constexpr Duration kStaleQueueDelay = 200ms;
+constexpr size_t kMaxDroppedBatchCount = 16;  // In one iteration, for the other queues' sake.
+
 // The kernel stamps datagrams with the wall clock. This bounds the effect of a clock step.
 constexpr Duration kMaxQueueDelay = 10s;
 
@@ -40,15 +45,30 @@ Status DatagramServer::Bind(const Address& address) {
 }
 
 void DatagramServer::ReceiveDatagrams(const Descriptor& socket) {
-  const size_t count = received_.Receive(socket);
-  statistics_.received_datagram_count += count;
+  size_t count = ReceiveNextBatch(socket);
+  for (size_t index = 0; index < kMaxDroppedBatchCount && IsStaleBatch(count); ++index) {
+    statistics_.stale_datagram_count += count;
+    count = ReceiveNextBatch(socket);
+  }
   loop_.CountArrivals(count);
   if (count == kDatagramsPerQueueAndIteration) loop_.ReportBacklog();
-  batch_time_ = loop_.Now();
-  batch_wall_time_ = Duration(loop_.GetWallTimeNs());
   for (size_t index = 0; index < count; ++index) {
     if (!ProcessDatagram(index)) ++statistics_.rejected_datagram_count;
   }
+}
+
+size_t DatagramServer::ReceiveNextBatch(const Descriptor& socket) {
+  const size_t count = received_.Receive(socket);
+  statistics_.received_datagram_count += count;
+  batch_time_ = loop_.Now();
+  batch_wall_time_ = Duration(loop_.GetWallTimeNs());
+  return count;
+}
+
+// A batch that is not full has emptied the queue, and is served whatever its age.
+bool DatagramServer::IsStaleBatch(size_t count) {
+  return count == kDatagramsPerQueueAndIteration &&
+         batch_time_ - GetArrivalTime(count - 1) > kStaleQueueDelay;
 }
 
 // Returns false if the datagram is rejected.

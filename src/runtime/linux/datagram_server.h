@@ -37,6 +37,8 @@ class DatagramServer {
   };
 
   void ReceiveDatagrams(const Descriptor& socket);
+  size_t ReceiveNextBatch(const Descriptor& socket);
+  bool IsStaleBatch(size_t count);
   bool ProcessDatagram(size_t index);
   void ParkFrame(ParkedFrame frame);
   ClientOrigin CreateOrigin(size_t index, const SecretKey& session_key);

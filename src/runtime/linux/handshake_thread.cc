@@ -1,5 +1,6 @@
 #include "runtime/linux/handshake_thread.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -13,6 +14,12 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 2048;
 constexpr size_t kMaxAcceptsPerIteration = 16;
 constexpr Duration kAcceptPause = 10ms;
+
+// A client that got its ticket from another node has closed the connection after its first message.
+bool IsAbandoned(const Descriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -56,6 +63,7 @@ void HandshakeThread::OnReady(uint32_t /*events*/) {
       if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.
       return;
     }
+    if (IsAbandoned(socket)) continue;
     AddHandshake(context_.CreateServerSession(), nullptr).Accept(std::move(socket));
   }
 }

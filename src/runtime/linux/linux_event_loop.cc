@@ -21,6 +21,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxEventsPerIteration = 256;
+constexpr size_t kMaxPostponedIterationCount = 64;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinBatchingSleep = 30us;
 constexpr Duration kMaxSleep = 1h;
@@ -99,7 +100,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     const int event_count = PollEvents(max_wait);
     due_yielded_tasks_.swap(yielded_tasks_);
     for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
-    timers_.RunDueTimers(Now());
+    if (!ShouldPostponeTimers(event_count)) timers_.RunDueTimers(Now());
     RunAndClear(due_yielded_tasks_);
     while (!deferred_tasks_.empty()) {
       running_tasks_.swap(deferred_tasks_);
@@ -178,6 +179,15 @@ class EpollEventLoop final : public LinuxEventLoop {
     tasks.clear();
   }
 
+  // More descriptors are ready, and their replies would cancel many of the due timers. Running
+  // those first would make a loop that is late retransmit, and so become later.
+  bool ShouldPostponeTimers(size_t event_count) {
+    if (event_count == events_.size() && ++postponed_iteration_count_ < kMaxPostponedIterationCount)
+      return true;
+    postponed_iteration_count_ = 0;
+    return false;
+  }
+
   Duration GetSleepTime(Duration max_wait) {
     if (!yielded_tasks_.empty() || !deferred_tasks_.empty() || !flushers_.empty()) return 0ns;
     return std::clamp(std::min(max_wait, timers_.GetNextDeadline() - Now()), 0ns, kMaxSleep);
@@ -230,6 +240,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   Descriptor wakeup_;
   Descriptor signals_;
   bool has_precise_wait_ = true;
+  size_t postponed_iteration_count_ = 0;
   std::array<epoll_event, kMaxEventsPerIteration> events_{};
   std::vector<WatchSlot> watches_;  // Indexed by descriptor.
   CallbackWatcher wakeup_watcher_{[this] { RunPostedTasks(); }};

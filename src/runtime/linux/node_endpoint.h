@@ -27,6 +27,7 @@ struct NodeEndpointOptions {
 struct NodeEndpointStatistics {
   uint64_t received_datagram_count = 0;
   uint64_t rejected_datagram_count = 0;  // Malformed, unauthenticated, expired or revoked.
+  uint64_t stale_datagram_count = 0;     // Dropped after too long in an overloaded queue.
   uint64_t sent_datagram_count = 0;
   uint64_t handshake_count = 0;
   uint64_t failed_handshake_count = 0;

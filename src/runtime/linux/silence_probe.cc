@@ -24,6 +24,7 @@ void SilenceProbe::ReportSilence(const Address& node, const IssuedTicket& ticket
   step_ = Step::kConnect;
   node_ = node;
   old_ticket_ = ticket;
+  has_reply_ = false;
   timer_.Start(resources_.loop.DrawDuration(silence_timeout_), [this] { Connect(); });
 }
 
@@ -36,6 +37,7 @@ bool SilenceProbe::CheckUdpBlocked(const Address& node) {
 }
 
 void SilenceProbe::Connect() {
+  if (has_reply_) return Finish();
   dialer_.emplace(resources_.loop, node_, kDialOptions,
                   [this](Descriptor socket, const ConnectionError& /*error*/) {
                     if (!socket.IsOpen()) return Finish();
@@ -52,7 +54,10 @@ void SilenceProbe::StartPings(Step step, const IssuedTicket& ticket) {
 }
 
 void SilenceProbe::SendPing(int remaining_count) {
-  if (remaining_count > 0) {
+  if (has_reply_) {
+    is_udp_blocked_ = false;
+    Finish();
+  } else if (remaining_count > 0) {
     channel_->Send(node_, DatagramType::kPing, kNodeService, {});
     timer_.Start(kPingInterval, [this, remaining_count] { SendPing(remaining_count - 1); });
   } else if (step_ == Step::kPingWithOldTicket) {

@@ -24,6 +24,12 @@ class SilenceProbe final : private DatagramChannel::Handler {
   // Reports that datagrams with `ticket` have had no reply for the silence timeout.
   void ReportSilence(const Address& node, const IssuedTicket& ticket);
 
+  // Reports a reply to any transport. It refutes the probe's evidence: an overloaded node drops
+  // pings too, and a change to TCP would add a handshake for each client to its load.
+  void ReportReply(const IssuedTicket& ticket) {
+    has_reply_ |= ticket.ticket.key_id == old_ticket_.ticket.key_id;
+  }
+
   // While UDP is blocked, occasionally starts a test with `node`.
   bool CheckUdpBlocked(const Address& node);
 
@@ -52,6 +58,7 @@ class SilenceProbe final : private DatagramChannel::Handler {
   std::optional<Dialer> dialer_;
   Timer timer_;
   TimePoint next_probe_time_;
+  bool has_reply_ = false;  // Since the probe started.
   bool is_udp_blocked_ = false;
   uint32_t ticket_generation_ = 0;
   CallbackGuard guard_;
