@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace ridgeway {
@@ -81,7 +83,9 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
 Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
   switch (request.kind) {
     case pb::ControlRequest::kRouteQuery:
-      return DrawInterval(loop_, 200ms, request.attempt_count);
+      // A new client does not know which of its seeds are paused.
+      return DrawInterval(loop_, responder_expiry_ == TimePoint() ? 50ms : 200ms,
+                          request.attempt_count);
     case pb::ControlRequest::kRotateTicketKeys:  // Not idempotent.
       return request.deadline - loop_.Now();
     case pb::ControlRequest::kRelay:
@@ -126,8 +130,8 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
     return;
   }
   last_failure_.clear();
-  if (const size_t index = position->second.node_index; nodes_[index] == node) {
-    responder_index_ = index;
+  if (const auto responder = std::ranges::find(nodes_, node); responder != nodes_.end()) {
+    responder_index_ = responder - nodes_.begin();
     responder_expiry_ = loop_.Now() + kResponderLifetime;
   }
   if (reply.error != ErrorCode::kOk) {

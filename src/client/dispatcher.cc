@@ -21,8 +21,8 @@ constexpr Duration kMinBacklogAge = 1s;
 // A call of the backlog is sent alone when only this much of its timeout is left.
 constexpr Duration kBacklogDeadlineMargin = 100ms;
 
-// A shorter silence is a failover or a queue, and all of the shard's clients would query at once.
-constexpr Duration kMinSilenceForRecheck = 500ms;
+// A shorter silence is a failover or a queue. It causes no route query from all clients at once.
+constexpr Duration kMinLongSilence = 500ms;
 
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
@@ -104,16 +104,23 @@ void Dispatcher::OnUnreachable(const Address& node) {
 void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
   const TimePoint now = loop_.Now();
   Call::Binding& binding = call.binding;
+  ReplicaSet& replicas = binding.channel->replicas;
   TimeoutBackoff& backoff = binding.channel->timeout_backoff;
   binding.needs_token = is_timeout;
   binding.was_hinted = false;
   if (is_timeout) {
     ++statistics_.timeout_count;
     backoff.OnTimeout(binding.sent_at);
-    binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, now);
+    ShardChannel::LaneState& lane = binding.channel->GetLane(call.GetLane());
+    lane.window.OnCongestion(binding.sent_at, now);
+    // A shard that is only silent may be back at any time, so its interval follows the silence.
+    const Duration silence = backoff.GetSilenceDuration(now);
+    if (replicas.IsBusy(now) || silence >= kMinLongSilence) {
+      lane.pacer.OnLoss(now - binding.sent_at,
+                        replicas.IsBusy(now) ? Duration::max() : silence / 4);
+    }
   }
   // A follower would only send the write back to its busy leader.
-  ReplicaSet& replicas = binding.channel->replicas;
   if (!is_timeout || !call.IsInDoubt() || !replicas.IsBusy(now) ||
       binding.failure_count >= kBusyLeaderRetryCount) {
     replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
@@ -126,7 +133,7 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
   }
   if (++binding.failure_count == 1) return RetryCall(call, Duration::zero());
   if (!is_timeout || backoff.GetSilenceDuration(now) >=
-                         kMinSilenceForRecheck + loop_.DrawDuration(3 * kMinSilenceForRecheck)) {
+                         kMinLongSilence + loop_.DrawDuration(3 * kMinLongSilence)) {
     router_.RecheckRoute(call);
   }
   RetryCall(call, DrawBackoff(binding.first_sent_at));
@@ -178,6 +185,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   replicas.OnReply(node, now);
   call.binding.channel->timeout_backoff.OnReply(now);
   if (reply.busy) replicas.SpreadReads(now);
+  if (reply.request_id != CallPool::GetRequestId(call)) outage_.OnLateReply(now);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
       router_.ApplyReply(call, reply);
@@ -200,6 +208,7 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
     sender_.AddRoundTrip(call, now - call.binding.first_sent_at);
   }
   channel.GetLane(call.GetLane()).window.OnAnswer();
+  channel.GetLane(call.GetLane()).pacer.OnAnswer(reply.busy);
   channel.retry_budget.OnAnswer(call.binding.needs_token, now);
   if (call.IsInDoubt()) channel.replicas.OnWriteAnswered(node);
 

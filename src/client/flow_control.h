@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -99,7 +100,8 @@ class CongestionWindow {
   }
 
  private:
-  static constexpr float kMinSize = 4;  // One request that waits for a lock must not block others.
+  // Fills a datagram. Also, one request that waits for a lock must not block others.
+  static constexpr float kMinSize = 12;
   static constexpr float kSlowStartSize = 32;
 
   float size_;
@@ -107,6 +109,40 @@ class CongestionWindow {
   uint32_t in_flight_count_ = 0;
   bool is_limiting_ = false;
   TimePoint decreased_at_ = TimePoint::min();
+};
+
+// Spaces the frames to an overloaded shard, so that waiting calls share them. A window cannot do
+// this: with thousands of clients, even one request in flight for each is too many.
+class Pacer {
+ public:
+  bool IsActive() const { return interval_ > Duration::zero(); }
+  TimePoint GetNextSendTime() const { return next_send_at_; }
+  Duration GetInterval() const { return interval_; }
+
+  void OnSend(TimePoint next_send_at) {
+    next_send_at_ = next_send_at;
+    has_feedback_ = false;
+  }
+
+  // The interval changes once for each send, however many calls it had.
+  void OnLoss(Duration timeout, Duration max_interval) {
+    if (std::exchange(has_feedback_, true) && IsActive()) return;
+    interval_ = std::min({std::max(2 * interval_, timeout), max_interval, kMaxInterval});
+  }
+
+  void OnAnswer(bool is_shard_busy) {
+    if (!IsActive()) return;
+    if (!std::exchange(has_feedback_, true)) interval_ -= interval_ / 4;
+    if (!is_shard_busy || interval_ < kMinInterval) *this = {};
+  }
+
+ private:
+  static constexpr Duration kMinInterval = 10ms;
+  static constexpr Duration kMaxInterval = 2s;
+
+  Duration interval_{};
+  TimePoint next_send_at_;
+  bool has_feedback_ = false;
 };
 
 // A token bucket for retransmissions after a timeout or an overloaded reply. A retransmission that

@@ -104,6 +104,7 @@ void FrameSender::Flush() {
 void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   ShardChannel::LaneState& lane = channel.GetLane(lane_id);
   if (!lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
+  if (lane.pacer.IsActive() && !AcquireSendSlot(channel, lane)) return;
   const bool is_bulk_work = IsBulkWork(lane);
   const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
   const TimePoint now = loop_.Now();
@@ -125,14 +126,33 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   SendFrame(channel.shard, frame, buffer_.size());
 }
 
+// Returns false, and flushes the channel again later, if the pacer's interval has not passed.
+bool FrameSender::AcquireSendSlot(ShardChannel& channel, ShardChannel::LaneState& lane) {
+  const TimePoint now = loop_.Now();
+  Pacer& pacer = lane.pacer;
+  if (now >= pacer.GetNextSendTime()) {
+    pacer.OnSend(now + pacer.GetInterval() / 2 + loop_.DrawDuration(pacer.GetInterval()));
+    return true;
+  }
+  if (std::exchange(lane.has_pacing_timer, true)) return false;
+  loop_.StartTimer(pacer.GetNextSendTime() - now, [self = std::weak_ptr(self_), &channel, &lane] {
+    if (const auto sender = self.lock()) {
+      lane.has_pacing_timer = false;
+      (*sender)->RequestFlush(channel);
+    }
+  });
+  return false;
+}
+
 Call* FrameSender::DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane) {
   if (lane.window.GetFreeCount() == 0) return nullptr;
   const bool sends_retry =
       !lane.retry_queue.empty() && channel.retry_budget.TryAcquire(loop_.Now());
   CallQueue& queue = sends_retry ? lane.retry_queue : lane.queue;
   if (queue.empty()) return nullptr;
-  Call& call = queue.front();
-  queue.pop_front();
+  // In a long overload the oldest call is always about to expire, so its answer would be wasted.
+  Call& call = lane.pacer.IsActive() ? queue.back() : queue.front();
+  call.queue_hook.unlink();
   lane.window.Acquire();
   return &call;
 }

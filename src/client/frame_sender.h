@@ -41,6 +41,7 @@ class FrameSender {
 
   void Flush();
   void FlushLane(ShardChannel& channel, Lane lane);
+  bool AcquireSendSlot(ShardChannel& channel, ShardChannel::LaneState& lane);
   Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);

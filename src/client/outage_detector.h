@@ -26,6 +26,9 @@ class OutageDetector {
                    now - silent_since_ >= GetMinOutageDuration(now);
   }
 
+  // A reply that came after its timeout shows that a silence may be a queue.
+  void OnLateReply(TimePoint now) { cooldown_end_ = now + kCooldownDuration; }
+
   // Returns true if this frame ends an outage.
   bool OnFrame(TimePoint now) {
     silent_nodes_.clear();

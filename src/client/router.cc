@@ -14,8 +14,10 @@ constexpr uint32_t kGuidedRedirectCount = 10;
 constexpr size_t kMaxRejectedRouteCount = 16;
 constexpr Duration kRejectionDuration = 2s;
 constexpr Duration kQueryTimeout = 60s;
+// For a query that no call waits for: a lost one is a sign of overload, and is repeated once.
+constexpr Duration kOptionalQueryTimeout = 200ms;
 constexpr Duration kMinRecheckInterval = 100ms;
-constexpr Duration kMaxRecheckInterval = 2s;
+constexpr Duration kMaxRecheckInterval = 4s;
 constexpr uint32_t kMinReloadThreshold = 8;
 constexpr uint32_t kMaxReloadThreshold = 1024;
 
@@ -68,10 +70,10 @@ void Router::QueryRoute(const Call& call) {
   if (is_querying_) return;
   pb::RouteQuery query = MakeQuery(call);
   query.set_omit_scope(cache_.IsCovered(hash_seed_, GetKey(call)));
-  SendQuery(std::move(query), &call);
+  SendQuery(std::move(query), &call, kQueryTimeout);
 }
 
-void Router::ProbeCluster() { SendQuery({}, nullptr); }
+void Router::ProbeCluster() { SendQuery({}, nullptr, kQueryTimeout); }
 
 void Router::RecheckRoute(const Call& call) {
   const TimePoint now = loop_.Now();
@@ -82,17 +84,17 @@ void Router::RecheckRoute(const Call& call) {
   next_recheck_at_ = now + recheck_interval_ / 2 + loop_.DrawDuration(recheck_interval_ / 2);
   pb::RouteQuery query = MakeQuery(call);
   query.set_omit_scope(true);  // All clients of a sick shard ask, so the reply must be small.
-  SendQuery(std::move(query), nullptr);
+  SendQuery(std::move(query), nullptr, kOptionalQueryTimeout);
 }
 
-void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call) {
+void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration timeout) {
   if (std::exchange(is_querying_, true)) return;
   pb::ControlRequest request;
   *request.mutable_route_query() = std::move(query);
   const std::optional<uint32_t> slot =
       waiting_call != nullptr ? std::optional(waiting_call->slot) : std::nullopt;
   control_.SendRequest(
-      request, kQueryTimeout,
+      request, timeout,
       [this, slot, request, sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
         if (!reply.ok() || !reply->has_routes()) return EndQuery(false);
         const pb::RouteUpdate& update = reply->routes();
@@ -200,7 +202,7 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
     call.progress.route = FollowShardRoutes(call, update);
   }
   if (call.progress.redirect_count == 1 && ++redirect_count_ >= reload_threshold_) {
-    SendQuery(MakeQuery(call), nullptr);
+    SendQuery(MakeQuery(call), nullptr, kOptionalQueryTimeout);
   }
   return false;
 }

@@ -43,7 +43,7 @@ class Router {
 
   RouteKey GetKey(const Call& call) const { return GetRouteKey(hash_seed_, call.request); }
   pb::RouteQuery MakeQuery(const Call& call) const;
-  void SendQuery(pb::RouteQuery query, const Call* waiting_call);
+  void SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration timeout);
   void EndQuery(bool is_useful);
 
   void ApplyWallTime(const pb::RouteUpdate& update, TimePoint requested_at);

@@ -15,6 +15,8 @@ struct ShardChannel {
 
     CongestionWindow window;
     RoundTripEstimator round_trip;
+    Pacer pacer;
+    bool has_pacing_timer = false;
     CallQueue retry_queue;  // Each call in it needs a token of the retry budget.
     CallQueue queue;
     CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.

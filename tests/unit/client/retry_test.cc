@@ -211,6 +211,28 @@ TEST_F(ClientRetryTest, SilentShardGetsFewCopiesAndCausesNoEarlyRouteQuery) {
   EXPECT_EQ(client_->GetStatistics().route_query_count, before.route_query_count);
 }
 
+TEST_F(ClientRetryTest, LossesAtABusyShardMakeCallsShareFrames) {
+  cluster_.is_busy = true;
+  ASSERT_TRUE(Lookup("/2").ok());
+  size_t frame_count = 0;
+  network_.SetFilter([&](const Message& message) {
+    return message.kind == MessageKind::kClientReply || ++frame_count % 4 == 0;
+  });
+  for (int index = 0; index < 500; ++index) {
+    client_->Lookup("/2", {}, [](const auto&) {});
+    simulator_.RunFor(20ms);
+  }
+  EXPECT_LT(frame_count, 100);
+
+  cluster_.is_busy = false;
+  network_.SetFilter(nullptr);
+  simulator_.RunFor(4s);
+  EXPECT_LT(MeasureCreate("/2/f"), 1ms);
+  const TimePoint start = simulator_.Now();
+  for (int index = 0; index < 3; ++index) EXPECT_TRUE(Lookup("/2").ok());
+  EXPECT_LT(simulator_.Now() - start, 3ms);
+}
+
 TEST_F(ClientRetryTest, BusyLeaderSpreadsReadsButNotWrites) {
   cluster_.is_busy = true;
   for (int index = 0; index < 30; ++index) {
