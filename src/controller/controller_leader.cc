@@ -110,7 +110,7 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       SetBalancerEnabled(request.set_balancer().enabled());
       return {};
     case pb::ControlRequest::kRotateTicketKeys:
-      AddTicketKey();
+      AddTicketKey(request.rotate_ticket_keys().retire_previous());
       return {};
     case pb::ControlRequest::kEvents:
       reply.mutable_events();
@@ -146,10 +146,15 @@ Status ControllerLeader::RevokeCredential(uint64_t serial) {
   return {};
 }
 
-void ControllerLeader::AddTicketKey() {
+void ControllerLeader::AddTicketKey(bool retire_previous) {
   pb::ClusterSettings settings = editor_.map().settings();
   const uint32_t newest_id = settings.ticket_keys().rbegin()->id();
-  if (newest_id != settings.issuing_key_id()) return;  // A rotation is in progress.
+  if (retire_previous) {
+    settings.clear_ticket_keys();
+    settings.set_issuing_key_id(newest_id + 1);
+  } else if (newest_id != settings.issuing_key_id()) {
+    return;  // A rotation is in progress.
+  }
   pb::TicketKey& key = *settings.add_ticket_keys();
   key.set_id(newest_id + 1);
   key.set_secret(context_.generate_ticket_secret());

@@ -34,7 +34,7 @@ class ControllerLeader {
   Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
   void SetBalancerEnabled(bool enabled);
   Status RevokeCredential(uint64_t serial);
-  void AddTicketKey();
+  void AddTicketKey(bool retire_previous);
   void AdvanceKeyRotation();
 
   const ControllerContext& context_;

@@ -131,6 +131,12 @@ void ClusterMember::HandlePeerDisconnected(const Address& peer) {
 
 void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& origin,
                                       std::string_view frame, TimePoint arrival) {
+  // The map holds the revocations and the current ticket keys, so `origin` is unverified without
+  // it.
+  if (copy_.map().version() == 0) {
+    return RefuseFrame(runtime_.client_port, destination, origin, frame,
+                       "this node has no cluster map yet");
+  }
   if (Replica* replica = replicas_.FindReplica(destination)) {
     return replica->HandleFrame(origin, frame, arrival);
   }

@@ -27,4 +27,12 @@ void ReplyToEachRequest(ClientPort& port, const ClientOrigin& origin, std::strin
   if (!replies.empty()) port.Send(origin, replies);
 }
 
+void RefuseFrame(ClientPort& port, GroupId destination, const ClientOrigin& origin,
+                 std::string_view frame, std::string_view reason) {
+  ReplyToEachRequest(port, origin, frame,
+                     destination == kNodeService
+                         ? Reply{.error = ErrorCode::kUnavailable, .payload = reason}
+                         : Reply{.disposition = Disposition::kNotLeader});
+}
+
 }  // namespace ridgeway

@@ -13,4 +13,8 @@ void SendReply(ClientPort& port, const ClientOrigin& origin, const Reply& reply)
 void ReplyToEachRequest(ClientPort& port, const ClientOrigin& origin, std::string_view frame,
                         Reply reply);
 
+// Makes the client try another node. A request to kNodeService also receives `reason`.
+void RefuseFrame(ClientPort& port, GroupId destination, const ClientOrigin& origin,
+                 std::string_view frame, std::string_view reason);
+
 }  // namespace ridgeway

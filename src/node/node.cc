@@ -98,11 +98,8 @@ void Node::OnPeerDisconnected(const Address& peer) {
 void Node::OnClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
                          TimePoint arrival) {
   if (member_ != nullptr) return member_->HandleClientFrame(destination, origin, frame, arrival);
-  ReplyToEachRequest(runtime_.client_port, origin, frame,
-                     destination == kNodeService
-                         ? Reply{.error = ErrorCode::kUnavailable,
-                                 .payload = "this node has not joined a cluster yet"}
-                         : Reply{.disposition = Disposition::kNotLeader});
+  RefuseFrame(runtime_.client_port, destination, origin, frame,
+              "this node has not joined a cluster yet");
 }
 
 }  // namespace ridgeway

@@ -21,6 +21,7 @@
 #include "runtime/linux/linux_file_system.h"
 #include "runtime/linux/node_endpoint.h"
 #include "runtime/linux/resolver.h"
+#include "runtime/linux/socket.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "storage/tree/arena_pool.h"
 
@@ -47,11 +48,6 @@ Result<Address> ResolveFirstAddress(const std::string& host_and_port) {
   const Result<std::vector<Address>> addresses = ResolveAddress(host_and_port);
   if (!addresses.ok()) return addresses.status();
   return addresses->front();
-}
-
-bool IsWildcard(const Address& address) {
-  return std::all_of(address.ip.begin() + (address.IsIpv4() ? 12 : 0), address.ip.end(),
-                     [](uint8_t byte) { return byte == 0; });
 }
 
 std::vector<Address> ResolveSeeds(const std::vector<std::string>& seeds) {
