@@ -128,8 +128,7 @@ void HostImpl::ScheduleFlush(GroupId group) {
 void HostImpl::ReportRollback() {
   if (!witness.RecordOwnRollback()) return;
   RIDGEWAY_COVER("raft.rollback_detected");
-  spdlog::warn("node {}: a peer has seen a later state of this disk; recovering every replica",
-               node);
+  spdlog::warn("event=old_disk_detected node={} action=[recovering every replica]", node);
   for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
 }
 

@@ -113,7 +113,7 @@ void HostedReplica::LoadEntries(NodeId peer, LogIndex first_index, LogIndex last
     if (leader == nullptr || leader->GetTerm() != term) return;
     if (entries.ok()) return leader->GetReplicator().SendLoadedEntries(peer, *entries);
     if (entries.code() != ErrorCode::kNotFound) {
-      spdlog::error("group {}: cannot read the log: {}", GetState().group,
+      spdlog::error("event=log_read_failed group={} error=[{}]", GetState().group,
                     entries.status().ToString());
     }
     leader->GetReplicator().SendLoadedEntries(peer, {});
@@ -166,7 +166,7 @@ void HostedReplica::ReportLeadership() {
   const Leader* leader = consensus_.GetLeader();
   if (!IsLeader() && leader != nullptr && GetAppliedIndex() >= leader->GetTermStartIndex()) {
     leading_term_ = leader->GetTerm();
-    spdlog::info("group {}: node {} leads term {}", GetState().group, GetState().self,
+    spdlog::info("event=elected group={} node={} term={}", GetState().group, GetState().self,
                  leading_term_);
     state_machine_.OnLeadershipStarted();
   }

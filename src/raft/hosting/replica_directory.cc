@@ -146,7 +146,7 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
   }
   RIDGEWAY_COVER("raft.replica_removed");
   const GroupId id = state.group;
-  spdlog::info("group {}: node {} is no longer a member", id, host_.node);
+  spdlog::info("event=replica_removed group={} node={}", id, host_.node);
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;
   // If the node is added again, its empty log must not elect a candidate from before the removal.

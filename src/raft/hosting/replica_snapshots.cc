@@ -58,7 +58,7 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
   CancelObsoleteTransfers();
   sending_term_ = state_.term;
   senders_.erase(peer);
-  spdlog::info("group {}: sending the snapshot at index {} to node {}", state_.group,
+  spdlog::info("event=sending_snapshot group={} index={} peer={}", state_.group,
                state_.conditions.applied_index, peer);
   senders_.try_emplace(
       peer, host_.loop, host_.options, DescribeAppliedState(), state_machine_.PinSnapshot(),
@@ -112,7 +112,8 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
     return host_.Fail(Status(error.code(), description));
   }
   RIDGEWAY_COVER("raft.snapshot_damaged");
-  spdlog::error("{}; rebuilding it from {}", description, has_whole_log ? "the log" : "the leader");
+  spdlog::error("event=snapshot_damaged error=[{}] action=[rebuilding it from {}]", description,
+                has_whole_log ? "the log" : "the leader");
   // The log is intact, so the replica keeps voting and acknowledging.
   consensus_.GetConditions().needs_snapshot = !has_whole_log;
 }
@@ -134,7 +135,7 @@ Status ReplicaSnapshots::OnSnapshotReceived(SnapshotImage& image) {
 
 void ReplicaSnapshots::OnSnapshotFailed(const Status& error) {
   if (error.code() == ErrorCode::kIoError) return host_.Fail(error);
-  spdlog::warn("group {}: cannot store a snapshot: {}", state_.group, error.ToString());
+  spdlog::warn("event=snapshot_write_failed group={} error=[{}]", state_.group, error.ToString());
   next_write_time_ = host_.loop.Now() + kWriteRetryDelay;
 }
 

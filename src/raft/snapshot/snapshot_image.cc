@@ -30,7 +30,7 @@ Status SnapshotImage::Publish() {
 void SnapshotImage::Abandon() {
   if (!writer_) return;
   if (const Status status = writer_->Abandon(); !status.ok()) {
-    spdlog::warn("group {}: cannot remove a partial snapshot: {}", header_.group,
+    spdlog::warn("event=partial_snapshot_removal_failed group={} error=[{}]", header_.group,
                  status.ToString());
   }
   writer_.reset();

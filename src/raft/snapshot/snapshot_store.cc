@@ -64,7 +64,7 @@ void SnapshotStore::RemoveFile() {
       [&file_system = file_system_, name = GetSnapshotFileName(group_)] {
         const Status status = file_system.Remove(name);
         if (status.ok() || status.code() == ErrorCode::kNotFound) return;
-        spdlog::warn("cannot remove {}: {}", name, status.ToString());
+        spdlog::warn("event=snapshot_removal_failed file={} error=[{}]", name, status.ToString());
       },
       [] {});
 }

@@ -18,7 +18,7 @@ constexpr size_t kMaxQueueCount = 256;
 constexpr int kSocketBufferBytes = 4 << 20;
 
 void LogSteeringFailure(const Status& status) {
-  if (!status.ok()) spdlog::warn("shards share a receive queue: {}", status.message());
+  if (!status.ok()) spdlog::warn("event=shared_receive_queue error=[{}]", status.message());
 }
 
 }  // namespace
@@ -38,6 +38,13 @@ Status DatagramQueues::Bind(const Address& address) {
   // group later receives nothing.
   RIDGEWAY_RETURN_IF_ERROR(AddSocket());
   LogSteeringFailure(AttachSteeringProgram());
+  if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
+      size_bytes < kSocketBufferBytes) {
+    spdlog::warn(
+        "event=small_receive_buffer size_bytes={} message=[bursts of requests will be dropped and "
+        "retried; set net.core.rmem_max and net.core.wmem_max to {}]",
+        size_bytes, kSocketBufferBytes);
+  }
   return {};
 }
 

@@ -98,7 +98,8 @@ void LinuxPeerNetwork::OnDialed(const LinkKey& key, std::unique_ptr<TlsConnectio
   link.backlog = {};
   if (is_rejected && loop_.Now() >= link.next_warning_time) {
     link.next_warning_time = loop_.Now() + kWarningInterval;
-    spdlog::warn("cannot authenticate with peer {}: {}", key.first.ToString(), error.message);
+    spdlog::warn("event=peer_authentication_failed peer={} error=[{}]", key.first.ToString(),
+                 error.message);
   }
   if (error.kind == ConnectionError::Kind::kReset && link.connection == nullptr &&
       handler_ != nullptr) {

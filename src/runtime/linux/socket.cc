@@ -61,6 +61,13 @@ void SetSocketBufferSizes(const Descriptor& socket, int size_bytes) {
   SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, size_bytes);
 }
 
+int GetReceiveBufferBytes(const Descriptor& socket) {
+  int size_bytes = 0;
+  socklen_t option_size = sizeof(size_bytes);
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &size_bytes, &option_size);
+  return size_bytes / 2;  // The kernel doubles the size to allow for its bookkeeping.
+}
+
 Status BindSocket(const Descriptor& socket, const Address& address) {
   const SocketAddress name = SocketAddress::FromAddress(address, GetFamily(address));
   const std::string text = address.ToString();

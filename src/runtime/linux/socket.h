@@ -34,8 +34,11 @@ Result<Descriptor> OpenSocket(int family, int type);
 // Returns false if the kernel refuses the option.
 bool SetSocketOption(const Descriptor& socket, int level, int option, int value);
 
-// The kernel caps `size_bytes` at net.core.rmem_max and net.core.wmem_max.
+// The kernel silently caps `size_bytes` at net.core.rmem_max and net.core.wmem_max.
 void SetSocketBufferSizes(const Descriptor& socket, int size_bytes);
+
+// Returns the size that SetSocketBufferSizes obtained for the receive buffer.
+int GetReceiveBufferBytes(const Descriptor& socket);
 
 // Fails with unavailable if the address is in use.
 Status BindSocket(const Descriptor& socket, const Address& address);

@@ -151,7 +151,7 @@ void SegmentPool::RunStep(absl::AnyInvocable<Status()> step, Task on_success) {
           return resume();
         }
         // No step holds data, and a disk that is broken fails the next commit too.
-        spdlog::warn("log segment maintenance failed: {}", status->ToString());
+        spdlog::warn("event=log_maintenance_failed error=[{}]", status->ToString());
         retry_timer_.Start(kRetryDelay, resume);
       }));
 }
