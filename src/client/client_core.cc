@@ -49,6 +49,8 @@ std::string_view DescribeError(ErrorCode code) {
       return "is a directory";
     case ErrorCode::kNotEmpty:
       return "the directory is not empty";
+    case ErrorCode::kInvalidArgument:
+      return "the root cannot be removed or renamed, and a directory cannot move into itself";
     case ErrorCode::kPermissionDenied:
       return "the credentials do not grant this access";
     case ErrorCode::kNoSpace:

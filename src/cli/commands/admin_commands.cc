@@ -24,7 +24,7 @@ struct AdminArguments {
   std::string path;
   uint32_t shard = 0;
   uint32_t fragment_count = 0;
-  uint32_t node = 0;
+  std::vector<NodeId> nodes;
   std::string balancer_state;
   bool cancel = false;
   bool no_wait = false;
@@ -136,20 +136,27 @@ Status WaitUntilDrained(Session& session, NodeId node_id) {
 }
 
 Status RunDrain(Session& session, const AdminArguments& arguments) {
-  pb::ControlRequest request;
-  request.mutable_drain_node()->set_node(arguments.node);
-  request.mutable_drain_node()->set_cancel(arguments.cancel);
-  RIDGEWAY_RETURN_IF_ERROR(session.SendRequest(request).status());
-  if (!arguments.cancel && !arguments.no_wait) {
-    RIDGEWAY_RETURN_IF_ERROR(WaitUntilDrained(session, arguments.node));
+  // All are marked first, so that no replica moves from one of them to another.
+  for (const NodeId node : arguments.nodes) {
+    pb::ControlRequest request;
+    request.mutable_drain_node()->set_node(node);
+    request.mutable_drain_node()->set_cancel(arguments.cancel);
+    RIDGEWAY_RETURN_IF_ERROR(session.SendRequest(request).status());
+  }
+  if (arguments.cancel || arguments.no_wait) return session.PrintResult();
+  for (const NodeId node : arguments.nodes) {
+    RIDGEWAY_RETURN_IF_ERROR(WaitUntilDrained(session, node));
   }
   return session.PrintResult();
 }
 
 Status RunRemove(Session& session, const AdminArguments& arguments) {
-  pb::ControlRequest request;
-  request.mutable_remove_node()->set_node(arguments.node);
-  return session.RunRequest(request);
+  for (const NodeId node : arguments.nodes) {
+    pb::ControlRequest request;
+    request.mutable_remove_node()->set_node(node);
+    RIDGEWAY_RETURN_IF_ERROR(session.SendRequest(request).status());
+  }
+  return session.PrintResult();
 }
 
 Status RunEvents(Session& session, const AdminArguments& arguments) {
@@ -197,12 +204,19 @@ void AddAdminCommands(Command& root) {
   admin.AddCommand("balancer", "Turn the balancer on or off", arguments, RunBalancer)
       .AddChoice("state", arguments->balancer_state, {"on", "off"}, "", Presence::kRequired);
   AddCheckCommand(admin);
-  admin.AddCommand("drain", "Move all replicas off a node", arguments, RunDrain)
-      .AddInteger<uint32_t>("node", arguments->node, "A node id", Presence::kRequired)
+  const auto add_node_command = [&](const std::string& name, const std::string& text, auto run) {
+    const auto append_node = [arguments](const std::string& id_text) -> Status {
+      RIDGEWAY_ASSIGN_OR_RETURN(id, ParseInteger<NodeId>("value", id_text));
+      arguments->nodes.push_back(id);
+      return Status();
+    };
+    return admin.AddCommand(name, text, arguments, run)
+        .AddParsedList("node", "INTEGER", append_node, "A node id", Presence::kRequired);
+  };
+  add_node_command("drain", "Move all replicas off nodes", RunDrain)
       .AddFlag("--no-wait", arguments->no_wait, "Return before the replicas have moved")
-      .AddFlag("--cancel", arguments->cancel, "Put the node back in service");
-  admin.AddCommand("remove", "Retire the id of a drained or dead node", arguments, RunRemove)
-      .AddInteger<uint32_t>("node", arguments->node, "A node id", Presence::kRequired);
+      .AddFlag("--cancel", arguments->cancel, "Put the nodes back in service");
+  add_node_command("remove", "Retire the ids of drained or dead nodes", RunRemove);
   admin.AddCommand("events", "Print the controller's actions and reasons", arguments, RunEvents)
       .AddInteger<uint64_t>("--after", arguments->after_sequence, "Start after this sequence")
       .AddTextList("--kind", arguments->event_kinds, "Only events of this kind")

@@ -96,7 +96,13 @@ Command& Command::AddTextList(const std::string& name, std::vector<std::string>&
     target.push_back(text);
     return Status();
   };
-  AddParsed(name, "TEXT", append, description + " (repeatable)", presence);
+  return AddParsedList(name, "TEXT", append, description, presence);
+}
+
+Command& Command::AddParsedList(const std::string& name, const std::string& type_name,
+                                std::function<Status(const std::string&)> parse,
+                                const std::string& description, Presence presence) {
+  AddParsed(name, type_name, std::move(parse), description + " (repeatable)", presence);
   if (!name.starts_with('-')) app_->get_option(name)->expected(1, -1)->allow_extra_args();
   return *this;
 }

@@ -60,6 +60,11 @@ class Command {
                      std::function<Status(const std::string&)> parse,
                      const std::string& description, Presence presence = Presence::kOptional);
 
+  // As AddParsed, but a positional argument takes several values.
+  Command& AddParsedList(const std::string& name, const std::string& type_name,
+                         std::function<Status(const std::string&)> parse,
+                         const std::string& description, Presence presence = Presence::kOptional);
+
   template <typename Integer>
   struct Range {
     Integer minimum = std::numeric_limits<Integer>::min();

@@ -1,13 +1,16 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/check.h"
 #include "cli/commands/command.h"
 #include "cli/deployment/config_files.h"
+#include "cli/deployment/host_addresses.h"
 #include "cli/output.h"
 #include "cli/transfer/json_string.h"
 #include "runtime/security/certificate_authority.h"
+#include "runtime/security/openssl.h"
 
 namespace ridgeway {
 namespace {
@@ -82,6 +85,7 @@ Status RunIssue(Session& session, const CredentialArguments& arguments) {
   if (arguments.client_config_path.empty() != arguments.seeds.empty()) {
     return session.ReportUsageError("--client-config and --seed need each other");
   }
+  RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(arguments.seeds));
   if (!arguments.overwrite) {
     RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.credentials_path));
     RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.client_config_path));
@@ -107,6 +111,20 @@ Status RunShow(Session& session, const CredentialArguments& arguments) {
   return PrintIdentity(session, credentials.identity);
 }
 
+// A serial number of another cluster would be accepted, and revoke nothing.
+Status CheckSameAuthority(Session& session, const Credentials& credentials) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RIDGEWAY_ASSIGN_OR_RETURN(own_credentials, LoadCredentials(config.credential_path));
+  const auto authorities = FindPemBlocks(credentials.authorities_pem, "CERTIFICATE");
+  const auto own_authorities = FindPemBlocks(own_credentials.authorities_pem, "CERTIFICATE");
+  if (std::ranges::find_first_of(authorities, own_authorities) != authorities.end())
+    return Status();
+  return MakeArgumentError(
+      "the file is from another cluster or a retired authority key; to revoke it regardless, pass "
+      "--serial {}",
+      credentials.identity.serial);
+}
+
 Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   if (arguments.credentials_path.empty() != arguments.serial.has_value()) {
     return session.ReportUsageError("pass either a credentials file or --serial");
@@ -116,14 +134,15 @@ Status RunRevoke(Session& session, const CredentialArguments& arguments) {
     request.mutable_revoke_credential()->set_serial(*arguments.serial);
   } else {
     RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
+    RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
     request.mutable_revoke_credential()->set_serial(credentials.identity.serial);
   }
   return session.RunRequest(request);
 }
 
-Status RunRotateTicketKeys(Session& session) {
+Status RunRotateTicketKeys(Session& session, const CredentialArguments& arguments) {
   pb::ControlRequest request;
-  request.mutable_rotate_ticket_keys();
+  request.mutable_rotate_ticket_keys()->set_retire_previous(arguments.retire_previous);
   return session.RunRequest(request);
 }
 
@@ -166,8 +185,11 @@ void AddCredentialCommands(Command& root) {
   group.AddCommand("revoke", "Make the cluster refuse credentials", arguments, RunRevoke)
       .AddText("file", arguments->credentials_path, "The credentials file")
       .AddInteger<uint64_t>("--serial", arguments->serial, "Or its serial number");
-  group.AddCommand("rotate-ticket-keys", "Replace the key that seals the clients' tickets",
-                   RunRotateTicketKeys);
+  group
+      .AddCommand("rotate-ticket-keys", "Replace the key that seals the clients' tickets",
+                  arguments, RunRotateTicketKeys)
+      .AddFlag("--retire-previous", arguments->retire_previous,
+               "Also refuse all earlier tickets; clients stall until they have new ones");
   add_authority_command("rotate-ca", "Replace the authority's signing key", RunRotateAuthority)
       .AddFlag("--retire-previous", arguments->retire_previous,
                "Instead, make new credentials refuse those from before the last rotation");

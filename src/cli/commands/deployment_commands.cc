@@ -114,8 +114,8 @@ void AddHostOptions(Command command, HostOptions& options) {
       .AddTextList("--seed", options.seeds, "The HOST:PORT of a node of the cluster")
       .AddInteger<uint32_t>("--nodes", options.node_count, "Default: one for each core",
                             Presence::kOptional, kNodeCountRange)
-      .AddText("--listen-host", options.listen_host, "Default: 0.0.0.0")
-      .AddText("--advertise-host", options.advertise_host,
+      .AddText("--listen-host", options.addresses.listen_host, "Default: every interface")
+      .AddText("--advertise-host", options.addresses.advertise_host,
                "How others reach this host; default: --listen-host, or the host name")
       .AddText("--metrics-host", options.metrics_host, "Default: 127.0.0.1")
       .AddText("--failure-domain", options.failure_domain, "Default: the host name")

@@ -2,8 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/check.h"
 #include "cli/commands/command.h"
 #include "cli/output.h"
+#include "cli/wait.h"
 
 namespace ridgeway {
 namespace {
@@ -147,15 +149,33 @@ std::string FormatStatusText(const pb::StatusReply& status) {
   return text;
 }
 
-Status RunStatus(Session& session) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-  return session.PrintResult(FormatStatusJson(status), FormatStatusText(status));
+struct StatusArguments {
+  bool wait = false;
+};
+
+Status RunStatus(Session& session, const StatusArguments& arguments) {
+  constexpr Duration kSettlingTimeout = 10min;
+  RIDGEWAY_RETURN_IF_ERROR(session.GetClient().status());
+  Result<pb::StatusReply> status = Status(ErrorCode::kUnavailable, "no status was requested");
+  const auto is_final = [&] {
+    status = session.GetClusterStatus();
+    return !arguments.wait ||
+           (status.ok() ? status->settled() : status.code() != ErrorCode::kUnavailable);
+  };
+  const bool is_in_time = WaitUntil(is_final, session.GetTimeout(kSettlingTimeout), 500ms);
+  RIDGEWAY_RETURN_IF_ERROR(status.status());
+  RIDGEWAY_RETURN_IF_ERROR(
+      session.PrintResult(FormatStatusJson(*status), FormatStatusText(*status)));
+  if (is_in_time) return Status();
+  return Status(ErrorCode::kUnavailable, "the cluster has not settled within the timeout");
 }
 
 }  // namespace
 
 void AddStatusCommand(Command& root) {
-  root.AddCommand("status", "Print the nodes, the shards and the counters", RunStatus);
+  const auto arguments = std::make_shared<StatusArguments>();
+  root.AddCommand("status", "Print the nodes, the shards and the counters", arguments, RunStatus)
+      .AddFlag("--wait", arguments->wait, "First wait until the cluster has settled");
 }
 
 }  // namespace ridgeway

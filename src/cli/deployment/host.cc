@@ -10,7 +10,6 @@
 #include "cli/errors.h"
 #include "cli/output.h"
 #include "cli/wait.h"
-#include "runtime/linux/resolver.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
@@ -21,17 +20,12 @@ uint32_t GetUsableCoreCount() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-std::string GetAdvertiseHost(const HostOptions& options) {
-  if (!options.advertise_host.empty()) return options.advertise_host;
-  const std::string& host = options.listen_host;
-  return host == "0.0.0.0" || host == "::" || host == "[::]" ? GetHostName() : host;
-}
-
-NodeSettings GetNodeSettings(const HostOptions& options, uint32_t number, uint32_t node_count) {
-  const std::string advertise_host = GetAdvertiseHost(options);
+NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& addresses,
+                             uint32_t number, uint32_t node_count) {
+  const std::string& advertise_host = addresses.advertise_host;
   const uint32_t port = GetListenPort(options.base_port, number);
   return {.credentials_file = std::filesystem::absolute(options.credentials_file),
-          .listen_address = JoinHostAndPort(options.listen_host, port),
+          .listen_address = JoinHostAndPort(addresses.listen_host, port),
           .advertise_address = JoinHostAndPort(advertise_host, port),
           .metrics_address = JoinHostAndPort(options.metrics_host, port + 1),
           .seeds = options.seeds.empty()
@@ -41,23 +35,6 @@ NodeSettings GetNodeSettings(const HostOptions& options, uint32_t number, uint32
           .nodes_per_host = node_count,
           .memory_limit_mib = options.memory_limit_mib,
           .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt};
-}
-
-Status CheckAddresses(const HostOptions& options) {
-  for (const std::string& seed : options.seeds) {
-    // Only the syntax: another host's name may not resolve yet.
-    const Status status = ResolveAddress(seed).status();
-    if (status.code() == ErrorCode::kInvalidArgument) return AddContext("--seed", status);
-  }
-  const std::string host = GetAdvertiseHost(options);
-  const auto addresses = ResolveAddress(JoinHostAndPort(host, options.base_port));
-  RIDGEWAY_RETURN_IF_ERROR(AddContext("--advertise-host", addresses.status()));
-  if (options.advertise_host.empty() && host != options.listen_host &&
-      addresses->front().IsLoopback()) {
-    return MakeArgumentError("the host name {} resolves to loopback; pass --advertise-host",
-                             QuoteText(host));
-  }
-  return Status();
 }
 
 Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
@@ -71,16 +48,20 @@ Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
                              QuoteText(options.credentials_file), GetRoleName(role));
   }
   RIDGEWAY_RETURN_IF_ERROR(CheckPortRange(options.base_port, node_count));
-  return CheckAddresses(options);
+  return CheckSeedSyntax(options.seeds);
 }
 
 // Checks the ports of all new nodes first, so that the command can be repeated with other ones.
 Status ConfigureNewNodes(const NodeSet& nodes, const HostOptions& options, uint32_t node_count) {
   std::map<uint32_t, NodeSettings> new_nodes;
   for (uint32_t number = 1; number <= node_count; ++number) {
-    if (nodes.GetNode(number).IsConfigured()) continue;
-    if (new_nodes.empty()) RIDGEWAY_RETURN_IF_ERROR(CheckNewNodeOptions(options, node_count));
-    const NodeSettings& settings = new_nodes[number] = GetNodeSettings(options, number, node_count);
+    if (!nodes.GetNode(number).IsConfigured()) new_nodes[number];
+  }
+  if (new_nodes.empty()) return Status();
+  RIDGEWAY_RETURN_IF_ERROR(CheckNewNodeOptions(options, node_count));
+  RIDGEWAY_ASSIGN_OR_RETURN(addresses, ChooseHostAddresses(options.addresses, options.seeds));
+  for (auto& [number, settings] : new_nodes) {
+    settings = GetNodeSettings(options, addresses, number, node_count);
     RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.listen_address));
     RIDGEWAY_RETURN_IF_ERROR(CheckAddressIsFree(settings.metrics_address));
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cli/deployment/host_addresses.h"
 #include "cli/deployment/node_set.h"
 
 // The nodes of one host in a cluster of several hosts.
@@ -17,8 +18,7 @@ struct HostOptions {
   std::vector<std::string> seeds;
   std::optional<uint32_t> node_count;  // Default: one for each core, or the existing nodes.
   uint16_t base_port = kDefaultBasePort;
-  std::string listen_host = "0.0.0.0";
-  std::string advertise_host;  // Default: `listen_host`, or the host name if that is a wildcard.
+  HostAddresses addresses;
   std::string metrics_host = "127.0.0.1";
   std::string failure_domain;     // Default: the host name.
   uint32_t memory_limit_mib = 0;  // For each node. 0: the node's default.
