@@ -1,4 +1,7 @@
-"""Builds the native module with CMake. `scripts/install-dependencies build` installs its needs."""
+"""Builds the native module with CMake. `scripts/install-dependencies build` installs its needs.
+
+RIDGEWAY_BUILD_DIRECTORY names a build to reuse, which must be configured for this Python version.
+"""
 
 import os
 import subprocess
@@ -11,11 +14,13 @@ from setuptools.command.build_ext import build_ext
 
 class CMakeBuild(build_ext):
     def build_extension(self, extension: Extension) -> None:
-        build_directory = Path(self.build_temp).resolve()
+        reused_directory = os.environ.get("RIDGEWAY_BUILD_DIRECTORY")
+        build_directory = Path(reused_directory or self.build_temp).resolve()
         job_count = os.environ.get("RIDGEWAY_JOBS", str(len(os.sched_getaffinity(0))))
-        subprocess.run(["cmake", "-S", Path(__file__).resolve().parent, "-B", build_directory,
-                        "-GNinja", "-DCMAKE_BUILD_TYPE=Release", "-DRIDGEWAY_BUILD_TESTS=OFF",
-                        f"-DPython_EXECUTABLE={sys.executable}"], check=True)
+        if not reused_directory:
+            subprocess.run(["cmake", "-S", Path(__file__).resolve().parent, "-B", build_directory,
+                            "-GNinja", "-DCMAKE_BUILD_TYPE=Release", "-DRIDGEWAY_BUILD_TESTS=OFF",
+                            f"-DPython_EXECUTABLE={sys.executable}"], check=True)
         subprocess.run(["cmake", "--build", build_directory, "--target", "ridgeway_python",
                         "--parallel", job_count], check=True)
         destination = Path(self.get_ext_fullpath(extension.name))

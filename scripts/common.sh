@@ -41,10 +41,12 @@ run_ctest() {
     --parallel "$(get_job_count)" "${@:2}"
 }
 
-# Runs the python3 on PATH, which the extension module is built for. If it is not Debian's and lacks
-# pytest or fsspec, it borrows Debian's, which are pure Python.
-run_python() {
-  local module_path=$PWD/build/release/python
-  python3 -c 'import fsspec, pytest' 2>/dev/null || module_path+=:/usr/lib/python3/dist-packages
-  PYTHONPATH=$module_path${PYTHONPATH:+:$PYTHONPATH} python3 "$@"
+# Runs pytest in the python3 on PATH, which the extension module is built for. If that is not Debian's
+# and lacks pytest or fsspec, it borrows Debian's, which are pure Python.
+run_pytest() {
+  PYTHONPATH=$PWD/build/release/python${PYTHONPATH:+:$PYTHONPATH} python3 -c '
+import sys
+sys.path.append("/usr/lib/python3/dist-packages")
+import pytest
+sys.exit(pytest.main())' "$@"
 }

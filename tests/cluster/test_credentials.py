@@ -27,6 +27,14 @@ def run_as(config_path, *arguments, **options):
     return run_program("ridgeway", "--config", config_path, *arguments, **options)
 
 
+def is_refused(client, path):
+    try:
+        client.lookup(path)
+    except PermissionError:
+        return True
+    return False
+
+
 def test_grants_bound_a_client(cluster, directory, issue_config):
     for name in ("input", "output", "output-2"):
         cluster.run("mkdir", f"{directory}/{name}")
@@ -54,6 +62,8 @@ def test_credentials_of_another_authority_are_refused(cluster, issue_config, tmp
     config = issue_config("stranger", "--role", "admin", authority_path=authority_path)
     for command in ("ls", "status"):
         assert "permission_denied" in run_as(config, command, expected_status=1).stderr
+    assert "another cluster" in cluster.run("credentials", "revoke", config.with_suffix(".pem"),
+                                            expected_status=1).stderr
 
 
 def test_revocation_stops_old_and_new_clients(cluster, directory, issue_config):
@@ -62,15 +72,7 @@ def test_revocation_stops_old_and_new_clients(cluster, directory, issue_config):
     client = ridgeway.Client(config)
     client.lookup(directory)
     cluster.run("credentials", "revoke", config.with_suffix(".pem"))
-
-    def is_refused():
-        try:
-            client.lookup(directory)
-        except PermissionError:
-            return True
-        return False
-
-    wait_until(is_refused, "the open client is refused")
+    wait_until(lambda: is_refused(client, directory), "the open client is refused")
     wait_until(lambda: "permission_denied" in run_as(config, "ls", directory,
                                                      expected_status=None).stderr,
                "a new client is refused")
@@ -88,6 +90,25 @@ def test_rotation_interrupts_no_client(cluster, directory, issue_config):
     assert len(json.loads(run_as(config, "ls", directory, "--json").stdout)) == 4
 
 
+def test_retired_ticket_keys_end_the_tickets_of_a_retired_authority(create_cluster):
+    cluster = create_cluster(node_count=1)
+    old_client = ridgeway.Client(cluster.config_path)
+    old_client.lookup("/")
+    directory = cluster.directory / "credentials"
+    authority = ["--ca", directory / "ca.pem"]
+    cluster.run("credentials", "rotate-ca", *authority)
+    cluster.run("credentials", "rotate-ca", *authority, "--retire-previous")
+    for role in ("node", "admin"):
+        cluster.run("credentials", "issue", *authority, "--role", role, "--name", role,
+                    "--output", directory / f"{role}.pem", "--overwrite")
+    cluster.stop()
+    cluster.start()
+    old_client.lookup("/")
+    cluster.run("credentials", "rotate-ticket-keys", "--retire-previous")
+    wait_until(lambda: is_refused(old_client, "/"), "the old ticket is refused")
+    cluster.run("lookup", "/")
+
+
 def test_key_files_are_private(cluster, issue_config):
     config = issue_config("private", "--read", "/")
     credentials_path = config.with_suffix(".pem")
@@ -97,3 +118,25 @@ def test_key_files_are_private(cluster, issue_config):
     assert identity["grants"] == [{"prefix": "/", "access": "read"}]
     credentials_path.chmod(0o644)
     assert "private.pem" in run_as(config, "ls", expected_status=1).stderr
+
+
+def test_revocation_survives_a_restart_and_a_lost_map(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.run("credentials", "issue", "--ca", cluster.directory / "credentials" / "ca.pem",
+                "--name", "revoked", "--read", "/", "--output", tmp_path / "revoked.pem",
+                "--client-config", tmp_path / "revoked.toml", "--seed",
+                f"127.0.0.1:{cluster.base_port}")
+    cluster.run("credentials", "revoke", tmp_path / "revoked.pem")
+    cluster.run("credentials", "rotate-ticket-keys", "--retire-previous")
+    cluster.stop()
+    cluster.start()
+    assert "permission_denied" in run_as(tmp_path / "revoked.toml", "ls", expected_status=1).stderr
+
+    # Alone and without a map, node 1 cannot know of the revocation.
+    cluster.stop()
+    (cluster.get_node_directory(1) / "data" / "cluster-map").unlink()
+    for number in (2, 3):
+        cluster.get_node_directory(number).rename(tmp_path / f"node-{number}")
+    cluster.run("host", "start", "--directory", cluster.directory)
+    assert "no cluster map" in run_as(tmp_path / "revoked.toml", "route", "/", "--timeout", 5,
+                                      expected_status=1).stderr

@@ -1,18 +1,15 @@
 """Starting, stopping, growing and restarting clusters."""
 
-import concurrent.futures
-import itertools
 import os
 import shutil
 import signal
 import socket
 import subprocess
-import threading
 
 import pytest
-import ridgeway
 
 from local_cluster import bind_port, is_process_running, wait_until
+from write_load import run_write_load
 
 
 def get_pids(cluster):
@@ -102,31 +99,25 @@ def test_add_drain_and_remove_a_node(create_cluster):
 
 def test_rolling_restart_under_load_fails_no_request(create_cluster):
     cluster = create_cluster()
-    cluster.run("mkdir", "/load")
-    cluster.run("admin", "split", "/load", "--fragments", 3)
-    finished = threading.Event()
+    with run_write_load(cluster):
+        for number in cluster.get_node_numbers():
+            cluster.run("cluster", "stop", "--directory", cluster.directory, "--node", number)
+            cluster.start()
 
-    def run_writer(writer_index):
-        client = ridgeway.Client(cluster.config_path)
-        paths = []
-        for index in itertools.count():
-            if finished.is_set():
-                return paths
-            paths.append(f"/load/final-{writer_index}-{index}")
-            client.create(f"/load/new-{writer_index}", size=index)
-            client.rename(f"/load/new-{writer_index}", paths[-1])
-            assert client.lookup(paths[-1]).size == index
 
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        writers = [executor.submit(run_writer, index) for index in range(4)]
-        try:
-            for number in cluster.get_node_numbers():
-                cluster.run("cluster", "stop", "--directory", cluster.directory, "--node", number)
-                cluster.start()
-        finally:
-            finished.set()
-    expected_paths = {path for writer in writers for path in writer.result()}
-    assert expected_paths and set(cluster.export_entries("/load")) == expected_paths
+def test_drain_and_remove_take_several_nodes(create_cluster):
+    cluster = create_cluster(node_count=5)
+    cluster.run("admin", "drain", 4, 5)
+    assert all(sorted(shard["replicas"]) == [1, 2, 3] for shard in cluster.get_status()["shards"])
+    cluster.run("admin", "remove", 4, 5)
+    cluster.run("status", "--wait")
+
+
+def test_status_wait_fails_while_a_node_is_down(create_cluster):
+    cluster = create_cluster()
+    cluster.stop_nodes(3)
+    wait_until(lambda: not cluster.get_status()["settled"], "node 3 is reported as down")
+    cluster.run("status", "--wait", "--timeout", 2, expected_status=1)
 
 
 def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
@@ -149,10 +140,12 @@ def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
 
     assert "--seed" in start_host(hosts[1], expected_status=1).stderr
     assert "role" in start_host(hosts[1], *seed, credentials="admin.pem", expected_status=1).stderr
+    assert "IPv6" in start_host(hosts[1], *seed, "--advertise-host", "::1",
+                                expected_status=1).stderr
     start_host(hosts[1], *seed)
     start_host(first_host, "--bootstrap", "--initial-nodes", 6)
     start_host(hosts[2], *seed)
-    wait_until(lambda: first_host.get_status()["settled"], "the cluster settles")
+    first_host.run("status", "--wait")
     first_host.run("create", "/file")
     status = first_host.get_status()
     domains = {node["id"]: node["failure_domain"] for node in status["nodes"]}

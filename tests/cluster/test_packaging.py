@@ -1,19 +1,34 @@
-"""The Debian package works after it is unpacked outside the checkout."""
+"""The Debian package and the wheel work after they are unpacked outside the checkout."""
 
 import json
+import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD_DIRECTORY
+from documentation import Page
+from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT
 
 
-def run_command(*command):
-    result = subprocess.run([str(item) for item in command], capture_output=True, text=True)
+def run_command(*command, **options):
+    result = subprocess.run([str(item) for item in command], capture_output=True, text=True,
+                            **options)
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
+
+
+def can_build_wheel():
+    return subprocess.run([sys.executable, "-c", "import setuptools, wheel, pip"]).returncode == 0
+
+
+def build_project(directory, prefix):
+    """Builds `directory`/source in `directory`/build, with the library below `prefix`."""
+    run_command("cmake", "-G", "Ninja", "-S", directory / "source", "-B", directory / "build",
+                f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", directory / "build")
 
 
 @pytest.fixture(scope="module")
@@ -56,7 +71,39 @@ def test_installed_programs_and_library_run_a_cluster(prefix, create_cluster, tm
     assert json.loads(report.stdout)["wrong_answers"] == 0
 
     shutil.copytree(Path(__file__).parent / "installed_client", tmp_path / "source")
-    run_command("cmake", "-G", "Ninja", "-S", tmp_path / "source", "-B", tmp_path / "build",
-                f"-DCMAKE_PREFIX_PATH={prefix}")
-    run_command("cmake", "--build", tmp_path / "build")
+    build_project(tmp_path, prefix)
     assert run_command(tmp_path / "build" / "installed_client", cluster.config_path, "") == "42\n"
+
+
+def test_cpp_example_of_the_manual(prefix, cluster, tmp_path):
+    page = Page("docs/clients.md")
+    source_directory = tmp_path / "source"
+    source_directory.mkdir()
+    (source_directory / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.20)\nproject(Example CXX)\n"
+        "add_executable(your_program main.cc)\n" + page.get_code("cmake")[0])
+    (source_directory / "main.cc").write_text(
+        page.get_code("cpp")[0]
+        + "int main(int, char** argv) { return !CreateFile(argv[1]).ok(); }")
+    build_project(tmp_path, prefix)
+    run_command(tmp_path / "build" / "your_program", cluster.config_path)
+    assert cluster.run_json("lookup", "/f")["size"] == 5
+
+
+@pytest.mark.skipif(not can_build_wheel(), reason="this Python lacks pip, setuptools or wheel")
+def test_wheel_runs_the_examples(cluster, directory, tmp_path):
+    source_directory = tmp_path / "source"
+    shutil.copytree(REPOSITORY_ROOT / "python", source_directory / "python")
+    for name in ("pyproject.toml", "setup.py"):
+        shutil.copy(REPOSITORY_ROOT / name, source_directory)
+    pip = [sys.executable, "-m", "pip"]
+    run_command(*pip, "wheel", "--no-build-isolation", "--no-index", "--wheel-dir", tmp_path,
+                source_directory, env=os.environ | {"RIDGEWAY_BUILD_DIRECTORY": BUILD_DIRECTORY})
+    wheel_path, = tmp_path.glob("ridgeway-*.whl")
+    run_command(*pip, "install", "--no-index", "--target", tmp_path / "site", wheel_path)
+    assert (tmp_path / "site" / "ridgeway" / "py.typed").exists()
+    for name in ("checkpoint.py", "shuffled_epoch.py"):
+        output = run_command(sys.executable, "-S", REPOSITORY_ROOT / "examples" / name,
+                             f"{directory}/step", "--config", cluster.config_path, cwd=tmp_path,
+                             env={"PYTHONPATH": tmp_path / "site"})
+        assert "4000 files" in output

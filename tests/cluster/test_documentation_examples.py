@@ -1,0 +1,227 @@
+"""Runs the code blocks of the manual, as they stand in its pages, on real clusters.
+
+Only what belongs to a real host is replaced: ports, host names, system directories, sudo, apt and
+systemctl. test_packaging.py runs the blocks that build and install.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+import ridgeway
+
+from documentation import Page
+from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, run_program
+from write_load import run_write_load
+
+# $NODES_DIRECTORY stands for /var/lib/ridgeway. A restart takes one node at a time.
+SHELL_MOCKS = """
+sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
+apt() { :; }
+systemctl() {
+  local directory=(--directory "$NODES_DIRECTORY") node
+  case $1 in
+    enable) ridgeway host start "${directory[@]}" ;;
+    disable) ridgeway host stop "${directory[@]}" --node "${3#*@}" ;;
+    restart)
+      for node in "$NODES_DIRECTORY"/node-*; do
+        ridgeway status --wait
+        ridgeway host stop "${directory[@]}" --node "${node##*-}"
+        ridgeway host start "${directory[@]}"
+      done ;;
+    *) return 1 ;;
+  esac
+}
+"""
+
+OPERATIONS = Page("docs/operations.md")
+
+
+def apply_replacements(code, replacements):
+    for pattern, replacement in replacements.items():
+        code, count = re.subn(pattern, str(replacement), code)
+        assert count > 0, f"{pattern} does not occur in:\n{code}"
+    return code
+
+
+def run_code(command, cluster, working_directory):
+    environment = os.environ | {
+        "PATH": os.pathsep.join([str(BUILD_DIRECTORY / "bin"), os.environ["PATH"]]),
+        "PYTHONPATH": os.pathsep.join(sys.path),
+        "RIDGEWAY_CONFIG": str(cluster.config_path),
+        "NODES_DIRECTORY": str(cluster.directory)}
+    result = subprocess.run(command, cwd=working_directory, env=environment, capture_output=True,
+                            text=True, timeout=600)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def run_shell(blocks, cluster, replacements=None, working_directory=None):
+    """Runs `blocks` as one script, by default in the parent of the cluster's directory."""
+    code = apply_replacements("".join(blocks), replacements or {})
+    return run_code(["bash", "-euxo", "pipefail", "-c", SHELL_MOCKS + code], cluster,
+                    working_directory or cluster.directory.parent)
+
+
+def run_operation(heading, cluster, replacements=None):
+    return run_shell(OPERATIONS.get_code("sh", heading), cluster, replacements,
+                     cluster.directory / "credentials")
+
+
+def create_dataset(cluster):
+    cluster.run("mkdir", "--parents", "/datasets/train")
+    cluster.run("create", "/datasets/train/shard-0.tar", "--location", "17:991")
+
+
+def test_readme_quick_start(create_cluster):
+    cluster = create_cluster(start=False)
+    (cluster.directory.parent / "build").mkdir()
+    (cluster.directory.parent / "build" / "release").symlink_to(BUILD_DIRECTORY)
+    blocks = [code for code in Page("README.md").get_code("sh") if "cluster start" in code]
+    output = run_shell(blocks, cluster,
+                       {"cluster start": f"cluster start --base-port {cluster.base_port}"})
+    assert "17:991" in output and re.search(r"17\D+991\)\]", output)
+    assert cluster.get_node_pid(1) is None
+
+
+def test_clients_page(create_cluster):
+    cluster = create_cluster()
+    create_dataset(cluster)
+    page = Page("docs/clients.md")
+    output = "".join(run_code([sys.executable, "-c", code], cluster, cluster.directory.parent)
+                     for code in page.get_code("python"))
+    assert "/datasets/train/shard-0.tar" in output
+    output = run_shell(page.get_code("sh"), cluster, working_directory=REPOSITORY_ROOT)
+    assert "committed 4000 files" in output and "resolved 4000 files" in output
+
+
+def test_command_line_page(cluster):
+    create_dataset(cluster)
+    page = Page("docs/command-line.md")
+    run_shell(page.get_code("sh"), cluster)
+    assert "shard-0.tar" in (cluster.directory.parent / "datasets.jsonl").read_text()
+
+    lines, = page.get_code("json")
+    cluster.run("import", "-", stdin=lines.encode())
+    assert cluster.export_entries("/a")["/a/b"] == json.loads(lines.splitlines()[-1])
+    cluster.run("rm", "-r", "/a")
+    rows, = page.get_code("csv")
+    cluster.run("import", "-", stdin=rows.encode())
+    assert len(cluster.run_json("lookup", "/a/b")["locations"]) == 2
+
+
+def test_balancer_page(cluster):
+    run_shell(Page("docs/balancer.md").get_code("sh"), cluster)
+    assert not cluster.get_status()["balancer_enabled"]
+
+
+def test_deployment_page(create_cluster, tmp_path):
+    hosts = [create_cluster(node_count=2, start=False) for _ in range(3)]
+    seeds = {f"meta{number}:7000": f"localhost:{host.base_port}"
+             for number, host in enumerate(hosts, 1)}
+    page = Page("docs/deployment.md")
+    issue, copy = page.get_code("sh", "Issue credentials")
+    start, check = page.get_code("sh", "Start the hosts")
+    run_shell([issue], hosts[0], seeds, tmp_path)
+    for host in reversed(hosts):
+        replacements = seeds | {
+            " -g ridgeway": "",
+            "/etc/ridgeway": host.directory.parent,
+            "host configure": f"host configure --directory {host.directory} --nodes 2 "
+                              f"--base-port {host.base_port} --listen-host 127.0.0.1 "
+                              f"--failure-domain {host.base_port}",
+            r"--bootstrap --initial-nodes \d+":
+                "--bootstrap --initial-nodes 6" if host is hosts[0] else ""}
+        run_shell([copy, start], host, replacements, tmp_path)
+    assert "serving, settled" in run_shell([check], hosts[0], working_directory=tmp_path)
+
+    ridgeway.Client(tmp_path / "client.toml").mkdir("/checkpoints")
+    training_client = ridgeway.Client(tmp_path / "training.toml")
+    training_client.create("/checkpoints/file")
+    with pytest.raises(PermissionError):
+        training_client.create("/file")
+
+    hosts[0].config_path = tmp_path / "client.toml"
+    run_shell(OPERATIONS.get_code("sh", "Revoke credentials"), hosts[0], None, tmp_path)
+    assert "credential_revoked" in hosts[0].run("admin", "events").stdout
+
+
+def test_configuration_page(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.stop()
+    page = Page("docs/configuration.md")
+    config_text, = page.get_code("toml")
+    (tmp_path / "node-1.toml").write_text(apply_replacements(config_text, {
+        "/var/lib/ridgeway": tmp_path, "/etc/ridgeway": cluster.directory / "credentials",
+        r"0\.0\.0\.0|meta\d\.example\.com": "127.0.0.1", ":7000": f":{cluster.base_port}"}))
+    bootstrap, start = page.get_code("sh")[0].splitlines()
+    run_shell([bootstrap], cluster, {r"--initial-nodes \d+": "--initial-nodes 1"}, tmp_path)
+    node = subprocess.Popen(["bash", "-c", f"exec {BUILD_DIRECTORY}/bin/{start}"], cwd=tmp_path)
+    try:
+        status = cluster.run_json("status", "--wait")
+        assert status["nodes"][0]["data_directory"] == str(tmp_path / "node-1")
+    finally:
+        node.send_signal(signal.SIGTERM)
+    assert node.wait(timeout=60) == 0
+
+
+def test_every_operation_has_a_test():
+    source = Page(__file__).text
+    assert [block.heading for block in OPERATIONS.get_blocks()
+            if block.language == "sh" and f'"{block.heading}"' not in source] == []
+
+
+def test_backup_and_restore(create_cluster):
+    cluster, new_cluster = create_cluster(), create_cluster(node_count=1)
+    create_dataset(cluster)
+    run_operation("Back up and restore", cluster, {"new-cluster.toml": new_cluster.config_path})
+    assert new_cluster.export_entries() == cluster.export_entries()
+
+
+def test_drain_and_remove(create_cluster):
+    cluster = create_cluster(node_count=4)
+    node_id, = [node["id"] for node in cluster.get_status()["nodes"]
+                if node["data_directory"].endswith("node-3/data")]
+    with run_write_load(cluster):
+        run_operation("Drain and remove a node", cluster, {r"\b7\b": node_id})
+    assert all(node_id not in shard["replicas"] for shard in cluster.get_status()["shards"])
+
+
+def test_storage_repair(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("import", "-", stdin=b"path,locations\n/a/b,17:1 3:8\n/a/c,4:2\n")
+    output = run_operation("Replace a storage server's locations", cluster)
+    assert [entry["path"] for entry in json.loads(output)] == ["/a/b"]
+    assert cluster.run("find", "/", "--server", 17).stdout == ""
+
+
+def test_ticket_key_rotation(create_cluster):
+    cluster = create_cluster()
+    with run_write_load(cluster):
+        run_operation("Rotate keys", cluster)
+
+
+def test_authority_rotation(create_cluster, tmp_path):
+    cluster = create_cluster()
+    old_config_path = shutil.copytree(cluster.directory / "credentials", tmp_path / "credentials"
+                                      ).with_name("client.toml")
+    shutil.copy(cluster.config_path, old_config_path)
+    add_key, reissue, drop_key = OPERATIONS.get_code(
+        "sh", "Replace the certificate authority's key")
+
+    def replace_credentials(first_step):
+        run_shell([first_step, reissue], cluster, {"meta1.pem": "node.pem"},
+                  cluster.directory / "credentials")
+        with run_write_load(cluster):
+            run_operation("Restart or upgrade", cluster)
+
+    replace_credentials(add_key)
+    run_program("ridgeway", "--config", old_config_path, "ls", "/")
+    replace_credentials(drop_key)
+    assert "permission_denied" in run_program("ridgeway", "--config", old_config_path, "ls", "/",
+                                              expected_status=1).stderr
