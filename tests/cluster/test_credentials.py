@@ -92,6 +92,7 @@ def test_rotation_interrupts_no_client(cluster, directory, issue_config):
 
 def test_retired_ticket_keys_end_the_tickets_of_a_retired_authority(create_cluster):
     cluster = create_cluster(node_count=1)
+    cluster.run("credentials", "rotate-ticket-keys", "--retire-previous")
     old_client = ridgeway.Client(cluster.config_path)
     old_client.lookup("/")
     directory = cluster.directory / "credentials"
