@@ -16,6 +16,12 @@ constexpr size_t kMaxParkedFrameCount = 1024;
 constexpr Duration kStaleQueueDelay = 200ms;
 constexpr size_t kMaxDroppedBatchCount = 16;  // In one iteration, for the other queues' sake.
 
+// A request takes several iterations, each as long as the overloaded queue's batch. So that batch
+// is small while another shard of the node has clients, at some cost in its own throughput.
+constexpr Duration kOverloadQueueDelay = 20ms;
+constexpr Duration kContentionDuration = 100ms;
+constexpr size_t kThrottledDatagramCount = 8;
+
 // The kernel stamps datagrams with the wall clock. This bounds the effect of a clock step.
 constexpr Duration kMaxQueueDelay = 10s;
 
@@ -45,30 +51,38 @@ Status DatagramServer::Bind(const Address& address) {
 }
 
 void DatagramServer::ReceiveDatagrams(const Descriptor& socket) {
-  size_t count = ReceiveNextBatch(socket);
-  for (size_t index = 0; index < kMaxDroppedBatchCount && IsStaleBatch(count); ++index) {
+  const bool is_throttled = overloaded_socket_ == &socket && batch_time_ < contended_until_;
+  const size_t limit = is_throttled ? kThrottledDatagramCount : kDatagramsPerQueueAndIteration;
+  size_t count = ReceiveNextBatch(socket, limit);
+  // A batch that is not full has emptied the queue, and is served whatever its age.
+  const auto get_backlog_delay = [&] {
+    return count == limit ? batch_time_ - GetArrivalTime(count - 1) : Duration::zero();
+  };
+  for (size_t index = 0; index < kMaxDroppedBatchCount && get_backlog_delay() > kStaleQueueDelay;
+       ++index) {
     statistics_.stale_datagram_count += count;
-    count = ReceiveNextBatch(socket);
+    count = ReceiveNextBatch(socket, limit);
+  }
+  if (get_backlog_delay() > kOverloadQueueDelay) {
+    overloaded_socket_ = &socket;
+  } else if (overloaded_socket_ == &socket) {
+    overloaded_socket_ = nullptr;
+  } else if (&socket != &queues_.GetSharedSocket()) {
+    contended_until_ = batch_time_ + kContentionDuration;
   }
   loop_.CountArrivals(count);
-  if (count == kDatagramsPerQueueAndIteration) loop_.ReportBacklog();
+  if (count == limit) loop_.ReportBacklog();
   for (size_t index = 0; index < count; ++index) {
     if (!ProcessDatagram(index)) ++statistics_.rejected_datagram_count;
   }
 }
 
-size_t DatagramServer::ReceiveNextBatch(const Descriptor& socket) {
-  const size_t count = received_.Receive(socket);
+size_t DatagramServer::ReceiveNextBatch(const Descriptor& socket, size_t limit) {
+  const size_t count = received_.Receive(socket, 0, limit);
   statistics_.received_datagram_count += count;
   batch_time_ = loop_.Now();
   batch_wall_time_ = Duration(loop_.GetWallTimeNs());
   return count;
-}
-
-// A batch that is not full has emptied the queue, and is served whatever its age.
-bool DatagramServer::IsStaleBatch(size_t count) {
-  return count == kDatagramsPerQueueAndIteration &&
-         batch_time_ - GetArrivalTime(count - 1) > kStaleQueueDelay;
 }
 
 // Returns false if the datagram is rejected.

@@ -37,8 +37,7 @@ class DatagramServer {
   };
 
   void ReceiveDatagrams(const Descriptor& socket);
-  size_t ReceiveNextBatch(const Descriptor& socket);
-  bool IsStaleBatch(size_t count);
+  size_t ReceiveNextBatch(const Descriptor& socket, size_t limit);
   bool ProcessDatagram(size_t index);
   void ParkFrame(ParkedFrame frame);
   ClientOrigin CreateOrigin(size_t index, const SecretKey& session_key);
@@ -55,6 +54,8 @@ class DatagramServer {
   PayloadBuffer payload_{};
   NonceSequence nonces_{NonceSequence::Direction::kReply};
   uint32_t next_train_id_;
+  const Descriptor* overloaded_socket_ = nullptr;
+  TimePoint contended_until_;  // Until then, a queue that is not overloaded counts as active.
   TimePoint batch_time_;
   Duration batch_wall_time_{};
   std::deque<ParkedFrame> parked_frames_;

@@ -14,7 +14,7 @@ ReceiveBatch::ReceiveBatch(size_t slot_count, size_t slot_bytes)
   }
 }
 
-size_t ReceiveBatch::Receive(const Descriptor& socket, int flags) {
+size_t ReceiveBatch::Receive(const Descriptor& socket, int flags, size_t max_count) {
   // The kernel overwrote the lengths in the slots that it filled.
   for (size_t index = 0; index < filled_count_; ++index) {
     Slot& slot = slots_[index];
@@ -25,8 +25,8 @@ size_t ReceiveBatch::Receive(const Descriptor& socket, int flags) {
                                 .msg_control = slot.control,
                                 .msg_controllen = sizeof(slot.control)};
   }
-  filled_count_ =
-      std::max(0, recvmmsg(socket.get(), messages_.data(), messages_.size(), flags, nullptr));
+  filled_count_ = std::max(0, recvmmsg(socket.get(), messages_.data(),
+                                       std::min(messages_.size(), max_count), flags, nullptr));
   return filled_count_;
 }
 

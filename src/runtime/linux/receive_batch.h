@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,7 @@ class ReceiveBatch {
   ReceiveBatch(size_t slot_count, size_t slot_bytes);
 
   // Returns the number of filled slots, which stay valid until the next call.
-  size_t Receive(const Descriptor& socket, int flags = 0);
+  size_t Receive(const Descriptor& socket, int flags = 0, size_t max_count = SIZE_MAX);
 
   // Returns an empty view for a truncated datagram.
   std::string_view GetDatagram(size_t index) const;

@@ -11,6 +11,7 @@ constexpr size_t kMaxQueuedBytes = 8 << 20;
 constexpr size_t kMaxSpareBufferCount = 512;
 // In lookups: about 100 us, after which the other shards of the node get their turn.
 constexpr size_t kTurnCost = 128;
+constexpr size_t kRejectedFramesPerTurn = 8;
 constexpr size_t kScannedEntriesPerLookup = 8;
 
 TimePoint GetDeadline(TimePoint arrival, const Request& request) {
@@ -45,7 +46,8 @@ ReadService::Frame ReadService::MakeFrame(const ClientOrigin& origin, std::strin
 }
 
 void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
-  if (frames_.size() >= kMaxFrameCount || queued_bytes_ >= kMaxQueuedBytes) {
+  if (frames_.size() + failed_frames_.size() >= kMaxFrameCount ||
+      queued_bytes_ >= kMaxQueuedBytes) {
     return responder_.RejectFrame(origin, frame, Disposition::kOverloaded);
   }
   frames_.push_back(MakeFrame(origin, frame, arrival));
@@ -68,20 +70,33 @@ void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
   const auto first = frames_.begin() + static_cast<ptrdiff_t>(confirmed_count_);
   auto last = first;
   for (; last != frames_.end() && last->ticket <= ticket; ++last) {
-    responder_.RejectFrame(last->origin, last->bytes, Disposition::kNotLeader);
-    queued_bytes_ -= last->bytes.size();
+    failed_frames_.push_back(std::move(*last));
   }
   frames_.erase(first, last);
+  ScheduleTurn(/*in_next_iteration=*/false);
+}
+
+// A shard without a majority fails thousands of frames at once. Rejecting them all in one iteration
+// would stall the node's other shards.
+void ReadService::RejectFailedFrames() {
+  for (size_t count = 0; count < kRejectedFramesPerTurn && !failed_frames_.empty(); ++count) {
+    const Frame& frame = failed_frames_.front();
+    responder_.RejectFrame(frame.origin, frame.bytes, Disposition::kNotLeader);
+    queued_bytes_ -= frame.bytes.size();
+    failed_frames_.pop_front();
+  }
 }
 
 void ReadService::ScheduleTurn(bool in_next_iteration) {
-  if (confirmed_count_ == 0 || std::exchange(is_turn_scheduled_, true)) return;
+  if (confirmed_count_ == 0 && failed_frames_.empty()) return;
+  if (std::exchange(is_turn_scheduled_, true)) return;
   Task turn = guard_.Wrap([this] { RunTurn(); });
   in_next_iteration ? context_.loop.Yield(std::move(turn)) : context_.loop.Defer(std::move(turn));
 }
 
 void ReadService::RunTurn() {
   is_turn_scheduled_ = false;
+  RejectFailedFrames();
   for (size_t cost = 0; cost < kTurnCost && confirmed_count_ > 0;) cost += ServeBatch();
   ScheduleTurn(/*in_next_iteration=*/true);
 }

@@ -48,6 +48,7 @@ class ReadService {
   Frame MakeFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
   void ScheduleTurn(bool in_next_iteration);
   void RunTurn();
+  void RejectFailedFrames();
 
   // Each returns its cost in lookups.
   size_t ServeBatch();
@@ -63,6 +64,7 @@ class ReadService {
   InDoubtReads in_doubt_reads_;
 
   std::deque<Frame> frames_;  // The confirmed ones come first.
+  std::deque<Frame> failed_frames_;
   size_t confirmed_count_ = 0;
   size_t queued_bytes_ = 0;
   std::vector<std::string> spare_buffers_;
