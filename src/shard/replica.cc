@@ -7,6 +7,7 @@
 #include "shard/maintenance.h"
 #include "shard/serving/read_service.h"
 #include "shard/state/snapshot.h"
+#include "shard/state/write_batch_reader.h"
 
 namespace ridgeway {
 namespace {
@@ -61,19 +62,23 @@ struct Replica::Components {
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     while (!reader.empty()) {
-      std::string_view encoded = reader.remaining();
-      RIDGEWAY_CHECK(DecodeRequest(reader, request));
-      encoded.remove_suffix(reader.remaining().size());
-      ++metrics.applied_write_count;
-      const AppliedWrite applied = ApplyWrite(state, request, header);
-      if (!leader) continue;
-      leader->writes.OnWriteApplied(request, encoded, applied);
-      if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
-          applied.result->error == ErrorCode::kOk) {
-        load.ObserveNewDirectory(request.path);
+      for (const auto& [request, encoded] : batch_reader.ReadGroup(reader, state.space)) {
+        ApplyClientWrite(request, encoded, header);
       }
-      if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
     }
+  }
+
+  void ApplyClientWrite(const Request& request, std::string_view encoded,
+                        const WriteBatchHeader& header) {
+    ++metrics.applied_write_count;
+    const AppliedWrite applied = ApplyWrite(state, request, header);
+    if (!leader) return;
+    leader->writes.OnWriteApplied(request, encoded, applied);
+    if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
+        applied.result->error == ErrorCode::kOk) {
+      load.ObserveNewDirectory(request.path);
+    }
+    if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
   }
 
   void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
@@ -106,7 +111,7 @@ struct Replica::Components {
   LoadTracker load;
   CutStore cuts;
   std::unique_ptr<Leader> leader;
-  Request request;
+  WriteBatchReader batch_reader;
 };
 
 Replica::Replica(ShardId shard, const ReplicaContext& context, raft::Group& group)

@@ -33,8 +33,9 @@ class EntryTree {
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 
-  // Loads into the CPU cache what Find needs for each of `keys`, overlapping the cache misses.
-  void Prefetch(std::span<const EntryKey> keys) const;
+  // Loads into the CPU cache what Find or Put needs for each of `keys`, overlapping the misses.
+  void Prefetch(std::span<const EntryKey> keys,
+                tree::PrefetchExtent extent = tree::PrefetchExtent::kRecord) const;
 
   // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount.
   void Put(const EntryKey& key, const StoredEntry& entry);

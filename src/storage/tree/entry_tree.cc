@@ -59,7 +59,9 @@ bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   return leaf != nullptr && leaf->Find(key, entry);
 }
 
-void EntryTree::Prefetch(std::span<const EntryKey> keys) const { pages_.Prefetch(keys); }
+void EntryTree::Prefetch(std::span<const EntryKey> keys, tree::PrefetchExtent extent) const {
+  pages_.Prefetch(keys, extent);
+}
 
 void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {
   Cursor cursor = SeekAndPrefetch(pages_, key);

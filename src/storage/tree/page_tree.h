@@ -37,6 +37,9 @@ struct Cursor {
   std::array<Step, kMaxHeight> steps;  // Step 0 is in the root.
 };
 
+// What a prefetch loads: a lookup reads one record, and a write copies the whole leaf.
+enum class PrefetchExtent : uint8_t { kRecord, kLeaf };
+
 // The structure of a copy-on-write B+tree: reference-counted inner pages above nonempty leaves. It
 // finds, replaces, splits and merges leaves; EntryTree decides their contents. Copies share pages.
 class PageTree {
@@ -54,7 +57,7 @@ class PageTree {
   Cursor SeekFirst() const;
 
   // Descends for all `keys` one level at a time, so that the cache misses of a level overlap.
-  void Prefetch(std::span<const EntryKey> keys) const;
+  void Prefetch(std::span<const EntryKey> keys, PrefetchExtent extent) const;
 
   // Replaces the leaf at `cursor`, or creates the first leaf. An empty `builder` removes the leaf.
   // A leaf that shrinks may be merged with a sibling.

@@ -85,7 +85,7 @@ Cursor PageTree::SeekFirst() const {
   return cursor;
 }
 
-void PageTree::Prefetch(std::span<const EntryKey> keys) const {
+void PageTree::Prefetch(std::span<const EntryKey> keys, PrefetchExtent extent) const {
   if (height_ == 0) return;
   std::array<const Page*, kPrefetchGroupSize> pages;
   while (!keys.empty()) {
@@ -99,7 +99,9 @@ void PageTree::Prefetch(std::span<const EntryKey> keys) const {
       }
     }
     for (size_t index = 0; index < count; ++index) {
-      static_cast<const Leaf*>(pages[index])->PrefetchRecord(keys[index].hash);
+      const auto* leaf = static_cast<const Leaf*>(pages[index]);
+      extent == PrefetchExtent::kLeaf ? leaf->PrefetchContents()
+                                      : leaf->PrefetchRecord(keys[index].hash);
     }
     keys = keys.subspan(count);
   }
