@@ -1,5 +1,7 @@
 #include "shard/state/intent_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <tuple>
 
 #include "base/check.h"
@@ -9,10 +11,16 @@
 namespace ridgeway {
 namespace {
 
-bool IsWithinScope(std::string_view lock_path, std::string_view path, LockScope scope) {
-  if (lock_path.size() <= path.size()) return HasPathPrefix(path, lock_path);
-  if (scope == LockScope::kPath || !HasPathPrefix(lock_path, path)) return false;
-  return scope == LockScope::kSubtree || GetParentPath(lock_path).size() == path.size();
+absl::InlinedVector<std::string_view, 2> GetLockPaths(const pb::Intent& intent) {
+  if (intent.has_source()) return {intent.source().path()};
+  if (intent.has_destination()) return {intent.destination().path()};
+  if (!intent.has_subtree()) return {};
+  if (intent.subtree().new_prefix().empty()) return {intent.subtree().prefix()};
+  return {intent.subtree().prefix(), intent.subtree().new_prefix()};
+}
+
+std::pair<uint64_t, uint64_t> GetTransactionKey(const pb::TransactionId& transaction) {
+  return {transaction.coordinator(), transaction.number()};
 }
 
 }  // namespace
@@ -25,12 +33,8 @@ bool IsOlder(const pb::TransactionId& left, const pb::TransactionId& right) {
 const pb::Intent& IntentTable::Add(pb::Intent intent) {
   pb::Intent& added = intents_[intent.id()];
   added = std::move(intent);
-  if (added.has_source()) locks_.push_back({added.source().path(), &added});
-  if (added.has_destination()) locks_.push_back({added.destination().path(), &added});
-  if (added.has_subtree()) locks_.push_back({added.subtree().prefix(), &added});
-  if (!added.subtree().new_prefix().empty()) {
-    locks_.push_back({added.subtree().new_prefix(), &added});
-  }
+  for (const std::string_view path : GetLockPaths(added)) locks_[{path, added.id()}] = &added;
+  by_transaction_[{GetTransactionKey(added.transaction()), added.id()}] = &added;
   if (added.has_staged()) import_ = &added;
   return added;
 }
@@ -38,7 +42,8 @@ const pb::Intent& IntentTable::Add(pb::Intent intent) {
 pb::Intent IntentTable::Remove(uint64_t id) {
   auto node = intents_.extract(id);
   RIDGEWAY_CHECK(!node.empty());
-  std::erase_if(locks_, [&](const Lock& lock) { return lock.holder == &node.mapped(); });
+  for (const std::string_view path : GetLockPaths(node.mapped())) locks_.erase({path, id});
+  by_transaction_.erase({GetTransactionKey(node.mapped().transaction()), id});
   if (import_ == &node.mapped()) import_ = nullptr;
   return std::move(node.mapped());
 }
@@ -46,16 +51,37 @@ pb::Intent IntentTable::Remove(uint64_t id) {
 std::vector<const pb::Intent*> IntentTable::FindByTransaction(
     const pb::TransactionId& transaction) const {
   std::vector<const pb::Intent*> found;
-  for (const auto& [id, intent] : intents_) {
-    if (IsSameTransaction(intent.transaction(), transaction)) found.push_back(&intent);
+  const auto key = GetTransactionKey(transaction);
+  for (auto each = by_transaction_.lower_bound({key, 0});
+       each != by_transaction_.end() && each->first.first == key; ++each) {
+    found.push_back(each->second);
   }
   return found;
 }
 
 void IntentTable::VisitLocks(std::string_view path, LockScope scope,
                              absl::FunctionRef<void(const pb::Intent&)> visitor) const {
-  for (const Lock& lock : locks_) {
-    if (IsWithinScope(lock.path, path, scope)) visitor(*lock.holder);
+  for (auto lock = locks_.upper_bound({path, UINT64_MAX}); lock != locks_.begin();) {
+    const std::string_view lock_path = (--lock)->first.first;
+    if (HasPathPrefix(path, lock_path)) {
+      visitor(*lock->second);
+      continue;
+    }
+    // An ancestor that sorts before `lock_path` is also a prefix of it, in bytes.
+    std::string_view ancestor = GetParentPath(path);
+    while (!IsRootPath(ancestor) && !lock_path.starts_with(ancestor)) {
+      ancestor = GetParentPath(ancestor);
+    }
+    lock = locks_.upper_bound({ancestor, UINT64_MAX});
+  }
+  if (scope == LockScope::kPath) return;
+  for (auto lock = locks_.upper_bound({path, UINT64_MAX});
+       lock != locks_.end() && lock->first.first.starts_with(path); ++lock) {
+    const std::string_view lock_path = lock->first.first;
+    if (scope == LockScope::kSubtree ? HasPathPrefix(lock_path, path)
+                                     : GetParentPath(lock_path) == path) {
+      visitor(*lock->second);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -52,14 +53,13 @@ class IntentTable {
   const pb::Intent* FindPreparedImport(uint64_t hash_seed, const RouteKey& key) const;
 
  private:
-  struct Lock {
-    std::string_view path;  // Points into `holder`.
-    const pb::Intent* holder = nullptr;
-  };
+  // Ordered by the key, then by the holder's id.
+  template <typename Key>
+  using Index = absl::btree_map<std::pair<Key, uint64_t>, const pb::Intent*>;
 
   std::map<uint64_t, pb::Intent> intents_;
-  // Intents last a few commits and admission bounds their number, so a scan beats an index.
-  std::vector<Lock> locks_;
+  Index<std::string_view> locks_;                        // Each path points into its holder.
+  Index<std::pair<uint64_t, uint64_t>> by_transaction_;  // By coordinator and number.
   pb::Intent* import_ = nullptr;
 };
 
