@@ -1,6 +1,9 @@
 #include "cli/deployment/host.h"
 
+#include <pwd.h>
 #include <sched.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -14,6 +17,8 @@
 
 namespace ridgeway {
 namespace {
+
+constexpr char kServiceAccountName[] = "ridgeway";
 
 uint32_t GetUsableCoreCount() {
   cpu_set_t cores;
@@ -35,6 +40,19 @@ NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& ad
           .nodes_per_host = node_count,
           .memory_limit_mib = options.memory_limit_mib,
           .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt};
+}
+
+// The systemd units run as this account, and could not write into node directories of root.
+Status CheckServiceAccount(const std::string& directory) {
+  struct stat attributes {};
+  const passwd* account = getpwnam(kServiceAccountName);
+  if (account == nullptr || account->pw_uid == geteuid() ||
+      stat(directory.c_str(), &attributes) != 0 || attributes.st_uid != account->pw_uid) {
+    return Status();
+  }
+  return Status(ErrorCode::kPermissionDenied,
+                fmt::format("{0} belongs to the user {1}; run this command with sudo -u {1}",
+                            QuoteText(directory), kServiceAccountName));
 }
 
 Status CheckNewNodeOptions(const HostOptions& options, uint32_t node_count) {
@@ -84,6 +102,7 @@ Status CheckListening(const NodeSet& nodes) {
 }  // namespace
 
 Result<NodeSet> ConfigureHost(const HostOptions& options) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckServiceAccount(options.directory));
   std::filesystem::create_directories(options.directory);
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const size_t existing_count = nodes.ListNodes().size();
