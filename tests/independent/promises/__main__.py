@@ -1,0 +1,48 @@
+"""Checks the documented promises on a cluster under faults. Exits with 1 on a violation."""
+
+import argparse
+import os
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from .recording.scenario import record_history
+from .report import print_report
+
+MAX_CORE_COUNT = 6
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
+    parser.add_argument("--duration", type=float, default=120, metavar="SECONDS",
+                        help="of the faults; each runs at least once (default: %(default)s)")
+    parser.add_argument("--seed", type=int, default=0, help="selects the faults' nodes")
+    parser.add_argument("--check", type=Path, metavar="DIRECTORY",
+                        help="only check the history of an earlier run")
+    arguments = parser.parse_args()
+    if arguments.check and not any(arguments.check.glob("*.jsonl")):
+        parser.error(f"--check: {arguments.check} has no history")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.check:
+        return int("VIOLATED" in print_report(arguments.check))
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, random.sample(cores, min(MAX_CORE_COUNT, len(cores))))
+    directory = Path(tempfile.mkdtemp(prefix="ridgeway-promises-"))
+    print(f"recording into {directory}", file=sys.stderr)
+    record_history(directory, arguments.duration, arguments.seed)
+    statuses = print_report(directory)
+    if statuses == {"passed"}:
+        shutil.rmtree(directory)
+    else:
+        print(f"the history, the logs and the disks remain in {directory}")
+    return int("VIOLATED" in statuses)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

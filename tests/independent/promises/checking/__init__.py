@@ -1,0 +1,1 @@
+"""Pure functions that judge a history. They need neither a cluster nor the client."""

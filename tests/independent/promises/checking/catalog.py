@@ -1,0 +1,36 @@
+"""The promises, each with the function that checks it."""
+
+from functools import partial
+from typing import Callable
+
+from ..history import Operation
+from . import latency, ordering, scans, service, writes
+from .verdict import Verdict
+
+CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
+    "P1 durability": partial(scans.check_scans, kinds=("final_walk",)),
+    "P1 no answer without a majority": partial(service.check_expected_results, workload="minority"),
+    "P2 linearizability": ordering.check_linearizability,
+    "P3 unique names": scans.check_unique_names,
+    "P3 atomic rename": partial(ordering.check_workload, workload="rename"),
+    "P4 write delay": latency.check_migration_delay,
+    "P4 at most once": writes.check_at_most_once,
+    "P5 paused shard": partial(latency.check_isolation, fault="pause"),
+    "P5 overloaded shard": partial(latency.check_isolation, fault="overload"),
+    "refused writes have no effect": writes.check_refused_writes,
+    "listings and walks": partial(scans.check_scans, kinds=("list", "walk")),
+    "max_staleness": ordering.check_staleness,
+    "batches": partial(ordering.check_workload, workload="batch"),
+    "stable and unique ids": writes.check_ids,
+    "if_version": writes.check_if_version,
+    "backup is a cut across shards": scans.check_backup_cuts,
+    "backup is a cut of each tree": ordering.check_backups_of_trees,
+    "restore": scans.check_restore,
+    "fork": partial(ordering.check_workload, workload="fork"),
+    "grants": partial(service.check_expected_results, workload="grants"),
+    "revocation": partial(service.check_expected_results, workload="revocation"),
+    "service without the controller": partial(service.check_expected_results, workload="majority"),
+    "service with one faulty node": service.check_availability,
+    "recovery from damaged disks": partial(service.check_expected_results, workload="disk"),
+    "recovery and admin check": partial(service.check_expected_results, workload="recovery"),
+}

@@ -1,0 +1,24 @@
+"""Checks which requests the cluster must answer and which it must refuse."""
+
+from ..history import DEFAULT_TIMEOUT_S, TIMEOUT_RESULTS, Operation
+from .verdict import Verdict
+
+SINGLE_NODE_FAULTS = ("repartition", "kill_node", "terminate_node", "pause_node", "isolate_node")
+
+
+def check_expected_results(history: list[Operation], workload: str) -> Verdict:
+    """The recorder states the `allowed_results` of these operations before it sends them."""
+    operations = [each for each in history if each.workload == workload]
+    return Verdict(len(operations), "operations", [
+        f"unexpected result of {each}" for each in operations
+        if each.result not in each.details["allowed_results"]])
+
+
+def check_availability(history: list[Operation]) -> Verdict:
+    """No request with the default timeout fails if it starts while at most one node is faulty."""
+    faults = [each for each in history if each.kind == "fault" and each.path in SINGLE_NODE_FAULTS]
+    requests = [each for each in history if each.details.get("timeout_s") == DEFAULT_TIMEOUT_S
+                and any(fault.invoked_ns <= each.invoked_ns <= fault.returned_ns
+                        for fault in faults)]
+    return Verdict(len(requests), "requests", [
+        f"timeout of {each}" for each in requests if each.result in TIMEOUT_RESULTS])

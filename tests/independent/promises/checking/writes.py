@@ -1,0 +1,65 @@
+"""Checks what the results of writes mean, against every entry that any client observed."""
+
+from typing import Iterator
+
+from ..history import TIMEOUT_RESULTS, WRITE_KINDS, Entry, Operation
+from .scans import FLAT_ROOT
+from .verdict import Verdict
+
+
+def generate_observations(history: list[Operation]) -> Iterator[tuple[Operation, Entry]]:
+    for operation in history:
+        if operation.entry:
+            yield operation, operation.entry
+        if operation.kind != "restored_walk":
+            for _, entry in operation.entries:
+                yield operation, entry
+
+
+def check_refused_writes(history: list[Operation]) -> Verdict:
+    refused = {each.token: each for each in history if each.token and not each.may_have_applied}
+    unavailable_count = sum(each.result == "unavailable" for each in refused.values())
+    return Verdict(len(refused), f"refused writes, {unavailable_count} with unavailable", [
+        f"{observer} observed the refused write {refused[entry.write_token]}"
+        for observer, entry in generate_observations(history) if entry.write_token in refused])
+
+
+def check_at_most_once(history: list[Operation]) -> Verdict:
+    """A second execution gives a token another id or version, or fails an uncontended write."""
+    writes = [each for each in history if each.kind in WRITE_KINDS]
+    unknown_count = sum(each.result == "outcome_unknown" for each in writes)
+    verdict = Verdict(len(writes), f"writes, {unknown_count} with outcome_unknown", [
+        f"an uncontended write failed: {each}" for each in writes
+        if each.path.startswith(FLAT_ROOT) and each.result not in TIMEOUT_RESULTS | {"ok"}])
+    effects: dict[int, tuple[int, int]] = {}
+    for observer, entry in generate_observations(history):
+        effect = (entry.id, entry.version)
+        if entry.id and effects.setdefault(entry.write_token, effect) != effect:
+            verdict.violations.append(f"token {entry.write_token} has (id, version) "
+                                      f"{effects[entry.write_token]}, and {effect} in {observer}")
+    return verdict
+
+
+def check_ids(history: list[Operation]) -> Verdict:
+    ids: dict[int, int] = {}
+    tokens: dict[int, int] = {}
+    violations = []
+    for observer, entry in generate_observations(history):
+        token = entry.creation_token
+        if entry.id and ids.setdefault(token, entry.id) != entry.id:
+            violations.append(f"id {ids[token]} changed to {entry.id} in {observer}")
+        if entry.id and tokens.setdefault(entry.id, token) != token:
+            violations.append(f"id {entry.id} names a second entry in {observer}")
+    return Verdict(len(tokens), "ids", violations)
+
+
+def check_if_version(history: list[Operation]) -> Verdict:
+    updates = [each for each in history if each.details.get("if_version")]
+    verdict = Verdict(len(updates), "conditional updates")
+    winners: dict[tuple[int, int], Operation] = {}
+    for update in updates:
+        version = update.details["if_version"]
+        if update.entry and (update.entry.version != version + 1 or
+                             winners.setdefault((update.entry.id, version), update) is not update):
+            verdict.violations.append(f"version {version} was not current for {update}")
+    return verdict

@@ -1,0 +1,1 @@
+"""Runs a cluster, its clients and its faults, and writes the history."""

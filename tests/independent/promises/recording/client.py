@@ -1,0 +1,121 @@
+"""The public Python client, with every call recorded."""
+
+import errno
+import os
+import random
+import time
+from pathlib import Path
+from typing import Any, Callable, Iterable, Optional
+
+import ridgeway
+
+from ..history import DEFAULT_TIMEOUT_S, SERVER_COUNT, Entry, HistoryWriter, Operation
+
+ERROR_NAMES = {
+    errno.ENOENT: "not_found", errno.EEXIST: "exists", errno.ENOTDIR: "not_a_directory",
+    errno.EISDIR: "is_a_directory", errno.ENOTEMPTY: "not_empty", errno.EINVAL: "invalid_argument",
+}
+ERROR_CLASS_NAMES = {
+    ridgeway.UnavailableError: "unavailable", ridgeway.OutcomeUnknownError: "outcome_unknown",
+    ridgeway.VersionMismatchError: "version_mismatch", PermissionError: "permission_denied",
+}
+
+
+def generate_token() -> int:
+    """Tokens lie below the current time in nanoseconds, so no default `mtime_ns` equals one."""
+    return random.getrandbits(60) | 1
+
+
+def get_error_name(error: OSError) -> str:
+    return ERROR_CLASS_NAMES.get(type(error), ERROR_NAMES.get(error.errno, repr(error)))
+
+
+def convert_entry(entry: Any) -> Entry:
+    return Entry(entry.id, entry.type, entry.size, entry.mtime_ns, entry.version,
+                 [[location.server, location.object] for location in entry.locations])
+
+
+class RecordingClient:
+    def __init__(self, config: Path, writer: HistoryWriter, workload: str,
+                 timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self.client = ridgeway.Client(config, timeout=timeout_s)
+        self._writer = writer
+        self._workload = workload
+        self._timeout_s = timeout_s
+        self._name = f"{random.getrandbits(32):08x}"
+
+    def call(self, kind: str, path: str, key: str = "", destination: str = "",
+             **details: Any) -> Operation:
+        """Calls the method `kind`. An update keeps the server of `details["creation_token"]`."""
+        operation = self._begin_operation(kind, path, key, details)
+        operation.destination = destination
+        arguments = {name: details[name] for name in ("replace", "if_version", "max_staleness")
+                     if name in details}
+        if kind in ("create", "mkdir", "update"):
+            arguments["mtime_ns"] = operation.token = generate_token()
+        if kind in ("create", "update"):
+            server = details.get("creation_token", operation.token) % SERVER_COUNT
+            arguments["locations"] = [(server, operation.token)]
+        if kind == "create":
+            arguments["size"] = operation.token
+        paths = (path, destination) if destination else (path,)
+        try:
+            result = getattr(self.client, kind)(*paths, **arguments)
+        except OSError as error:
+            result = error
+        return self._finish_operation(operation, result, time.monotonic_ns())
+
+    def call_batch(self, kind: str, paths: list[str]) -> list[Operation]:
+        """Calls `lookup_many`, `create_many` or `delete_many`. A file's name is its key."""
+        operations = [self._begin_operation(kind, path, path.rpartition("/")[2], {})
+                      for path in paths]
+        items: list[Any] = paths
+        if kind == "create":
+            for operation in operations:
+                operation.token = generate_token()
+            items = [(each.path, each.token, [(each.token % SERVER_COUNT, each.token)])
+                     for each in operations]
+        try:
+            results = getattr(self.client, kind + "_many")(items)
+        except ridgeway.UnavailableError as error:
+            results = [error] * len(paths)
+        returned_ns = time.monotonic_ns()
+        for operation, result in zip(operations, results, strict=True):
+            if result is None:
+                operation.result = "not_found"
+            self._finish_operation(operation, result, returned_ns)
+        return operations
+
+    def record_listing(self, path: str) -> Operation:
+        return self._record_scan("list", path, {}, lambda: (
+            (f"{path}/{entry.name}", entry) for entry in self.client.list(path)))
+
+    def record_walk(self, kind: str, path: str, server: Optional[int] = None) -> Operation:
+        return self._record_scan(kind, path, {"server": server},
+                                 lambda: self.client.walk(path, server=server))
+
+    def _record_scan(self, kind: str, path: str, details: dict[str, Any],
+                     start_scan: Callable[[], Iterable[tuple[Any, Any]]]) -> Operation:
+        operation = self._begin_operation(kind, path, "", details)
+        result = None
+        try:
+            for entry_path, entry in start_scan():
+                operation.entries.append((entry_path, convert_entry(entry)))
+        except OSError as error:
+            result = error
+        return self._finish_operation(operation, result, time.monotonic_ns())
+
+    def _begin_operation(self, kind: str, path: str, key: str,
+                         details: dict[str, Any]) -> Operation:
+        return Operation(kind, path, time.monotonic_ns(), workload=self._workload, key=key,
+                         client=f"{os.getpid()}-{self._name}",
+                         details={**details, "timeout_s": self._timeout_s})
+
+    def _finish_operation(self, operation: Operation, result: Any, returned_ns: int) -> Operation:
+        operation.returned_ns = returned_ns
+        if isinstance(result, OSError):
+            operation.result = get_error_name(result)
+        elif result is not None:
+            operation.entry = convert_entry(result)
+        self._writer.append(operation)
+        return operation

@@ -1,0 +1,112 @@
+"""A local cluster whose nodes are children of this process."""
+
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Iterable
+
+from .network import BASE_GROUP_ID, get_node_port
+
+RECOVERY_TIMEOUT_S = 90
+
+
+class CommandError(Exception):
+    """The `ridgeway` command exited with a status other than 0."""
+
+
+class ClusterError(Exception):
+    """A node exited by itself, or the cluster did not recover."""
+
+
+def run_command(*arguments: object) -> Any:
+    """Runs `ridgeway --json` and returns its parsed output."""
+    process = subprocess.run(["ridgeway", "--json", *map(str, arguments)], text=True,
+                             capture_output=True, check=False)
+    if process.returncode != 0:
+        raise CommandError(f"{process.stderr.strip()} {process.stdout.strip()}".strip())
+    return json.loads(process.stdout or "null")
+
+
+class Cluster:
+    """Nodes are named by the N of their directory `node-N`, which outlives a node's id."""
+
+    def __init__(self, directory: Path, node_count: int) -> None:
+        self.directory = directory
+        self.config = directory / "client.toml"
+        self.nodes = list(range(1, node_count + 1))
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> "Cluster":
+        try:
+            run_command("cluster", "start", "--directory", self.directory,
+                        "--nodes", len(self.nodes), "--base-port", get_node_port(1))
+        finally:
+            run_command("cluster", "stop", "--directory", self.directory)
+        self.start_nodes(self.nodes)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+
+    def run_command(self, *arguments: object) -> Any:
+        return run_command("--config", self.config, *arguments)
+
+    def get_data_directory(self, node: int) -> Path:
+        return self.directory / f"node-{node}" / "data"
+
+    def start_nodes(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            directory = self.directory / f"node-{node}"
+            with (directory / "ridgewayd.log").open("ab") as log:
+                self._processes[node] = subprocess.Popen(
+                    ["ridgewayd", "--config", directory / "node.toml"], stdout=log, stderr=log,
+                    group=BASE_GROUP_ID + node)
+
+    def signal_nodes(self, nodes: Iterable[int], signal_number: int) -> None:
+        for node in nodes:
+            self._processes[node].send_signal(signal_number)
+
+    def stop_nodes(self, nodes: list[int], signal_number: int = signal.SIGKILL) -> None:
+        self._require_running_nodes()
+        self.signal_nodes(nodes, signal_number)
+        for node in nodes:
+            status = self._processes[node].wait(RECOVERY_TIMEOUT_S)
+            del self._processes[node]
+            if signal_number == signal.SIGTERM and status != 0:
+                raise ClusterError(f"node-{node} exited with status {status} after SIGTERM")
+
+    def wait_until_settled(self) -> dict[int, list[int]]:
+        """Returns the nodes of each group, its leader first. Group 0 is the controller."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while True:
+            self._require_running_nodes()
+            try:
+                status = self.run_command("status", "--timeout", 2)
+            except CommandError as error:
+                status = {"settled": False, "error": str(error)}
+            if status["settled"] and (placement := self._parse_placement(status)):
+                return placement
+            if time.monotonic() > deadline:
+                raise ClusterError(f"not settled after {RECOVERY_TIMEOUT_S} s: {status}")
+            time.sleep(0.1)
+
+    def _parse_placement(self, status: Any) -> dict[int, list[int]]:
+        """Returns nothing if `status` still describes a process that has been replaced."""
+        nodes_by_pid = {process.pid: node for node, process in self._processes.items()}
+        nodes_by_id = {each["id"]: nodes_by_pid[each["pid"]] for each in status["nodes"]
+                       if each["pid"] in nodes_by_pid}
+        groups = [status["controller"], *status["shards"]]
+        if len(nodes_by_id) != len(self.nodes) or any(
+                replica not in nodes_by_id for group in groups for replica in group["replicas"]):
+            return {}
+        return {group["id"]: [nodes_by_id[replica] for replica in sorted(
+            group["replicas"], key=lambda replica: replica != group["leader"])] for group in groups}
+
+    def _require_running_nodes(self) -> None:
+        for node, process in self._processes.items():
+            if process.poll() is not None:
+                raise ClusterError(f"node-{node} exited by itself with status {process.returncode}")

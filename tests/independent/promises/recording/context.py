@@ -1,0 +1,48 @@
+"""What the processes of a run share."""
+
+import multiprocessing
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Iterator
+
+from ..history import DEFAULT_TIMEOUT_S, HistoryWriter, Operation
+from .client import RecordingClient
+from .cluster import Cluster, CommandError
+
+RENAME_WRITER_COUNT = 4
+
+
+class Context:
+    """Created before the workers are forked. The counters are in shared memory."""
+
+    def __init__(self, directory: Path, cluster: Cluster) -> None:
+        self.directory = directory
+        self.cluster = cluster
+        self.writer = HistoryWriter(directory, "history")
+        self.round_index = multiprocessing.RawValue("i", 0)
+        self.is_stopping = multiprocessing.RawValue("b", False)
+        self.are_backups_enabled = multiprocessing.RawValue("b", False)
+        self.file_indexes = multiprocessing.RawArray("i", RENAME_WRITER_COUNT)
+
+    def open_client(self, workload: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> RecordingClient:
+        return RecordingClient(self.cluster.config, self.writer, workload, timeout_s)
+
+    def generate_ticks(self, interval_s: float) -> Iterator[int]:
+        """Yields at multiples of `interval_s`, in all processes at once, until the run stops."""
+        while not self.is_stopping.value:
+            tick = int(time.monotonic() / interval_s) + 1
+            time.sleep(max(0.0, tick * interval_s - time.monotonic()))
+            yield tick
+
+    @contextmanager
+    def record_interval(self, kind: str, path: str = "", **fields: Any) -> Iterator[Operation]:
+        """Records the block as an operation. A CommandError becomes its result."""
+        operation = Operation(kind, path, time.monotonic_ns(), **fields)
+        try:
+            yield operation
+        except CommandError as error:
+            operation.result = str(error)
+        finally:
+            operation.returned_ns = operation.returned_ns or time.monotonic_ns()
+            self.writer.append(operation)

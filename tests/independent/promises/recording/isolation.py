@@ -1,0 +1,113 @@
+"""Measures the lookups of one shard while another is paused or overloaded.
+
+Windows with and without the fault alternate. The control is a round trip to an echo process
+before each lookup: it has the machine's scheduling delays, and nothing of the cluster's.
+"""
+
+import multiprocessing
+import signal
+import socket
+import threading
+import time
+from contextlib import contextmanager, suppress
+from typing import Any, Callable, ContextManager, Iterator
+
+import ridgeway
+
+from .context import Context
+from .probes import pin_probe_directory
+
+WINDOW_COUNT = 3
+WINDOW_DURATION_S = 0.8
+FAILOVER_DURATION_S = 0.6
+FLOOD_PROCESS_COUNT = 2
+
+
+def run_echo_server(connection: socket.socket) -> None:
+    while message := connection.recv(1):
+        connection.send(message)
+
+
+def flood_shard(context: Context, directory: str) -> None:
+    client = ridgeway.Client(context.cluster.config)
+    paths = [f"{directory}/absent-{index}" for index in range(50_000)]
+    while True:
+        client.lookup_many(paths)
+
+
+@contextmanager
+def run_processes(count: int, target: Callable[..., None], *arguments: Any) -> Iterator[None]:
+    processes = [multiprocessing.Process(target=target, args=arguments) for _ in range(count)]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.join()
+
+
+class IsolationExperiment:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._client = ridgeway.Client(context.cluster.config, timeout=5.0)
+        placement = context.cluster.wait_until_settled()
+        # The observed shard's leader has no replica of the faulty shard, and shares few followers.
+        faulty_shard, observed_shard = min(
+            ((faulty, observed) for faulty in context.cluster.nodes
+             for observed in context.cluster.nodes
+             if placement[observed][0] not in placement[faulty]),
+            key=lambda pair: (placement[pair[0]][0] in placement[pair[1]],
+                              len(set(placement[pair[0]]) & set(placement[pair[1]]))))
+        self._paused_nodes = sorted(placement[faulty_shard],
+                                    key=lambda node: node in placement[observed_shard])[:2]
+        self._faulty_directory = pin_probe_directory(context, faulty_shard)
+        self._observed_path = pin_probe_directory(context, observed_shard) + "/file"
+
+    def record_windows(self) -> None:
+        faults: dict[str, Callable[[], ContextManager[None]]] = {
+            "overload": self._overload_shard, "pause": self._pause_shard}
+        control, echo = socket.socketpair()
+        with control, echo, run_processes(1, run_echo_server, echo):
+            for name, inject_fault in faults.items():
+                for _ in range(WINDOW_COUNT):
+                    self._record_window(name, False, control)
+                    with inject_fault():
+                        self._record_window(name, True, control)
+                    time.sleep(0.3)
+
+    @contextmanager
+    def _overload_shard(self) -> Iterator[None]:
+        with run_processes(FLOOD_PROCESS_COUNT, flood_shard, self._context, self._faulty_directory):
+            time.sleep(0.3)
+            yield
+
+    @contextmanager
+    def _pause_shard(self) -> Iterator[None]:
+        """Pauses a majority, while the measuring client also has a request for that shard."""
+        self._context.cluster.signal_nodes(self._paused_nodes, signal.SIGSTOP)
+        blocked_thread = threading.Thread(target=self._look_up_faulty_path)
+        blocked_thread.start()
+        time.sleep(FAILOVER_DURATION_S)
+        yield
+        self._context.cluster.signal_nodes(self._paused_nodes, signal.SIGCONT)
+        blocked_thread.join()
+
+    def _look_up_faulty_path(self) -> None:
+        with suppress(ridgeway.UnavailableError):
+            self._client.lookup(self._faulty_directory + "/file")
+
+    def _record_window(self, fault: str, is_faulty: bool, control: socket.socket) -> None:
+        details: dict[str, Any] = {"is_faulty": is_faulty, "lookup_ns": [], "control_ns": []}
+        deadline = time.monotonic() + WINDOW_DURATION_S
+        with self._context.record_interval("latency_window", fault, details=details):
+            while time.monotonic() < deadline:
+                start_ns = time.monotonic_ns()
+                control.send(b"x")
+                control.recv(1)
+                echo_ns = time.monotonic_ns()
+                self._client.lookup(self._observed_path)
+                details["lookup_ns"].append(time.monotonic_ns() - echo_ns)
+                details["control_ns"].append(echo_ns - start_ns)
+                time.sleep(0.0005)

@@ -1,0 +1,58 @@
+"""Network partitions, in a network namespace that this module creates."""
+
+import ctypes
+import fcntl
+import os
+import socket
+import struct
+import subprocess
+from typing import Iterable
+
+BASE_PORT = 29000
+BASE_GROUP_ID = 62000
+CLONE_NEWNET = 0x40000000
+SIOCSIFFLAGS = 0x8914
+IFF_UP = 1
+
+
+def get_node_port(node: int) -> int:
+    return BASE_PORT + 2 * (node - 1)
+
+
+class PrivateNetwork:
+    """Moves this process into a new network namespace, so no rule can affect the host.
+
+    Node N must run with the group id BASE_GROUP_ID + N, which identifies its packets. They are
+    marked on output and dropped on input, so that the sender gets no error.
+    """
+
+    def __init__(self, node_count: int) -> None:
+        self._marking_rules = [f"meta skgid {BASE_GROUP_ID + node} meta mark set {node}"
+                               for node in range(1, node_count + 1)]
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+            code = ctypes.get_errno()
+            raise OSError(code, f"unshare(CLONE_NEWNET), which needs root: {os.strerror(code)}")
+        with socket.socket() as control_socket:
+            fcntl.ioctl(control_socket, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+
+    def block_links(self, links: Iterable[tuple[int, int]]) -> None:
+        """Drops what each (source, destination) pair's source sends to the destination's port."""
+        self._replace_rules([f"meta mark {source} th dport {get_node_port(destination)} drop"
+                             for source, destination in links])
+
+    def isolate_node(self, node: int) -> None:
+        """Drops all packets from and to `node`, those of clients included."""
+        self._replace_rules([f"meta mark {node} drop", f"th dport {get_node_port(node)} drop"])
+
+    def drop_datagrams(self, percent: int) -> None:
+        self._replace_rules([f"meta l4proto udp numgen random mod 100 < {percent} drop"])
+
+    def remove_rules(self) -> None:
+        self._replace_rules([])
+
+    def _replace_rules(self, input_rules: list[str]) -> None:
+        script = ["table ip faults", "delete table ip faults", "table ip faults {",
+                  "chain output {", "type filter hook output priority 0",
+                  *self._marking_rules, "}",
+                  "chain input {", "type filter hook input priority 0", *input_rules, "}", "}", ""]
+        subprocess.run(["nft", "-f", "-"], input="\n".join(script), text=True, check=True)

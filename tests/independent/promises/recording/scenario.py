@@ -1,0 +1,89 @@
+"""The phases of a run."""
+
+import itertools
+import sys
+import time
+import traceback
+from pathlib import Path
+
+from .background import LARGE_FILE_DIRECTORY
+from .client import RecordingClient
+from .cluster import Cluster, ClusterError, CommandError
+from .context import Context
+from .faults import DISK_FAULTS, FAULTS, FaultInjector
+from .flat_workloads import BATCH_DIRECTORY, FLAT_DIRECTORIES
+from .grants import GRANT_DIRECTORIES, issue_credentials, record_revocation
+from .isolation import IsolationExperiment
+from .network import PrivateNetwork
+from .probes import get_probe_directory
+from .tree_workload import create_trees
+from .workers import run_workers
+
+NODE_COUNT = 5
+MUST_SUCCEED = {"allowed_results": ["ok"]}
+
+
+def create_directories(context: Context, client: RecordingClient) -> None:
+    for path in ("/trees", "/flat", *FLAT_DIRECTORIES, BATCH_DIRECTORY, LARGE_FILE_DIRECTORY):
+        client.call("mkdir", path)
+    for path in (*GRANT_DIRECTORIES, *map(get_probe_directory, context.cluster.nodes)):
+        client.call("mkdir", path)
+        client.call("create", f"{path}/file")
+
+
+def record_fault_rounds(context: Context, injector: FaultInjector, duration_s: float) -> None:
+    """Injects each fault once, and then repeats them until `duration_s` has passed."""
+    placement = context.cluster.wait_until_settled()
+    client = context.open_client("setup", 30.0)
+    create_directories(context, client)
+    create_trees(context, client, 0)
+    issue_credentials(context)
+    start = time.monotonic()
+    with run_workers(context):
+        for round_index, name in enumerate(itertools.cycle(FAULTS), start=1):
+            print(f"{time.monotonic() - start:5.0f} s: {name}", file=sys.stderr)
+            with context.record_interval("fault", name, workload="recovery", details=MUST_SUCCEED):
+                injector.inject_fault(name, placement)
+            with context.record_interval("settle", name, details=MUST_SUCCEED, result="failed",
+                                         workload="disk" if name in DISK_FAULTS else "recovery"
+                                         ) as operation:
+                placement = context.cluster.wait_until_settled()
+                operation.result = "ok"
+            create_trees(context, client, round_index)
+            if round_index >= len(FAULTS) and time.monotonic() - start >= duration_s:
+                break
+            time.sleep(0.5)
+
+
+def record_final_state(context: Context) -> None:
+    cluster = context.cluster
+    context.open_client("final").record_walk("final_walk", "/")
+    with context.record_interval("admin_check", workload="recovery", details=MUST_SUCCEED):
+        cluster.run_command("admin", "check")
+    with context.record_interval("events") as operation:
+        operation.details["events"] = cluster.run_command("admin", "events", "--limit", 4096)
+    cluster.run_command("backup", context.directory / "final.backup")
+
+
+def record_restore(context: Context) -> None:
+    with Cluster(context.directory / "restored-cluster", 3) as cluster:
+        cluster.wait_until_settled()
+        cluster.run_command("restore", context.directory / "final.backup")
+        RecordingClient(cluster.config, context.writer, "final").record_walk("restored_walk", "/")
+
+
+def record_history(directory: Path, duration_s: float, seed: int) -> None:
+    """Writes the history into `directory`. A run that aborts is recorded as a failed recovery."""
+    network = PrivateNetwork(NODE_COUNT)
+    context = Context(directory, Cluster(directory / "cluster", NODE_COUNT))
+    with context.record_interval("run", workload="recovery", details=MUST_SUCCEED) as run:
+        try:
+            with context.cluster:
+                record_fault_rounds(context, FaultInjector(context, network, seed), duration_s)
+                record_revocation(context)  # Also kills all nodes, so the walk reads the disks.
+                record_final_state(context)
+                IsolationExperiment(context).record_windows()
+            record_restore(context)
+        except (ClusterError, CommandError, OSError) as error:
+            traceback.print_exc()
+            run.result = repr(error)

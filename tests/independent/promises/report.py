@@ -1,0 +1,47 @@
+"""Runs all checks on a history, and prints one line for each."""
+
+import gc
+import multiprocessing
+import os
+from collections import Counter
+from pathlib import Path
+
+from .checking.catalog import CHECKS
+from .checking.verdict import Verdict
+from .history import Operation, load_history
+
+MAX_PRINTED_FINDING_COUNT = 3
+
+# Forked processes inherit the history, which is too large to pickle for each check.
+_history: list[Operation] = []
+
+
+def run_check(name: str) -> Verdict:
+    return CHECKS[name](_history)
+
+
+def print_coverage(history: list[Operation]) -> None:
+    counts = Counter(each.kind for each in history if each.result == "ok")
+    actions = Counter(event["kind"] for each in history for event in each.details.get("events", ())
+                      if "administrator" not in event["reason"])
+    print(f"{len(history)} operations; completed: " + ", ".join(
+        f"{counts[kind]} {kind}" for kind in
+        ("fault", "corrupt_file", "split", "migrate", "merge", "rename", "backup", "stall")))
+    print(f"actions of the controller and the balancer: {dict(actions)}")
+
+
+def print_report(directory: Path) -> set[str]:
+    """Returns the statuses that occurred."""
+    gc.disable()  # The history has millions of objects and no cycles.
+    _history[:] = load_history(directory)
+    print_coverage(_history)
+    with multiprocessing.Pool(min(6, len(os.sched_getaffinity(0)))) as pool:
+        verdicts = pool.map(run_check, CHECKS, chunksize=1)
+    for name, verdict in zip(CHECKS, verdicts):
+        print(f"{verdict.status:12} {name:32} {verdict.evidence_count} {verdict.evidence_unit}")
+        findings = verdict.violations + verdict.inconclusive_reasons
+        for finding in findings[:MAX_PRINTED_FINDING_COUNT]:
+            print(f"    {finding}")
+        if len(findings) > MAX_PRINTED_FINDING_COUNT:
+            print(f"    ({len(findings)} findings in total)")
+    return {verdict.status for verdict in verdicts}

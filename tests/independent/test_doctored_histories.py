@@ -1,0 +1,176 @@
+"""Each check passes a correct history, and reports a violation once it is doctored."""
+
+from dataclasses import replace
+from typing import Any, Optional
+
+import pytest
+
+from promises.checking.catalog import CHECKS
+from promises.history import MILLISECOND_NS, Entry, Operation
+
+TOKEN = 71
+FILE = Entry(1, "file", TOKEN, TOKEN, 1, [[1, TOKEN]])
+OTHER_FILE = Entry(2, "file", 72, 72, 1, [[2, 72]])
+UPDATED_FILE = Entry(1, "file", TOKEN, 73, 2, [[1, 73]])
+DIRECTORY = Entry(3, "directory", 0, 74, 1, [])
+PATH, RENAMED_PATH, OTHER_PATH = "/flat/0/f", "/flat/1/f-renamed", "/flat/1/g"
+TREE = "/trees/0"
+
+
+def make_operation(kind: str, path: str, invoked_ms: int, duration_ms: int = 1,
+                   **fields: Any) -> Operation:
+    return Operation(kind, path, invoked_ms * MILLISECOND_NS,
+                     (invoked_ms + duration_ms) * MILLISECOND_NS, **fields)
+
+
+def make_lookup(path: str, invoked_ms: int, entry: Optional[Entry], key: str = "f",
+                **fields: Any) -> Operation:
+    return make_operation("lookup", path, invoked_ms, key=key, entry=entry,
+                          result="ok" if entry else "not_found", **fields)
+
+
+def make_scan(kind: str, *entries: tuple[str, Entry], invoked_ms: int = 100,
+              duration_ms: int = 1, **fields: Any) -> Operation:
+    return make_operation(kind, "/", invoked_ms, duration_ms, entries=list(entries), **fields)
+
+
+def make_probe(workload: str, allowed_result: str, result: str) -> Operation:
+    return make_operation("lookup", PATH, 0, workload=workload, result=result,
+                          details={"allowed_results": [allowed_result]})
+
+
+def make_window(fault: str, is_faulty: bool, lookup_us: int, control_us: int = 50) -> Operation:
+    return make_operation("latency_window", fault, 0, details={
+        "is_faulty": is_faulty, "lookup_ns": [lookup_us * 1000], "control_ns": [control_us * 1000]})
+
+
+CREATE = make_operation("create", PATH, 10, key="f", token=TOKEN, entry=FILE, client="writer")
+OTHER_CREATE = make_operation("create", OTHER_PATH, 20, key="g", token=72, entry=OTHER_FILE)
+UNKNOWN_CREATE = replace(CREATE, result="outcome_unknown", entry=None)
+REFUSED_CREATE = replace(CREATE, result="unavailable", entry=None)
+DELETE = make_operation("delete", PATH, 30, key="f", entry=FILE)
+RENAME = make_operation("rename", PATH, 30, 50, key="f", destination=RENAMED_PATH)
+UPDATE = make_operation("update", PATH, 30, key="f", token=73, entry=UPDATED_FILE,
+                        details={"if_version": 1})
+TREE_WRITES = [
+    make_operation("mkdir", f"{TREE}/a", 0, key=TREE, token=74, entry=DIRECTORY),
+    replace(CREATE, path=f"{TREE}/a/f", key=TREE),
+    make_operation("rename", f"{TREE}/a", 30, 100, key=TREE, destination=f"{TREE}/b")]
+MIGRATION = [make_operation("fault", "repartition", 0, 5000),
+             make_operation("migrate", "/flat/0", 5, 100)]
+SLOW_WRITE = make_operation("create", PATH, 10, 501, workload="rename")
+EMPTY: list[Operation] = []
+CACHED = {"max_staleness": 0.05}
+
+
+def assign_workload(workload: str, *operations: Operation) -> list[Operation]:
+    return [replace(operation, workload=workload) for operation in operations]
+
+
+# Each case is a check, a common prefix, a correct last operation, and a doctored one.
+CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
+    ("P1 durability", [CREATE], make_scan("final_walk", (PATH, FILE)), make_scan("final_walk")),
+    ("P1 durability", [CREATE, OTHER_CREATE, DELETE],
+     make_scan("final_walk", (OTHER_PATH, OTHER_FILE)),
+     make_scan("final_walk", (OTHER_PATH, OTHER_FILE), (PATH, FILE))),
+    ("P2 linearizability", [CREATE], make_lookup(PATH, 10, None), make_lookup(PATH, 20, None)),
+    ("P2 linearizability", [CREATE, UPDATE],
+     make_scan("final_walk", (PATH, UPDATED_FILE)), make_scan("final_walk", (PATH, FILE))),
+    ("P2 linearizability", [UNKNOWN_CREATE, make_lookup(PATH, 20, None),
+                            make_lookup(PATH, 30, FILE)],
+     make_lookup(PATH, 40, FILE), make_lookup(PATH, 40, None)),
+    ("P2 linearizability", [UNKNOWN_CREATE, DELETE],
+     make_lookup(PATH, 40, None), make_lookup(PATH, 40, FILE)),
+    ("P2 linearizability", [*TREE_WRITES, make_lookup(f"{TREE}/b", 40, DIRECTORY, TREE)],
+     make_lookup(f"{TREE}/a/f", 50, None, TREE), make_lookup(f"{TREE}/a/f", 50, FILE, TREE)),
+    ("P3 unique names", [], make_scan("backup", (PATH, FILE)),
+     make_scan("backup", (PATH, FILE), (RENAMED_PATH, FILE))),
+    ("P3 unique names", [], make_scan("backup", (PATH, FILE)),
+     make_scan("backup", (PATH, FILE), (PATH, OTHER_FILE))),
+    ("P3 atomic rename",
+     assign_workload("rename", CREATE, RENAME, make_lookup(RENAMED_PATH, 40, FILE)),
+     make_lookup(PATH, 50, None, workload="rename"),
+     make_lookup(PATH, 50, FILE, workload="rename")),
+    ("P3 atomic rename", assign_workload("rename", CREATE, RENAME, make_lookup(PATH, 40, None)),
+     make_lookup(RENAMED_PATH, 50, FILE, workload="rename"),
+     make_lookup(RENAMED_PATH, 50, None, workload="rename")),
+    ("P4 write delay", MIGRATION, make_operation("create", PATH, 10, 499, workload="rename"),
+     SLOW_WRITE),
+    ("P4 at most once", [], CREATE, replace(CREATE, result="exists", entry=None)),
+    ("P4 at most once", [CREATE, UPDATE], make_lookup(PATH, 40, UPDATED_FILE),
+     make_lookup(PATH, 40, UPDATED_FILE._replace(version=3))),
+    *[(name, [make_window(fault, False, 100)], make_window(fault, True, 200),
+       make_window(fault, True, 201))
+      for name, fault in (("P5 paused shard", "pause"), ("P5 overloaded shard", "overload"))],
+    ("refused writes have no effect", [REFUSED_CREATE], make_lookup(PATH, 20, None),
+     make_lookup(PATH, 20, FILE)),
+    ("listings and walks", [CREATE], make_scan("list", (PATH, FILE)),
+     make_scan("list", (PATH, FILE), (PATH, FILE))),
+    ("listings and walks", [CREATE, RENAME],
+     make_scan("walk", (PATH, FILE), (RENAMED_PATH, FILE), invoked_ms=40),
+     make_scan("walk", (PATH, FILE), (RENAMED_PATH, FILE), invoked_ms=20)),
+    ("listings and walks", [CREATE, OTHER_CREATE],
+     make_scan("walk", (PATH, FILE), details={"server": 1}),
+     make_scan("walk", (PATH, FILE), details={"server": 2})),
+    ("max_staleness", [CREATE], make_lookup(PATH, 60, None, details=CACHED),
+     make_lookup(PATH, 62, None, details=CACHED)),
+    ("max_staleness", [CREATE], make_lookup(PATH, 20, None, details=CACHED, client="reader"),
+     make_lookup(PATH, 20, None, details=CACHED, client="writer")),
+    *[(name, EMPTY, replace(CREATE, workload=workload),
+       replace(CREATE, workload=workload, entry=OTHER_FILE))
+      for name, workload in (("batches", "batch"), ("fork", "fork"))],
+    ("stable and unique ids", [CREATE], make_lookup(PATH, 20, FILE),
+     make_lookup(PATH, 20, FILE._replace(id=9))),
+    ("stable and unique ids", [CREATE], OTHER_CREATE,
+     replace(OTHER_CREATE, entry=OTHER_FILE._replace(id=FILE.id))),
+    ("if_version", [CREATE, UPDATE], replace(UPDATE, result="version_mismatch", entry=None),
+     replace(UPDATE, token=75)),
+    ("backup is a cut across shards", [CREATE, OTHER_CREATE],
+     make_scan("backup", (PATH, FILE), invoked_ms=0, duration_ms=100),
+     make_scan("backup", (OTHER_PATH, OTHER_FILE), invoked_ms=0, duration_ms=100)),
+    ("backup is a cut of each tree", TREE_WRITES,
+     make_scan("backup", (f"{TREE}/b", DIRECTORY), (f"{TREE}/b/f", FILE)),
+     make_scan("backup", (f"{TREE}/b", DIRECTORY), (f"{TREE}/a/f", FILE))),
+    ("restore", [make_scan("final_walk", (PATH, FILE))],
+     make_scan("restored_walk", (PATH, FILE._replace(id=9))),
+     make_scan("restored_walk", (PATH, FILE._replace(mtime_ns=9)))),
+    ("service with one faulty node", [make_operation("fault", "kill_node", 0, 1000)],
+     replace(CREATE, details={"timeout_s": 10.0}),
+     replace(UNKNOWN_CREATE, details={"timeout_s": 10.0})),
+    *[(name, EMPTY, make_probe(workload, allowed, allowed),
+       make_probe(workload, allowed, forbidden))
+      for name, workload, allowed, forbidden in (
+          ("P1 no answer without a majority", "minority", "unavailable", "ok"),
+          ("grants", "grants", "permission_denied", "ok"),
+          ("revocation", "revocation", "permission_denied", "ok"),
+          ("service without the controller", "majority", "ok", "unavailable"),
+          ("recovery from damaged disks", "disk", "ok", "failed"),
+          ("recovery and admin check", "recovery", "ok", "failed"))],
+]
+
+
+@pytest.mark.parametrize("name, prefix, correct, doctored", CASES, ids=[case[0] for case in CASES])
+def test_check_rejects_only_doctored_history(name: str, prefix: list[Operation],
+                                             correct: Operation, doctored: Operation) -> None:
+    assert CHECKS[name]([*prefix, correct]).status == "passed"
+    assert CHECKS[name]([*prefix, doctored]).status == "VIOLATED"
+
+
+def test_every_check_has_doctored_history() -> None:
+    assert {case[0] for case in CASES} == set(CHECKS)
+
+
+@pytest.mark.parametrize("name", CHECKS)
+def test_empty_history_is_inconclusive(name: str) -> None:
+    assert CHECKS[name]([]).status == "inconclusive"
+
+
+def test_slow_write_during_control_stall_is_inconclusive() -> None:
+    history = [*MIGRATION, SLOW_WRITE, make_operation("stall", "", 100, 300)]
+    assert CHECKS["P4 write delay"](history).status == "inconclusive"
+
+
+@pytest.mark.parametrize("lookup_us", [100, 5000])
+def test_isolation_with_stalled_control_is_inconclusive(lookup_us: int) -> None:
+    history = [make_window("pause", False, 100), make_window("pause", True, lookup_us, 2000)]
+    assert CHECKS["P5 paused shard"](history).status == "inconclusive"
