@@ -29,7 +29,9 @@ class DirectoryCache {
   // The cache grows with `entry_count`, the size of the tree.
   void Insert(const EntryKey& key, const Directory& directory, uint64_t entry_count) {
     if (key.name.size() > sizeof(Slot::name)) return;
-    const size_t slot_count = std::min<size_t>(entry_count / kEntriesPerSlot, kMaxSlotCount);
+    const size_t slot_count =
+        std::clamp<size_t>(entry_count / kEntriesPerSlot,
+                           std::min<size_t>(2 * entry_count, kSmallTreeSlotCount), kMaxSlotCount);
     if (slot_count >= 2 * slots_.size()) slots_.assign(std::bit_floor(slot_count), Slot());
     Slot& slot = slots_[GetIndex(key)];
     slot.parent = key.directory;
@@ -42,6 +44,7 @@ class DirectoryCache {
 
  private:
   static constexpr size_t kEntriesPerSlot = 32;
+  static constexpr size_t kSmallTreeSlotCount = 4096;  // Twice the depth of the deepest path.
   static constexpr size_t kMaxSlotCount = 1 << 18;
 
   struct alignas(64) Slot {
