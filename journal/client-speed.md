@@ -16,7 +16,7 @@ The profile was flat and full of cache misses (the slot lookup alone had 9%): 16
 | 2,048 | datagrams only | 1,095, 1,356, 1,897 |
 | 1,024 | TCP from 32 calls | 1,164, 1,321, 1,553 |
 
-2,048 was chosen; writes keep 8,192 (not tuned) to cover a commit's latency. Second wrong guess: TCP would be much
+2,048 was chosen; writes first kept 8,192, and now 2,048 too ([bulk loading](bulk-load.md)). Second wrong guess: TCP would be much
 cheaper than datagrams for bulk work. For the client they are equal within the noise; the nodes' side was not
 measured. TCP stays for 96 or more calls at once, since thousands of replies could overflow a datagram socket.
 

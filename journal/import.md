@@ -31,8 +31,8 @@ Sorted input writes to one subtree at a time, so the importer splits the directo
 fans out before it creates the files. **The goal is met only when one split serves millions of
 entries.** A split into 12 fragments is 11 sequential migrations: 150 to 230 ms for an empty directory,
 and apparently several times that under the import's own load, which cancels the gain at 250,000
-entries a split. The data still ends up spread evenly. Not tried: concurrent migrations within a split,
-and splitting several chunks ahead.
+entries a split. The data still ends up spread evenly. The migrations now run concurrently; see
+[bulk loading](bulk-load.md).
 
 ## Directory times
 

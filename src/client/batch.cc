@@ -5,10 +5,9 @@
 namespace ridgeway {
 namespace {
 
-// More pending lookups than this overflow the processor's cache and cost half as much again (see
-// journal/client-speed.md). Writes need more, to cover the latency of a commit.
-constexpr size_t kMaxPendingLookupCount = 2048;
-constexpr size_t kMaxPendingWriteCount = 2048;
+// More pending lookups than this overflow the processor's cache and cost half as much again. More
+// writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
+constexpr size_t kMaxPendingCount = 2048;
 
 class BatchRun {
  public:
@@ -21,7 +20,7 @@ class BatchRun {
   void Advance() {
     const bool is_abandoned = batch_.is_abandoned && batch_.is_abandoned();
     // Items start in groups, so that each shard gets enough of them at once to fill its frames.
-    if (!is_abandoned && pending_count_ <= batch_.max_pending_count / 2) StartItems();
+    if (!is_abandoned && pending_count_ <= kMaxPendingCount / 2) StartItems();
     if (pending_count_ > 0) return;
     if (!is_abandoned) done_(std::move(results_));
     core_.ReleaseState(this);
@@ -29,7 +28,7 @@ class BatchRun {
 
  private:
   void StartItems() {
-    while (results_.size() < batch_.item_count && pending_count_ < batch_.max_pending_count) {
+    while (results_.size() < batch_.item_count && pending_count_ < kMaxPendingCount) {
       const size_t index = results_.size();
       results_.emplace_back(Status(ErrorCode::kUnavailable));
       ++pending_count_;
@@ -52,21 +51,21 @@ class BatchRun {
 
 Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
                       const LookupOptions& options) {
-  return {paths.size(), kMaxPendingLookupCount,
+  return {paths.size(),
           [&client, paths = std::move(paths), options](size_t index, ResultCallback<Entry> done) {
             client.Lookup(paths[index], options, std::move(done));
           }};
 }
 
 Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files) {
-  return {files.size(), kMaxPendingWriteCount,
+  return {files.size(),
           [&client, files = std::move(files)](size_t index, ResultCallback<Entry> done) mutable {
             client.Create(files[index].path, std::move(files[index].options), std::move(done));
           }};
 }
 
 Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths) {
-  return {paths.size(), kMaxPendingWriteCount,
+  return {paths.size(),
           [&client, paths = std::move(paths)](size_t index, ResultCallback<Entry> done) {
             client.Delete(paths[index], std::move(done));
           }};

@@ -12,7 +12,6 @@ namespace ridgeway {
 // Many independent operations of one kind.
 struct Batch {
   size_t item_count = 0;
-  size_t max_pending_count = 0;
   absl::AnyInvocable<void(size_t index, ResultCallback<Entry> done)> start_item;
 
   // Optional. Once it returns true, no further item starts and the batch's callback does not run.
@@ -24,7 +23,7 @@ Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
 Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files);
 Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths);
 
-// Runs at most `batch.max_pending_count` items at a time. `done` never runs inside this call.
+// Runs a bounded number of items at a time. `done` never runs inside this call.
 void StartBatch(ClientCore& core, Batch batch, BatchCallback done);
 
 }  // namespace ridgeway
