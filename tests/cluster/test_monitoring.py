@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import http.client
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -84,13 +83,12 @@ class RenderedPage(HTMLParser):
 def render_dashboard(cluster: LocalCluster, profile_directory: Path) -> RenderedPage:
     chromium_path = shutil.which("chromium")
     assert chromium_path, "chromium is not on PATH; run scripts/install-dependencies test"
+    # The sandbox does not start as root, in a chroot, or in most containers.
     command = [chromium_path, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
                "--disable-background-networking", "--disable-component-update", "--disable-sync",
                f"--user-data-dir={profile_directory}", "--window-size=1600,1200",
-               "--virtual-time-budget=1000", "--dump-dom",
+               "--no-sandbox", "--virtual-time-budget=1000", "--dump-dom",
                f"http://127.0.0.1:{get_http_port(cluster)}/"]
-    if os.geteuid() == 0:
-        command.append("--no-sandbox")  # Chromium does not start as root without it.
     return RenderedPage(subprocess.run(command, capture_output=True, check=True, encoding="utf-8",
                                        timeout=120).stdout)
 

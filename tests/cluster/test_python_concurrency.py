@@ -21,6 +21,14 @@ def stopped_cluster(create_cluster):
     return private_cluster
 
 
+@pytest.fixture
+def interrupt_handler():
+    """A shell starts a background job with SIGINT ignored, and Python then installs no handler."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
 def create_files(client, prefix):
     for index in range(50):
         assert client.create(f"{prefix}-{index}") == client.lookup(f"{prefix}-{index}")
@@ -64,7 +72,7 @@ def test_stopped_cluster_is_unavailable(stopped_cluster):
         ridgeway.Client(stopped_cluster.config_path, timeout=0.3).create("/f")
 
 
-def test_interrupt_ends_a_call_and_leaves_the_client_usable(stopped_cluster):
+def test_interrupt_ends_a_call_and_leaves_the_client_usable(stopped_cluster, interrupt_handler):
     """The timer's thread can run only because the call releases the GIL."""
     client = ridgeway.Client(stopped_cluster.config_path, timeout=600)
     with pytest.raises(KeyboardInterrupt):
