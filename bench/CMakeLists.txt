@@ -7,5 +7,5 @@ ridgeway_add_library(bench ridgeway_cli ridgeway_verify_cluster Boost::headers n
 target_include_directories(ridgeway_bench PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(ridgeway-bench main.cc)
-target_link_libraries(ridgeway-bench PRIVATE ridgeway_bench)
+target_link_libraries(ridgeway-bench PRIVATE ridgeway_allocator ridgeway_bench)
 target_compile_definitions(ridgeway-bench PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")

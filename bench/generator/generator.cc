@@ -18,7 +18,7 @@ constexpr Duration kMaxLoopWait = 50ms;
 constexpr int kMaxArrivalsPerIteration = 256;
 
 // Under load, arrivals and replies wait for up to this long. That counts as latency.
-constexpr Duration kBatchingInterval = 125us;
+constexpr Duration kBatchingInterval = 100us;
 
 constexpr uint64_t kConnectConcurrency = 128;
 

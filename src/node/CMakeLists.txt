@@ -19,4 +19,4 @@ target_include_directories(ridgeway_node PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/gen
 
 add_executable(ridgewayd main.cc)
 target_compile_definitions(ridgewayd PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
-target_link_libraries(ridgewayd PRIVATE ridgeway_node CLI11::CLI11)
+target_link_libraries(ridgewayd PRIVATE ridgeway_allocator ridgeway_node CLI11::CLI11)

@@ -52,7 +52,7 @@ struct NodeConfig {
 
   // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each
   // packet.
-  uint32_t batching_interval_us = 200;
+  uint32_t batching_interval_us = 100;
 
   // Binds the event loop to this core, counted from 0 among those that the process may use. That
   // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.

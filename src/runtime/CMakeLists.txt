@@ -1,1 +1,2 @@
 ridgeway_add_library(runtime ridgeway_protocol absl::node_hash_map OpenSSL::SSL PkgConfig::sodium)
+add_subdirectory(allocator)

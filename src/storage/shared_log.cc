@@ -21,7 +21,7 @@ constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 
 // A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
 // spaces its commits, unless they are large already.
-constexpr int kBatchingIntervalsPerCommit = 5;
+constexpr int kBatchingIntervalsPerCommit = 10;
 constexpr size_t kFullCommitBytes = 64 << 10;
 
 // The one batch in flight. The log lane owns it from submission to completion.

@@ -68,6 +68,9 @@ void SendBatch::AddSourceAddress(const Address& source, msghdr& message) const {
 }
 
 void SendBatch::Flush() {
+  // Goes behind the other flushers: a Raft message holds up a whole batch of later requests.
+  is_flush_postponed_ = !is_flush_postponed_;
+  if (is_flush_postponed_) return loop_.RequestFlush(this);
   is_flush_requested_ = false;
   SendAll();
 }

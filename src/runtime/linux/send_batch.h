@@ -25,7 +25,7 @@ class SendBatch final : private LinuxEventLoop::Flusher {
   char* AddDatagrams(const Address& destination, const Address& source, size_t size_bytes);
 
  private:
-  static constexpr size_t kSlotCount = 64;
+  static constexpr size_t kSlotCount = 128;
 
   struct Slot {
     SocketAddress destination;
@@ -44,6 +44,7 @@ class SendBatch final : private LinuxEventLoop::Flusher {
   const bool is_wildcard_;
   const bool has_segmentation_offload_;
   bool is_flush_requested_ = false;
+  bool is_flush_postponed_ = false;
   std::array<Slot, kSlotCount> slots_{};
   std::array<mmsghdr, kSlotCount> messages_{};
   size_t message_count_ = 0;

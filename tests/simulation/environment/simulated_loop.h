@@ -29,7 +29,7 @@ class SimulatedLoop final : public EventLoop {
 
   // Alternates every 500 ms, so that each run covers both modes and the changes between them.
   Duration GetBatchingInterval() const override {
-    return Now().time_since_epoch() / 500ms % 2 == 0 ? 0us : 200us;
+    return Now().time_since_epoch() / 500ms % 2 == 0 ? 0us : 100us;
   }
 
   // Runs `task` now, or after the pause, or never if the loop has stopped.
