@@ -30,7 +30,7 @@ avoid the path, the retry record and the leaf rewrite for each entry, but needs 
 `IntentTable` scanned all open intents for each request, on the assumption that there are few. With 512 renames in flight
 that is quadratic. With indexes by path and by transaction a rename took 128 µs instead of 156 µs; with 64 in flight, 274 µs and
 272 µs (one run each). The rest is the protocol: four log entries on two shards and two calls, against one entry for a create.
-The latency is about 3 times a create's, and the CPU 5 to 6 times, where the goal was 3.
+The latency is 3 to 4.5 times a create's, and the CPU 5 to 6 times, where the goal was 3.
 
 ## Deep paths
 
@@ -46,4 +46,5 @@ cache had one slot for 32 entries, so 32 slots in a nearly empty shard. It now h
 
 The expectation was that page faults and log replay would exceed 5 s for 10M entry replicas. They took 2.5 to 4.4 s at a load
 average of 22, so nothing was changed for it: two snapshots already load at a time, and a group's log is at most 0.375 times its
-snapshot. A lower `snapshot_log_ratio` would shorten the replay, and cost snapshot writes all the time.
+snapshot. A lower `snapshot_log_ratio` would shorten the replay, and cost snapshot writes all the time. At a load average of 89
+the same restarts took 4.4 to 11.2 s. The loading threads run at nice +10, which probably matters there; that was not isolated.

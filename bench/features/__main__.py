@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import signal
 
 from .calls import time_calls
 from .cluster import start_cluster
@@ -26,6 +27,8 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.entries < 10_000:
         parser.error(f"--entries is {arguments.entries}, and must be at least 10000")
+    # Like Ctrl-C, this raises an exception, which stops the cluster.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     for section in arguments.section or SECTIONS:
         time_section, node_count = SECTIONS[section]
         print(f"\n## {section}\n")
