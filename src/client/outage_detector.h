@@ -41,8 +41,9 @@ class OutageDetector {
   static constexpr size_t kSilentNodeLimit = 6;  // More than the replicas of one shard.
   static constexpr Duration kCooldownDuration = 10s;
 
-  // An overloaded cluster is silent often and briefly, and probes would add to its load.
-  Duration GetMinOutageDuration(TimePoint now) const { return now < cooldown_end_ ? 2s : 100ms; }
+  // An overloaded cluster is silent often and briefly, and probes would add to its load. A
+  // queue delays a reply by at most 200 ms.
+  Duration GetMinOutageDuration(TimePoint now) const { return now < cooldown_end_ ? 2s : 300ms; }
 
   absl::InlinedVector<Address, kSilentNodeLimit> silent_nodes_;
   TimePoint silent_since_;

@@ -188,6 +188,20 @@ TEST_F(AuthenticationTest, BlockedUdpFallsBackToTcpAndReturns) {
                           [&] { return node.last_origin.connection_id == 0; }));
 }
 
+// An overloaded node loses pings too. Replies to other transports show that UDP works.
+TEST_F(AuthenticationTest, RepliesDuringTheProbePreventTheChangeToTcp) {
+  TestNode& node = StartWildcardNode();
+  const DatagramSink sink(node.address.port);
+  TestClient& client = StartClient();
+  const auto silent_transport = client.network->CreateTransport();
+  for (int index = 0; index < 100; ++index) {
+    silent_transport->Send(sink.GetAddress(), 1, "lost", ClientTransport::Delivery::kDatagram);
+    ASSERT_EQ(Call(client, node.address, "answered"), "answered");
+    ASSERT_EQ(node.last_origin.connection_id, 0U);
+    RunFor(20ms);
+  }
+}
+
 TEST_F(AuthenticationTest, OutageCausesNoHandshake) {
   TestNode& node = StartNode();
   TestClient& client = StartClient();
