@@ -1,0 +1,44 @@
+# Isolation between shards
+
+## Method, and its limit
+
+`ridgeway-bench run isolation` on 8 nodes, with 25,000 clients that use every shard and 40,000 requests/s. Other work kept the
+32-core host at a load average of 40 to 100, and the quiet p99 was 5 to 7 ms instead of well under 1 ms. So the `remote` shards,
+which share nothing with the target but the generators, are the control: a difference between `colocated` and `remote` is the
+cluster's, and the rest is the host's and the generators'. Each figure is one run.
+
+## A replica without a majority stalled its neighbours
+
+With all replicas of one shard paused, other shards lose their majority too. Their surviving follower queued reads until the
+read timeout, and then rejected thousands in one iteration, each with a route update and a datagram.
+
+| Lookup p99 in the fault | `colocated` | `remote` |
+| --- | --- | --- |
+| Reject all at once (two runs) | 107 ms, 100 ms | 21 ms, 25 ms |
+| Reject 8 frames in an iteration | 36 ms | 36 ms |
+
+Wrong guess: the paused follower delays read confirmation. It does for one round of 1 ms; after that the other follower is the
+target. What remains is that the leader can no longer take the faster of two followers: with the leader's node paused, the
+`colocated` p99 rose 1.7 times and the `remote` one 1.06 times.
+
+## An overloaded queue sets the length of every iteration
+
+A lookup needs about four iterations on two nodes, and follower reads spread an overload to all of a shard's nodes. With
+400,000 lookups/s of one file:
+
+| Datagrams of the overloaded queue in an iteration | `colocated` p50 | `remote` p50 | Goodput |
+| --- | --- | --- | --- |
+| No overload | 0.47 to 0.65 ms | 0.47 to 0.64 ms | |
+| 32 | 2.75 ms | 0.83 ms | 414,000/s |
+| 8, while another queue is active | 1.81 ms | 0.54 ms | 412,000/s |
+
+The small batch starts at a queue delay of 20 ms. A lower threshold would let a short burst at high load reduce the capacity and
+so sustain itself. The p99 of both classes was the generators' lateness (45 to 78 ms), so it says nothing. The median suggests that a
+colocated shard misses the factor of 2. Serving by CPU time in turns of 50 µs was not tried.
+
+## New clients
+
+A new client picks a random seed, and the kernel of a paused node accepts its connection. With 3 of 8 nodes paused, the p99 of
+the first lookup was 2.2 s: the ticket fetch backed off to seconds, and each later query picked a random node again. Now the next
+seed is tried after 25 to 50 ms, and the query goes to the node that issued the ticket: 190 to 340 ms, and 60 ms with one node
+paused. A factor of 2 would need parallel handshakes from every client, which would double the cost of a cold start.
