@@ -23,18 +23,19 @@ void WriteBatchReader::PrefetchLeaves(std::span<const Write> writes, const Names
   std::array<EntryKey, kGroupSize> keys;
   size_t key_count = 0;
   std::string_view directory;
-  std::optional<Resolution> resolution;
+  Resolution resolution;
+  bool is_resolved = false;
   for (const Write& write : writes) {
     const std::string_view path = write.request.path;
     if (IsRootPath(path)) continue;
     if (const std::string_view parent = GetParentPath(path); parent != directory) {
       directory = parent;
-      resolution.reset();
+      is_resolved = false;
       continue;
     }
     const RouteKey key = GetEntryRouteKey(space.hash_seed(), path);
-    if (!resolution) resolution = space.Resolve(key);
-    if (resolution->found()) keys[key_count++] = {resolution->directory_key, key.hash};
+    if (!std::exchange(is_resolved, true)) resolution = space.Resolve(key);
+    if (resolution.found()) keys[key_count++] = {resolution.directory_key, key.hash};
   }
   space.tree().Prefetch({keys.data(), key_count}, tree::PrefetchExtent::kLeaf);
 }
