@@ -23,7 +23,8 @@ random node. If only shards are sick, the first probe is answered and nothing wa
 After an outage the backlog would be 10 s of the whole cluster's load within a second. Each shard's backlog goes
 at one random time, in shared frames, within half the outage's duration (at most 20 ms for each waiting request,
 so a lone blocking call does not wait). The cost: a request that starts after the network is back but before the
-next probe counts as backlog. One took 1.45 s in the run above.
+next probe counts as backlog. One took 1.45 s in the run above. This collapsed with 25,000 real clients, and was
+replaced: see `overload.md`.
 
 ## Failover
 
