@@ -3,7 +3,7 @@
 ## Problem
 
 The first real `blip` (3 nodes, 25,000 clients, 60,000 requests/s) collapsed: 8.1 s to recover, and 10.9 attempts for each
-answer. The client's defences had been tuned with one simulated client. With 25,000, the smallest window (4) still allows 100,000
+answer. Its three generator processes were saturated too; the runs below have more. The client's defences had been tuned with one simulated client. With 25,000, the smallest window (4) still allows 100,000
 requests in flight for each shard, and each client has too few requests to learn from.
 
 All figures are single runs on a host that other work kept at a load average of 30 to 110. Take differences under 30% as noise.
@@ -19,7 +19,7 @@ All figures are single runs on a host that other work kept at a load average of 
 | Single requests were refused | 50,000 creates/s: 1.57 attempts each; 1.15 after this and the next change | Refuse only costly frames |
 | A write that timed out went to a follower and back | 1.7M `not_leader` for 1.5M writes | Retry twice at a busy leader |
 | A slow node's socket held seconds of requests | Goodput fell to 3,000/s of 20,000/s offered | Drop datagrams after 200 ms |
-| Lost pings looked like blocked UDP | 8 nodes grew to 3.2 GB, probably of TLS connections, and goodput fell to 0 | Any reply during the probe refutes it |
+| Lost pings looked like blocked UDP | 8 nodes grew to 3.2 GB, probably of TLS connections, and goodput fell to 0. The host was also out of ephemeral ports then | Any reply during the probe refutes it |
 | A late event loop ran all timers but read only 256 sockets | Found by reading; not measured alone | Timers wait while the poll is full, for up to 64 iterations |
 | A new client finished every handshake that it had started, and sent every held query | Found by reading | Abandon them. 1.3 handshakes for each client remain |
 
