@@ -1,0 +1,63 @@
+# The roofline of `peak`, and the distance to it
+
+All runs: a fresh 32-vCPU VM, 16 nodes, 15 or 16 generator processes, 25,000 clients, 8M entries, 5 to 20 s.
+Each figure is one run unless several are listed. "Steal" marks a run in which the host withheld more than 10
+vCPU-seconds. Nothing was measured at 200M entries or over 300 s.
+
+## Limits
+
+| Resource | Cost | Limit |
+| --- | --- | --- |
+| Server kernel, one datagram each way | 5.1 to 5.2 µs (`ridgeway-bench floor`, 4 busy cores) | 3.1M/s on 16 cores |
+| Client kernel | 7.0 to 7.5 µs | 2.2M/s on 16 cores |
+| The same two with all 32 vCPUs busy | About 9 µs each, from the profile's shares | 1.8M/s |
+| A message between nodes | About 7 µs to send and 3 µs to receive (estimated from the profile) | A read round is 2, a replicated entry 4 |
+| A commit | 50 to 60 µs on the log thread, and two interrupts | All disk interrupts reach one core |
+| Memory | 250 ns a miss | A lookup has several; prefetching overlaps only the tree's |
+
+1.2M operations/s on 16 cores is 13.3 µs each. With 9 µs in the kernel, 4 µs remain for encryption, the lookup,
+read rounds and a sixteenth of a replicated write. The generators have the same budget.
+
+## Results
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| `peak` within the SLO | 1.2M/s | Missed at every rate tried. Only one window, at 250,000/s, met it |
+| `peak` at 300,000 to 400,000/s | | Lookup p50 0.9 ms, p99 1.95 to 2.06 ms (3.0 with steal); write p99 7.3 to 7.6 ms; lookup p99.9 19 to 37 ms |
+| `peak` at 500,000/s | | Lookup p99 8 and 33 ms |
+| `peak`, saturated | | 590,000 to 660,000/s, at 22 to 26 µs of server and of generator CPU |
+| `lookup` | 1.5x the floor | 700,000/s within the SLO at 15.5 µs (3x); 13.4 µs at 970,000/s, where the generators saturate |
+| `create` | 20 µs | 51 µs at 250,000/s; 45 µs when overloaded, at 370,000/s |
+| `lookup-batch` | 1M paths/s a core | 0.33M/s a core at 3M paths/s; the generators saturate above that |
+| Quiet lookup, p50 | 2.5 round trips, 204 µs | 346 µs, open loop at 1,000/s, the generator's own wake-up included |
+| Quiet create, p50 | | 848 µs |
+| Idle node | 2% of a core | 1.06% |
+
+The server's profile at 700,000/s offered is flat: `sendmmsg` 38%, `recvmmsg` 9%, authenticating and queueing 7%,
+path walks and the tree about 8%, applying writes 7%, peer messages 6%, the log thread 5%. In the generator a third is
+`sendto`, and the rest is mostly cache misses on per-client state.
+
+## Changes, each by itself
+
+[Batching and pinning](batching.md) have their own entry.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| jemalloc with huge pages, `peak` saturated: server, generator | 22.7, 24.1 µs | 21.6, 22.3 µs | jemalloc |
+| The same, `lookup` at 700,000/s | 16.0, 19.0 µs; p99 6.1 ms | 15.5, 17.4 µs; p99 1.7 ms | |
+| Its huge pages alone, `peak` at 300,000, 400,000 and 500,000/s: server | 43.9, 34.6, 28.9 µs | 44.0, 34.9, 29.0 µs, and 10 to 19 more bytes an entry | No |
+| Leases, `peak` at 400,000/s, 200 µs interval | 30.6 µs; p50 1.29 ms, p99 3.9 ms (steal) | 29.5 µs; p50 0.46 ms, p99 1.1 ms | Off: see [read confirmation](read-confirmation.md) |
+| TCP, `peak` at 300,000/s with 500 clients: server, generator | 43.6, 27.3 µs; p99 3.0 ms | 49.9, 41.1 µs; p99 336 ms, connecting included | Datagrams |
+
+Not measured by themselves: direct I/O for the log (but see [file I/O](file-io.md)), the thread that prefaults
+arenas, the scheduling hints, and sending Raft messages before replies. With all of them, sampling every loop
+iteration above 3 ms found none above 5 ms on 16 nodes in 18 s at 400,000/s.
+
+Not built: io_uring, for the network or the log; link-time optimization; cached AEAD state (the key schedule and
+derivation are about 1% of the profile).
+
+## Open: the generators stall
+
+In each 20 s run some generator is late by 50 to 65 ms a few times, which alone breaks the p99.9 limit. The nodes do
+not stall. Backtraces during the stalls are spread over unrelated code. Wrong guesses: the checkpoint's listing
+(pacing it changed nothing), and khugepaged (it collapsed no page, and the stall stays without huge pages).
