@@ -141,6 +141,7 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
        make_probe(workload, allowed, forbidden))
       for name, workload, allowed, forbidden in (
           ("P1 no answer without a majority", "minority", "unavailable", "ok"),
+          ("P2 deposed leader", "deposed", "ok", "not_found"),
           ("grants", "grants", "permission_denied", "ok"),
           ("revocation", "revocation", "permission_denied", "ok"),
           ("service without the controller", "majority", "ok", "unavailable"),

@@ -37,11 +37,13 @@ def main() -> int:
     print(f"recording into {directory}", file=sys.stderr)
     record_history(directory, arguments.duration, arguments.seed)
     statuses = print_report(directory)
-    if statuses == {"passed"}:
-        shutil.rmtree(directory)
-    else:
+    if "VIOLATED" in statuses:
         print(f"the history, the logs and the disks remain in {directory}")
-    return int("VIOLATED" in statuses)
+        return 1
+    for cluster_directory in directory.glob("*cluster"):
+        shutil.rmtree(cluster_directory)
+    print(f"the history remains in {directory}")
+    return 0
 
 
 if __name__ == "__main__":

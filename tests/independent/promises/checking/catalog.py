@@ -11,6 +11,7 @@ CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
     "P1 durability": partial(scans.check_scans, kinds=("final_walk",)),
     "P1 no answer without a majority": partial(service.check_expected_results, workload="minority"),
     "P2 linearizability": ordering.check_linearizability,
+    "P2 deposed leader": partial(service.check_expected_results, workload="deposed"),
     "P3 unique names": scans.check_unique_names,
     "P3 atomic rename": partial(ordering.check_workload, workload="rename"),
     "P4 write delay": latency.check_migration_delay,

@@ -12,7 +12,7 @@ from ..history import MILLISECOND_NS, Operation
 from .backup_file import read_backup
 from .context import Context
 from .flat_workloads import FLAT_DIRECTORIES
-from .tree_workload import TREE_COUNT, choose_path, get_tree_root
+from .tree_workload import DIRECTORY_NAMES, TREE_COUNT, choose_path, get_tree_root
 
 MIN_RECORDED_STALL_NS = 20 * MILLISECOND_NS
 LARGE_FILE_DIRECTORY = "/large-files"
@@ -21,8 +21,9 @@ LARGE_FILE_DIRECTORY = "/large-files"
 def run_repartitioner(context: Context) -> None:
     for _ in context.generate_ticks(0.1):
         root = get_tree_root(context.round_index.value, random.randrange(TREE_COUNT))
-        path = random.choice([*random.sample(FLAT_DIRECTORIES, 3), root, choose_path(root),
-                              choose_path(root), random.choice((FLAT_ROOT, LARGE_FILE_DIRECTORY))])
+        path = random.choice([*random.sample(FLAT_DIRECTORIES, 3), root,
+                              *(choose_path(root, DIRECTORY_NAMES) for _ in range(2)),
+                              random.choice((FLAT_ROOT, LARGE_FILE_DIRECTORY))])
         kind, *options = random.choice([
             ("migrate", "--to", random.choice(context.cluster.nodes)),
             ("migrate", "--to", random.choice(context.cluster.nodes)),

@@ -22,6 +22,8 @@ class ClusterError(Exception):
 
 def run_command(*arguments: object) -> Any:
     """Runs `ridgeway --json` and returns its parsed output."""
+    if "--timeout" not in arguments:
+        arguments += ("--timeout", RECOVERY_TIMEOUT_S)
     process = subprocess.run(["ridgeway", "--json", *map(str, arguments)], text=True,
                              capture_output=True, check=False)
     if process.returncode != 0:

@@ -1,8 +1,10 @@
 """The faults. Each method starts on a settled cluster, and undoes its fault before it returns."""
 
+import os
 import random
 import shutil
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,11 +16,13 @@ from .network import PrivateNetwork
 from .probes import pin_probe_directory
 
 FAULT_DURATION_S = 1.5
-DISK_FAULTS = ("restore_old_disk", "empty_disk", "corrupt_log", "corrupt_snapshots")
+WITNESS_DELAY_S = 2.5  # Peers save a node's boot count about once a second.
+DISK_FAULTS = ("restore_old_disk", "roll_back_disk", "empty_disk", "corrupt_log",
+               "corrupt_snapshots")
 FAULTS = ("repartition", "kill_node", "pause_node", "isolate_node", "partition_peers",
-          "restore_old_disk", "kill_all_nodes", "drop_datagrams", "kill_controller_majority",
-          "corrupt_snapshots", "block_random_links", "empty_disk", "terminate_node",
-          "overlap_faults", "corrupt_log")
+          "resume_deposed_leader", "restore_old_disk", "kill_all_nodes", "drop_datagrams",
+          "kill_controller_majority", "corrupt_snapshots", "block_random_links", "empty_disk",
+          "terminate_node", "roll_back_disk", "overlap_faults", "corrupt_log")
 
 
 class FaultInjector:
@@ -75,10 +79,30 @@ class FaultInjector:
     def _partition_peers(self) -> None:
         """Clients still reach both sides, so a deposed leader gets requests."""
         for minority_size in (1, 2):
-            minority = self._random.sample(self._cluster.nodes, minority_size)
-            self._network.block_links(
-                link for link in self._links if (link[0] in minority) != (link[1] in minority))
+            self._separate_nodes(self._random.sample(self._cluster.nodes, minority_size))
             self._remove_rules_after_delay()
+
+    def _separate_nodes(self, nodes: list[int]) -> None:
+        self._network.block_links(
+            link for link in self._links if (link[0] in nodes) != (link[1] in nodes))
+
+    def _resume_deposed_leader(self) -> None:
+        """A leader resumes unaware of its successor, and gets a lookup of the successor's write."""
+        for shard in self._random.sample(self._cluster.nodes, 2):
+            directory = pin_probe_directory(self._context, shard)
+            leader = self._cluster.wait_until_settled()[shard][:1]
+            writer, reader = (self._context.open_client("deposed") for _ in range(2))
+            reader.call("lookup", f"{directory}/file", allowed_results=["ok"])  # Caches the leader.
+            self._cluster.signal_nodes(leader, signal.SIGSTOP)
+            self._separate_nodes(leader)
+            path = f"{directory}/{time.monotonic_ns()}"
+            writer.call("create", path, allowed_results=["ok"])
+            resume_timer = threading.Timer(0.002, self._cluster.signal_nodes,
+                                           (leader, signal.SIGCONT))
+            resume_timer.start()
+            reader.call("lookup", path, allowed_results=["ok"])
+            resume_timer.join()
+            self._network.remove_rules()
 
     def _block_random_links(self) -> None:
         for _ in range(2):
@@ -142,18 +166,29 @@ class FaultInjector:
         self._lose_recent_writes(
             replicas, lambda: shutil.rmtree(self._cluster.get_data_directory(replicas[0])))
 
-    def _restore_old_disk(self) -> None:
+    def _roll_back_disk(self) -> None:
+        self._restore_old_disk(keeps_inodes=True)
+
+    def _restore_old_disk(self, keeps_inodes: bool = False) -> None:
+        """With `keeps_inodes`, only the peers can tell, as after a block-level rollback."""
         replicas = self._choose_replicas()
         directory = self._cluster.get_data_directory(replicas[0])
         copy = directory.with_name("old-data")
         self._cluster.stop_nodes(replicas[:1])
         shutil.copytree(directory, copy)
+        hard_links = directory.with_name("old-inodes")
+        if keeps_inodes:
+            shutil.copytree(directory, hard_links, copy_function=os.link)
         self._cluster.start_nodes(replicas[:1])
         self._cluster.wait_until_settled()
+        time.sleep(WITNESS_DELAY_S if keeps_inodes else 0)
 
         def replace_disk() -> None:
             shutil.rmtree(directory)
-            copy.rename(directory)
+            if keeps_inodes:
+                hard_links.rename(directory)
+            shutil.copytree(copy, directory, dirs_exist_ok=True)
+            shutil.rmtree(copy)
 
         self._lose_recent_writes(replicas, replace_disk)
 

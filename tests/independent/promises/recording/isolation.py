@@ -4,6 +4,7 @@ Windows with and without the fault alternate. The control is a round trip to an 
 before each lookup: it has the machine's scheduling delays, and nothing of the cluster's.
 """
 
+import asyncio
 import multiprocessing
 import signal
 import socket
@@ -20,7 +21,8 @@ from .probes import pin_probe_directory
 WINDOW_COUNT = 3
 WINDOW_DURATION_S = 0.8
 FAILOVER_DURATION_S = 0.6
-FLOOD_PROCESS_COUNT = 2
+SCANNED_FILE_COUNT = 20_000  # Under the balancer's size cap.
+CONCURRENT_SCAN_COUNT = 256
 
 
 def run_echo_server(connection: socket.socket) -> None:
@@ -28,24 +30,35 @@ def run_echo_server(connection: socket.socket) -> None:
         connection.send(message)
 
 
-def flood_shard(context: Context, directory: str) -> None:
+def flood_with_lookups(context: Context, directory: str) -> None:
     client = ridgeway.Client(context.cluster.config)
     paths = [f"{directory}/absent-{index}" for index in range(50_000)]
     while True:
         client.lookup_many(paths)
 
 
+def flood_with_scans(context: Context, directory: str) -> None:
+    """Keeps the shard's queue full. Lookups alone cannot: they cost Python more than the shard."""
+    async def repeat_scan(client: ridgeway.AsyncClient) -> None:
+        while True:
+            await client.get_disk_usage(directory)
+
+    async def run_scans() -> None:
+        client = ridgeway.AsyncClient(context.cluster.config)
+        await asyncio.gather(*(repeat_scan(client) for _ in range(CONCURRENT_SCAN_COUNT)))
+
+    asyncio.run(run_scans())
+
+
 @contextmanager
-def run_processes(count: int, target: Callable[..., None], *arguments: Any) -> Iterator[None]:
-    processes = [multiprocessing.Process(target=target, args=arguments) for _ in range(count)]
-    for process in processes:
-        process.start()
+def run_process(target: Callable[..., None], *arguments: Any) -> Iterator[None]:
+    process = multiprocessing.Process(target=target, args=arguments)
+    process.start()
     try:
         yield
     finally:
-        for process in processes:
-            process.kill()
-            process.join()
+        process.kill()
+        process.join()
 
 
 class IsolationExperiment:
@@ -64,12 +77,14 @@ class IsolationExperiment:
                                     key=lambda node: node in placement[observed_shard])[:2]
         self._faulty_directory = pin_probe_directory(context, faulty_shard)
         self._observed_path = pin_probe_directory(context, observed_shard) + "/file"
+        self._client.create_many([f"{self._faulty_directory}/{index}"
+                                  for index in range(SCANNED_FILE_COUNT)])
 
     def record_windows(self) -> None:
         faults: dict[str, Callable[[], ContextManager[None]]] = {
             "overload": self._overload_shard, "pause": self._pause_shard}
         control, echo = socket.socketpair()
-        with control, echo, run_processes(1, run_echo_server, echo):
+        with control, echo, run_process(run_echo_server, echo):
             for name, inject_fault in faults.items():
                 for _ in range(WINDOW_COUNT):
                     self._record_window(name, False, control)
@@ -79,7 +94,8 @@ class IsolationExperiment:
 
     @contextmanager
     def _overload_shard(self) -> Iterator[None]:
-        with run_processes(FLOOD_PROCESS_COUNT, flood_shard, self._context, self._faulty_directory):
+        with (run_process(flood_with_lookups, self._context, self._faulty_directory),
+              run_process(flood_with_scans, self._context, self._faulty_directory)):
             time.sleep(0.3)
             yield
 

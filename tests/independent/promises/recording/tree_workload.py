@@ -12,6 +12,7 @@ TREE_COUNT = 4
 LARGE_TREE_INDEX = 0  # Has a directory above the 256 entries that a rename can carry.
 CACHED_TREE_INDEX = 1  # Also gets lookups with max_staleness.
 PADDING_FILE_COUNT = 300
+DIRECTORY_NAMES, FILE_NAMES = "ab", "f"
 MAX_UNKNOWN_WRITE_COUNT = 2  # For each client and tree, to bound the checker's search.
 KIND_WEIGHTS = {"lookup": 30, "create": 12, "mkdir": 14, "update": 14, "rename": 20, "delete": 5,
                 "rmdir": 3, "remove_tree": 2}
@@ -21,9 +22,18 @@ def get_tree_root(round_index: int, tree_index: int) -> str:
     return f"{TREE_ROOT}{round_index}-{tree_index}"
 
 
-def choose_path(root: str) -> str:
-    depth = random.choice((1, 1, 2, 2, 2, 3))
-    return "/".join([root, *random.choices("abc", k=depth)])
+def choose_path(root: str, leaf_names: str = DIRECTORY_NAMES + FILE_NAMES) -> str:
+    parents = random.choices(DIRECTORY_NAMES, k=random.choice((0, 0, 0, 1, 1, 1, 2)))
+    return "/".join([root, *parents, random.choice(leaf_names)])
+
+
+def choose_leaf_names(kind: str) -> str:
+    """Mostly returns the names that suit `kind`, so that a good part of the writes succeed."""
+    if kind == "lookup" or random.random() < 0.05:
+        return DIRECTORY_NAMES + FILE_NAMES
+    if kind == "rename":
+        return random.choice((DIRECTORY_NAMES, FILE_NAMES))
+    return FILE_NAMES if kind in ("create", "update", "delete") else DIRECTORY_NAMES
 
 
 def create_trees(context: Context, client: RecordingClient, round_index: int) -> None:
@@ -49,14 +59,16 @@ def run_tree_client(context: Context, timeout_s: float) -> None:
     for tick in context.generate_ticks(0.025):
         tree_index = tick % TREE_COUNT
         root = get_tree_root(context.round_index.value, tree_index)
-        path = choose_path(root)
         kind, = random.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))
         if (unknown_counts[root] >= MAX_UNKNOWN_WRITE_COUNT
                 or kind == "remove_tree" and tree_index == LARGE_TREE_INDEX):
             kind = "lookup"
+        leaf_names = choose_leaf_names(kind)
+        path = choose_path(root, leaf_names)
         arguments: dict[str, Any] = {}
         if kind == "rename":
-            arguments = {"destination": choose_path(root), "replace": random.random() < 0.5}
+            arguments = {"destination": choose_path(root, leaf_names),
+                         "replace": random.random() < 0.5}
             if arguments["destination"] == path:
                 continue
         if kind == "update" and (entry := client.call("lookup", path, root).entry):
