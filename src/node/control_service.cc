@@ -108,11 +108,13 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
 }
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {
-  dependencies_.collector.Collect(timeout, [done = std::move(done)](const auto& reports) mutable {
-    pb::ControlReply reply;
-    *reply.mutable_top() = BuildTopReply(reports);
-    done(std::move(reply));
-  });
+  dependencies_.collector.Collect(
+      timeout, [this, done = std::move(done)](const auto& reports) mutable {
+        pb::ControlReply reply;
+        *reply.mutable_top() = BuildTopReply(reports);
+        AddTopPartitions(dependencies_.copy.map(), reports, *reply.mutable_top());
+        done(std::move(reply));
+      });
 }
 
 void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,

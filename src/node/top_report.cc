@@ -8,7 +8,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxRowCount = 100;
+constexpr size_t kMaxRowCount = 1000;
 
 using KeyTotals = std::map<std::string_view, pb::HotKey>;
 
@@ -58,6 +58,34 @@ pb::TopReply BuildTopReply(const std::vector<pb::NodeReport>& reports) {
       shards, [](const pb::TopShard& shard) { return shard.load().cpu(); },
       *reply.mutable_shards());
   return reply;
+}
+
+void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& reports,
+                      pb::TopReply& reply) {
+  std::map<std::tuple<ShardId, EntryId, NameHash>, pb::TopPartition> partitions;
+  for (const auto& [shard, routes] : map.routes()) {
+    for (const auto& [key, route] : routes.routes) {
+      pb::TopPartition& row = partitions[{shard, route.directory_id(), route.first_hash()}];
+      row.mutable_load()->set_key(route.prefix());
+      row.set_first_hash(route.first_hash());
+      row.set_last_hash(route.last_hash());
+      row.set_shard(shard);
+    }
+  }
+  for (const pb::NodeReport& report : reports) {
+    for (const pb::ShardLoad& shard : report.loads()) {
+      for (const pb::PartitionLoad& load : shard.partitions()) {
+        const auto found = partitions.find({shard.shard(), load.directory_id(), load.first_hash()});
+        if (found == partitions.end()) continue;
+        pb::TopPartition& row = found->second;
+        row.mutable_load()->set_cpu(row.load().cpu() + load.cpu());
+        if (load.has_entry_count()) row.set_entry_count(load.entry_count());
+      }
+    }
+  }
+  AppendHottest(
+      partitions, [](const pb::TopPartition& row) { return row.load().cpu(); },
+      *reply.mutable_partitions());
 }
 
 }  // namespace ridgeway

@@ -42,6 +42,17 @@ std::string FormatKeyTable(const HotKeys& keys, const std::string& title) {
   return FormatTable(rows);
 }
 
+std::string FormatPartitionTable(const pb::TopReply& top) {
+  std::vector<Row> rows = {{"CORES", "SHARD", "ENTRIES", "HASHES", "PARTITION"}};
+  for (const pb::TopPartition& row : top.partitions()) {
+    rows.push_back({fmt::format("{:.3f}", row.load().cpu()), fmt::to_string(row.shard()),
+                    fmt::to_string(row.entry_count()),
+                    fmt::format("{:08x}-{:08x}", row.first_hash(), row.last_hash()),
+                    QuoteIfNeeded(row.load().key())});
+  }
+  return FormatTable(rows);
+}
+
 std::string FormatTopText(const pb::TopReply& top) {
   std::vector<Row> rows = {
       {"CORES", "READS/S", "WRITES/S", "SHARD", "LEADER", "ENTRIES", "PARTITIONS"}};
@@ -51,8 +62,9 @@ std::string FormatTopText(const pb::TopReply& top) {
                 {fmt::to_string(shard.shard()), fmt::to_string(shard.leader()),
                  fmt::to_string(shard.entry_count()), fmt::to_string(shard.partition_count())}));
   }
-  return fmt::format("{}\n{}\n{}", FormatKeyTable(top.directories(), "DIRECTORY"),
-                     FormatTable(rows), FormatKeyTable(top.clients(), "CLIENT"));
+  return fmt::format("{}\n{}\n{}\n{}", FormatKeyTable(top.directories(), "DIRECTORY"),
+                     FormatPartitionTable(top), FormatTable(rows),
+                     FormatKeyTable(top.clients(), "CLIENT"));
 }
 
 std::string FormatRatesJson(const pb::HotKey& rates) {
@@ -69,6 +81,18 @@ std::string FormatKeysJson(const HotKeys& keys, std::string_view field) {
   return fmt::to_string(fmt::join(items, ", "));
 }
 
+std::string FormatPartitionsJson(const pb::TopReply& top) {
+  std::vector<std::string> items;
+  for (const pb::TopPartition& row : top.partitions()) {
+    items.push_back(fmt::format(
+        R"({{"path": {}, "first_hash": {}, "last_hash": {}, "shard": {}, "entry_count": {}, )"
+        R"("cores": {:.4f}}})",
+        FormatJsonString(row.load().key()), row.first_hash(), row.last_hash(), row.shard(),
+        row.entry_count(), row.load().cpu()));
+  }
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
 std::string FormatTopJson(const pb::TopReply& top) {
   std::vector<std::string> shards;
   for (const pb::TopShard& shard : top.shards()) {
@@ -77,9 +101,10 @@ std::string FormatTopJson(const pb::TopReply& top) {
                     shard.shard(), shard.leader(), shard.entry_count(), shard.partition_count(),
                     FormatRatesJson(shard.load())));
   }
-  return fmt::format(R"({{"directories": [{}], "shards": [{}], "clients": [{}]}})",
-                     FormatKeysJson(top.directories(), "path"), fmt::join(shards, ", "),
-                     FormatKeysJson(top.clients(), "client"));
+  return fmt::format(
+      R"({{"directories": [{}], "shards": [{}], "clients": [{}], "partitions": [{}]}})",
+      FormatKeysJson(top.directories(), "path"), fmt::join(shards, ", "),
+      FormatKeysJson(top.clients(), "client"), FormatPartitionsJson(top));
 }
 
 Status RunTop(Session& session, const TopArguments& arguments) {
@@ -92,6 +117,7 @@ Status RunTop(Session& session, const TopArguments& arguments) {
     RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
     pb::TopReply& top = *reply.mutable_top();
     Truncate(*top.mutable_directories(), arguments.row_count);
+    Truncate(*top.mutable_partitions(), arguments.row_count);
     Truncate(*top.mutable_shards(), arguments.row_count);
     Truncate(*top.mutable_clients(), arguments.row_count);
     const std::string_view separator = is_live ? kClearScreen : index > 0 ? "\n" : "";
@@ -106,9 +132,10 @@ Status RunTop(Session& session, const TopArguments& arguments) {
 
 void AddTopCommand(Command& root) {
   const auto arguments = std::make_shared<TopArguments>();
-  root.AddCommand("top", "Show the hottest directories, shards and clients", arguments, RunTop)
+  root.AddCommand("top", "Show the hottest directories, partitions, shards and clients", arguments,
+                  RunTop)
       .AddInteger<uint32_t>("--rows", arguments->row_count, "Rows of each table (default 10)",
-                            Presence::kOptional, {1, 100})
+                            Presence::kOptional, {1, 1000})
       .AddInteger<uint32_t>("--interval-ms", arguments->interval_ms,
                             "Time between two samples (default 1000)", Presence::kOptional,
                             {100, 3'600'000})
