@@ -85,7 +85,12 @@ struct Replica::Components {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     const uint64_t last_intent_id = state.last_intent_id;
+    const uint64_t migration_count = state.counters.migrations();
     CommandResult result = ApplyCommand(state, command);
+    if (state.counters.migrations() != migration_count) {
+      const auto record = state.transactions.find(command.decide().number());
+      if (record != state.transactions.end()) load.ObserveDeparture(record->second.migration());
+    }
     if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN &&
         state.last_intent_id != last_intent_id) {
       cuts.Pin(state.last_intent_id, state);

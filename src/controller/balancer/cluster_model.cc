@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kPartitionHistoryLifetime = 30s;
 constexpr double kDefaultBytesPerEntry = 64;
+// What a busy node uses beside its entries, for logs, buffers and connections.
+constexpr double kOtherMemoryBytes = 160 << 20;
 constexpr uint64_t kMinEntryCountForDensity = 100'000;
 
 using Partition = ClusterModel::Partition;
@@ -59,8 +61,10 @@ void ClusterModel::AddNodes() {
     const pb::NodeRecord* record = input_.map.FindNode(id);
     if (record == nullptr || !record->up() || entry.report.stopping()) continue;
     const pb::NodeLoad& load = entry.report.load();
+    const auto limit_bytes = static_cast<double>(load.memory_limit_bytes());
+    const double usable_bytes = std::max(limit_bytes - kOtherMemoryBytes, limit_bytes / 2);
     nodes_[id] = {.id = id,
-                  .max_entry_count = load.memory_limit_bytes() / bytes_per_entry,
+                  .max_entry_count = usable_bytes / bytes_per_entry,
                   .accepts_entries = !load.space_exhausted()};
   }
 }

@@ -76,7 +76,9 @@ struct PlannedMove {
 };
 
 struct NodeHistory {
+  TimePoint settle_start;  // When it was last below the low watermark, or began to shed load.
   std::optional<TimePoint> overloaded_since;
+  bool is_shedding_load = false;
   bool is_shedding_memory = false;
 };
 

@@ -15,6 +15,9 @@ using Shard = ClusterModel::Shard;
 
 constexpr size_t kMaxNodesPerRound = 32;
 constexpr size_t kMaxDestinationCount = 4;
+// Of the mean node's load. A move may gain less only if its partition is about average for its
+// shard.
+constexpr double kMinGainFraction = 0.04;
 // The cost of a move: one redirect for each client of a large cluster, and the copy.
 constexpr double kRedirectCpuSeconds = 0.2;
 constexpr double kCopyCpuSecondsPerEntry = 3e-6;
@@ -46,7 +49,9 @@ void ChangeLeader(PlanningRound& round, Shard& shard, Node& leader, std::string 
                    .reason = std::move(reason)});
   round.history().leader_changes[shard.id] = round.now();
   // The reports show the old leader for a while, so its overload must be observed anew.
-  round.history().nodes[shard.leader->id].overloaded_since.reset();
+  NodeHistory& history = round.history().nodes[shard.leader->id];
+  history.overloaded_since.reset();
+  history.is_shedding_load = false;
   round.model().TransferLeadership(shard, leader);
 }
 
@@ -102,6 +107,11 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
   const std::vector<Shard*> destinations = FindDestinations(round);
   Candidate best;
   for (const Shard* source : sources) {
+    // While the hot partitions cannot move, sending away all the cool ones would gain next to
+    // nothing.
+    const double min_gain =
+        std::min(kMinGainFraction * round.model().mean_node_cpu(),
+                 0.8 * source->footprint.cpu / std::max<size_t>(source->partitions.size(), 1));
     for (Partition* partition : source->partitions) {
       if (!round.IsMovable(*partition)) continue;
       const Footprint& footprint = partition->footprint();
@@ -111,7 +121,7 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
                           ToSeconds(round.options().payback_time);
       for (Shard* destination : destinations) {
         const double gain = std::min(cpu, ComputeGain(node, *destination->leader, footprint.cpu));
-        if (gain - cost > best.net_gain && IsEfficient(gain, footprint.cpu) &&
+        if (gain >= min_gain && gain - cost > best.net_gain && IsEfficient(gain, footprint.cpu) &&
             round.CanAccept(*destination, footprint) &&
             !round.HasRecentlyLeft(*partition, partition->range(), *destination)) {
           best = {partition, destination, gain - cost};
@@ -177,23 +187,44 @@ void RelieveNode(PlanningRound& round, const Node& node) {
   round.PlanMove(*move.partition, *move.destination, DescribeOverload(round, node));
 }
 
+// The node's excess load harms the requests that find it busy, so its utilization weighs the
+// excess.
+double ComputeOverloadDelaySeconds(PlanningRound& round, const Node& node) {
+  const double harm = (node.cpu - round.model().mean_node_cpu()) * node.cpu;
+  return std::clamp(kRedirectCpuSeconds / harm, ToSeconds(round.options().min_overload_delay),
+                    ToSeconds(round.options().max_overload_delay));
+}
+
+// Updates the node's history, and returns true while it must shed load.
+bool UpdateOverload(PlanningRound& round, const Node& node) {
+  const BalancerOptions& options = round.options();
+  NodeHistory& history = round.history().nodes[node.id];
+  const double mean_cpu = round.model().mean_node_cpu();
+  if (node.cpu <= options.low_watermark * mean_cpu) history.settle_start = round.now();
+  double watermark = history.is_shedding_load ? options.low_watermark : options.high_watermark;
+  if (round.now() - history.settle_start >= options.settle_time) {
+    watermark = options.settled_watermark;
+  }
+  if (node.cpu <= std::max(options.min_busy_cpu, watermark * mean_cpu)) {
+    history.overloaded_since.reset();
+    history.is_shedding_load = false;
+  } else if (!history.overloaded_since) {
+    history.overloaded_since = round.now();
+  } else if (!history.is_shedding_load && ToSeconds(round.now() - *history.overloaded_since) >=
+                                              ComputeOverloadDelaySeconds(round, node)) {
+    history.is_shedding_load = true;
+    history.settle_start = round.now();
+  }
+  return history.is_shedding_load;
+}
+
 }  // namespace
 
 void BalanceLoad(PlanningRound& round) {
   RestorePreferredLeaders(round);
-  const BalancerOptions& options = round.options();
   std::vector<const Node*> overloaded_nodes;
   for (const auto& [id, node] : round.model().nodes()) {
-    std::optional<TimePoint>& since = round.history().nodes[id].overloaded_since;
-    const bool is_shedding = since && round.now() - *since >= options.overload_delay;
-    const double watermark = is_shedding ? options.low_watermark : options.high_watermark;
-    if (node.cpu <= std::max(options.min_busy_cpu, watermark * round.model().mean_node_cpu())) {
-      since.reset();
-    } else if (is_shedding) {
-      overloaded_nodes.push_back(&node);
-    } else if (!since) {
-      since = round.now();
-    }
+    if (UpdateOverload(round, node)) overloaded_nodes.push_back(&node);
   }
   std::ranges::stable_sort(overloaded_nodes, std::greater(), &Node::cpu);
   overloaded_nodes.resize(std::min(overloaded_nodes.size(), kMaxNodesPerRound));

@@ -22,11 +22,17 @@ struct BalancerOptions {
   Duration sibling_memory = 3h;
 
   // A node sheds load once it has been above `min_busy_cpu` and `high_watermark` times the mean for
-  // `overload_delay`, and until it is below `low_watermark` times the mean.
+  // a delay, and until it is below `low_watermark` times the mean. The delay ends when the overload
+  // has cost as much as a move would, so it is longer for a node with more spare capacity.
   double min_busy_cpu = 0.08;
   double high_watermark = 1.2;
   double low_watermark = 1.1;
-  Duration overload_delay = 3s;
+  // Replaces both after `settle_time` above the low watermark. Otherwise sampling noise would make
+  // a node that stays near the high watermark shed load at an arbitrary later time.
+  double settled_watermark = 1.24;
+  Duration settle_time = 18s;
+  Duration min_overload_delay = 3s;
+  Duration max_overload_delay = 12s;
   Duration smoothing_time = 3s;
   // A move's gain over this time must exceed its cost.
   Duration payback_time = 60s;

@@ -47,7 +47,17 @@ bool PlanningRound::CanAccept(const Shard& destination, const Footprint& footpri
 
 bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range,
                                     const Shard& shard) const {
-  const auto found = history_.departures.find(partition.route->directory_id());
+  const EntryId directory_id = partition.route->directory_id();
+  const auto is_recent = [&](const pb::DepartedPartition& departure) {
+    return departure.directory_id() == directory_id &&
+           range.Overlaps({departure.first_hash(), departure.last_hash()}) &&
+           departure.age_ms() * 1ms < options_.return_delay;
+  };
+  // The shard's report survives a failover of the controller, but it can lag behind the history.
+  if (shard.report != nullptr && std::ranges::any_of(shard.report->departures(), is_recent)) {
+    return true;
+  }
+  const auto found = history_.departures.find(directory_id);
   return found != history_.departures.end() &&
          std::ranges::any_of(found->second, [&](const Departure& departure) {
            return departure.shard == shard.id && departure.range.Overlaps(range);

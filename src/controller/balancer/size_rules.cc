@@ -23,12 +23,31 @@ constexpr Duration kMaxMeasurementWait = 10s;
 constexpr double kMinMovedSize = 0.1;
 // Staying costs nothing, so a move must lower the concentration by this part of an even share.
 constexpr double kStayBonus = 0.25;
+// An import leaves many partitions just under the size cap, where any later write would split them.
+constexpr Duration kSettledAge = 30s;
+constexpr double kSettledSizeFactor = 1.25;
+// The ratio of a follower's load to the leader's when about a fifth of the requests are writes.
+constexpr double kReadMostlyFollowerRatio = 0.06;
+
+double GetSplitEntryCount(PlanningRound& round, const Partition& partition) {
+  const double factor =
+      round.now() - partition.history->first_seen >= kSettledAge ? kSettledSizeFactor : 1;
+  return std::min<double>(factor * round.model().size_cap(), round.options().max_size_cap);
+}
+
+// Scattering prepares for readers. If they are here already, the load rule knows better.
+bool IsReadMostly(PlanningRound& round, const Footprint& footprint) {
+  return footprint.cpu > round.options().cold_cpu &&
+         footprint.follower_cpu < kReadMostlyFollowerRatio * footprint.cpu;
+}
 
 // A directory with a fragment for each shard gains nothing from more of them.
 bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
   const size_t wide_count =
       std::min(round.model().shards().size(), round.options().max_fragment_count);
-  return partition.footprint().entry_count <= round.options().max_size_cap &&
+  // Each further fragment of a checkpoint enlarges its redirects, its rename and its removal.
+  const double factor = partition.history->origin == PartitionOrigin::kLoadSplit ? 4 : 1;
+  return partition.footprint().entry_count <= factor * round.options().max_size_cap &&
          round.model().FindFragments(partition.path()).size() >= wide_count &&
          std::ranges::all_of(partition.report->size_split(), [&](const pb::SplitPiece& piece) {
            return piece.path() == partition.path();
@@ -150,13 +169,15 @@ void SplitLargePartitions(PlanningRound& round) {
   for (Partition& partition : model.partitions()) {
     const Footprint footprint = partition.footprint();
     if (partition.is_locked || partition.report->size_split().empty() ||
-        footprint.entry_count <= model.size_cap() || IsSplitRedundant(round, partition) ||
+        footprint.entry_count <= GetSplitEntryCount(round, partition) ||
+        IsSplitRedundant(round, partition) ||
         partition.shard->outgoing_count > kMaxQueuedMovesPerShard ||
         WouldUndoManualChange(round, partition)) {
       continue;
     }
     const auto place_piece = [&](const pb::SplitPiece& piece,
                                  const Footprint& piece_footprint) -> Shard& {
+      if (IsReadMostly(round, footprint)) return *partition.shard;
       return ScatterPiece(round, partition, piece.path(), piece_footprint);
     };
     round.PlanSplit(partition, partition.report->size_split(), footprint,

@@ -17,12 +17,12 @@ constexpr double kDecaySeconds = 0.5;
 constexpr Duration kDecayStep = 10ms;
 
 // Fixed costs, unlike measured CPU time, do not depend on batching, on other processes of the host,
-// or on whether the request was shed.
+// or on whether the request was shed. journal/balancer.md compares them with measurements.
 constexpr double kFrameCpuSeconds = 8e-6;
 constexpr double kLookupCpuSeconds = 1.5e-6;
 constexpr double kScanCpuSeconds = 20e-6;
-constexpr double kWriteCpuSeconds = 4e-6;
-constexpr double kFollowerWriteCpuSeconds = 2e-6;
+constexpr double kWriteCpuSeconds = 7e-6;
+constexpr double kFollowerWriteCpuSeconds = 3e-6;
 
 constexpr size_t kMaxReportedPartitionCount = 256;
 constexpr size_t kMaxReportedKeyCount = 6;
@@ -34,6 +34,8 @@ constexpr double kMinLoadSplitCpu = 0.02;
 constexpr double kMinReportedCpu = 1e-5;
 constexpr Duration kMinHotReportInterval = 250ms;
 constexpr Duration kNewDirectoryLifetime = 1s;
+constexpr Duration kDepartureLifetime = 60s;
+constexpr size_t kMaxDepartureCount = 256;
 
 double GetCpuSeconds(Operation operation) {
   if (IsWrite(operation)) return kWriteCpuSeconds;
@@ -169,6 +171,15 @@ void LoadTracker::ObserveNewDirectory(std::string_view path) {
   context_.node.request_report();
 }
 
+void LoadTracker::ObserveDeparture(const pb::Route& route) {
+  if (departures_.size() == kMaxDepartureCount) departures_.pop_front();
+  pb::DepartedPartition departure;
+  departure.set_directory_id(route.directory_id());
+  departure.set_first_hash(route.first_hash());
+  departure.set_last_hash(route.last_hash());
+  departures_.emplace_back(context_.loop.Now(), std::move(departure));
+}
+
 void LoadTracker::SetHints(const pb::BalancerHints& hints) {
   hints_ = hints;
   sizer_.Update(context_.group.IsLeader() ? hints.max_partition_entry_count() : 0);
@@ -180,6 +191,7 @@ pb::ShardLoad LoadTracker::CreateReport() {
   report.set_shard(context_.state.shard());
   if (total_.cpu > 0) total_.CopyTo(*report.mutable_total());
   AddPartitions(report);
+  AddDepartures(report);
   clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
   directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
   for (pb::HotKey& directory : *report.mutable_directories()) {
@@ -196,6 +208,17 @@ pb::ShardLoad LoadTracker::CreateReport() {
     directory.set_sibling_pattern(GetSiblingPattern(path));
   }
   return report;
+}
+
+void LoadTracker::AddDepartures(pb::ShardLoad& report) {
+  const TimePoint now = context_.loop.Now();
+  std::erase_if(departures_,
+                [now](const auto& item) { return now - item.first >= kDepartureLifetime; });
+  if (!context_.group.IsLeader()) return;
+  for (auto& [time, departure] : departures_) {
+    departure.set_age_ms((now - time) / 1ms);
+    *report.add_departures() = departure;
+  }
 }
 
 // Reports the hottest partitions first. If not all of the others fit, they take turns.

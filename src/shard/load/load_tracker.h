@@ -28,6 +28,10 @@ class LoadTracker {
   // Called on the leader after each successful mkdir.
   void ObserveNewDirectory(std::string_view path);
 
+  // Called on every replica when the partition of `route` has migrated away. The reports repeat it
+  // for a minute, so that a new leader of the controller does not send the partition back.
+  void ObserveDeparture(const pb::Route& route);
+
   // Also starts the next size measurement, so call it periodically.
   void SetHints(const pb::BalancerHints& hints);
 
@@ -51,6 +55,7 @@ class LoadTracker {
   void RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu);
   void DecayRates();
   void AddPartitions(pb::ShardLoad& report);
+  void AddDepartures(pb::ShardLoad& report);
   void AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const;
 
   const ShardContext& context_;
@@ -69,6 +74,7 @@ class LoadTracker {
   pb::BalancerHints hints_;
   TimePoint next_hot_report_;
   std::deque<std::pair<TimePoint, std::string>> new_directories_;
+  std::deque<std::pair<TimePoint, pb::DepartedPartition>> departures_;
   size_t next_partition_index_ = 0;
   PartitionSizer sizer_;
 };

@@ -17,6 +17,7 @@ class BalancerTest : public ClusterFixture {
                     options.balancer.min_size_cap = 3000;
                     options.balancer.hot_write_frames_per_second = 800;
                     options.balancer.min_busy_cpu = 0.01;
+                    options.balancer.max_overload_delay = 3s;
                   }});
   }
 
@@ -114,6 +115,24 @@ TEST_P(BalancerTest, ReadHotDirectoryIsSplitAndTopShowsIt) {
   EXPECT_NEAR(top.directories(0).reads_per_second(), 5000, 1500);
   EXPECT_EQ(top.shards_size(), kNodeCount);
   EXPECT_EQ(top.clients_size(), 1);
+  ASSERT_GE(top.partitions_size(), 3);
+  EXPECT_EQ(top.partitions(0).load().key(), "/hot");
+  EXPECT_GT(top.partitions(0).entry_count(), 0);
+}
+
+TEST_P(BalancerTest, ShardReportsDeparturesForAMinuteAcrossAFailover) {
+  const auto count_departures = [this] {
+    ClusterMember& leader = *cluster_->FindMember(GetLeaderIndex(kFirstShard));
+    return leader.replicas().FindReplica(kFirstShard)->CreateLoadReport().departures_size();
+  };
+  MakeDirectory("/moved");
+  ASSERT_TRUE(Split("/moved", kNodeCount).ok());
+  cluster_->StopNode(GetLeaderIndex(kFirstShard));
+  simulator_.RunFor(50s);
+  EXPECT_EQ(count_departures(), kNodeCount - 1);
+  // The replica that replaces the stopped one replays the log, so its minute starts later.
+  simulator_.RunFor(60s);
+  EXPECT_EQ(count_departures(), 0);
 }
 
 TEST_P(BalancerTest, NothingHappensWhileItIsOff) {

@@ -21,7 +21,7 @@ std::vector<BalancerAction> PlanWithSingleThreshold(const BalancerInput& input) 
     double cpu = 0;
     for (const pb::PartitionLoad& load : entry.report.loads(0).partitions()) cpu += load.cpu();
     shards.emplace_back(cpu, &entry.report.loads(0));
-    mean_cpu += cpu / kNodeCount;
+    mean_cpu += cpu / input.reports.nodes().size();
   }
   std::ranges::stable_sort(shards, {}, [](const auto& shard) { return shard.first; });
   std::vector<BalancerAction> actions;
@@ -63,6 +63,64 @@ TEST_P(ComparisonTest, SingleThresholdBouncesPartitionsAndThePolicyDoesNot) {
   EXPECT_LT(result.move_count, baseline.move_count / 2);
 }
 
+TEST_P(ComparisonTest, NoPartitionReturnsAcrossFailoversOfTheController) {
+  TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
+  cluster.Replay(MakeImportTrace(10e6, 10s), 80s);
+  const Trace trace = MakeOscillationTrace(kCpu, GetParam() * 1s);
+  for (Duration start = 0s; start < 3min; start += 10s) {
+    cluster.ReplacePolicy(BalancerOptions());
+    const auto continue_trace = [&](Duration time, auto& cells) { trace(start + time, cells); };
+    EXPECT_EQ(cluster.Replay(continue_trace, 10s).return_count, 0);
+  }
+}
+
+template <typename Policy>
+ReplayResult ReplayRecording(const Policy& policy, const Recording& recording, double node_cpu) {
+  TraceCluster cluster(recording);
+  cluster.ReplacePolicy(policy);
+  return cluster.Replay(MakeRecordedTrace(recording, node_cpu), recording.samples.size() * 1s);
+}
+
+class RecordedComparisonTest : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Workloads, RecordedComparisonTest, testing::Values("oscillate", "peak"));
+
+TEST_P(RecordedComparisonTest, PolicyReducesTheSkewWithFewMovesAndNoReturn) {
+  const Recording recording = ReadRecording(GetParam());
+  const ReplayResult baseline = ReplayRecording(PlanWithSingleThreshold, recording, 0.4);
+  const ReplayResult result = ReplayRecording(BalancerOptions(), recording, 0.4);
+  const ReplayResult unbalanced =
+      ReplayRecording(BalancerOptions{.min_busy_cpu = 1000}, recording, 0.4);
+  EXPECT_LT(result.mean_imbalance, 0.8 * unbalanced.mean_imbalance);
+  EXPECT_GT(baseline.return_count, 0);
+  EXPECT_EQ(result.return_count, 0);
+  EXPECT_LT(result.move_count, baseline.move_count / 2);
+}
+
+// The hot partitions of a busy node are often in their cooldown, which must not make it shed the
+// rest.
+TEST_P(RecordedComparisonTest, BusyNodesMakeFewMoves) {
+  EXPECT_LE(ReplayRecording(BalancerOptions(), ReadRecording(GetParam()), 0.7).move_count, 30);
+}
+
+TEST_P(RecordedComparisonTest, DISABLED_PrintTable) {
+  const Recording recording = ReadRecording(GetParam());
+  const auto print_row = [&](std::string_view name, const auto& policy) {
+    fmt::print("| {} ", name);
+    for (const double node_cpu : {0.1, 0.3, 0.7}) {
+      const ReplayResult result = ReplayRecording(policy, recording, node_cpu);
+      EXPECT_GE(result.mean_imbalance, 1);
+      fmt::print("| {} / {} / {:.2f} ", result.move_count, result.return_count,
+                 result.mean_imbalance);
+    }
+    fmt::print("|\n");
+  };
+  print_row("no balancing by load", BalancerOptions{.min_busy_cpu = 1000});
+  print_row("single threshold", PlanWithSingleThreshold);
+  print_row("fixed delay of 3 s", BalancerOptions{.settle_time = 1000h, .max_overload_delay = 3s});
+  print_row("default", BalancerOptions());
+}
+
 // Prints what each defence gains. Run it with --gtest_also_run_disabled_tests.
 TEST(AblationTest, DISABLED_PrintTable) {
   const auto print_row = [](std::string_view name, const auto& policy) {
@@ -85,14 +143,24 @@ TEST(AblationTest, DISABLED_PrintTable) {
   const BalancerOptions all;
   const std::vector<std::pair<std::string, void (*)(BalancerOptions&, const BalancerOptions&)>>
       defences = {
-          {"two watermarks", [](auto& to, auto& from) { to.high_watermark = from.high_watermark; }},
+          {"two watermarks",
+           [](auto& to, auto& from) {
+             to.high_watermark = from.high_watermark;
+             to.settled_watermark = from.settled_watermark;
+           }},
           {"smoothing", [](auto& to, auto& from) { to.smoothing_time = from.smoothing_time; }},
-          {"overload delay", [](auto& to, auto& from) { to.overload_delay = from.overload_delay; }},
+          {"overload delay",
+           [](auto& to, auto& from) {
+             to.min_overload_delay = from.min_overload_delay;
+             to.max_overload_delay = from.max_overload_delay;
+           }},
           {"gain above cost", [](auto& to, auto& from) { to.payback_time = from.payback_time; }},
           {"cooldown", [](auto& to, auto& from) { to.min_cooldown = from.min_cooldown; }},
           {"no return", [](auto& to, auto& from) { to.return_delay = from.return_delay; }}};
   const BalancerOptions none{.high_watermark = all.low_watermark,
-                             .overload_delay = {},
+                             .settled_watermark = all.low_watermark,
+                             .min_overload_delay = {},
+                             .max_overload_delay = {},
                              .smoothing_time = {},
                              .payback_time = 1000h,
                              .min_cooldown = {},

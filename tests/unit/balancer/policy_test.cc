@@ -81,6 +81,25 @@ TEST_P(PolicyTest, SteadySkewConvergesWithin30Seconds) {
   EXPECT_LE(cluster_.GetSizeImbalance(), 1.25);
 }
 
+TEST_P(PolicyTest, NodesWithSpareCapacityIgnoreAShortSkewButBalanceASteadyOne) {
+  constexpr double kLightCpu = 0.1 * kNodeCount;
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeOscillationTrace(kLightCpu, kForever), 10s)), 0);
+  cluster_.Replay(MakeUniformTrace(kLightCpu), 20s);
+  const ReplayResult result = cluster_.Replay(MakeOscillationTrace(kLightCpu, kForever), 90s);
+  EXPECT_LE(ToSeconds(result.last_move_time), 30);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+}
+
+TEST_P(PolicyTest, GrowthOfADatasetThatIsBeingReadSplitsItButMovesNothing) {
+  cluster_.Replay(MakeUniformTrace(kCpu), 30s);
+  const Trace growth = [](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) cell.entry_count = (cell.dataset == 0 ? 1.5 : 1) * 10e6 / cells.size();
+  };
+  const ReplayResult result = cluster_.Replay(growth, 10s);
+  EXPECT_GT(result.split_count, 0);
+  EXPECT_EQ(result.move_count, 0);
+}
+
 TEST_P(PolicyTest, NewLeaderLeavesABalancedClusterAlone) {
   const Trace trace = MakeOscillationTrace(kCpu, kForever);
   cluster_.Replay(trace, 40s);
@@ -109,7 +128,8 @@ TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
     return entry_counts[0] + entry_counts[1] + entry_counts[2];
   };
   const double max_entry_count = count_entries() / 0.8;
-  cluster_.SetMemoryLimit(3, max_entry_count * TraceCluster::kBytesPerEntry);
+  // Entries may use half of so small a limit.
+  cluster_.SetMemoryLimit(3, 2 * max_entry_count * TraceCluster::kBytesPerEntry);
   cluster_.Replay(KeepUnchanged, 40s);
   EXPECT_THAT(count_entries() / max_entry_count,
               testing::AllOf(testing::Gt(0.4), testing::Lt(0.6)));
@@ -124,8 +144,8 @@ TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   EXPECT_THAT(rates, testing::Each(testing::DoubleNear(50'000.0 / kNodeCount, 1)));
 
   // Its fragments outgrow the size cap, but another split would spread nothing.
-  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(2e6, 50'000), 10s)), 0);
-  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(2e6, 0), 5min).merge_count, 0);
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(6e6, 50'000), 10s)), 0);
+  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(6e6, 0), 5min).merge_count, 0);
   cluster_.Replay(MakeDirectoryTrace(0, 0), 15s);
   EXPECT_EQ(cluster_.CountFragments(path), 0);
 }
@@ -168,6 +188,16 @@ TEST(PolicyOnSmallNamespaceTest, RenameBoundaryMergesAtOnceAndManualOneStays) {
   cluster.Replay(KeepUnchanged, 20min);
   EXPECT_EQ(cluster.CountFragments("/manual"), 1);
   EXPECT_EQ(cluster.CountFragments("/large"), 1) << "its parent would be near the size cap";
+}
+
+// Placement adds a quarter more shards once they near 10M entries, and the policy must fill them.
+TEST(PolicyAtScaleTest, NewShardsTakeEntriesFromFullOnes) {
+  TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
+  cluster.Replay(MakeImportTrace(128e6, 130s), 140s);
+  for (size_t index = 0; index < kNodeCount / 4; ++index) cluster.AddNode();
+  cluster.Replay(KeepUnchanged, 60s);
+  EXPECT_THAT(cluster.SumByShard(&Cell::entry_count),
+              testing::Each(testing::AllOf(testing::Gt(5e6), testing::Lt(7.5e6))));
 }
 
 TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {

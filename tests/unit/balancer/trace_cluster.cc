@@ -34,6 +34,13 @@ TraceCluster::TraceCluster(size_t node_count, const std::vector<Cell>& cells,
   ReplacePolicy(options);
 }
 
+TraceCluster::TraceCluster(const Recording& recording) : TraceCluster(recording.shard_count, {}) {
+  for (const RecordedPartition& partition : recording.partitions) {
+    PutPartition(partition.path, partition.range, partition.shard);
+  }
+  AddCells(MakeRecordedCells(recording));
+}
+
 void TraceCluster::ReplacePolicy(const BalancerOptions& options) {
   policy_ = std::make_unique<BalancerPolicy>(options);
 }
@@ -263,7 +270,19 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
     plan_split(&Cell::entry_count, std::min<size_t>(2 * load.entry_count() / cap, 32),
                *load.mutable_size_split());
   }
-  if (footprint.cpu > 0.1) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+  if (footprint.cpu > 0.04) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+}
+
+void TraceCluster::DescribeDepartures(const Partition& partition,
+                                      std::map<ShardId, pb::ShardLoad>& loads) const {
+  for (const auto& [shard, time] : partition.departures) {
+    if (now_ - time >= 60s) continue;
+    pb::DepartedPartition& departure = *loads[shard].add_departures();
+    departure.set_directory_id(partition.route.directory_id());
+    departure.set_first_hash(partition.route.first_hash());
+    departure.set_last_hash(partition.route.last_hash());
+    departure.set_age_ms((now_ - time) / 1ms);
+  }
 }
 
 void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
@@ -272,6 +291,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
   for (const auto& [key, partition] : partitions_) {
     *routes[partition.route.shard()].mutable_routes()->add_added() = partition.route;
     DescribePartition(partition, loads[partition.route.shard()]);
+    DescribeDepartures(partition, loads);
   }
   std::map<NodeId, pb::NodeReport> node_reports;
   for (const auto& [shard, leader] : leaders_) {

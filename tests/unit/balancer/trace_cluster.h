@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "controller/balancer/policy.h"
-#include "unit/balancer/traces.h"
+#include "unit/balancer/recording.h"
 
 namespace ridgeway::balancer_test {
 
@@ -37,6 +37,9 @@ class TraceCluster {
 
   TraceCluster(size_t node_count, const std::vector<Cell>& cells,
                const BalancerOptions& options = {});
+
+  // Starts with the recorded layout.
+  explicit TraceCluster(const Recording& recording);
 
   ReplayResult Replay(const Trace& trace, Duration duration);
 
@@ -81,6 +84,8 @@ class TraceCluster {
   void ApplyAction(const BalancerAction& action);
   void FinishAction(uint64_t action_id, bool has_succeeded);
   void DescribePartition(const Partition& partition, pb::ShardLoad& report);
+  void DescribeDepartures(const Partition& partition,
+                          std::map<ShardId, pb::ShardLoad>& loads) const;
   void PublishState(ClusterMap& map, ReportTable& reports);
 
   std::vector<Cell> cells_;
