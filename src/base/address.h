@@ -22,7 +22,7 @@ struct Address {
   bool IsLoopback() const;
   std::string ToString() const;
 
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const Address&) const = default;  // NOLINT(modernize-use-nullptr)
 
   template <typename Hasher>
   friend Hasher AbslHashValue(Hasher hasher, const Address& address) {

@@ -50,7 +50,7 @@ struct ClientId {
   uint64_t high = 0;
   uint64_t low = 0;
 
-  auto operator<=>(const ClientId&) const = default;
+  auto operator<=>(const ClientId&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // Identifies a write in one shard's retry table. Every attempt carries the same `client`,
