@@ -1,0 +1,100 @@
+# Independent check of the promises
+
+`tests/independent/run [--duration SECONDS] [--seed N]` records what clients send and receive while a real cluster
+fails, and prints a verdict for each promise. It needs root and `scripts/build`, takes about 3 minutes on 6 cores, and
+exits with 1 on a violation. `--check DIRECTORY` judges a kept history again.
+
+This review was made by a model that did not write the system. It worked from the requirements, `README.md` and
+`docs/`, and never read `bench/verify/`. It read parts of `src/` only to diagnose the slow rebuild below, and to list the
+injected bugs. The check uses the Python client, `ridgeway` and `ridgewayd`, and has its own model, search and backup reader.
+
+## Method
+
+Five nodes run in a private network namespace. Eleven client processes run throughout: contended operations on small
+trees, renames between flat directories, batches, scans, forks, backups, and a restricted client. Some time out after
+100 ms. The balancer is on, and two threads split, migrate and merge at random. Each write stores a unique token.
+
+| Subject | Faults |
+| --- | --- |
+| Process | Kill one or all, SIGTERM, pause, kill the controller's majority, overlapping faults |
+| Network | Isolate a node, separate peers only, random one-way links, 10% and 40% datagram loss, resume a deposed leader |
+| Disk | Emptied, replaced by an old copy, rolled back in the same inodes, flipped bytes in logs, snapshots and the map |
+
+An emptied or old disk starts together with a lagging replica while the only current one is down, so a wrong vote loses data.
+
+## Promises
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| P1: acknowledged writes survive | guarantees | A walk of everything, after all faults and a kill of all nodes |
+| A shard without a majority answers nothing | guarantees | Probes of each shard while two nodes are down |
+| P2: linearizability, with errors, directory renames, cycles and `remove_tree` | guarantees | A search for an order, for each tree |
+| A deposed leader serves no stale read | replication | A lookup of the successor's write, sent to the resumed leader |
+| P3: a name exists once; never the new name and then the old | guarantees | Backups and the final walk; a search for each renamed file |
+| P4: a migration delays a write by at most 500 ms | guarantees | Latency in the rounds without node faults |
+| A write is applied at most once, also after `outcome_unknown` | guarantees, clients | A token has one id and version; no uncontended write fails; the searches |
+| `unavailable` and namespace errors mean never applied | guarantees | Nobody observes such a write's token |
+| P5: a paused or overloaded shard at most doubles others' p99 | guarantees | Alternating windows |
+| A scan has each stable entry once, and only entries that existed; `server` filters | guarantees, clients | Each scan against each path's lifetime |
+| `max_staleness` bounds the age and reflects own writes | clients | The search, with an earlier invocation and an order constraint |
+| A batch's items are independent operations, with results in order | clients | A search for each item |
+| Ids are stable and unique | Implied by `id` and `restore` | Ids and creation tokens are a bijection |
+| `if_version` has one winner | clients, operations | Directly, and in the search |
+| A backup is one moment | operations | One instant explains all flat files; an atomic read in each tree's search |
+| `restore` keeps names and attributes | operations | A walk of a new 3-node cluster equals the final walk |
+| A forked child may use its parent's client | clients | A parent and two children write at once |
+| Grants and revocation apply | security | Forbidden reads, writes and renames under all faults; revocation across a restart |
+| Service and failover go on without the controller | operations | New clients, with its leader and a follower killed |
+| One faulty node, or SIGTERM, fails no request | operations | No request with the default timeout fails |
+| Damaged disks recover; no node exits; `admin check` is clean | configuration, replication | After each round, and at the end |
+
+A time limit is inconclusive if its control stalls too: for P4, a sleep with a synced write takes over 100 ms; for P5, an
+echo between two processes has a p99 over 0.5 ms, or doubles along with the lookups. A check without evidence is
+inconclusive too. `test_doctored_histories.py` shows that each check can fail.
+
+Not checked: power loss (a kill keeps the page cache), `no_space`, five replicas, drain, key rotation, import, the C++ and
+fsspec clients, TCP-only clients, scans of a directory that is being renamed, and the stall targets.
+
+## Results
+
+All runs were on a 32-core VM with a load average of 60 to 110 from other work. Every promise but P5 passed in each.
+
+| Commit | Operations | Fault rounds | Longest write for P4 | P5, paused (p99 in us) | P5, overloaded |
+| --- | --- | --- | --- | --- | --- |
+| `6edbf14` | 194,155 | 15 | 52 ms | Inconclusive: 1,624 to 1,722 | No overload; see below |
+| `5dcc33c` | 253,546 | 21 | 52 ms | Passed: 948 to 882 | No overload |
+| `70b2be6` | 245,328 | 18 | 112 ms | Passed: 1,548 to 1,722 | Inconclusive: 1,512 to 2,040 |
+| `1c93849` | 242,750 | 17 | 313 ms | Inconclusive: 969 to 1,969 | Passed: 1,521 to 1,655 |
+
+Only the last run had all of the present faults. The P5 passes are weak evidence: the busy machine raised the baseline to
+1 ms or more, which can hide a smaller delay. Repeat them on an idle machine.
+
+The whole check also ran on the `inject-bugs` build (`RIDGEWAY_BUILD_DIRECTORY`, `RIDGEWAY_BUG`), for 4 of the 11 bugs:
+
+| Bug | Violated, among others |
+| --- | --- |
+| `lose_migration_tail` | P1, P2, P3, listings, backups |
+| `vote_from_old_disk` | P3, at most once, unique ids; nodes aborted |
+| `client_new_sequence` | At most once, refused writes, P2 |
+| `skip_read_confirmation` | Nothing at first; with the deposed-leader fault, P2 and P3 |
+
+## Findings
+
+- **A rebuild starves on a saturated host.** After an emptied disk, `settled` took 13 to 36 s, for shards of a few MiB.
+  Requests were served meanwhile, but with two copies. A leader reads old log entries and snapshot blocks on the
+  `ridgeway-bulk` thread, which runs at nice +10. In about 7 s of one rebuild, that thread ran for 0.3 s and waited 6.7 s
+  for a core, on each of two nodes. No promise bounds this time, and it is not fixed: a higher priority may cost P5.
+- **The guarantees are narrower than the requirements,** and say so: P4's 500 ms hold only without node faults, and P5
+  excludes shards that share a paused node. The check follows the guarantees.
+- **The documents omit** that `remove_tree` of a file fails with `not_a_directory`, that ids survive renames and are
+  not reused, and how soon a revocation applies. The check allows 2 s.
+
+## Mistakes in the check
+
+- The first model let `remove_tree` remove a file, and so reported violations. It now requires the error. The same
+  history was checked again, and not recorded again.
+- Two Python processes of batched lookups took only 42% of a node's core, so they were no overload. The flood now also
+  keeps 256 scans of 20,000 files outstanding.
+- Random partitions and pauses missed the injected bug `skip_read_confirmation`. The deposed-leader fault was added for it.
+- Only 8% of the trees' renames succeeded, because files took the directories' names. Names now mostly suit the operation.
+- Commands had no timeout, so a run hung after an injected bug had crashed the nodes.
