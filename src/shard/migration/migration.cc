@@ -16,7 +16,9 @@ constexpr size_t kMaxUnacknowledgedCount = 8;
 constexpr size_t kMaxEffectChunkCount = 4096;
 constexpr Duration kResendDelay = 2ms;
 constexpr Duration kProgressTimeout = 1s;
-constexpr Duration kMaxHoldTime = 100ms;
+// Covers the drain of the partition's transactions and one commit on the destination, also when the
+// source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
+constexpr Duration kMaxHoldTime = 250ms;
 
 }  // namespace
 
