@@ -13,6 +13,9 @@ constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 // In the order of Lane. A request that a killed leader took with it waits this long.
 constexpr std::array<Duration, kLaneCount> kTimeoutSlack = {15ms, 30ms, 50ms};
 constexpr Duration kUnmeasuredTimeout = 100ms;
+// In a large cluster a client may use a shard once in minutes. One slow reply would otherwise set
+// the timeout for all that time.
+constexpr Duration kRoundTripLifetime = 3s;
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
 
@@ -202,7 +205,11 @@ void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count
 }
 
 void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {
-  call.binding.channel->GetLane(call.GetLane()).round_trip.AddSample(round_trip);
+  ShardChannel::LaneState& lane = call.binding.channel->GetLane(call.GetLane());
+  const TimePoint now = loop_.Now();
+  if (now >= lane.round_trip_expiry) lane.round_trip = {};
+  lane.round_trip_expiry = now + kRoundTripLifetime;
+  lane.round_trip.AddSample(round_trip);
   initial_round_trips_[static_cast<size_t>(call.GetLane())].AddSample(round_trip);
 }
 
@@ -210,8 +217,9 @@ Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery, Tim
   const auto lane_index = static_cast<size_t>(call.GetLane());
   const Duration slack =
       delivery == Delivery::kStream ? kStreamTimeoutSlack : kTimeoutSlack[lane_index];
-  const RoundTripEstimator& own = call.binding.channel->lanes[lane_index].round_trip;
-  const RoundTripEstimator& estimator = own.HasSample() ? own : initial_round_trips_[lane_index];
+  const ShardChannel::LaneState& lane = call.binding.channel->lanes[lane_index];
+  const RoundTripEstimator& estimator =
+      now < lane.round_trip_expiry ? lane.round_trip : initial_round_trips_[lane_index];
   return std::max(
       {estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout),
        call.binding.channel->timeout_backoff.GetMinTimeout(now),

@@ -15,6 +15,7 @@ struct ShardChannel {
 
     CongestionWindow window;
     RoundTripEstimator round_trip;
+    TimePoint round_trip_expiry = TimePoint::min();
     Pacer pacer;
     bool has_pacing_timer = false;
     CallQueue retry_queue;  // Each call in it needs a token of the retry budget.

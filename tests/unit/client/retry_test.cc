@@ -70,6 +70,19 @@ TEST_F(ClientRetryTest, WritesApplyOnceUnderLossDuplicationAndMigration) {
   EXPECT_TRUE(simulator_.RunUntil([&] { return success_count_ == kFileCount; }, 20s));
 }
 
+TEST_F(ClientRetryTest, AnOldSlowReplyDoesNotDelayARetransmission) {
+  network_.GetConditions() = {.min_latency = 400ms, .max_latency = 400ms};
+  ASSERT_TRUE(Create("/2/slow").ok());
+  network_.GetConditions() = {};
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_TRUE(Create(fmt::format("/3/{}", index)).ok());
+    simulator_.RunFor(200ms);
+  }
+  network_.SetFilter([](const Message&) { return false; });
+  simulator_.Schedule(5ms, [&] { network_.SetFilter(nullptr); });
+  EXPECT_LT(MeasureCreate("/2/lost"), 100ms);
+}
+
 TEST_F(ClientRetryTest, WriteInDoubtStaysAtItsShard) {
   network_.SetFilter([&](const Message& message) {
     return message.kind != MessageKind::kClientReply || message.bytes.size() > 100;
