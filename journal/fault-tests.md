@@ -92,3 +92,10 @@ outcomes, 28,314 partition changes, a write delay of at most 142 ms, and 119 MB 
   for something other than an election, and for longer than the fault. The cause is unknown.
 
 Next step: run `--faults kill,partition,repartition --history FILE`, and compare the slow operations' times with the logs.
+
+## Thirty minutes
+
+`--faults all` on 5 nodes and tmpfs at commit `e569e4e` passed: 363 rounds, 4,690,969 operations, 13,981 of them with an unknown
+outcome, and 68,225 splits, migrations and merges. The longest write delay in a migration was 52 ms. The load average was 25 to 119.
+The median and longest stalls were 80 and 684 ms for a kill, 292 and 747 ms for a pause, and 273 and 407 ms for a partition. Two
+causes were found afterwards: see the last sections of `raft-failover.md` and `transactions.md`.

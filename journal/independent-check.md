@@ -98,3 +98,9 @@ The whole check also ran on the `inject-bugs` build (`RIDGEWAY_BUILD_DIRECTORY`,
 - Random partitions and pauses missed the injected bug `skip_read_confirmation`. The deposed-leader fault was added for it.
 - Only 8% of the trees' renames succeeded, because files took the directories' names. Names now mostly suit the operation.
 - Commands had no timeout, so a run hung after an injected bug had crashed the nodes.
+
+## Review of changed checks
+
+A model that wrote neither change reviewed two corrections of checks. Requiring `not_directory` for `remove_tree` of a file is as
+strict as accepting its removal, and matches `rmdir`. The simulator's wait for a deposed leader to step down adds a condition, and
+removes none.

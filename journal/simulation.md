@@ -34,3 +34,10 @@ A stale read needs one client that stays with a deposed leader while another wri
 and they move on together. Open-loop clients on separate machines, one of them isolated with the node, did not catch the bug
 in 400 seeds either. Raft's own random test checks each confirmed read against the commit index, and catches it in about a
 fifth of its seeds.
+
+## The balancer's traces depended on the build
+
+One expression in the trace generator drew two random numbers, and the sanitizer build evaluated them in the other order.
+The order is now that of the release build. The other order was a free second sample: with the policy of that time, a steady
+skew took 43 and 52 s to converge on it. With the present policy every test passes on it except one bound on the moves to a new
+node (42, against 41.6).

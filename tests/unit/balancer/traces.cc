@@ -16,7 +16,8 @@ std::vector<Cell> GenerateCells(size_t cell_count, uint64_t seed) {
     const size_t first_index = cells.size();
     const size_t end_index = cell_count * (dataset + 1) / kDatasetCount;
     while (cells.size() < end_index) {
-      const size_t parent = random() % (1 + random() % directories.size());
+      const uint64_t choice = random();  // Apart, since operands have no order of evaluation.
+      const size_t parent = choice % (1 + random() % directories.size());
       directories.push_back(fmt::format("{}/{}", directories[parent], directories.size()));
       const size_t size = 1000 / (1 + random() % 1000);
       for (size_t index = 0; index < size && cells.size() < end_index; ++index) {
