@@ -151,7 +151,9 @@ void ClusterModel::ObserveReports(const BalancerHistory& history) {
     }
   }
 
-  const Duration elapsed = input_.now - history.last_round.value_or(input_.now);
+  // The first round takes the reports as they are, or every partition would look cold.
+  const Duration elapsed =
+      history.last_round ? input_.now - *history.last_round : options_.smoothing_time;
   const double weight = elapsed >= options_.smoothing_time
                             ? 1
                             : -std::expm1(-ToSeconds(elapsed) / ToSeconds(options_.smoothing_time));

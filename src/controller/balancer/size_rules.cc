@@ -30,8 +30,10 @@ constexpr double kSettledSizeFactor = 1.25;
 constexpr double kReadMostlyFollowerRatio = 0.06;
 
 double GetSplitEntryCount(PlanningRound& round, const Partition& partition) {
-  const double factor =
-      round.now() - partition.history->first_seen >= kSettledAge ? kSettledSizeFactor : 1;
+  // A new leader of the controller does not know the age of the partitions that it finds.
+  const bool is_settled = partition.history->origin == PartitionOrigin::kForeign ||
+                          round.now() - partition.history->first_seen >= kSettledAge;
+  const double factor = is_settled ? kSettledSizeFactor : 1;
   return std::min<double>(factor * round.model().size_cap(), round.options().max_size_cap);
 }
 

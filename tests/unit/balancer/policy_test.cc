@@ -98,6 +98,8 @@ TEST_P(PolicyTest, GrowthOfADatasetThatIsBeingReadSplitsItButMovesNothing) {
   const ReplayResult result = cluster_.Replay(growth, 10s);
   EXPECT_GT(result.split_count, 0);
   EXPECT_EQ(result.move_count, 0);
+  cluster_.ReplacePolicy(BalancerOptions());
+  EXPECT_EQ(CountActions(cluster_.Replay(growth, 10s)), 0);
 }
 
 TEST_P(PolicyTest, NewLeaderLeavesABalancedClusterAlone) {
