@@ -36,3 +36,45 @@ During formation the controller's membership changes, to separate its failure do
 reports from a few of 24 nodes, took the others as suspect, and created every shard on those few: 17 replicas on one node, and 1 at the
 median. Rebalancing repaired that later. The first shards now wait until every node has reported. The next formations, of 8 to 256
 nodes, had exactly three replicas on each node.
+
+At 1,000 nodes in 20 domains the spread was 2 to 4 replicas.
+
+## A hot shard could not shed its fragments
+
+At 1.6M/s on 128 hosts, 3% of all requests timed out, and the share matched three hosts. A checkpoint sends 50,000 writes/s to one
+host, twice what its tunnel carries. I first blamed route queries on the seeds; the counters showed 40,000 there and 5,000 elsewhere, too
+few to matter. The controller's log had the cause: the split was made within a second, but 266 of its migrations were aborted because "the
+destination did not prepare during the write hold", and 180 more found the destination still busy with such an attempt. The hold was 100 ms.
+It has to cover the drain of the partition's transactions and a commit on the destination, over round trips of 50 ms or more.
+
+The hold is now 250 ms. That costs 150 ms more for one partition's writes when a destination dies during a handover.
+
+| `peak`, 128 hosts, 20 s | Failed before | Failed after |
+| --- | --- | --- |
+| 800,000/s | 4,258 | 3,026 |
+| 1,600,000/s | 1,108,747 | 49,021 |
+
+The second build also had seven unrelated commits, so the gain is not this change's alone. Checkpoint writes still take seconds at first.
+Not tried: holding the reply to a hot sibling's `mkdir` until its fragments have moved, so that no writer starts on one host; and not sending
+a write's first retransmission to a follower, which only sends it back (2M `not_leader` replies in the bad run).
+
+## Stalls of seconds from a fault that takes 250 ms
+
+With 25,000 clients and 256 shards, a paused host stalled a write for 8.4 s, and 1% loss a lookup for 1.9 s, while `verify`'s busy clients saw
+at most 443 ms. Many maxima were near multiples of 2 s, the client's largest timeout. A client writes to a given shard about once in two minutes,
+so one slow reply, from a checkpoint's start, was that shard's whole round trip estimate. The estimate now expires after 3 s, and the client's
+estimate over all shards replaces it.
+
+| Longest lookup / write | Before | After |
+| --- | --- | --- |
+| Paused host | 4.8 s / 8.4 s | 268 ms / 338 ms |
+| Power loss on a host | 2.0 s / 6.5 s | 305 ms / 439 ms |
+| 1% packet loss | 1.9 s / 4.2 s | 460 ms / 4.1 s |
+
+The two runs also differ in the hold and in other commits. The last write figure is unexplained. That window followed a checkpoint's start, and
+the estimate over all shards needs about 15 samples, or 8 s of one client's writes, to forget a slow reply; a cap on it is the next thing to try.
+
+## Measuring a restart
+
+My first criterion was "12M entries are loaded". One node had 11,998,348 and never passed, and others passed only when a migration took them over the
+line. The figures in the manual wait for three loaded replicas that have a leader and have applied their logs.
