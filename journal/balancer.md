@@ -33,9 +33,39 @@ the largest shard at 1.08 times the mean. Nothing moved afterwards.
 Wrong guesses: I expected the weight of the root's term in the placement score, and the bonus for staying, to matter for
 the worst dataset. Dividing the first by 10 and the second by 5 changed it by 0.05 at most. Only the cap matters.
 
+## Recorded traces
+
+`scripts/record-load-trace` turns the balancer off and samples `top` once a second. The two fixtures are from 8 nodes at
+60,000/s: `oscillate` (3M entries, 198 s) and `peak` (10M entries, 118 s). The replay starts from the recorded layout and scales
+the load. It knows nothing finer than a partition, and nothing of growth or of the checkpoint's fast path.
+`balancer_test --gtest_also_run_disabled_tests --gtest_filter='*Recorded*PrintTable*'` prints moves / returns within 60 s /
+mean ratio of the busiest node to the mean:
+
+| Trace | Policy | 0.1 cores a node | 0.3 | 0.7 |
+| --- | --- | --- | --- | --- |
+| `oscillate` | no balancing by load | 0 / 0 / 1.98 | 0 / 0 / 1.98 | 0 / 0 / 1.98 |
+| | single threshold | 2001 / 1945 / 1.99 | 1889 / 1821 / 1.99 | 1952 / 1898 / 1.98 |
+| | fixed delay of 3 s, no settled watermark | 20 / 0 / 1.35 | 20 / 0 / 1.36 | 21 / 0 / 1.36 |
+| | default | 16 / 0 / 1.56 | 13 / 0 / 1.39 | 21 / 0 / 1.36 |
+| `peak` | no balancing by load | 0 / 0 / 1.78 | 0 / 0 / 1.78 | 0 / 0 / 1.78 |
+| | single threshold | 244 / 155 / 1.19 | 182 / 123 / 1.18 | 131 / 71 / 1.17 |
+| | fixed delay of 3 s, no settled watermark | 12 / 0 / 1.22 | 11 / 0 / 1.21 | 11 / 0 / 1.21 |
+| | default | 8 / 0 / 1.33 | 12 / 0 / 1.25 | 12 / 0 / 1.22 |
+
+- I expected the moves by load in `peak` to chase noise. They do not: without them the busiest node is at 1.78, for a minute at
+  a time. The single threshold balances `peak` slightly better, with 11 to 30 times the moves.
+- The recordings found a defect that the generated traces hid. While a node's hot partitions were in their cooldown, it shed
+  dozens of partitions of 1% each, and the size rule sent cold ones back: 132 moves at 0.7 cores. A minimum gain made that 30.
+- A delay that grows with a node's spare capacity (3 to 12 s) gains little here: 20 moves became 16, at a worse balance that a
+  node at 0.1 cores can afford. It stays because such a node now ignores a skew of 10 s altogether.
+- With that delay, a node near 1.2 times the mean acted 60 s into a steady skew, when the noise first stayed on one side for
+  12 s. The settled watermark removes this.
+
 ## What each defence gains
 
-`balancer_test --gtest_also_run_disabled_tests --gtest_filter='Ablation*'`. The traces are generated from seeds, not captured
+`balancer_test --gtest_also_run_disabled_tests --gtest_filter='Ablation*'`. This table predates the minimum gain, the variable delay
+and the settled watermark. The minimum gain turned out to be the strongest defence: it alone takes "none of the defences" to
+74 / 4, 27 / 0, 31 / 0 and 14 / 0 moves and returns, at 1.08 to 1.11. The traces are generated from seeds, not captured
 from a cluster: 16 nodes, 10M entries, 70% of the load on one of two datasets, reports with the sampler's noise. Each cell is
 moves / returns within 60 s / mean ratio of the busiest node to the mean, over 10 minutes, averaged over 3 seeds.
 
@@ -63,12 +93,41 @@ moves / returns within 60 s / mean ratio of the busiest node to the mean, over 1
 Real `oscillate` (12 nodes, 3M entries, 100,000/s, 70 s): 35 migrations, no return, none in the steady phase, busiest node
 at 1.04 times the mean. The write holds summed to 0.85% of the run, 13 ms each on the overloaded host, which misses 0.1%.
 
+Ten minutes of swaps and 200 s of steady skew (8 nodes, 60,000/s, 25,000 clients, load average 35 to 120) made 32 migrations
+while swapping, no return, and holds of 0.095%. But 5 moves came in the steady phase, the last after 136 s. Four followed a split
+by size: the workload's writes double the hot subtree, and an import leaves many partitions just under the cap. So the pieces of
+a partition that is mostly read now stay, and a partition older than 30 s may exceed the cap by a quarter.
+
+The same run then had its last move after 12.5 s, but 48 migrations and holds of 0.185%. The overloaded host cost the controller
+five failovers, and 14 of the migrations came right after two of them: a new leader's average started at zero, so every partition
+looked cold and new. Its first round now takes the reports as they are. A run of 300 s with that fix (load average 85) had no
+return, its last move after 15 s and no move after its one failover. Its holds were 3.5%: about 33 of its 48 migrations were the
+end of the import, which overlapped the first 10 s, and a hold averaged 160 ms. The goal of 0.1% is not shown for the final code.
+
+## Departures across a failover
+
+A new leader could wait 60 s before any move, but that would stop the scattering of a running import. Replicating the history
+costs a commit before each move. Instead every replica of the source notes the departure when it applies the handover, and the
+leader's report repeats it for 60 s. This also covers manual moves. A replica that replays its log starts the minute again.
+
 ## Fast path
 
 The trigger counts write *frames*. Counting writes would fire for every mid-sized directory of a batched import, which is
 finished before the split is. Real `checkpoint` at 60,000 creates/s on 12 nodes: the split came when the decaying rate had
 reached 8,759 frames/s, and the 11 migrations followed within the next second. At 100,000/s on 16 nodes, all 15 were done
 83 ms after the split.
+
+With the balancer turned off after the import (16 nodes, 100,000 creates/s for 14 s, load average 95), the one shard shed 93,715
+requests, 32,859 creates failed and their p99 was the timeout of 10 s. With it on, 6M creates had 784 shed and none failed.
+
+At 250,000 entries each of the 16 fragments was split again into 13, which spread nothing and made the directory too wide for one
+redirect. A hot directory's fragments may now reach 1M entries.
+
+Open: the slowest create of the first 2 s took 4 to 9 s in every run, even at 50,000/s with the generator at most 0.2 s late
+(load average 100). Encoding redirects is not visible in a profile of that moment. My unconfirmed explanation is that a write that
+timed out at the source must be retried there, behind the client's pacer, which serves the newest call first. Listing ran at 0.85M
+to 1.66M entries/s, with the client's `malloc` on top of the profile. "Cannot connect the clients" after an import did not recur in
+four runs on 16 nodes with 5M entries and 25,000 clients, each in its own network namespace; its cause is unknown.
 
 "A new directory starts fragmented when a sibling was hot" would fragment every unrelated `mkdir` in a busy parent, and make
 its later rename a transaction over all shards. So the names must match apart from their numbers, and three predictions that
@@ -78,6 +137,16 @@ stay cold end the watch.
 
 A node that wakes up for each datagram spends far more on a request than a busy one, which batches (50 µs an operation in a
 `peak` at 140,000/s on 12 nodes), so measured CPU hides a skew; and a shed request costs less than it asks for. Fixed costs also make the simulator deterministic.
+
+Measured on 3 nodes with 1,000 clients (`lookup`, `create` and `list`; load average 60), all replicas together:
+
+| Operation | Low rate | Highest rate | Marginal | Fixed cost |
+| --- | --- | --- | --- | --- |
+| Lookup | 95 µs at 15,000/s | 12.6 µs at 182,000/s | 5 µs | 9.5 µs |
+| Create | 115 µs at 10,000/s | 31 µs at 97,000/s | 21 µs | 16 µs, now 21 µs |
+| Listing of 100 entries | 147 µs at 10,000/s | | about 35 µs | 28 µs |
+
+The first column is mostly wake-ups. For the same reason the ratio of measured CPU in `oscillate` (1.03) understates a skew.
 
 ## Cost of a round
 
@@ -99,3 +168,5 @@ In a profile of `peak` at 200,000/s, the sampler's and the sizer's own functions
 - The same run scattered two warm pieces onto a busy node, which then shed load again. Scattering now skips a destination that
   it would overload.
 - The first round of the 1,000-node trace allowed 64 splits, and the import outran it (largest shard at 2.08). It allows 256.
+- The memory rule compared entries with the whole limit. A node with 400 MiB reached `no_space` first, since it uses 105 to 200 MiB
+  beside its entries. With 160 MiB set aside the rule made 36 moves, but an import at full speed still got there.
