@@ -59,3 +59,19 @@ A 60 MiB limit was exceeded by up to 30 MiB while the entries took 10 MiB. The r
 unapplied writes for each shard, and what arrives before the other leaders learn that a follower is full. With 1 MiB of unapplied
 writes and a refusal that anticipates 375 ms of growth, the peak fell from 90 to 73 MiB, and limits of 128 and 256 MiB hold. The two
 changes were not measured apart.
+
+## The first seconds of a checkpoint
+
+On a quiet machine, at 100,000 creates/s from 25,000 clients on 16 nodes, the slowest create of the first 2 s took 7.0 and 7.5 s,
+although the directory was split in under a second. Every write that was sent before the split must return to the first shard for
+its logged redirect. That shard stayed overloaded, with 142,000 redirects that each named 16 fragments and their replicas, and the
+clients' pacers rose to 2 s.
+
+| Change (one run each) | Slowest create | Timeouts | Goodput at 20x, 3 nodes on one core |
+| --- | --- | --- | --- |
+| Neither | 7.5 s | 322,000 | 68,600/s |
+| Cache the table's part of a redirect for 1 ms, and cap all pacing at 0.5 s | 2.5 s | 148,000 | 50,000/s |
+
+The two were not measured apart. The cap was kept for writes only, which are a sixteenth of an overload's requests. The limit of
+500 ms is still missed. Untried: answering a duplicate from the retry table without a log entry, and redirecting a first attempt
+without one.

@@ -24,6 +24,9 @@ constexpr Duration kBacklogDeadlineMargin = 100ms;
 // A shorter silence is a failover or a queue. It causes no route query from all clients at once.
 constexpr Duration kMinLongSilence = 500ms;
 
+// A write that was sent must return to the same shard, even after a split has ended the overload.
+constexpr Duration kMaxWritePacingInterval = 500ms;
+
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
 }
@@ -116,8 +119,8 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
     // A shard that is only silent may be back at any time, so its interval follows the silence.
     const Duration silence = backoff.GetSilenceDuration(now);
     if (replicas.IsBusy(now) || silence >= kMinLongSilence) {
-      lane.pacer.OnLoss(now - binding.sent_at,
-                        replicas.IsBusy(now) ? Duration::max() : silence / 4);
+      const Duration busy_limit = call.IsInDoubt() ? kMaxWritePacingInterval : Duration::max();
+      lane.pacer.OnLoss(now - binding.sent_at, replicas.IsBusy(now) ? busy_limit : silence / 4);
     }
   }
   // A follower would only send the write back to its busy leader.

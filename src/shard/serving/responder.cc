@@ -10,6 +10,7 @@ namespace {
 
 // A frame ends before the reply that would pass this size. A route correction may come on top.
 constexpr size_t kTargetFrameBytes = 16 << 10;
+constexpr Duration kTableRoutesLifetime = 1ms;
 
 Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
                  Access access) {
@@ -37,8 +38,25 @@ Status CheckRequest(const Principal& principal, const Request& request) {
 
 }  // namespace
 
+// After a split, thousands of clients get the same redirect within a second, and building it costs
+// several times as much as a write.
+const std::string& Responder::EncodeTableRoutes(const Principal& principal, const RouteKey& key,
+                                                const pb::RouteUpdate& redirect) {
+  const TimePoint now = context_.loop.Now();
+  TableRoutes& cached = table_routes_;
+  if (now >= cached.expiry || cached.principal != &principal || cached.directory != key.directory) {
+    pb::RouteUpdate update = redirect;
+    context_.node.cluster.AddRoutes(key, principal, update);
+    context_.node.cluster.AddLocations(context_.state.shard(), update);
+    update.clear_shard_routes();
+    cached = {&principal, std::string(key.directory), now + kTableRoutesLifetime,
+              update.SerializeAsString()};
+  }
+  return cached.encoded;
+}
+
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
-                                    Disposition disposition, const Partition* partition) const {
+                                    Disposition disposition, const Partition* partition) {
   const Namespace& space = context_.state.space;
   pb::RouteUpdate update;
   if (partition != nullptr) {
@@ -47,7 +65,8 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
     ++context_.metrics.redirect_count;
     const RouteKey key = GetRouteKey(space.hash_seed(), request);
     AddRedirectRoutes(space, key, request.route, *update.mutable_shard_routes());
-    context_.node.cluster.AddRoutes(key, *origin.principal, update);
+    // Concatenated messages parse as their union.
+    return update.SerializeAsString() + EncodeTableRoutes(*origin.principal, key, update);
   }
   context_.node.cluster.AddLocations(space.shard(), update);
   return update.SerializeAsString();

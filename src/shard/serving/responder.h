@@ -32,9 +32,19 @@ class Responder {
                      Request& request);
 
  private:
+  // The part of the last redirect that came from the node's route table.
+  struct TableRoutes {
+    const Principal* principal = nullptr;
+    std::string directory;
+    TimePoint expiry;
+    std::string encoded;
+  };
+
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,
-                           Disposition disposition, const Partition* partition) const;
+                           Disposition disposition, const Partition* partition);
+  const std::string& EncodeTableRoutes(const Principal& principal, const RouteKey& key,
+                                       const pb::RouteUpdate& redirect);
   void StartReply(const ClientOrigin& origin, size_t reply_bytes);
   void Flush();
 
@@ -42,6 +52,7 @@ class Responder {
   Admission& admission_;
   ClientOrigin origin_;
   std::string frame_;
+  TableRoutes table_routes_;
   bool is_flush_scheduled_ = false;
   CallbackGuard guard_;
 };
