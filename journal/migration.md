@@ -43,3 +43,9 @@ Lamport clock that follows directories between shards, so a chain of records alw
 The shard that holds a record retires it: it asks the target for the current routes, which include the
 current prefix, stores them in the parent's entry, and drops the record. Having the new owner do this
 needs a replicated list of former owners in each partition.
+
+## A test that did not reach the hold's timeout
+
+The scenario with an unresponsive destination expected the write within 150 ms, and still passed when the timeout went from 100 to
+250 ms. It had cut the destination off after the last chunk was sent, so the handover simply completed. It now cuts it off before the
+first chunk, requires an aborted migration, and allows the timeout plus 50 ms, as before.

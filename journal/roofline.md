@@ -61,3 +61,11 @@ derivation are about 1% of the profile).
 In each 20 s run some generator is late by 50 to 65 ms a few times, which alone breaks the p99.9 limit. The nodes do
 not stall. Backtraces during the stalls are spread over unrelated code. Wrong guesses: the checkpoint's listing
 (pacing it changed nothing), and khugepaged (it collapsed no page, and the stall stays without huge pages).
+
+One more run printed each generator's resource usage for every 100 ms in which it was over 5 ms late (200M entries, 150,000/s). The
+long stalls were single loop iterations of 35 to 85 ms, in one generator at a time. The thread used no extra CPU in them, had at most
+one involuntary context switch and almost no page faults. The VM's steal time rose by 0.76 s during that 14 s run. So the host probably
+did not run that vCPU; that is an inference, and a generator that polls without sleeping was not tried.
+
+A second cause is in the product. In the first second all 25,000 clients load their routes, about 1,500 each, which makes the
+generators 100 to 260 ms late. The first window misses the SLO at any rate for that reason.

@@ -46,14 +46,15 @@ TEST(MigrationScenarioTest, UnresponsiveDestinationReleasesTheHold) {
   test.MkdirOnShard("/a", 2);
   test.Create("/a/file");
   const Future migration = test.StartMigrate("/a", 3);
-  test.WaitForState(3, IsImporting);
+  test.WaitForState(3, [](const ShardState& state) { return state.intents.import() != nullptr; });
   test.BlockCallsTo(3);
   test.WaitForState(2, IsHolding);
   const TimePoint start = test.simulator().Now();
   EXPECT_EQ(test.Lookup("/a/file"), kOk);
   EXPECT_LT(test.simulator().Now() - start, 20ms);
   test.Create("/a/during-the-hold");
-  EXPECT_LT(test.simulator().Now() - start, 150ms);
+  EXPECT_LT(test.simulator().Now() - start, 300ms);
+  EXPECT_EQ(test.FindLeaderState(2)->counters.aborted_migrations(), 1);
   test.UnblockCalls();
   EXPECT_EQ(test.Wait(migration), kOk);
   EXPECT_EQ(test.Lookup("/a/during-the-hold"), kOk);

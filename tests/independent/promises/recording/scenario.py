@@ -19,7 +19,7 @@ from .probes import get_probe_directory
 from .tree_workload import create_trees
 from .workers import run_workers
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 MUST_SUCCEED = {"allowed_results": ["ok"]}
 
 
@@ -74,8 +74,8 @@ def record_restore(context: Context) -> None:
 
 def record_history(directory: Path, duration_s: float, seed: int) -> None:
     """Writes the history into `directory`. A run that aborts is recorded as a failed recovery."""
-    network = PrivateNetwork(NODE_COUNT)
-    context = Context(directory, Cluster(directory / "cluster", NODE_COUNT))
+    network = PrivateNetwork(CLUSTER_SIZE)
+    context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE))
     with context.record_interval("run", workload="recovery", details=MUST_SUCCEED) as run:
         try:
             with context.cluster:
