@@ -19,3 +19,38 @@ say little about the system:
 | Lookup p50, p99 | 126 ms, 4.0 s; the generators alone were 96 ms and 4.0 s late. The SLO was missed |
 | Longest write hold | 1,184 ms |
 | Loading | 456,000 entries/s |
+
+## Against the tuned version
+
+`baseline` and `b412143` ran alternately, three times each, on one otherwise idle 32-vCPU VM, with 8M entries, 16 nodes
+pinned to cores 0-15 and 15 generators pinned to cores 16-30 ([the commands](batching.md#pinning)). `baseline` has no
+`--pin`, so `taskset` pinned the same threads. Each run used a new cluster for three workloads in a row. The build step
+touched and freed 90 GiB. No run had a wrong answer or a failed request, and each achieved its offered rate.
+
+Latencies are p50 / p99 / p99.9 in ms. CPU is µs an operation. Steal is in vCPU-seconds.
+
+`peak`, 300,000/s, 25,000 clients, 20 s:
+
+| Version | SLO | Lookup | Write | Server CPU | Generator CPU | Generator lateness (max) | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | Missed | 0.67 / 5.87 / 44.8 | 2.36 / 21.0 / 75.0 | 53.2 | 36.4 | 0.04 / 0.76 / 21.4 (64) | 5 |
+| `baseline` | Missed | 0.62 / 2.93 / 24.4 | 2.09 / 8.22 / 25.2 | 53.1 | 36.0 | 0.03 / 0.49 / 13.6 (43) | 1 |
+| `baseline` | Missed | 0.77 / 4.65 / 35.4 | 3.10 / 13.0 / 38.5 | 49.4 | 36.8 | 0.04 / 1.31 / 19.8 (58) | 28 |
+| Tuned | Missed | 0.81 / 1.86 / 14.9 | 2.26 / 8.13 / 20.1 | 44.2 | 30.3 | 0.05 / 0.25 / 6.5 (43) | 2 |
+| Tuned | Missed | 0.86 / 2.25 / 19.9 | 2.46 / 8.32 / 26.0 | 44.5 | 31.2 | 0.06 / 0.52 / 10.4 (54) | 7 |
+| Tuned | Missed | 0.83 / 2.00 / 18.0 | 2.31 / 7.27 / 19.8 | 44.1 | 30.5 | 0.05 / 0.25 / 10.0 (47) | 1 |
+
+`lookup` at 500,000/s for 4 s, and `create` at 100,000/s for 3 s, with 1,000 clients. Every run met the SLO:
+
+| Version | Lookup | Server, generator CPU | Lateness p99 | Create | Server, generator CPU | Lateness p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 0.44 / 1.57 / 4.95 | 29.1, 24.9 | 0.24 | 2.41 / 5.54 / 10.8 | 110.5, 58.6 | 0.23 |
+| `baseline` | 0.42 / 1.07 / 6.00 | 29.2, 24.8 | 0.14 | 2.25 / 6.42 / 21.8 | 112.8, 58.4 | 0.28 |
+| `baseline` | 0.45 / 1.61 / 6.78 | 29.3, 25.0 | 0.33 | 2.47 / 5.80 / 8.22 | 105.7, 59.1 | 0.26 |
+| Tuned | 0.72 / 1.10 / 1.64 | 22.5, 19.6 | 0.17 | 2.05 / 4.03 / 5.18 | 113.2, 57.6 | 0.14 |
+| Tuned | 0.76 / 1.38 / 2.67 | 23.1, 20.6 | 0.19 | 2.34 / 6.65 / 12.5 | 108.8, 59.3 | 0.25 |
+| Tuned | 0.74 / 1.22 / 2.15 | 22.9, 20.1 | 0.18 | 2.42 / 5.73 / 8.85 | 106.5, 59.9 | 0.16 |
+
+By the medians, tuning cut server CPU by 17% on `peak` and 22% on `lookup`, and `peak`'s lookup p99 from 4.65 to 2.00 ms.
+It raised the lookup p50 by 24% on `peak` and 68% on `lookup`. `create` did not change: at 6,250 requests/s for each
+node it is below the rate at which batching starts.

@@ -22,8 +22,39 @@ Wrong guess: that batching would raise the peak rate. A saturated loop never sle
 saves CPU only below saturation, and the pinned run without it, which would show how much, was not made.
 
 A read takes about five intervals: it waits for a poll, for the previous round, for the follower's poll and for the
-leader's next. Leases remove all but the first. Several rounds in flight would remove one, for more messages; that
-was not built.
+leader's next. Leases remove all but the first. Several rounds in flight remove one, for more messages.
+
+## Attempts at a shorter tail: none kept
+
+`peak` at 400,000/s for 20 s, pinned, on `b412143` with each setting; every run is listed. All missed the SLO, and none
+had a wrong answer or a failed request. The 50 µs interval applied to nodes and generators, with commits still 1 ms
+apart. Latencies are in ms.
+
+| Rounds in flight | Interval | Server CPU, µs | Lookup p50 | p99 | p99.9 | Write p99 | Attempts timed out | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **1** | **100 µs** | 35.1 | 0.93 | 2.10 | 27 | 7.5 | 619 | |
+| **1** | **100 µs** | 34.7 | 0.96 | 4.08 | 38 | 10.4 | 20,055 | |
+| **1** | **100 µs** | 31.3 | 1.52 | 15.7 | 138 | 30.8 | 62,897 | Steal |
+| 2 | 100 µs | 37.2 | 0.86 | 2.95 | 44 | 8.5 | 80 | |
+| 2 | 100 µs | 38.4 | 0.96 | 9.83 | 64 | 37.7 | 25,457 | Migration chunks of 64 entries, not 256; 179 migrations, not 31 to 51 |
+| 4 | 100 µs | 37.4 | 0.78 | 2.49 | 39 | 8.1 | 52 | |
+| 4 | 100 µs | 36.9 | 0.79 | 2.54 | 53 | 9.4 | 21,664 | |
+| 4 | 100 µs | 33.6 | 1.16 | 5.73 | 48 | 17.7 | 101 | Steal |
+| 1 | 50 µs | 36.9 | 0.70 | 2.29 | 40 | 8.0 | 34 | |
+| 1 | 50 µs | 37.2 | 0.74 | 21.6 | 164 | 43.8 | 103,185 | |
+| 1 | 50 µs | 36.3 | 0.79 | 3.82 | 44 | 14.4 | 9,128 | Steal |
+| 2 | 50 µs | 38.3 | 0.67 | 61.1 | 234 | 78.6 | 208,907 | |
+| 4 | 50 µs | 38.8 | 0.60 | 2.34 | 36 | 9.0 | 10,813 | |
+| 4 | 50 µs | 38.9 | 0.69 | 38.3 | 152 | 76.0 | 104,798 | |
+
+Wrong guess: that the p99 follows the median. Four rounds cut the p50 by 17% and the shorter interval by 24%, each for
+about 6% more server CPU, but no run beat the default's best p99. Two kinds of stall set the tail:
+
+- The [generators' stalls](roofline.md#open-the-generators-stall), in every run.
+- In 9 of the 14 runs, over 9,000 attempts timed out and some got `not_leader`. That includes the three runs with a p99
+  above 20 ms, all at 50 µs and without steal. The cause was not found.
+
+Not tried: shorter turns for list pages and reclamation, and skipping the batching sleep during a round.
 
 ## Pinning
 
