@@ -68,3 +68,24 @@ generator pinned there fell 7 s behind at 250,000/s. The runs leave that core fr
 ridgeway cluster start --directory DIR --nodes 16 --pin
 taskset -c 16-30 ridgeway-bench run peak --rate 400000 --clients 25000 --entries 8000000 --processes 15 --pin
 ```
+
+## Real-time priority removes the generators' stalls
+
+In these runs one generator at a time was off the CPU for about 50 ms, every 3.1 to 3.2 s, even with no steal. Touching
+memory beforehand and a private network namespace changed nothing. Four more runs of `peak`, at 300,000/s for 20 s,
+varied the priority of `ridgeway-bench` alone. None had a wrong answer or a failed request.
+
+| Priority | Rounds in flight | Steal, vCPU-s | Maximum lateness | Lookup p50 / p99 / p99.9 | Write p99 | Server CPU, µs | SLO |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 1 | 173 | 80 | 2.02 / 8.91 / 50.9 | 22.4 | 35.4 | Missed |
+| Nice -20 | 1 | 152 | 61 | 1.60 / 6.29 / 41.9 | 19.9 | 37.3 | Missed |
+| `chrt --fifo 1` | 1 | 55 | 10 | 0.82 / 5.73 / 13.8 | 19.0 | 43.6 | Missed; the second window's p99 was 1.75 |
+| `chrt --fifo 1` | 4 (not in the product) | 0 | 7 | 0.62 / 1.13 / 2.80 | 7.4 | 46.0 | Met |
+
+The periodic stall was in all 16 instrumented runs without `chrt` and in neither run with it, so it is scheduling inside
+the VM, not steal. Which task takes the core is not proven. Two were busy enough in a 12.6 s sample: a supervisor
+process of the VM (0.39 s, nearly all in the kernel) and one `ridgeway-bench` process, probably the monitoring parent
+(2.0 s). Run the generators as `chrt --fifo 1 taskset -c 16-30 ridgeway-bench ...`.
+
+These stalls hid any effect of the settings above on the p99, so that comparison should be repeated under `chrt`. The
+last row is one run, and has no counterpart with one round on a quiet host.

@@ -69,3 +69,6 @@ did not run that vCPU; that is an inference, and a generator that polls without 
 
 A second cause is in the product. In the first second all 25,000 clients load their routes, about 1,500 each, which makes the
 generators 100 to 260 ms late. The first window misses the SLO at any rate for that reason.
+
+Later runs found the long stalls periodic and present without steal, and
+[real-time priority removed them](batching.md#real-time-priority-removes-the-generators-stalls).
