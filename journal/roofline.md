@@ -2,7 +2,7 @@
 
 All runs: a fresh 32-vCPU VM, 16 nodes, 15 or 16 generator processes, 25,000 clients, 8M entries, 5 to 20 s.
 Each figure is one run unless several are listed. "Steal" marks a run in which the host withheld more than 10
-vCPU-seconds. Nothing was measured at 200M entries or over 300 s.
+vCPU-seconds. The last section has the runs at 200M entries.
 
 ## Limits
 
@@ -64,11 +64,20 @@ not stall. Backtraces during the stalls are spread over unrelated code. Wrong gu
 
 One more run printed each generator's resource usage for every 100 ms in which it was over 5 ms late (200M entries, 150,000/s). The
 long stalls were single loop iterations of 35 to 85 ms, in one generator at a time. The thread used no extra CPU in them, had at most
-one involuntary context switch and almost no page faults. The VM's steal time rose by 0.76 s during that 14 s run. So the host probably
-did not run that vCPU; that is an inference, and a generator that polls without sleeping was not tried.
+one involuntary context switch and almost no page faults. The VM's steal time rose by 0.76 s during that 14 s run. Wrong guess: that the host did
+not run that vCPU.
 
 A second cause is in the product. In the first second all 25,000 clients load their routes, about 1,500 each, which makes the
 generators 100 to 260 ms late. The first window misses the SLO at any rate for that reason.
 
 Later runs found the long stalls periodic and present without steal, and
 [real-time priority removed them](batching.md#real-time-priority-removes-the-generators-stalls).
+
+## 200M entries
+
+The figures are in `docs/performance.md`. The namespace loaded in 448 s beside other jobs. The runs at 100 bytes an entry were made before a
+restart; the three of them at 200,000 and 300,000/s had longest stalls of 218 ms, 5.8 s and 211 ms. The 5.8 s run began just after gigabytes
+had been deleted on the same disk, and its background writes were slow too, but that cause is a guess. An earlier run, during the last
+migrations and at a load average of 69, had 3 failed requests. The 300 s run had one change of leader that no fault explains, 181 migrations
+(30 for each checkpoint), and a longest stall of 1.8 s. Quiet lookups at 200M entries had a p50 of 0.76 ms, in a 3 s run that began while
+the nodes were still busy with the preceding `create` run.
