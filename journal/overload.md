@@ -75,3 +75,5 @@ clients' pacers rose to 2 s.
 The two were not measured apart. The cap was kept for writes only, which are a sixteenth of an overload's requests. The limit of
 500 ms is still missed. Untried: answering a duplicate from the retry table without a log entry, and redirecting a first attempt
 without one.
+
+With the cap on writes only, the full run's slowest create took 2.3 s. The goodput at 20x was not measured again.
