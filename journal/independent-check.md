@@ -104,3 +104,7 @@ The whole check also ran on the `inject-bugs` build (`RIDGEWAY_BUILD_DIRECTORY`,
 A model that wrote neither change reviewed two corrections of checks. Requiring `not_directory` for `remove_tree` of a file is as
 strict as accepting its removal, and matches `rmdir`. The simulator's wait for a deposed leader to step down adds a condition, and
 removes none.
+
+## Run at `4d482af`
+
+24 of the 26 checks passed and none was violated. Both checks of P5 were inconclusive, since the machine was also building and testing.
