@@ -116,7 +116,7 @@ def test_command_line_page(cluster):
 
 
 def test_balancer_page(cluster):
-    run_shell(Page("docs/balancer.md").get_code("sh"), cluster)
+    run_shell(Page("docs/balancer.md").get_code("sh", "Balancer"), cluster)  # Not the benchmarks.
     assert not cluster.get_status()["balancer_enabled"]
 
 
