@@ -61,11 +61,8 @@ ClientPool::~ClientPool() = default;
 Result<std::unique_ptr<ClientPool>> ClientPool::Create(LinuxEventLoop& loop,
                                                        const ClientConfig& config, size_t count) {
   std::unique_ptr<ClientPool> pool(new ClientPool(loop, config));
-  for (const std::string& seed : config.seeds) {
-    const Result<std::vector<Address>> addresses = ResolveAddress(seed);
-    if (addresses.ok()) pool->seeds_.push_back(addresses->front());
-  }
-  if (pool->seeds_.empty()) return MakeArgumentError("no seed address can be resolved");
+  RIDGEWAY_ASSIGN_OR_RETURN(seeds, ResolveSeeds(config.seeds));
+  pool->seeds_ = std::move(seeds);
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
   pool->network_options_ = {credentials, config.force_tcp, config.tickets_per_handshake};
   RIDGEWAY_RETURN_IF_ERROR(pool->AddClients(count));

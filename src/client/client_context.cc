@@ -9,26 +9,6 @@ namespace {
 // The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
 thread_local const ClientContext* started_context = nullptr;
 
-// One seed that resolves is sufficient.
-Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds) {
-  std::vector<Address> addresses;
-  Status error(ErrorCode::kInvalidArgument, "the list is empty");
-  for (const std::string& seed : seeds) {
-    const Result<std::vector<Address>> resolved = ResolveAddress(seed);
-    if (resolved.ok()) {
-      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
-      continue;
-    }
-    error = resolved.status();
-    if (error.code() == ErrorCode::kInvalidArgument) {
-      addresses.clear();
-      break;
-    }
-  }
-  if (addresses.empty()) return Status(error.code(), "seeds: " + error.message());
-  return addresses;
-}
-
 }  // namespace
 
 Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config) {

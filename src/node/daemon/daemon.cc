@@ -50,7 +50,8 @@ Result<Address> ResolveFirstAddress(const std::string& host_and_port) {
   return addresses->front();
 }
 
-std::vector<Address> ResolveSeeds(const std::vector<std::string>& seeds) {
+// Unlike a client, a node keeps running while no seed resolves, and tries again later.
+std::vector<Address> ResolveSeedsOrWarn(const std::vector<std::string>& seeds) {
   std::vector<Address> addresses;
   for (const std::string& seed : seeds) {
     if (const Result<std::vector<Address>> resolved = ResolveAddress(seed); resolved.ok()) {
@@ -151,7 +152,7 @@ class Daemon {
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
         .memory_limit_bytes = config_.memory_limit_mib << 20,
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
-        .resolve_seeds = [seeds = config_.seeds] { return ResolveSeeds(seeds); },
+        .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
         .generate_ticket_secret =
             [] {
               const TicketKey key = GenerateTicketKey();

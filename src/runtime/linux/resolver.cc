@@ -42,6 +42,25 @@ Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
   return addresses;
 }
 
+Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds) {
+  std::vector<Address> addresses;
+  Status error(ErrorCode::kInvalidArgument, "the list is empty");
+  for (const std::string& seed : seeds) {
+    const Result<std::vector<Address>> resolved = ResolveAddress(seed);
+    if (resolved.ok()) {
+      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
+      continue;
+    }
+    error = resolved.status();
+    if (error.code() == ErrorCode::kInvalidArgument) {
+      addresses.clear();
+      break;
+    }
+  }
+  if (addresses.empty()) return Status(error.code(), "seeds: " + error.message());
+  return addresses;
+}
+
 std::string GetHostName() {
   char name[HOST_NAME_MAX + 1] = {};
   return gethostname(name, HOST_NAME_MAX) == 0 ? name : "localhost";

@@ -13,6 +13,9 @@ namespace ridgeway {
 // first. May block on DNS. Fails with invalid_argument (syntax) or unavailable (resolution).
 Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port);
 
+// Returns the addresses of all `seeds` that resolve. Fails if none does, or if one is malformed.
+Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds);
+
 std::string GetHostName();
 
 }  // namespace ridgeway
