@@ -1,5 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(Ridgeway VERSION 0.1.0 LANGUAGES C CXX)
+file(STRINGS version.txt version)
+project(Ridgeway VERSION ${version} LANGUAGES C CXX)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS version.txt)
 
 option(RIDGEWAY_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(RIDGEWAY_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
@@ -16,6 +18,11 @@ endforeach()
 add_subdirectory(bench)
 add_subdirectory(python)
 include(cmake/packaging.cmake)
+
+# Everything but the tests.
+add_custom_target(product)
+add_dependencies(product
+  ridgewayd ridgeway_command ridgeway-bench ridgeway_shared_client ridgeway_python)
 
 if(RIDGEWAY_BUILD_TESTS)
   enable_testing()

@@ -8,4 +8,3 @@ target_include_directories(ridgeway_bench PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(ridgeway-bench main.cc)
 target_link_libraries(ridgeway-bench PRIVATE ridgeway_allocator ridgeway_bench)
-target_compile_definitions(ridgeway-bench PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")

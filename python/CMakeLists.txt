@@ -9,6 +9,7 @@ file(GLOB native_sources CONFIGURE_DEPENDS native/*.cc)
 pybind11_add_module(ridgeway_python NO_EXTRAS ${native_sources})
 target_include_directories(ridgeway_python PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(ridgeway_python PRIVATE ridgeway_client)
+target_compile_definitions(ridgeway_python PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
 # Keeps the symbols of the static libraries from clashing with those of other extension modules.
 target_link_options(ridgeway_python PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
 set_target_properties(ridgeway_python PROPERTIES

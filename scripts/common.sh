@@ -26,13 +26,15 @@ get_job_count() {
   echo "${RIDGEWAY_JOBS:-$((memory_job_count < core_count ? memory_job_count : core_count))}"
 }
 
-# Usage: build_preset PRESET [CMAKE_OPTION...]
+# Usage: build_preset PRESET [TARGET...]
+# Every script configures a preset in the same way, so they can share its directory.
 build_preset() {
-  local python_executable
+  local preset=$1 python_executable
+  shift
   python_executable=$(python3 -c 'import sys; print(sys.executable)')
-  cmake --preset "$@" --log-level=WARNING \
+  cmake --preset "$preset" --log-level=WARNING \
     -DPython_EXECUTABLE="$python_executable" -DPython3_EXECUTABLE="$python_executable"
-  cmake --build --preset "$1" --parallel "$(get_job_count)"
+  cmake --build --preset "$preset" --parallel "$(get_job_count)" --target "${@:-all}"
 }
 
 # Usage: run_ctest PRESET [CTEST_OPTION...]

@@ -35,8 +35,7 @@ void AddFloorCommand(Command& root) {
                       arguments, RunFloor);
   command.AddInteger<uint64_t>("--clients", arguments->socket_count,
                                "Client sockets (default 1000)", Presence::kOptional, {1, 60'000});
-  AddNumber(command, "--duration", arguments->duration_s, "Seconds (default 4)", 0.1,
-            kMaxDurationS);
+  command.AddNumber("--duration", arguments->duration_s, "Seconds (default 4)", 0.1, kMaxDurationS);
 }
 
 }  // namespace ridgeway::bench

@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "bench/commands/commands.h"
 #include "bench/measure/histogram.h"
-#include "cli/errors.h"
 #include "ridgeway/client.h"
 
 // Times each call of the blocking C++ client by itself, with one call in flight.

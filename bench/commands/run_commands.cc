@@ -14,6 +14,7 @@
 #include "bench/run/runner.h"
 #include "bench/workloads/plans.h"
 #include "bench/workloads/workloads.h"
+#include "cli/errors.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -178,8 +179,9 @@ void AddMeasurementOptions(Command& command, Placement& placement, double& round
                                Presence::kOptional, {1, 1024});
   command.AddFlag("--pin", placement.pins_processes,
                   "Bind each generator process to one core, from the last core down");
-  AddNumber(command, "--round-trip-ms", round_trip_ms,
-            "The round trip of a network slower than loopback; raises the SLO limits", 0, 1000);
+  command.AddNumber("--round-trip-ms", round_trip_ms,
+                    "The round trip of a network slower than loopback; raises the SLO limits", 0,
+                    1000);
 }
 
 void AddRunCommand(Command& root) {
@@ -194,15 +196,17 @@ void AddRunCommand(Command& root) {
   command.AddInteger<uint64_t>("--clients", options.client_count,
                                "Independent clients (default 1000)", Presence::kOptional,
                                {1, kMaxClientCount});
-  AddNumber(command, "--rate", options.rate,
-            "Operations per second; for checkpoint, creates per second (default 10000)", 1,
-            kMaxRate);
-  AddNumber(command, "--duration", options.duration_s, "Seconds (default 30)", 0.1, kMaxDurationS);
-  AddNumber(command, "--background-rate", options.background_rate,
-            "checkpoint: operations per second beside the burst (default: --rate)", 1, kMaxRate);
-  AddNumber(command, "--overload-rate", options.overload_rate,
-            "isolation: lookups per second of one file of the target (default: 10 times --rate)", 1,
-            kMaxRate);
+  command.AddNumber("--rate", options.rate,
+                    "Operations per second; for checkpoint, creates per second (default 10000)", 1,
+                    kMaxRate);
+  command.AddNumber("--duration", options.duration_s, "Seconds (default 30)", 0.1, kMaxDurationS);
+  command.AddNumber("--background-rate", options.background_rate,
+                    "checkpoint: operations per second beside the burst (default: --rate)", 1,
+                    kMaxRate);
+  command.AddNumber(
+      "--overload-rate", options.overload_rate,
+      "isolation: lookups per second of one file of the target (default: 10 times --rate)", 1,
+      kMaxRate);
   command.AddChoice("--variant", options.variant, GetBlipVariants(), "blip: what follows the cut")
       .AddChoice("--fault", options.fault,
                  {kIsolationFaultNames.begin(), kIsolationFaultNames.end()},
@@ -215,8 +219,8 @@ void AddRunCommand(Command& root) {
       .AddInteger<uint64_t>("--list-limit", options.list_limit,
                             "list: entries to read, or 0 for all (default 100)")
       .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
-  AddNumber(command, "--start-time", arguments->placement.start_time_s,
-            "The Unix time, in seconds, at which every machine starts", 0, 9e9);
+  command.AddNumber("--start-time", arguments->placement.start_time_s,
+                    "The Unix time, in seconds, at which every machine starts", 0, 9e9);
   AddMeasurementOptions(command, arguments->placement, options.round_trip_ms);
 }
 
@@ -234,8 +238,8 @@ void AddRunCommands(Command& root) {
       root.AddCommand("replay", "Send the requests of a trace", replay_arguments, Replay);
   replay.AddText("trace", replay_arguments->trace_path,
                  "A JSON Lines file, or - for standard input", Presence::kRequired);
-  AddNumber(replay, "--speed", replay_arguments->speed, "Divides the trace's times (default 1)",
-            1e-6, 1e12);
+  replay.AddNumber("--speed", replay_arguments->speed, "Divides the trace's times (default 1)",
+                   1e-6, 1e12);
   AddMeasurementOptions(replay, replay_arguments->placement, replay_arguments->round_trip_ms);
 
   const auto merge_arguments = std::make_shared<MergeArguments>();

@@ -13,6 +13,7 @@
 #include "bench/verify/cluster/history_file.h"
 #include "bench/verify/cluster/rounds.h"
 #include "cli/deployment/node_set.h"
+#include "cli/errors.h"
 #include "cli/output.h"
 
 namespace ridgeway::bench {
@@ -65,14 +66,12 @@ Status CheckHistoryFile(const std::string& path, verify::Report& report) {
 }
 
 Status RunOnLocalCluster(Session& session, const LocalClusterOptions& cluster_options,
-                         const verify::FaultTestOptions& options, verify::Report& report) try {
+                         const verify::FaultTestOptions& options, verify::Report& report) {
   const bool has_partitions = std::ranges::count(options.faults, FaultKind::kPartition) > 0;
   RIDGEWAY_ASSIGN_OR_RETURN(cluster, verify::TargetCluster::Open(cluster_options, has_partitions));
   ClientConfig config = cluster->client_config();
   config.timeout = session.GetTimeout(config.timeout);
   return verify::RunFaultTest(options, config, cluster.get(), report);
-} catch (const std::filesystem::filesystem_error& error) {
-  return MakeFileError("access", error.path1().native(), error.code().value());
 }
 
 Status RunRounds(Session& session, const VerifyArguments& arguments, verify::Report& report) {
@@ -139,10 +138,10 @@ void AddVerifyCommand(Command& root) {
       .AddInteger<uint64_t>("--seed", test.seed, "Selects the operations and the faults")
       .AddText("--history", arguments->history_path, "Save the history in this JSON Lines file")
       .AddText("--check", arguments->check_path, "Only check this saved history");
-  AddNumber(command, "--duration", arguments->duration_s, "Seconds (default 60)", 0, kMaxDurationS);
-  AddNumber(command, "--rate", test.load.rate, "Operations a second (default 5000)", 10, 1e6);
-  AddNumber(command, "--max-write-delay", arguments->max_write_delay_ms,
-            "Milliseconds that a write may take during a migration (default 500)", 0, 1e6);
+  command.AddNumber("--duration", arguments->duration_s, "Seconds (default 60)", 0, kMaxDurationS);
+  command.AddNumber("--rate", test.load.rate, "Operations a second (default 5000)", 10, 1e6);
+  command.AddNumber("--max-write-delay", arguments->max_write_delay_ms,
+                    "Milliseconds that a write may take during a migration (default 500)", 0, 1e6);
 }
 
 }  // namespace ridgeway::bench

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/errors.h"
+#include "base/errors.h"
 
 template <>
 struct nlohmann::adl_serializer<ridgeway::Duration> {

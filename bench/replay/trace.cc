@@ -8,9 +8,9 @@
 #include <array>
 
 #include "base/check.h"
-#include "cli/errors.h"
-#include "cli/transfer/entry_record.h"
-#include "cli/transfer/json_string.h"
+#include "base/errors.h"
+#include "cli/json_string.h"
+#include "cli/parsing.h"
 #include "cli/transfer/line_reader.h"
 #include "cli/transfer/record_parser.h"
 

@@ -11,8 +11,8 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "bench/run/files.h"
-#include "cli/errors.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {

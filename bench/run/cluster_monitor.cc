@@ -1,14 +1,10 @@
 #include "bench/run/cluster_monitor.h"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <fstream>
 #include <utility>
 
 #include "base/address.h"
-#include "bench/measure/cpu_time.h"
+#include "base/host_resources.h"
 #include "client/control.h"
 
 namespace ridgeway::bench {
@@ -25,19 +21,11 @@ struct ProcessUsage {
 std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
   const Result<Address> address = Address::Parse(node.address());
   const auto pid = static_cast<pid_t>(node.process().pid());
-  clockid_t clock{};
-  if (!address.ok() || !address->IsLoopback() || pid == 0 ||
-      clock_getcpuclockid(pid, &clock) != 0) {
-    return std::nullopt;
-  }
-  const std::optional<double> cpu_seconds = ReadClockSeconds(clock);
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream memory_file(fmt::format("/proc/{}/statm", pid));
-  if (!cpu_seconds || !(memory_file >> total_page_count >> resident_page_count)) {
-    return std::nullopt;
-  }
-  return ProcessUsage{*cpu_seconds, resident_page_count * sysconf(_SC_PAGESIZE)};
+  if (!address.ok() || !address->IsLoopback() || pid == 0) return std::nullopt;
+  const std::optional<Duration> cpu_time = ReadCpuTime(pid);
+  const std::optional<uint64_t> resident_bytes = ReadResidentBytes(pid);
+  if (!cpu_time || !resident_bytes) return std::nullopt;
+  return ProcessUsage{ToSeconds(*cpu_time), *resident_bytes};
 }
 
 }  // namespace

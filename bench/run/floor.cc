@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/errors.h"
+#include "base/host_resources.h"
 #include "bench/measure/cpu_time.h"
 #include "bench/model/random.h"
-#include "bench/run/placement.h"
-#include "cli/errors.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {

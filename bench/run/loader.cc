@@ -9,11 +9,11 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/errors.h"
+#include "base/host_resources.h"
 #include "base/path.h"
 #include "bench/generator/generator.h"
-#include "bench/run/placement.h"
 #include "bench/run/progress.h"
-#include "cli/errors.h"
 #include "ridgeway/client.h"
 
 namespace ridgeway::bench {

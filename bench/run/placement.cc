@@ -1,24 +1,9 @@
 #include "bench/run/placement.h"
 
-#include <sched.h>
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <cmath>
 
 namespace ridgeway::bench {
-
-uint64_t CountCores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-uint64_t RaiseFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
-}
 
 uint64_t ChooseProcessCount(uint64_t client_count, double request_rate, uint64_t core_count,
                             uint64_t file_limit) {

@@ -13,12 +13,6 @@ struct Placement {
   std::optional<double> start_time_s;  // Unix time. Default: as soon as the clients are connected.
 };
 
-// The number of cores that this process may run on.
-uint64_t CountCores();
-
-// Raises the soft limit on open files to the hard limit, and returns it.
-uint64_t RaiseFileLimit();
-
 // Returns enough processes for the clients' sockets, and for `request_rate` on at most half of the
 // cores, but never more than `client_count`.
 uint64_t ChooseProcessCount(uint64_t client_count, double request_rate, uint64_t core_count,

@@ -169,6 +169,7 @@ py::object GetStatistics(Backend& backend) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  module.attr("__version__") = RIDGEWAY_VERSION;
   BindEntry(module);
 
   const py::class_<ClientConfig> config_class(module, "Config");

@@ -8,7 +8,7 @@
 from ridgeway._async_client import AsyncClient
 from ridgeway._client import Client
 from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
-from ridgeway._native import Entry
+from ridgeway._native import Entry, __version__
 from ridgeway._types import DiskUsage, Location, Statistics
 
 __all__ = [
@@ -21,4 +21,5 @@ __all__ = [
     "Statistics",
     "UnavailableError",
     "VersionMismatchError",
+    "__version__",
 ]

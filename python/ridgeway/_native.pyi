@@ -3,6 +3,8 @@ from typing import Any, Literal
 
 from ridgeway._types import Location, Locations, NewFile, Path
 
+__version__: str
+
 
 class Entry:
     @property

@@ -7,9 +7,10 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 ridgeway_add_library(cli ridgeway_client ridgeway_shard CLI11::CLI11 nlohmann_json::nlohmann_json
   simdjson::simdjson tomlplusplus::tomlplusplus ${CSV_LIBRARY} PkgConfig::zstd)
+set_source_files_properties(command.cc PROPERTIES
+  COMPILE_DEFINITIONS RIDGEWAY_VERSION="${PROJECT_VERSION}")
 
 # The target name `ridgeway` is left to the client library.
 add_executable(ridgeway_command main.cc)
 target_link_libraries(ridgeway_command PRIVATE ridgeway_cli)
-target_compile_definitions(ridgeway_command PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
 set_target_properties(ridgeway_command PROPERTIES OUTPUT_NAME ridgeway)

@@ -1,3 +1,11 @@
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 
-int main(int argc, char** argv) { return ridgeway::RunCommandLine(argc, argv, RIDGEWAY_VERSION); }
+int main(int argument_count, char** arguments) {
+  using namespace ridgeway;
+  return RunCommandLine(
+      {"ridgeway",
+       "Ridgeway: a replicated metadata service.",
+       {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddStatusCommand,
+        AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}},
+      argument_count, arguments);
+}

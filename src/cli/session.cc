@@ -1,6 +1,6 @@
 #include "cli/session.h"
 
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "cli/output.h"
 #include "client/control.h"
 

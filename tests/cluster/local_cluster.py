@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("RIDGEWAY_BUILD_DIRECTORY",
                                       REPOSITORY_ROOT / "build" / "release"))
+VERSION = (REPOSITORY_ROOT / "version.txt").read_text().strip()
 PORTS_PER_CLUSTER = 40
 # Below Linux's ephemeral ports, so that no client socket takes the port of a node that is down.
 TEST_PORTS = range(10000, 16000, PORTS_PER_CLUSTER)

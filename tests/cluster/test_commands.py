@@ -110,7 +110,11 @@ def test_global_options_work_before_and_after_the_command(cluster):
     (["admin", "split", "/d", "--fragments", "0"], "--fragments"),
     (["admin", "balancer", "maybe"], "maybe"),
     (["cluster", "start", "--directory", "unused", "--nodes", "0"], "--nodes"),
+    (["cluster", "start", "--directory", "unused", "--replicas", "4"], "--replicas"),
+    (["cluster", "start", "--directory", "unused", "--memory-limit-mib", "8"], "--memory-limit"),
+    (["ls", "--limit", "0"], "--limit"),
     (["status", "--timeout", "nan"], "--timeout"),
+    (["status", "--timeout", "100000"], "--timeout"),
 ])
 def test_usage_errors_exit_with_2(arguments, cause):
     result = run_program("ridgeway", *arguments, expected_status=2)

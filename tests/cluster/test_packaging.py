@@ -8,9 +8,10 @@ import sys
 from pathlib import Path
 
 import pytest
+import ridgeway
 
 from documentation import Page
-from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT
+from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, VERSION
 
 
 def run_command(*command, **options):
@@ -50,6 +51,13 @@ def test_package_declares_its_shared_libraries(package_path):
     for package in ("libssl3", "libprotobuf", "libcsv3", "libsimdjson"):
         assert package in dependencies
     assert "-dev" not in dependencies
+
+
+def test_every_artifact_reports_the_version(package_path, prefix):
+    for program in ("ridgeway", "ridgewayd", "ridgeway-bench"):
+        assert run_command(prefix / "bin" / program, "--version").split()[-1] == VERSION
+    assert run_command("dpkg-deb", "--field", package_path, "Version").strip() == VERSION
+    assert ridgeway.__version__ == VERSION
 
 
 def test_library_exports_only_the_public_api(prefix):
@@ -94,12 +102,12 @@ def test_cpp_example_of_the_manual(prefix, cluster, tmp_path):
 def test_wheel_runs_the_examples(cluster, directory, tmp_path):
     source_directory = tmp_path / "source"
     shutil.copytree(REPOSITORY_ROOT / "python", source_directory / "python")
-    for name in ("pyproject.toml", "setup.py"):
+    for name in ("pyproject.toml", "setup.py", "version.txt"):
         shutil.copy(REPOSITORY_ROOT / name, source_directory)
     pip = [sys.executable, "-m", "pip"]
     run_command(*pip, "wheel", "--no-build-isolation", "--no-index", "--wheel-dir", tmp_path,
                 source_directory, env=os.environ | {"RIDGEWAY_BUILD_DIRECTORY": BUILD_DIRECTORY})
-    wheel_path, = tmp_path.glob("ridgeway-*.whl")
+    wheel_path, = tmp_path.glob(f"ridgeway-{VERSION}-*.whl")
     run_command(*pip, "install", "--no-index", "--target", tmp_path / "site", wheel_path)
     assert (tmp_path / "site" / "ridgeway" / "py.typed").exists()
     for name in ("checkpoint.py", "shuffled_epoch.py"):

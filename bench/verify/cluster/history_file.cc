@@ -6,8 +6,8 @@
 #include <ostream>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
-#include "cli/errors.h"
 
 namespace ridgeway::verify {
 namespace {

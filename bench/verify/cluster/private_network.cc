@@ -10,9 +10,9 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "cli/deployment/config_files.h"
 #include "cli/deployment/process.h"
-#include "cli/errors.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway::verify {

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "bench/verify/cluster/history_file.h"
-#include "cli/errors.h"
 #include "cli/output.h"
 
 namespace ridgeway::verify {

@@ -6,9 +6,10 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "base/path.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
-#include "cli/transfer/json_string.h"
+#include "cli/parsing.h"
 #include "cli/wait.h"
 #include "client/control.h"
 

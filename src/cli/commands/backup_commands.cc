@@ -2,11 +2,11 @@
 #include "base/path.h"
 #include "cli/backup/backup_reader.h"
 #include "cli/backup/backup_writer.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/output.h"
+#include "cli/progress_bar.h"
 #include "cli/transfer/importer.h"
-#include "cli/transfer/progress_bar.h"
 
 namespace ridgeway {
 namespace {

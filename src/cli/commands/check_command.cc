@@ -3,10 +3,10 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/cut/audit_report.h"
 #include "cli/cut/cluster_cut.h"
-#include "cli/transfer/json_string.h"
+#include "cli/json_string.h"
 
 namespace ridgeway {
 namespace {

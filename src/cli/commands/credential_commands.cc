@@ -4,11 +4,11 @@
 #include <filesystem>
 
 #include "base/check.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/deployment/config_files.h"
 #include "cli/deployment/host_addresses.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
-#include "cli/transfer/json_string.h"
 #include "runtime/security/certificate_authority.h"
 #include "runtime/security/openssl.h"
 

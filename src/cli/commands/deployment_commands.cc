@@ -1,10 +1,10 @@
 #include "base/check.h"
 #include "base/path.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/deployment/host.h"
 #include "cli/deployment/local_cluster.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
-#include "cli/transfer/json_string.h"
 
 namespace ridgeway {
 namespace {
@@ -13,6 +13,9 @@ constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStopTimeout = 30s;
 constexpr Command::Range<uint32_t> kNodeCountRange{1, kMaxNodesPerHost};
 constexpr Command::Range<uint32_t> kPortRange{1, UINT16_MAX};
+
+// The limits of ridgewayd. A node.toml with another value would be kept, and fail every start.
+constexpr Command::Range<uint32_t> kMemoryLimitRangeMib{16, 1 << 30};
 
 struct StopArguments {
   std::string directory = HostOptions().directory;
@@ -70,16 +73,22 @@ Status RunHostStart(Session& session, const HostOptions& options) {
 
 template <typename Options>
 Command& AddStartOptions(Command& command, Options& options) {
+  const auto parse_replica_count = [&options](const std::string& text) {
+    if (text != "3" && text != "5")
+      return MakeArgumentError("value {} is neither 3 nor 5", QuoteExcerpt(text));
+    options.replica_count = text == "3" ? 3 : 5;
+    return Status();
+  };
   return command
       .AddInteger<uint32_t>("--base-port", options.base_port,
                             "Each node takes two ports from here; default: 7000",
                             Presence::kOptional, kPortRange)
-      .template AddInteger<uint32_t>("--replicas", options.replica_count,
-                                     "Replicas of each shard in a new cluster: 3 (default) or 5",
-                                     Presence::kOptional, {3, 5})
+      .AddParsed("--replicas", "3|5", parse_replica_count,
+                 "Replicas of each shard in a new cluster; default: 3")
       .template AddInteger<uint32_t>(
           "--memory-limit-mib", options.memory_limit_mib,
-          "For each new node; default: an equal share of 80% of the memory")
+          "For each new node; default: an equal share of 80% of the memory", Presence::kOptional,
+          kMemoryLimitRangeMib)
       .AddFlag("--pin", options.pins_nodes, "Bind new node N to core N-1; for a dedicated host");
 }
 

@@ -1,8 +1,9 @@
 #include "base/check.h"
 #include "base/path.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
+#include "cli/transfer/entry_record.h"
 
 namespace ridgeway {
 namespace {

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
 #include "cli/transfer/import_source.h"

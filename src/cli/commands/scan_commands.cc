@@ -5,10 +5,10 @@
 
 #include "base/check.h"
 #include "base/path.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "cli/progress_bar.h"
 #include "cli/transfer/entry_json.h"
-#include "cli/transfer/progress_bar.h"
 
 namespace ridgeway {
 namespace {
@@ -130,7 +130,8 @@ void AddScanCommands(Command& root) {
         .AddFlag("-0,--null", arguments->null_terminated, "End each line with NUL");
   };
   add_listing("ls", "List a directory's children, in no particular order", RunList)
-      .AddInteger<uint64_t>("--limit", arguments->list.limit, "Print at most this many");
+      .AddInteger<uint64_t>("--limit", arguments->list.limit, "Print at most this many",
+                            Presence::kOptional, {.minimum = 1});
   add_listing("find", "List everything below a directory", RunFind)
       .AddInteger<uint32_t>("--server", arguments->walk.server,
                             "Only files with a location on this storage server")

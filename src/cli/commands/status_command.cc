@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/wait.h"
 

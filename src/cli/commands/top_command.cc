@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cli/commands/command.h"
+#include "cli/commands/commands.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
-#include "cli/transfer/json_string.h"
 
 namespace ridgeway {
 namespace {

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "client/control.h"
 
 namespace ridgeway {

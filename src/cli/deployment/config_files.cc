@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
-#include "cli/errors.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway {

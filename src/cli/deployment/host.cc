@@ -1,16 +1,16 @@
 #include "cli/deployment/host.h"
 
 #include <pwd.h>
-#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
+#include "base/host_resources.h"
 #include "base/path.h"
 #include "cli/deployment/port_probe.h"
-#include "cli/errors.h"
 #include "cli/output.h"
 #include "cli/wait.h"
 #include "runtime/security/credentials.h"
@@ -19,11 +19,6 @@ namespace ridgeway {
 namespace {
 
 constexpr char kServiceAccountName[] = "ridgeway";
-
-uint32_t GetUsableCoreCount() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 NodeSettings GetNodeSettings(const HostOptions& options, const HostAddresses& addresses,
                              uint32_t number, uint32_t node_count) {
@@ -109,8 +104,7 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   if (existing_count > 0 && !options.credentials_file.empty()) {
     PrintMessage(fmt::format("{} existing nodes keep their node.toml", existing_count));
   }
-  const uint32_t node_count =
-      options.node_count.value_or(existing_count == 0 ? GetUsableCoreCount() : 0);
+  const uint32_t node_count = options.node_count.value_or(existing_count == 0 ? CountCores() : 0);
   RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
   if (options.bootstrap) {
     RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(

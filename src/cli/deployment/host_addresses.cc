@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "cli/deployment/config_files.h"
-#include "cli/errors.h"
 #include "runtime/linux/resolver.h"
 #include "runtime/linux/socket.h"
 

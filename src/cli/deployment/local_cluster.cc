@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "cli/deployment/node_set.h"
 #include "cli/deployment/port_probe.h"
-#include "cli/errors.h"
 #include "cli/output.h"
 #include "cli/session.h"
 #include "cli/wait.h"

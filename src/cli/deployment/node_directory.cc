@@ -3,11 +3,11 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "cli/deployment/port_probe.h"
 #include "cli/deployment/process.h"
-#include "cli/errors.h"
-#include "cli/transfer/entry_record.h"
+#include "cli/parsing.h"
 #include "cli/wait.h"
 
 namespace ridgeway {

@@ -5,7 +5,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "runtime/linux/resolver.h"
 #include "runtime/linux/socket.h"
 

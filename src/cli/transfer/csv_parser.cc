@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "cli/transfer/csv_row_splitter.h"
 #include "cli/transfer/record_parser.h"
 

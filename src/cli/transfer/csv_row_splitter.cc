@@ -1,7 +1,7 @@
 #include "cli/transfer/csv_row_splitter.h"
 
 #include "base/check.h"
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "cli/transfer/line_reader.h"
 
 namespace ridgeway {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/path.h"
-#include "cli/errors.h"
 
 namespace ridgeway {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
-#include "cli/transfer/json_string.h"
+#include "cli/json_string.h"
 
 namespace ridgeway {
 namespace {

@@ -1,16 +1,14 @@
 #include "cli/transfer/entry_record.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <limits>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
-#include "cli/errors.h"
+#include "cli/parsing.h"
 
 namespace ridgeway {
 namespace {
@@ -34,24 +32,6 @@ Result<EntryType> ParseEntryType(std::string_view text) {
   return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
 }
 
-// Converts "1.2340e+03" to "1234". Returns nothing unless the text spells every digit of an
-// integer: "1.2E+15" is how spreadsheets write the numbers that they have rounded.
-std::optional<std::string> ExpandExponent(std::string_view text) {
-  const size_t point = text.find('.');
-  const size_t marker = text.find_first_of("eE");
-  size_t exponent = 0;
-  if (marker == std::string_view::npos || point > marker ||
-      !absl::SimpleAtoi(std::string(text.substr(marker + 1)), &exponent)) {
-    return std::nullopt;
-  }
-  const std::string_view fraction = text.substr(point + 1, marker - point - 1);
-  if (exponent > fraction.size() ||
-      fraction.find_first_not_of('0', exponent) != std::string_view::npos) {
-    return std::nullopt;
-  }
-  return std::string(text.substr(0, point)).append(fraction.substr(0, exponent));
-}
-
 template <typename Value, typename Target>
 Status AssignResult(const Result<Value>& result, Target& target) {
   if (result.ok()) target = *result;
@@ -73,33 +53,6 @@ RecordField ParseFieldName(std::string_view name) {
   }
   return key == "id" || key == "version" ? RecordField::kAssigned : RecordField::kUnknown;
 }
-
-std::string_view TrimSpace(std::string_view text) {
-  const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
-  return {trimmed.data(), trimmed.size()};
-}
-
-template <typename Integer>
-Result<Integer> ParseInteger(std::string_view field_name, std::string_view text) {
-  std::string_view digits = TrimSpace(text);
-  if (digits.starts_with('+')) digits.remove_prefix(1);
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
-  const std::string_view suffix = digits.substr(end - digits.data());
-  // ".000" is refused: it is a thousands group in many locales.
-  if (error == std::errc() && (suffix.empty() || suffix == ".0" || suffix == ".00")) return value;
-  if (const std::optional<std::string> expanded = ExpandExponent(digits)) {
-    return ParseInteger<Integer>(field_name, *expanded);
-  }
-  return MakeArgumentError(
-      "{} {} is not an integer from {} to {}, with all its digits and no separator or unit",
-      field_name, QuoteExcerpt(text), std::numeric_limits<Integer>::min(),
-      std::numeric_limits<Integer>::max());
-}
-
-template Result<uint32_t> ParseInteger(std::string_view, std::string_view);
-template Result<uint64_t> ParseInteger(std::string_view, std::string_view);
-template Result<int64_t> ParseInteger(std::string_view, std::string_view);
 
 Status AppendLocations(std::string_view text, std::vector<Location>& locations) {
   const auto is_separator = [](char character) {

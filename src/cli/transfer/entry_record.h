@@ -39,14 +39,6 @@ enum class RecordField : uint8_t {
 // Identifies a JSON key or a CSV column. Ignores letter case, spaces and punctuation.
 RecordField ParseFieldName(std::string_view name);
 
-// Removes the ASCII white space at both ends.
-std::string_view TrimSpace(std::string_view text);
-
-// Accepts decimal digits with an optional sign, a fraction of ".0" or ".00", and an exponent that
-// hides no digit. Instantiated for uint32_t, uint64_t and int64_t.
-template <typename Integer>
-Result<Integer> ParseInteger(std::string_view field_name, std::string_view text);
-
 // Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.
 Status AppendLocations(std::string_view text, std::vector<Location>& locations);
 

@@ -1,6 +1,6 @@
 #include "cli/transfer/import_tracker.h"
 
-#include "cli/errors.h"
+#include "base/errors.h"
 #include "cli/output.h"
 
 namespace ridgeway {

@@ -3,13 +3,13 @@
 #include <span>
 #include <thread>
 
+#include "base/errors.h"
 #include "base/path.h"
-#include "cli/errors.h"
+#include "cli/progress_bar.h"
 #include "cli/transfer/bounded_queue.h"
 #include "cli/transfer/directory_creator.h"
 #include "cli/transfer/directory_spreader.h"
 #include "cli/transfer/import_tracker.h"
-#include "cli/transfer/progress_bar.h"
 #include "ridgeway/client.h"
 
 // A pipeline of three stages: the calling thread parses chunks of records, one thread creates each

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <thread>
 
+#include "base/host_resources.h"
 #include "cli/transfer/record_source.h"
 #include "ridgeway/client_config.h"
 #include "ridgeway/status.h"
@@ -13,7 +13,7 @@ namespace ridgeway {
 
 struct ImportOptions {
   // Each has a client of its own that creates files.
-  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U);
+  size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
   bool keep_going = false;  // Report each failed line and continue.
 };
 

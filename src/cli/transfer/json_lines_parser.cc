@@ -1,8 +1,9 @@
 #include <simdjson.h>
 
 #include "base/check.h"
-#include "cli/errors.h"
-#include "cli/transfer/json_string.h"
+#include "base/errors.h"
+#include "cli/json_string.h"
+#include "cli/parsing.h"
 #include "cli/transfer/record_parser.h"
 
 // simdjson reports malformed input by throwing simdjson_error from any access.

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "cli/errors.h"
+#include "base/errors.h"
 
 namespace ridgeway {
 namespace {

@@ -1,6 +1,7 @@
 #include "cli/transfer/record_reader.h"
 
-#include "cli/errors.h"
+#include "base/errors.h"
+#include "cli/parsing.h"
 
 namespace ridgeway {
 namespace {

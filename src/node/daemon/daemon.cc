@@ -11,10 +11,11 @@
 #include <random>
 
 #include "base/check.h"
-#include "node/daemon/host_resources.h"
-#include "node/daemon/http_server.h"
+#include "base/errors.h"
+#include "base/host_resources.h"
 #include "node/daemon/metrics_text.h"
 #include "node/dashboard/dashboard.h"
+#include "node/http/http_server.h"
 #include "node/node.h"
 #include "node/node_files.h"
 #include "runtime/linux/background_thread.h"
@@ -33,7 +34,7 @@ constexpr Duration kMetricsTimeout = 2s;
 constexpr Duration kSnapshotTimeout = 5s;
 
 Status AddKeyName(std::string_view key, const Status& error) {
-  return Status(error.code(), fmt::format("key \"{}\": {}", key, error.message()));
+  return AddContext(fmt::format("key \"{}\"", key), error);
 }
 
 // Moves the value of `result` to `output`, or names the configuration key in the error.
@@ -61,6 +62,11 @@ std::vector<Address> ResolveSeedsOrWarn(const std::vector<std::string>& seeds) {
     }
   }
   return addresses;
+}
+
+ProcessUsage MeasureProcessUsage() {
+  return {.resident_bytes = ReadResidentBytes(getpid()).value_or(0),
+          .cpu_time = ReadCpuTime(getpid()).value_or(0s)};
 }
 
 // The data on disk is crash-consistent at every moment, so nothing needs an orderly teardown, which

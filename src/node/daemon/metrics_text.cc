@@ -2,11 +2,12 @@
 
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
+#include <unistd.h>
 
 #include <limits>
 #include <map>
 
-#include "node/daemon/host_resources.h"
+#include "base/host_resources.h"
 
 namespace ridgeway {
 namespace {
@@ -63,7 +64,7 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
   list.Add("healthy", node.health_problem.empty(), "1 if /health reports no problem.");
   list.Add("controller_reachable", node.is_controller_reachable,
            "1 if the controller answered the last report.");
-  list.Add("cpu_seconds_total", ToSeconds(MeasureProcessUsage().cpu_time), "CPU time.");
+  list.Add("cpu_seconds_total", ToSeconds(ReadCpuTime(getpid()).value_or(0s)), "CPU time.");
   list.Add("resident_bytes", node.load.resident_bytes(), "Resident memory.");
   list.Add("memory_limit_bytes", node.load.memory_limit_bytes(), "The memory limit.");
   list.Add("free_disk_bytes", node.load.free_disk_bytes(), "Free space for the data directory.");

@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/time.h"
-#include "node/daemon/http_server.h"
 #include "node/dashboard/cluster_snapshot.h"
+#include "node/http/http_server.h"
 
 namespace ridgeway {
 

@@ -1,10 +1,9 @@
-#include "cli/commands/command.h"
-
-#include <absl/strings/numbers.h>
+#include "cli/command.h"
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "cli/errors.h"
 #include "cli/output.h"
 
 namespace ridgeway {
@@ -12,17 +11,8 @@ namespace {
 
 constexpr int kFailureExitStatus = 1;
 constexpr int kUsageExitStatus = 2;
-
-Status ParseTimeout(const std::string& text, std::optional<Duration>& timeout) {
-  constexpr double kMaxTimeoutS = 1e6;
-  double timeout_s = 0;
-  if (!absl::SimpleAtod(text, &timeout_s) || !(timeout_s > 0 && timeout_s <= kMaxTimeoutS)) {
-    return MakeArgumentError("value {} is not a number above 0 and at most {}", QuoteExcerpt(text),
-                             kMaxTimeoutS);
-  }
-  timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_s));
-  return Status();
-}
+constexpr double kMinTimeoutS = 1e-3;
+constexpr double kMaxTimeoutS = 86'400;  // The limit of ClientConfig::timeout.
 
 // Returns a form such as "ridgeway admin split".
 std::string GetSelectedCommandName(const CLI::App& app) {
@@ -36,12 +26,12 @@ int ReportParseError(const CLI::App& app, const CLI::ParseError& error) {
   const std::vector<std::string> unexpected = app.remaining(/*recurse=*/true);
   const std::string cause =
       unexpected.empty() ? error.what() : "unexpected argument " + QuoteExcerpt(unexpected[0]);
-  PrintMessage(
-      fmt::format("ridgeway: {}\nRun '{} --help' for usage.", cause, GetSelectedCommandName(app)));
+  PrintMessage(fmt::format("{}: {}\nRun '{} --help' for usage.", app.get_name(), cause,
+                           GetSelectedCommandName(app)));
   return kUsageExitStatus;
 }
 
-int RunAction(const Action& action, const GlobalOptions& options) {
+int RunAction(const Program& program, const Action& action, const GlobalOptions& options) {
   Session session(options);
   Status status;
   try {
@@ -52,7 +42,7 @@ int RunAction(const Action& action, const GlobalOptions& options) {
   const Status flush_status = FlushOutput();
   if (status.ok()) status = flush_status;
   if (status.ok()) return 0;
-  PrintMessage("ridgeway: " + status.ToString());
+  PrintMessage(program.name + ": " + status.ToString());
   return session.has_usage_error() ? kUsageExitStatus : kFailureExitStatus;
 }
 
@@ -124,9 +114,9 @@ Command& Command::AddParsed(const std::string& name, const std::string& type_nam
   return *this;
 }
 
-int RunCommandLine(int argument_count, const char* const* arguments, const std::string& version) {
-  CLI::App app("Ridgeway: a replicated metadata service.", "ridgeway");
-  app.set_version_flag("--version", "ridgeway " + version);
+int RunCommandLine(const Program& program, int argument_count, const char* const* arguments) {
+  CLI::App app(program.description, program.name);
+  app.set_version_flag("--version", program.name + " " RIDGEWAY_VERSION);
   app.require_subcommand(1);
   // Subcommands inherit these two.
   app.fallthrough();
@@ -135,24 +125,20 @@ int RunCommandLine(int argument_count, const char* const* arguments, const std::
   GlobalOptions options;
   app.add_option("--config", options.config_path, "The client configuration file")
       ->envname("RIDGEWAY_CONFIG");
+  std::optional<double> timeout_s;
   Action action;
   Command root(app, action);
   root.AddFlag("--json", options.json, "Print only JSON on standard output")
-      .AddParsed(
-          "--timeout", "SECONDS",
-          [&options](const std::string& text) { return ParseTimeout(text, options.timeout); },
-          "How long to wait for each operation");
-  for (const auto add_commands :
-       {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddStatusCommand,
-        AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}) {
-    add_commands(root);
-  }
+      .AddNumber("--timeout", timeout_s, "Seconds to wait for each operation", kMinTimeoutS,
+                 kMaxTimeoutS);
+  for (const auto add_commands : program.command_adders) add_commands(root);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return ReportParseError(app, error);
   }
-  return RunAction(action, options);
+  if (timeout_s) options.timeout = std::chrono::round<Duration>(*timeout_s * 1.0s);
+  return RunAction(program, action, options);
 }
 
 }  // namespace ridgeway

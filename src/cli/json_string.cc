@@ -1,4 +1,4 @@
-#include "cli/transfer/json_string.h"
+#include "cli/json_string.h"
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
@@ -6,7 +6,7 @@
 #include <iterator>
 #include <optional>
 
-#include "cli/errors.h"
+#include "base/errors.h"
 
 namespace ridgeway {
 namespace {

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "cli/errors.h"
+#include "base/errors.h"
+#include "cli/parsing.h"
 #include "cli/session.h"
-#include "cli/transfer/entry_record.h"
 
 namespace CLI {
 class App;
@@ -89,23 +89,31 @@ class Command {
     return AddParsed(name, "INTEGER", parse, description, presence);
   }
 
+  // `target` is a double or an optional one.
+  template <typename Target>
+  Command& AddNumber(const std::string& name, Target& target, const std::string& description,
+                     double minimum, double maximum) {
+    const auto parse = [&target, minimum, maximum](const std::string& text) {
+      const Result<double> value = ParseNumber(text, minimum, maximum);
+      if (value.ok()) target = *value;
+      return value.status();
+    };
+    return AddParsed(name, "NUMBER", parse, description);
+  }
+
  private:
   CLI::App* app_;
   Action* selected_action_;
 };
 
-void AddEntryCommands(Command& root);       // lookup, create, update, mv, rm, mkdir, rmdir
-void AddScanCommands(Command& root);        // ls, find, du, export
-void AddImportCommand(Command& root);       // import
-void AddBackupCommands(Command& root);      // backup, restore
-void AddStatusCommand(Command& root);       // status
-void AddTopCommand(Command& root);          // top
-void AddAdminCommands(Command& root);       // route, admin
-void AddCheckCommand(Command& admin);       // admin check
-void AddCredentialCommands(Command& root);  // credentials
-void AddDeploymentCommands(Command& root);  // cluster, host
+struct Program {
+  std::string name;
+  std::string description;
+  std::vector<void (*)(Command& root)> command_adders;
+};
 
-// Parses the command line, runs the command, and returns the exit status.
-int RunCommandLine(int argument_count, const char* const* arguments, const std::string& version);
+// Parses the command line, runs the command, and returns the exit status: 0, 1 after a failure, or
+// 2 after a usage error. Every program has --config, --json, --timeout and --version.
+int RunCommandLine(const Program& program, int argument_count, const char* const* arguments);
 
 }  // namespace ridgeway

@@ -1,4 +1,4 @@
-#include "cli/transfer/progress_bar.h"
+#include "cli/progress_bar.h"
 
 #include <fmt/format.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "node/daemon/http_server.h"
+#include "node/http/http_server.h"
 
 #include <civetweb.h>
 #include <fmt/format.h>

@@ -1,5 +1,7 @@
-#include "node/daemon/host_resources.h"
+#include "base/host_resources.h"
 
+#include <fmt/format.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -35,21 +37,33 @@ uint64_t GetAvailableMemoryBytes() {
   return limit_bytes;
 }
 
-ProcessUsage MeasureProcessUsage() {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
-  timespec cpu_time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
-  return {.resident_bytes = resident_page_count * sysconf(_SC_PAGESIZE),
-          .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)};
+uint32_t CountCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-void RaiseFileLimit() {
+uint64_t RaiseFileLimit() {
   rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+std::optional<Duration> ReadCpuTime(pid_t pid) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::optional<uint64_t> ReadResidentBytes(pid_t pid) {
+  // /proc/self is right even if /proc belongs to another PID namespace.
+  std::ifstream file(pid == getpid() ? "/proc/self/statm" : fmt::format("/proc/{}/statm", pid));
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  if (!(file >> total_page_count >> resident_page_count)) return std::nullopt;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace ridgeway

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+// What the host offers a process, and what it uses. For the programs: protocol code must not call
+// these, because the simulator could not repeat their results.
+namespace ridgeway {
+
+// The number of cores that the calling thread may run on.
+uint32_t CountCores();
+
+// The smaller of the host's memory and the limits of this process's cgroup and its ancestors.
+uint64_t GetAvailableMemoryBytes();
+
+// Raises the soft limit on open files to the hard limit, and returns the limit that then applies.
+uint64_t RaiseFileLimit();
+
+// Each returns nothing if the process does not exist. The CPU time is user and system time.
+std::optional<Duration> ReadCpuTime(pid_t pid);
+std::optional<uint64_t> ReadResidentBytes(pid_t pid);
+
+}  // namespace ridgeway

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace ridgeway {
+
+void AddEntryCommands(Command& root);       // lookup, create, update, mv, rm, mkdir, rmdir
+void AddScanCommands(Command& root);        // ls, find, du, export
+void AddImportCommand(Command& root);       // import
+void AddBackupCommands(Command& root);      // backup, restore
+void AddStatusCommand(Command& root);       // status
+void AddTopCommand(Command& root);          // top
+void AddAdminCommands(Command& root);       // route, admin
+void AddCheckCommand(Command& admin);       // admin check
+void AddCredentialCommands(Command& root);  // credentials
+void AddDeploymentCommands(Command& root);  // cluster, host
+
+}  // namespace ridgeway
