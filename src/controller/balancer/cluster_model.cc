@@ -46,6 +46,12 @@ void ShiftEntries(const PlannedMove& move, std::string_view path,
 
 }  // namespace
 
+double CountEntries(std::span<const Partition> partitions) {
+  double entry_count = 0;
+  for (const Partition& partition : partitions) entry_count += partition.footprint().entry_count;
+  return entry_count;
+}
+
 ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& options,
                            BalancerHistory& history)
     : input_(input), options_(options) {
@@ -53,6 +59,7 @@ ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& op
   AddShards();
   AddPartitions(history);
   ObserveReports(history);
+  max_fragment_count_ = std::min({nodes_.size(), shards_.size(), options.max_fragment_count});
 }
 
 void ClusterModel::AddNodes() {

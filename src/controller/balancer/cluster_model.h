@@ -93,6 +93,10 @@ class ClusterModel {
   double mean_shard_entry_count() const { return mean_shard_entry_count_; }
   double size_cap() const { return size_cap_; }
 
+  // One for each node or each shard, whichever are fewer, within
+  // BalancerOptions::max_fragment_count.
+  size_t max_fragment_count() const { return max_fragment_count_; }
+
   // In hash order. Empty if `path` is not a boundary.
   std::span<Partition> FindFragments(std::string_view path);
   Partition* FindPartition(std::string_view path, HashRange range);
@@ -124,6 +128,9 @@ class ClusterModel {
   double mean_node_cpu_ = 0;
   double mean_shard_entry_count_ = 0;
   double size_cap_ = 0;
+  size_t max_fragment_count_ = 0;
 };
+
+double CountEntries(std::span<const ClusterModel::Partition> partitions);
 
 }  // namespace ridgeway

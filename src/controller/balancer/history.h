@@ -84,6 +84,9 @@ struct NodeHistory {
 
 // The siblings of a write-hot directory.
 struct WatchedPattern {
+  std::string hot_path;     // The latest sibling that was write-hot.
+  Footprint peak;           // Of that sibling.
+  Footprint previous_peak;  // Of the one before it. Zero if there was none.
   TimePoint last_hot;
   int remaining_split_count = 0;  // Until a sibling is write-hot again.
 };

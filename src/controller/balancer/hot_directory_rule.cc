@@ -1,6 +1,9 @@
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 #include <set>
 
 #include "base/path.h"
@@ -15,6 +18,7 @@ using Shard = ClusterModel::Shard;
 
 constexpr size_t kMaxWatchedPatternCount = 16;
 constexpr int kSplitsPerHotSibling = 3;
+constexpr size_t kMinFragmentCount = 4;
 constexpr Duration kWideSplitInterval = 2s;
 
 struct HotDirectory {
@@ -41,20 +45,34 @@ PlanningRound::Pieces CutEvenly(const std::string& path, HashRange range, uint64
   return pieces;
 }
 
-// Gives each shard an equal part of the directory's hash space, and starts with the least loaded.
+// The number of fragments for a directory that is expected to reach `peak`, which is zero if
+// unknown. A power of two, so that a later split into more fragments leaves no slivers.
+size_t ChooseFragmentCount(PlanningRound& round, const Footprint& peak) {
+  const ClusterModel& model = round.model();
+  if (peak.cpu == 0) return model.max_fragment_count();
+  const double fragment_cpu =
+      std::max(round.options().fragment_load_fraction * model.mean_node_cpu(),
+               round.options().min_fragment_cpu);
+  const auto needed_count = static_cast<size_t>(
+      std::ceil(std::max(peak.cpu / fragment_cpu, peak.entry_count / model.size_cap())));
+  return std::min(std::bit_ceil(std::max(needed_count, kMinFragmentCount)),
+                  model.max_fragment_count());
+}
+
+// Gives each node an equal part of the directory's hash space, and starts with the least loaded.
 class FragmentPlacer {
  public:
-  explicit FragmentPlacer(PlanningRound& round)
-      : round_(round), hash_counts_(round.model().shards().size() + kFirstShard) {}
+  explicit FragmentPlacer(PlanningRound& round) : round_(round) {}
 
   void AddFragment(const Shard& shard, HashRange range) {
-    hash_counts_[shard.id] += range.last - range.first + 1.0;
+    hash_counts_[shard.leader->id] += range.last - range.first + 1.0;
   }
 
   Shard& PlacePiece(const Partition& source, const pb::SplitPiece& piece) {
     const HashRange range{piece.first_hash(), piece.last_hash()};
     const auto get_rank = [&](const Shard& shard) {
-      return std::tuple(hash_counts_[shard.id], &shard != source.shard, shard.leader->cpu);
+      return std::tuple(hash_counts_[shard.leader->id], &shard != source.shard, shard.leader->cpu,
+                        shard.footprint.entry_count);
     };
     Shard* best = source.shard;
     for (Shard& shard : round_.model().shards()) {
@@ -69,14 +87,14 @@ class FragmentPlacer {
 
  private:
   PlanningRound& round_;
-  std::vector<double> hash_counts_;  // By shard id.
+  absl::flat_hash_map<NodeId, double> hash_counts_;  // By the leader's node.
 };
 
 // Returns false if the directory is spread already, or cannot be split now.
-bool SplitWide(PlanningRound& round, const std::string& path, double cpu,
+bool SplitWide(PlanningRound& round, const std::string& path, double cpu, size_t fragment_count,
                const std::string& reason) {
   ClusterModel& model = round.model();
-  const size_t fragment_count = std::min(model.shards().size(), round.options().max_fragment_count);
+
   if (fragment_count < 2 || round.history().wide_splits.contains(path)) return false;
   FragmentPlacer placer(round);
   const auto split = [&](Partition& source, HashRange range, const Footprint& footprint) {
@@ -115,12 +133,27 @@ bool SplitWide(PlanningRound& round, const std::string& path, double cpu,
   return !wide_fragments.empty();
 }
 
-void WatchSiblings(PlanningRound& round, std::string_view pattern) {
+// Returns the footprint that `directory` is expected to reach, or zero if no sibling preceded it.
+Footprint WatchSiblings(PlanningRound& round, std::string_view path,
+                        const HotDirectory& directory) {
   auto& patterns = round.history().watched_patterns;
-  patterns[std::string(pattern)] = {round.now(), kSplitsPerHotSibling};
-  if (patterns.size() <= kMaxWatchedPatternCount) return;
-  patterns.erase(std::ranges::min_element(patterns, {},
-                                          [](const auto& item) { return item.second.last_hot; }));
+  const std::string pattern(directory.sibling_pattern);
+  if (!patterns.contains(pattern) && patterns.size() == kMaxWatchedPatternCount) {
+    patterns.erase(std::ranges::min_element(patterns, {},
+                                            [](const auto& item) { return item.second.last_hot; }));
+  }
+  WatchedPattern& watch = patterns[pattern];
+  if (watch.hot_path != path) {
+    watch.hot_path = path;
+    watch.previous_peak = std::exchange(watch.peak, {});
+  }
+  watch.last_hot = round.now();
+  watch.remaining_split_count = kSplitsPerHotSibling;
+  watch.peak.cpu = std::max(watch.peak.cpu, directory.cpu);
+  watch.peak.entry_count =
+      std::max(watch.peak.entry_count, CountEntries(round.model().FindFragments(path)));
+  if (watch.previous_peak.cpu == 0) return {};
+  return {.entry_count = watch.previous_peak.entry_count, .cpu = directory.cpu};
 }
 
 void SplitNewSibling(PlanningRound& round, const pb::HotKey& directory) {
@@ -132,7 +165,10 @@ void SplitNewSibling(PlanningRound& round, const pb::HotKey& directory) {
   }
   const std::string reason = fmt::format("it is new, and a sibling was write-hot {:.0f} s ago",
                                          ToSeconds(round.now() - pattern->second.last_hot));
-  if (SplitWide(round, directory.key(), 0, reason)) --pattern->second.remaining_split_count;
+  if (SplitWide(round, directory.key(), 0, ChooseFragmentCount(round, pattern->second.peak),
+                reason)) {
+    --pattern->second.remaining_split_count;
+  }
 }
 
 }  // namespace
@@ -162,8 +198,8 @@ void SplitHotDirectories(PlanningRound& round) {
   for (const auto& [path, directory] : directories) {
     if (directory.write_frames_per_second < round.options().hot_write_frames_per_second) continue;
     round.history().hot_directories.emplace(path);
-    WatchSiblings(round, directory.sibling_pattern);
-    SplitWide(round, std::string(path), directory.cpu,
+    const size_t fragment_count = ChooseFragmentCount(round, WatchSiblings(round, path, directory));
+    SplitWide(round, std::string(path), directory.cpu, fragment_count,
               fmt::format("it took {:.0f} writes/s in {:.0f} frames/s", directory.writes_per_second,
                           directory.write_frames_per_second));
   }

@@ -18,12 +18,6 @@ constexpr Duration kRenameSettleTime = 1s;
 constexpr double kSmallSize = 0.125;
 constexpr double kMaxMergedSize = 0.75;
 
-double CountEntries(std::span<const Partition> fragments) {
-  double entry_count = 0;
-  for (const Partition& fragment : fragments) entry_count += fragment.footprint().entry_count;
-  return entry_count;
-}
-
 // How long the peak load of `partition` must have stayed low.
 Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
   if (partition.history->origin == PartitionOrigin::kForeign) return options.foreign_merge_delay;

@@ -8,17 +8,25 @@ namespace ridgeway {
 
 // The balancer's thresholds; docs/balancer.md explains them. CPU figures are in cores.
 struct BalancerOptions {
+  // Multiplies the fixed costs of requests, for nodes that are slower or that share cores.
+  uint32_t cost_factor = 1;
+
   // The size cap is the mean shard's entry count over `caps_per_shard`, within these limits. So a
   // twentieth of the namespace has about one partition on each shard, whatever its size.
   uint64_t min_size_cap = 32'000;
-  uint64_t max_size_cap = 250'000;
+  uint64_t max_size_cap = 1'000'000;
   double caps_per_shard = 16;
   // Entries move while a shard's count is outside these multiples of the mean.
   double high_size_watermark = 1.15;
   double low_size_watermark = 0.8;
 
   double hot_write_frames_per_second = 8'000;
+  // A write-hot directory gets a fragment for each node, up to this count. If an earlier sibling
+  // has shown what to expect, it gets only as many as keep each fragment within the size cap, and
+  // within `fragment_load_fraction` of the mean node's load or `min_fragment_cpu`.
   size_t max_fragment_count = 32;
+  double fragment_load_fraction = 0.1;
+  double min_fragment_cpu = 0.04;
   Duration sibling_memory = 3h;
 
   // A node sheds load once it has been above `min_busy_cpu` and `high_watermark` times the mean for

@@ -7,6 +7,7 @@
 namespace ridgeway {
 
 BalancerPolicy::BalancerPolicy(const BalancerOptions& options) : options_(options) {
+  hints_.set_cost_factor(options.cost_factor);
   hints_.set_max_partition_entry_count(options.max_size_cap);
   hints_.set_hot_write_frames_per_second(options.hot_write_frames_per_second);
 }

@@ -26,6 +26,8 @@ constexpr double kStayBonus = 0.25;
 // An import leaves many partitions just under the size cap, where any later write would split them.
 constexpr Duration kSettledAge = 30s;
 constexpr double kSettledSizeFactor = 1.25;
+// Below this entry count, the fragments of a directory that is spread already stay whole.
+constexpr double kMinLargeFragmentSize = 250'000;
 // The ratio of a follower's load to the leader's when about a fifth of the requests are writes.
 constexpr double kReadMostlyFollowerRatio = 0.06;
 
@@ -37,20 +39,25 @@ double GetSplitEntryCount(PlanningRound& round, const Partition& partition) {
   return std::min<double>(factor * round.model().size_cap(), round.options().max_size_cap);
 }
 
+double GetLargeFragmentSize(PlanningRound& round) {
+  return std::max(round.model().size_cap(), kMinLargeFragmentSize);
+}
+
 // Scattering prepares for readers. If they are here already, the load rule knows better.
 bool IsReadMostly(PlanningRound& round, const Footprint& footprint) {
   return footprint.cpu > round.options().cold_cpu &&
          footprint.follower_cpu < kReadMostlyFollowerRatio * footprint.cpu;
 }
 
-// A directory with a fragment for each shard gains nothing from more of them.
+// A directory with a fragment for each node gains nothing from more of them, and each further
+// fragment of a checkpoint enlarges its redirects, its rename and its removal.
 bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
-  const size_t wide_count =
-      std::min(round.model().shards().size(), round.options().max_fragment_count);
-  // Each further fragment of a checkpoint enlarges its redirects, its rename and its removal.
-  const double factor = partition.history->origin == PartitionOrigin::kLoadSplit ? 4 : 1;
-  return partition.footprint().entry_count <= factor * round.options().max_size_cap &&
-         round.model().FindFragments(partition.path()).size() >= wide_count &&
+  const double max_entry_count = partition.history->origin == PartitionOrigin::kLoadSplit
+                                     ? round.options().max_size_cap
+                                     : GetLargeFragmentSize(round);
+  return partition.footprint().entry_count <= max_entry_count &&
+         round.model().FindFragments(partition.path()).size() >=
+             round.model().max_fragment_count() &&
          std::ranges::all_of(partition.report->size_split(), [&](const pb::SplitPiece& piece) {
            return piece.path() == partition.path();
          });
@@ -60,7 +67,7 @@ bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
 bool WouldUndoManualChange(PlanningRound& round, const Partition& partition) {
   return round.WasChangedManually(partition.path(), round.options().manual_change_cooldown) &&
          (partition.range().IsFull() ||
-          partition.footprint().entry_count <= round.options().max_size_cap);
+          partition.footprint().entry_count <= GetLargeFragmentSize(round));
 }
 
 // True if a move for the sake of size would give the load rule something to undo.

@@ -158,6 +158,7 @@ class Daemon {
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
         .memory_limit_bytes = config_.memory_limit_mib << 20,
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
+        .balancer = {.cost_factor = config_.balancer_cost_factor},
         .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
         .generate_ticket_secret =
             [] {

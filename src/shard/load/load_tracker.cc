@@ -10,7 +10,10 @@
 namespace ridgeway {
 namespace {
 
-constexpr double kUnitsPerSample = 32;
+// A lightly loaded replica samples a larger part of its requests, so that its rates are as precise.
+constexpr double kSamplesPerSecond = 500;
+constexpr double kMinUnitsPerSample = 2;
+constexpr double kMaxUnitsPerSample = 32;
 constexpr size_t kMaxSamplesPerFrame = 4;
 constexpr size_t kRecentRequestCount = 512;
 constexpr double kDecaySeconds = 0.5;
@@ -69,10 +72,9 @@ void DropExcessSizeSplits(pb::ShardLoad& report) {
 }  // namespace
 
 void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame) {
-  // Exponential gaps give a frame the same probability wherever it is in a periodic pattern.
-  const double uniform = (static_cast<double>(context_.loop.DrawRandom() >> 11) + 1) * 0x1p-53;
-  units_until_sample_ = 1 + static_cast<int64_t>(-std::log(uniform) * kUnitsPerSample);
-  const double frame_count = -1 / std::expm1(-CountUnits(frame) / kUnitsPerSample);
+  const double frame_count = -1 / std::expm1(-CountUnits(frame) / units_per_sample_);
+  DecayRates();
+  ScheduleNextSample(frame_count * CountUnits(frame));
   if (IsWrite(static_cast<Operation>(frame[0])) && !context_.group.IsLeader()) return;
 
   encoded_requests_.clear();
@@ -81,7 +83,6 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
     if (!DecodeRequest(reader, request_)) return;
     encoded_requests_.push_back(encoded);
   }
-  DecayRates();
   const size_t request_count = encoded_requests_.size();
   const size_t sample_count = std::min(request_count, kMaxSamplesPerFrame);
   RequestRates rates;
@@ -101,10 +102,19 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
   clients_.Add(origin.principal->name + '@' + origin.address.ToString(), rates);
 }
 
+void LoadTracker::ScheduleNextSample(double unit_count) {
+  units_per_second_ += unit_count / kDecaySeconds;
+  units_per_sample_ =
+      std::clamp(units_per_second_ / kSamplesPerSecond, kMinUnitsPerSample, kMaxUnitsPerSample);
+  // Exponential gaps give a frame the same probability wherever it is in a periodic pattern.
+  const double uniform = (static_cast<double>(context_.loop.DrawRandom() >> 11) + 1) * 0x1p-53;
+  units_until_sample_ = 1 + static_cast<int64_t>(-std::log(uniform) * units_per_sample_);
+}
+
 RequestRates LoadTracker::RecordRequest(const Request& request, double request_count,
                                         double frame_count) {
-  RequestRates rates{frame_count * kFrameCpuSeconds +
-                     request_count * GetCpuSeconds(request.operation)};
+  RequestRates rates{GetCostFactor() * (frame_count * kFrameCpuSeconds +
+                                        request_count * GetCpuSeconds(request.operation))};
   if (IsWrite(request.operation)) {
     rates.writes_per_second = request_count;
     rates.write_frames_per_second = frame_count;
@@ -154,6 +164,7 @@ void LoadTracker::DecayRates() {
   if (elapsed < kDecayStep) return;
   last_decay_ += elapsed;
   const double factor = std::exp(-ToSeconds(elapsed) / kDecaySeconds);
+  units_per_second_ *= factor;
   total_.Scale(factor);
   if (total_.cpu < kMinReportedCpu) total_ = {};
   directories_.Scale(factor);
@@ -249,7 +260,7 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
     load.set_version(partition->version);
     load.set_cpu(rates.cpu);
     if (!is_leader) continue;
-    load.set_follower_cpu(rates.writes_per_second * kFollowerWriteCpuSeconds);
+    load.set_follower_cpu(GetCostFactor() * rates.writes_per_second * kFollowerWriteCpuSeconds);
     load.set_created_by_rename(partition->created_by_rename);
     sizer_.DescribePartition(*partition, load);
     if (report.partitions().size() <= int{kMaxLoadSplitCount}) AddLoadSplit(*partition, load);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
@@ -47,7 +48,12 @@ class LoadTracker {
   // A unit is about one request.
   static int64_t CountUnits(std::string_view frame) { return 1 + frame.size() / 256; }
 
+  double GetCostFactor() const { return std::max(hints_.cost_factor(), 1U); }
+
   void SampleFrame(const ClientOrigin& origin, std::string_view frame);
+
+  // The current sample stands for `unit_count` units.
+  void ScheduleNextSample(double unit_count);
 
   // `request` stands for `request_count` requests in `frame_count` frames. Returns their rates.
   RequestRates RecordRequest(const Request& request, double request_count, double frame_count);
@@ -60,6 +66,8 @@ class LoadTracker {
 
   const ShardContext& context_;
   int64_t units_until_sample_ = 0;
+  double units_per_sample_ = 1;  // The mean of the current gap.
+  double units_per_second_ = 0;
   Request request_;
   std::vector<std::string_view> encoded_requests_;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "unit/balancer/trace_cluster.h"
 
@@ -25,14 +26,13 @@ std::vector<Cell> MakeDirectoryCells(const std::string& path) {
   return cells;
 }
 
-// Sets the cells that MakeDirectoryCells made.
+// Sets the cells that the last call of MakeDirectoryCells made.
 Trace MakeDirectoryTrace(double entry_count, double write_rate) {
   return [=](Duration, std::vector<Cell>& cells) {
-    for (Cell& cell : cells) {
-      if (cell.dataset != kDatasetCount) continue;
+    for (Cell& cell : std::span(cells).last(256)) {
       cell.entry_count = entry_count / 256;
       cell.write_frames_per_second = write_rate / 256;
-      cell.cpu = cell.write_frames_per_second * 12e-6;
+      cell.cpu = cell.write_frames_per_second * TraceCluster::kCpuPerWrite;
     }
   };
 }
@@ -152,6 +152,22 @@ TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   EXPECT_EQ(cluster_.CountFragments(path), 0);
 }
 
+TEST_P(PolicyTest, SiblingGetsTheFragmentsThatItsPredecessorNeededAndMoreIfItIsHotter) {
+  cluster_.AddCells(MakeDirectoryCells("/data/3/step-1"));
+  cluster_.Replay(MakeDirectoryTrace(100'000, 10'000), 3s);
+  cluster_.Replay(MakeDirectoryTrace(100'000, 0), 3s);
+  EXPECT_EQ(cluster_.CountFragments("/data/3/step-1"), kNodeCount);
+
+  cluster_.AddCells(MakeDirectoryCells("/data/3/step-2"));
+  cluster_.AnnounceDirectory("/data/3/step-2");
+  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(0, 0), 1s).move_count, 3);
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(100'000, 10'000), 5s)), 0);
+  EXPECT_EQ(cluster_.CountFragments("/data/3/step-2"), 4);
+
+  cluster_.Replay(MakeDirectoryTrace(100'000, 100'000), 2s);
+  EXPECT_EQ(cluster_.CountFragments("/data/3/step-2"), kNodeCount);
+}
+
 // A split fails if its parent has just migrated.
 TEST_P(PolicyTest, FailedSplitOfAWriteHotDirectoryIsRetriedAtOnce) {
   cluster_.AddCells(MakeDirectoryCells("/data/3/step-1"));
@@ -200,6 +216,14 @@ TEST(PolicyAtScaleTest, NewShardsTakeEntriesFromFullOnes) {
   cluster.Replay(KeepUnchanged, 60s);
   EXPECT_THAT(cluster.SumByShard(&Cell::entry_count),
               testing::Each(testing::AllOf(testing::Gt(5e6), testing::Lt(7.5e6))));
+}
+
+TEST(PolicyAtScaleTest, PartitionCountDoesNotGrowWithTheEntries) {
+  TraceCluster cluster(31, GenerateCells(16'000, 0));
+  cluster.Replay(MakeImportTrace(200e6, 200s), 220s);
+
+  EXPECT_LE(cluster.partitions().size(), 32 * 31);
+  EXPECT_LE(cluster.GetSizeImbalance(), 1.2);
 }
 
 TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {

@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint64_t kHashSeed = 7;
 constexpr Duration kCopyTimePerEntry = 2us;
-constexpr double kCpuPerSample = 32 * 9.5e-6;  // That of the replicas' sampler.
+constexpr double kCpuPerSample = 32 * 9.5e-6;  // The most that the replicas' sampler has.
 
 HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
 
@@ -44,6 +44,8 @@ TraceCluster::TraceCluster(const Recording& recording) : TraceCluster(recording.
 void TraceCluster::ReplacePolicy(const BalancerOptions& options) {
   policy_ = std::make_unique<BalancerPolicy>(options);
 }
+
+void TraceCluster::AnnounceDirectory(const std::string& path) { new_directory_ = path; }
 
 void TraceCluster::AddCells(const std::vector<Cell>& cells) {
   for (const Cell& cell : cells) {
@@ -243,6 +245,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
     pb::HotKey& key = *report.add_directories();
     key.set_key(std::string(directory));
     key.set_write_frames_per_second(rate);
+    key.set_cpu(rate * kCpuPerWrite);
     key.set_sibling_pattern(GetSiblingPattern(directory));
   }
   const pb::Route& route = partition.route;
@@ -292,6 +295,12 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     *routes[partition.route.shard()].mutable_routes()->add_added() = partition.route;
     DescribePartition(partition, loads[partition.route.shard()]);
     DescribeDepartures(partition, loads);
+  }
+  if (!new_directory_.empty()) {
+    pb::HotKey& directory =
+        *loads[FindOwner(new_directory_, 0).route.shard()].add_new_directories();
+    directory.set_sibling_pattern(GetSiblingPattern(new_directory_));
+    directory.set_key(std::exchange(new_directory_, {}));
   }
   std::map<NodeId, pb::NodeReport> node_reports;
   for (const auto& [shard, leader] : leaders_) {

@@ -48,6 +48,7 @@ class TraceCluster {
   void ReplacePolicy(PlanFunction plan) { plan_ = std::move(plan); }
 
   void AddCells(const std::vector<Cell>& cells);
+  void AnnounceDirectory(const std::string& path);  // The next report has it as new.
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
@@ -65,6 +66,7 @@ class TraceCluster {
   double GetSizeImbalance() const;
 
   static constexpr uint64_t kBytesPerEntry = 50;
+  static constexpr double kCpuPerWrite = 12e-6;
 
  private:
   struct Migration {
@@ -98,6 +100,7 @@ class TraceCluster {
   PlanFunction plan_;  // Replaces `policy_` if set.
   std::mt19937_64 random_{1};
   bool fails_next_split_ = false;
+  std::string new_directory_;
   uint64_t version_ = 0;
   TimePoint now_ = TimePoint(1h);
   TimePoint replay_start_;
