@@ -46,6 +46,9 @@ class EntryStore {
   // Erases up to `max_entry_count` entries of garbage, migrated garbage first.
   void Reclaim(size_t max_entry_count);
 
+  // See EntryTree::Compact. It is not a change of the replicated state.
+  bool Compact(size_t max_page_count) { return tree_.Compact(max_page_count); }
+
   void SaveGarbage(pb::NamespaceState& state) const;
 
  private:

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "shard/call_service.h"
 #include "shard/cut/cut_store.h"
+#include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
 #include "shard/maintenance.h"
 #include "shard/serving/read_service.h"
@@ -45,7 +46,8 @@ struct Replica::Components {
         scans(context, responder, resolver),
         watermark_clock(node.loop),
         load(context),
-        cuts(node.loop) {}
+        cuts(node.loop),
+        compactor(node.loop, state.space.store()) {}
 
   void ProposeResolve(pb::Resolve resolve) {
     if (!leader || state.intents.FindByTransaction(resolve.transaction()).empty()) return;
@@ -115,6 +117,7 @@ struct Replica::Components {
   WatermarkClock watermark_clock;
   LoadTracker load;
   CutStore cuts;
+  HeapCompactor compactor;
   std::unique_ptr<Leader> leader;
   WriteBatchReader batch_reader;
 };

@@ -30,6 +30,9 @@ class EntryTree {
   // history of the tree, so replicas with equal entries may report different values.
   uint64_t GetMemoryBytes() const;
 
+  // The memory that this tree and its copies hold in arenas, free space included.
+  uint64_t GetArenaBytes() const;
+
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 
@@ -53,6 +56,12 @@ class EntryTree {
 
   // Visits every entry in order.
   void ScanAll(EntryVisitor visitor) const;
+
+  // Moves up to `max_page_count` pages, at about 1 us each, so that the space that erases and
+  // released copies left free returns to the kernel. Changes no entry. Returns true if it should
+  // be called again soon; false if the tree is compact, or has another copy and cannot be
+  // compacted.
+  bool Compact(size_t max_page_count) { return pages_.Compact(max_page_count); }
 
  private:
   friend class EntryTreeWriter;

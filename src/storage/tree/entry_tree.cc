@@ -1,5 +1,6 @@
 #include "storage/entry_tree.h"
 
+#include "storage/tree/arena_pool.h"
 #include "storage/tree/leaf_builder.h"
 
 namespace ridgeway {
@@ -53,6 +54,10 @@ EntryTree::~EntryTree() = default;
 uint64_t EntryTree::entry_count() const { return pages_.entry_count(); }
 
 uint64_t EntryTree::GetMemoryBytes() const { return pages_.memory_bytes(); }
+
+uint64_t EntryTree::GetArenaBytes() const {
+  return pages_.heap().GetArenaCount() * tree::kArenaBytes;
+}
 
 bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   const Leaf* leaf = pages_.Seek(key).leaf;

@@ -18,6 +18,7 @@ struct InnerPage : Page {
   static constexpr size_t kGroupSize = 8;
 
   InnerPage() {
+    is_inner = true;
     size_bytes = sizeof(InnerPage);
     slot_count = kFanout;
     Truncate(0);

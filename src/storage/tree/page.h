@@ -25,7 +25,8 @@ struct Page {
   void AddReference() { reference_count.fetch_add(1, std::memory_order_relaxed); }
 
   std::atomic<uint32_t> reference_count = 1;
-  uint16_t slot_count = 0;
+  uint8_t slot_count = 0;
+  bool is_inner = false;
   uint16_t size_bytes = 0;  // Including this header.
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <new>
+#include <utility>
 
 #include "storage/tree/arena_pool.h"
 
@@ -12,6 +13,10 @@ namespace ridgeway::tree {
 namespace {
 
 constexpr size_t kArenaLineCount = kArenaBytes / kCacheLineBytes;
+
+// Compaction runs while more than one arena and this share of the others are free. Random inserts
+// alone leave up to 5% free, in holes that later inserts reuse.
+constexpr size_t kMaxFreePercent = 7;
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 constexpr size_t kMallocLimitBytes = SIZE_MAX;
@@ -37,7 +42,8 @@ struct PageHeap::Block {
 
   uint16_t line_count;
   uint16_t free_predecessor_line_count;  // 0 unless the adjacent lower block is free.
-  State state;
+  State state : 8;
+  uint32_t arena_index : 24;
 
   // Free blocks only: the page overlays these links.
   Block* next;
@@ -76,25 +82,69 @@ size_t PageHeap::GetArenaCount() const {
   return arena_count_;
 }
 
-PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
-  if (nonempty_list_mask_ >> line_count == 0) {
-    LinkFreeBlock(AcquireArena(), kArenaLineCount);
-    ++arena_count_;
+void* PageHeap::FindPageToEvacuate() {
+  const std::lock_guard lock(mutex_);
+  if (evacuation_cursor_ == nullptr) {
+    const std::optional<size_t> arena_index = ChooseArenaToEvacuate();
+    if (!arena_index) return nullptr;
+    evacuation_cursor_ = reinterpret_cast<Block*>(arenas_[*arena_index].address);
+    for (Block* block = evacuation_cursor_; block != nullptr; block = block->GetSuccessor()) {
+      if (block->state == Block::State::kFree) UnlinkFreeBlock(block);
+    }
   }
+  // The arena has an allocated block, or it would have been removed.
+  while (evacuation_cursor_->state == Block::State::kFree) {
+    evacuation_cursor_ = evacuation_cursor_->GetSuccessor();
+  }
+  return reinterpret_cast<char*>(evacuation_cursor_) + kHeaderBytes;
+}
+
+// The newest arena is exempt. It receives the pages that fit no hole, so evacuating it could move
+// the same pages forever.
+std::optional<size_t> PageHeap::ChooseArenaToEvacuate() const {
+  if (arena_count_ < 2 || 100 * allocated_line_count_ >=
+                              (100 - kMaxFreePercent) * (arena_count_ - 1) * kArenaLineCount) {
+    return std::nullopt;
+  }
+  std::optional<size_t> emptiest;
+  for (size_t index = 0; index < arenas_.size(); ++index) {
+    if (arenas_[index].address == nullptr || index == newest_arena_index_) continue;
+    if (!emptiest ||
+        arenas_[index].allocated_line_count < arenas_[*emptiest].allocated_line_count) {
+      emptiest = index;
+    }
+  }
+  return emptiest;
+}
+
+PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
+  if (nonempty_list_mask_ >> line_count == 0) AddArena();
   Block* block = free_lists_[line_count + std::countr_zero(nonempty_list_mask_ >> line_count)];
   UnlinkFreeBlock(block);
   if (block->line_count > line_count) {
-    LinkFreeBlock(block->GetLineAddress(line_count), block->line_count - line_count);
+    LinkFreeBlock(block->GetLineAddress(line_count), block->line_count - line_count,
+                  block->arena_index);
   } else if (Block* successor = block->GetSuccessor()) {
     successor->free_predecessor_line_count = 0;
   }
   block->line_count = line_count;
   block->state = Block::State::kAllocated;
+  arenas_[block->arena_index].allocated_line_count += line_count;
+  allocated_line_count_ += line_count;
   return block;
 }
 
 void PageHeap::FreeToArena(Block* block) {
+  const size_t arena_index = block->arena_index;
   size_t line_count = block->line_count;
+  allocated_line_count_ -= line_count;
+  const bool is_empty = (arenas_[arena_index].allocated_line_count -= line_count) == 0;
+  if (evacuation_cursor_ != nullptr && evacuation_cursor_->arena_index == arena_index) {
+    block->state = Block::State::kFree;
+    if (!is_empty) return;
+    evacuation_cursor_ = nullptr;
+    return RemoveArena(arena_index);
+  }
   Block* successor = block->GetSuccessor();
   if (successor != nullptr && successor->state == Block::State::kFree) {
     UnlinkFreeBlock(successor);
@@ -105,18 +155,28 @@ void PageHeap::FreeToArena(Block* block) {
     UnlinkFreeBlock(block);
     line_count += block->line_count;
   }
-  if (line_count < kArenaLineCount) {
-    LinkFreeBlock(block, line_count);
-    return;
-  }
-  --arena_count_;
-  ReleaseArena(block);
+  is_empty ? RemoveArena(arena_index) : LinkFreeBlock(block, line_count, arena_index);
 }
 
-void PageHeap::LinkFreeBlock(void* address, size_t line_count) {
+void PageHeap::AddArena() {
+  newest_arena_index_ = std::ranges::find(arenas_, nullptr, &Arena::address) - arenas_.begin();
+  if (newest_arena_index_ == arenas_.size()) arenas_.emplace_back();
+  auto* address = static_cast<char*>(AcquireArena());
+  arenas_[newest_arena_index_].address = address;
+  ++arena_count_;
+  LinkFreeBlock(address, kArenaLineCount, newest_arena_index_);
+}
+
+void PageHeap::RemoveArena(size_t arena_index) {
+  --arena_count_;
+  ReleaseArena(std::exchange(arenas_[arena_index].address, nullptr));
+}
+
+void PageHeap::LinkFreeBlock(void* address, size_t line_count, size_t arena_index) {
   const size_t list_index = std::min(line_count, kFreeListCount - 1);
   auto* block = new (address) Block{.line_count = static_cast<uint16_t>(line_count),
                                     .state = Block::State::kFree,
+                                    .arena_index = static_cast<uint32_t>(arena_index),
                                     .next = free_lists_[list_index]};
   if (block->next != nullptr) block->next->previous = block;
   free_lists_[list_index] = block;

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <optional>
+#include <vector>
 
 namespace ridgeway::tree {
 
@@ -15,6 +17,9 @@ inline constexpr size_t kCacheLineBytes = 64;
 // coalescing, because leaves grow in step and would strand memory in slabs of fixed size classes.
 // An arena is released when it becomes empty. The first 2 MiB come from malloc, so that a small
 // tree maps no arena; under AddressSanitizer, everything does.
+//
+// Compaction evacuates one arena at a time: the heap stops allocating from it, and the tree moves
+// the pages that FindPageToEvacuate returns.
 class PageHeap {
  public:
   // The size of the allocator's header, which precedes each page in its first cache line.
@@ -39,22 +44,41 @@ class PageHeap {
 
   size_t GetArenaCount() const;
 
+  // Returns a page that the caller should copy to a new allocation and free, or null if the heap is
+  // compact. It returns the same page until that is freed.
+  void* FindPageToEvacuate();
+
  private:
   struct Block;
+
+  struct Arena {
+    char* address = nullptr;  // Null if this element of `arenas_` is unused.
+    size_t allocated_line_count = 0;
+  };
 
   // List N holds the free blocks of N cache lines. The last list also holds all larger ones.
   static constexpr size_t kFreeListCount = 64;
 
   Block* AllocateFromArena(size_t line_count);
   void FreeToArena(Block* block);
-  void LinkFreeBlock(void* address, size_t line_count);
+  void AddArena();
+  void RemoveArena(size_t arena_index);
+  std::optional<size_t> ChooseArenaToEvacuate() const;
+  void LinkFreeBlock(void* address, size_t line_count, size_t arena_index);
   void UnlinkFreeBlock(Block* block);
 
   mutable std::mutex mutex_;
   uint64_t nonempty_list_mask_ = 0;
   std::array<Block*, kFreeListCount> free_lists_{};
   size_t malloc_bytes_ = 0;
+  std::vector<Arena> arenas_;
   size_t arena_count_ = 0;
+  size_t allocated_line_count_ = 0;  // In all arenas.
+  size_t newest_arena_index_ = 0;
+
+  // Null, or a block of the arena in evacuation that no allocated block precedes. The free blocks
+  // of that arena are in no list and do not coalesce.
+  Block* evacuation_cursor_ = nullptr;
 };
 
 }  // namespace ridgeway::tree

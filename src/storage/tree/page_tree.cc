@@ -1,5 +1,6 @@
 #include "storage/tree/page_tree.h"
 
+#include <cstring>
 #include <new>
 #include <utility>
 
@@ -105,6 +106,33 @@ bool PageTree::AppendLeaf(const Leaf& leaf) {
     InsertLeafAfter(cursor, first_key, CreateLeaf(builder));
   }
   return true;
+}
+
+bool PageTree::Compact(size_t max_page_count) {
+  // Another copy could refer to any page, and its thread could free one that is read here.
+  if (heap_.use_count() > 1) return false;
+  for (size_t count = 0; count < max_page_count; ++count) {
+    auto* page = static_cast<Page*>(heap_->FindPageToEvacuate());
+    if (page == nullptr) return false;
+    RelocatePage(page);
+  }
+  return true;
+}
+
+// A page has no pointer to its parent, but it is on the path to its first key.
+void PageTree::RelocatePage(Page* page) {
+  PrefetchBytes(page, page->size_bytes);
+  const Page* first_leaf = page;
+  size_t depth = height_;
+  for (; first_leaf->is_inner; --depth) {
+    first_leaf = static_cast<const InnerPage*>(first_leaf)->children[0];
+  }
+  NameBuffer buffer;
+  Page*& link = GetLink(Seek(static_cast<const Leaf*>(first_leaf)->DecodeFirstKey(buffer)), depth);
+  RIDGEWAY_CHECK(link == page && !page->IsShared());
+  void* copy = heap_->Allocate(page->size_bytes + kRecordPaddingBytes);
+  link = static_cast<Page*>(std::memcpy(copy, page, page->size_bytes));
+  heap_->Free(page);
 }
 
 Leaf* PageTree::CreateLeaf(const LeafBuilder& builder) {

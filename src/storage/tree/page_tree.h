@@ -51,6 +51,7 @@ class PageTree {
 
   uint64_t entry_count() const { return entry_count_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
+  const PageHeap& heap() const { return *heap_; }
 
   // Returns the path to the only leaf that may contain `key`, without reading that leaf.
   Cursor Seek(const EntryKey& key) const;
@@ -69,6 +70,9 @@ class PageTree {
   // Copies `leaf` to the end. Returns false unless its keys sort after every key of the tree.
   bool AppendLeaf(const Leaf& leaf);
 
+  // See EntryTree::Compact.
+  bool Compact(size_t max_page_count);
+
  private:
   Leaf* CreateLeaf(const LeafBuilder& builder);
   InnerPage* CreateInnerPage();
@@ -83,6 +87,9 @@ class PageTree {
   InnerPage* UnshareInnerPage(Page*& link, size_t height);
   void UnsharePath(Cursor& cursor);
   void RewriteLeaf(Page*& link, const LeafBuilder& builder);
+
+  // Requires that the tree has no other copy.
+  void RelocatePage(Page* page);
 
   // These require an unshared path.
   void InsertLeafAfter(const Cursor& cursor, const EntryKey& first_key, Leaf* leaf);

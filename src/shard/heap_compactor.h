@@ -1,0 +1,31 @@
+#pragma once
+
+#include "namespace/entry_store.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// Returns the free space of a replica's tree to the kernel, in short steps on the event loop. Each
+// replica does this by itself: the layout of the heap is not replicated state.
+class HeapCompactor {
+ public:
+  HeapCompactor(EventLoop& loop, EntryStore& store) : store_(store), timer_(loop) { RunStep(); }
+
+ private:
+  // About 60 us for each step: 3% of a core, and 60 MB of pages a second.
+  static constexpr size_t kStepPageCount = 64;
+  static constexpr Duration kStepInterval = 2ms;
+
+  // Polled, because a pinned copy of the tree may be released on any thread.
+  static constexpr Duration kPollInterval = 500ms;
+
+  void RunStep() {
+    const bool has_more = store_.Compact(kStepPageCount);
+    timer_.Start(has_more ? kStepInterval : kPollInterval, [this] { RunStep(); });
+  }
+
+  EntryStore& store_;
+  Timer timer_;
+};
+
+}  // namespace ridgeway
