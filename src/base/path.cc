@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <bit>
 #include <boost/locale/utf.hpp>
 
 #include "ridgeway/entry.h"
@@ -23,6 +24,24 @@ bool IsInvisible(uint32_t code_point) {
          (code_point >= 0x200b && code_point <= 0x200f) ||
          (code_point >= 0x2028 && code_point <= 0x202f) ||
          (code_point >= 0x2060 && code_point <= 0x206f) || code_point == 0xfeff;
+}
+
+using ByteVector = char __attribute__((vector_size(16)));
+
+// Returns true if `path` has no NUL byte, and no slash that precedes a slash or a dot. Requires
+// more bytes than one vector has.
+bool HasOnlyPlainNames(std::string_view path) {
+  const size_t last_offset = path.size() - sizeof(ByteVector) - 1;
+  ByteVector defects{};
+  for (size_t offset = 0; offset < path.size() - 1; offset += sizeof(ByteVector)) {
+    ByteVector bytes;
+    ByteVector successors;
+    std::memcpy(&bytes, &path[std::min(offset, last_offset)], sizeof(bytes));
+    std::memcpy(&successors, &path[std::min(offset, last_offset) + 1], sizeof(successors));
+    defects |=
+        (successors == '\0') | ((bytes == '/') & ((successors == '/') | (successors == '.')));
+  }
+  return std::bit_cast<__uint128_t>(defects) == 0;
 }
 
 }  // namespace
@@ -54,7 +73,11 @@ Result<std::string> NormalizePath(std::string_view path) {
 }
 
 bool IsCanonicalPath(std::string_view path) {
-  if (!path.starts_with('/') || path.find('\0') != std::string_view::npos) return false;
+  if (!path.starts_with('/')) return false;
+  if (path.size() > sizeof(ByteVector) && path.size() <= kMaxNameBytes && HasOnlyPlainNames(path)) {
+    return !path.ends_with('/');
+  }
+  if (path.find('\0') != std::string_view::npos) return false;
   if (IsRootPath(path)) return true;
   while (!path.empty()) {
     const std::string_view name = GetFirstComponent(path.substr(1));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -18,15 +19,22 @@ bool IsCanonicalPath(std::string_view path);
 
 inline bool IsRootPath(std::string_view path) { return path.size() == 1; }
 
+// The same as path.rfind('/'), which compares one byte at a time.
+inline size_t FindLastSeparator(std::string_view path) {
+  const void* separator = path.empty() ? nullptr : memrchr(path.data(), '/', path.size());
+  return separator == nullptr ? std::string_view::npos
+                              : static_cast<const char*>(separator) - path.data();
+}
+
 // The parent of "/" is "/".
 inline std::string_view GetParentPath(std::string_view path) {
-  const size_t separator = path.rfind('/');
+  const size_t separator = FindLastSeparator(path);
   return path.substr(0, separator == 0 ? 1 : separator);
 }
 
 // The base name of "/" is empty.
 inline std::string_view GetBaseName(std::string_view path) {
-  return path.substr(path.rfind('/') + 1);
+  return path.substr(FindLastSeparator(path) + 1);
 }
 
 // Returns true if `path` equals `prefix` or is below it.

@@ -26,6 +26,8 @@ class DirectoryCache {
                : nullptr;
   }
 
+  void Prefetch(const EntryKey& key) const { __builtin_prefetch(&slots_[GetIndex(key)]); }
+
   // The cache grows with `entry_count`, the size of the tree.
   void Insert(const EntryKey& key, const Directory& directory, uint64_t entry_count) {
     if (key.name.size() > sizeof(Slot::name)) return;

@@ -31,11 +31,9 @@ EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
       removed_garbage_(DecodeGarbage(state.removed_garbage())),
       migrated_garbage_(DecodeGarbage(state.migrated_garbage())) {}
 
-std::optional<DirectoryCache::Directory> EntryStore::FindDirectory(const EntryKey& key,
-                                                                   bool& exists,
-                                                                   StoredEntry& entry) const {
-  if (const auto* cached = directory_cache_.Find(key)) return *cached;
-  exists = tree_.Find(key, entry);
+std::optional<DirectoryCache::Directory> EntryStore::CacheDirectory(
+    const EntryLookup& lookup) const {
+  const auto& [key, exists, entry] = lookup;
   if (!exists || !entry.attributes.is_directory() || entry.delegated) return std::nullopt;
   const DirectoryCache::Directory directory{entry.attributes.id, entry.children_key};
   directory_cache_.Insert(key, directory, tree_.entry_count());

@@ -28,10 +28,10 @@ class EntryStore {
 
   const EntryTree& tree() const { return tree_; }
 
-  // The fast path of a path walk. Returns nothing, and sets `entry` or `exists`, unless `key` is a
-  // directory that is not delegated.
-  std::optional<DirectoryCache::Directory> FindDirectory(const EntryKey& key, bool& exists,
-                                                         StoredEntry& entry) const;
+  const DirectoryCache& directory_cache() const { return directory_cache_; }
+
+  // Caches and returns the result of `lookup` if it is a directory that is not delegated.
+  std::optional<DirectoryCache::Directory> CacheDirectory(const EntryLookup& lookup) const;
 
   bool IsEmpty(const EntryRange& entries) const;
 

@@ -1,6 +1,5 @@
 #include "namespace/namespace.h"
 
-#include "base/path.h"
 #include "namespace/effects.h"
 
 namespace ridgeway {
@@ -51,40 +50,6 @@ void Namespace::RemoveForwarding(EntryId directory_id, HashRange range, uint64_t
   if (found == forwardings_.end()) return;
   found->second.Remove(range, max_version);
   if (found->second.fragments().empty()) forwardings_.erase(found);
-}
-
-Resolution Namespace::Resolve(const RouteKey& key) const {
-  return Walk(partitions_.FindByKey(key), key);
-}
-
-void Namespace::ResolveParent(std::string_view path, EntrySlot& slot, Partition* start) const {
-  const RouteKey key = GetEntryRouteKey(hash_seed_, path);
-  slot.path = path;
-  slot.parent = start != nullptr ? Walk(start, key) : Resolve(key);
-  slot.key = {slot.parent.directory_key, key.hash, GetBaseName(path)};
-}
-
-Resolution Namespace::Walk(Partition* start, const RouteKey& key) const {
-  if (start == nullptr) return {};
-  DirectoryCache::Directory directory{start->directory_id, start->directory_key};
-  StoredEntry entry;
-  for (std::string_view rest = GetRelativePath(key.directory, start->prefix); !rest.empty();) {
-    const std::string_view name = GetFirstComponent(rest);
-    bool exists = false;
-    const auto child = store_.FindDirectory(
-        {directory.children_key, HashName(hash_seed_, name), name}, exists, entry);
-    if (child) {
-      directory = *child;
-      rest.remove_prefix(std::min(rest.size(), name.size() + 1));
-    } else if (exists && entry.delegated) {
-      // `start` has the longest local prefix, so the delegated fragment is on another shard.
-      return {.partition = start, .boundary_path = {key.directory.begin(), name.end()}};
-    } else {
-      return {Resolution::Kind::kFailed, exists ? ErrorCode::kNotDirectory : ErrorCode::kNotFound,
-              start};
-    }
-  }
-  return {Resolution::Kind::kFound, ErrorCode::kOk, start, directory.id, directory.children_key};
 }
 
 std::string* Namespace::CountEffect(Partition& partition) {

@@ -30,12 +30,9 @@ struct Resolution {
 };
 
 // The position of one path among its parent's children. Reuse it to avoid allocations.
-struct EntrySlot {
+struct EntrySlot : EntryLookup {
   std::string_view path;
   Resolution parent;
-  EntryKey key;
-  bool exists = false;
-  StoredEntry entry;
 
   bool is_directory() const { return exists && entry.attributes.is_directory(); }
   bool is_delegated() const { return exists && entry.delegated; }
@@ -72,9 +69,12 @@ class Namespace {
 
   Resolution Resolve(const RouteKey& key) const;
 
-  // Sets `slot.path`, `slot.parent` and `slot.key`. `path` is not the root. `start`, if given, is
-  // the result of FindByKey for the path.
-  void ResolveParent(std::string_view path, EntrySlot& slot, Partition* start = nullptr) const;
+  // Sets `slot.path`, `slot.parent` and `slot.key`. `path` is not the root.
+  void ResolveParent(std::string_view path, EntrySlot& slot) const;
+
+  // Does the same for up to EntryTree::kMaxBatchSize `slots`, one level at a time, so that their
+  // cache misses overlap. Each has its `path`, and as `parent.partition` the result of FindByKey.
+  void ResolveParents(std::span<EntrySlot* const> slots) const;
 
   // Sets `slot.exists` and `slot.entry`, after ResolveParent.
   void LoadEntry(EntrySlot& slot) const {
@@ -106,7 +106,6 @@ class Namespace {
   Partition ExtractPartition(Partition& partition);
 
  private:
-  Resolution Walk(Partition* start, const RouteKey& key) const;
   std::string* CountEffect(Partition& partition);
 
   ShardId shard_;

@@ -1,6 +1,7 @@
 #include "namespace/partition_table.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/path.h"
@@ -14,12 +15,21 @@ size_t HashPrefix(std::string_view prefix) {
 
 }  // namespace
 
+// Uses only the length and the last 8 bytes.
+size_t PartitionTable::GetFilterIndex(std::string_view prefix) {
+  uint64_t suffix = 0;
+  if (prefix.size() >= sizeof(suffix)) {
+    std::memcpy(&suffix, prefix.end() - sizeof(suffix), sizeof(suffix));
+  }
+  return (suffix + prefix.size()) * 0x9e3779b97f4a7c15 >> (64 - kFilterBitCount);
+}
+
 Partition& PartitionTable::Insert(Partition partition) {
   RIDGEWAY_CHECK(FindFragments(partition.directory_id, partition.range).empty());
   auto& stored = by_directory_[{partition.directory_id, partition.range.first}];
   stored = std::make_unique<Partition>(std::move(partition));
   by_prefix_hash_[HashPrefix(stored->prefix)].push_back(stored.get());
-  ++prefix_length_counts_[stored->prefix.size() % kLengthClassCount];
+  ++filter_[GetFilterIndex(stored->prefix)];
   return *stored;
 }
 
@@ -27,14 +37,14 @@ Partition PartitionTable::Extract(Partition& partition) {
   const auto bucket = by_prefix_hash_.find(HashPrefix(partition.prefix));
   bucket->second.erase(std::ranges::find(bucket->second, &partition));
   if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
-  --prefix_length_counts_[partition.prefix.size() % kLengthClassCount];
+  --filter_[GetFilterIndex(partition.prefix)];
   return std::move(
       *by_directory_.extract({partition.directory_id, partition.range.first}).mapped());
 }
 
 Partition* PartitionTable::FindByKey(const RouteKey& key) const {
   for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
-    const auto bucket = prefix_length_counts_[prefix.size() % kLengthClassCount] == 0
+    const auto bucket = filter_[GetFilterIndex(prefix)] == 0
                             ? by_prefix_hash_.end()
                             : by_prefix_hash_.find(HashPrefix(prefix));
     if (bucket != by_prefix_hash_.end()) {

@@ -35,13 +35,15 @@ class PartitionTable {
   std::vector<Partition*> FindBelow(std::string_view prefix) const;  // `prefix` itself included.
 
  private:
-  static constexpr size_t kLengthClassCount = 256;
+  static constexpr unsigned kFilterBitCount = 12;
+
+  static size_t GetFilterIndex(std::string_view prefix);
 
   uint64_t hash_seed_;
   std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
   absl::flat_hash_map<size_t, absl::InlinedVector<Partition*, 2>> by_prefix_hash_;
-  // Lets FindByKey skip the ancestors whose length no prefix has.
-  std::array<uint32_t, kLengthClassCount> prefix_length_counts_{};
+  // A counting filter of the prefixes, with which FindByKey skips most ancestors unhashed.
+  std::array<uint16_t, 1 << kFilterBitCount> filter_{};
 };
 
 }  // namespace ridgeway

@@ -64,16 +64,16 @@ struct Replica::Components {
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     while (!reader.empty()) {
-      for (const auto& [request, encoded] : batch_reader.ReadGroup(reader, state.space)) {
-        ApplyClientWrite(request, encoded, header);
+      for (const auto& write : batch_reader.ReadGroup(reader, state.space)) {
+        ApplyClientWrite(write, header);
       }
     }
   }
 
-  void ApplyClientWrite(const Request& request, std::string_view encoded,
-                        const WriteBatchHeader& header) {
+  void ApplyClientWrite(const WriteBatchReader::Write& write, const WriteBatchHeader& header) {
+    const auto& [request, encoded, slot] = write;
     ++metrics.applied_write_count;
-    const AppliedWrite applied = ApplyWrite(state, request, header);
+    const AppliedWrite applied = ApplyWrite(state, request, header, &slot);
     if (!leader) return;
     leader->writes.OnWriteApplied(request, encoded, applied);
     if (request.operation == Operation::kMkdir && applied.partition != nullptr &&

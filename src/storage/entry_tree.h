@@ -19,6 +19,9 @@ namespace ridgeway {
 // destroyed on different threads; one copy is used by one thread at a time.
 class EntryTree {
  public:
+  // Enough keys to cover the memory latency, and few enough that their pages stay in the L1 cache.
+  static constexpr size_t kMaxBatchSize = tree::PageTree::kMaxBatchSize;
+
   EntryTree();
   EntryTree(const EntryTree& other);
   EntryTree& operator=(const EntryTree& other);
@@ -36,9 +39,11 @@ class EntryTree {
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 
-  // Loads into the CPU cache what Find or Put needs for each of `keys`, overlapping the misses.
-  void Prefetch(std::span<const EntryKey> keys,
-                tree::PrefetchExtent extent = tree::PrefetchExtent::kRecord) const;
+  // Runs Find for each of up to kMaxBatchSize `lookups`, and overlaps their cache misses.
+  void FindMany(std::span<EntryLookup* const> lookups) const;
+
+  // Loads into the CPU cache what Put or Erase needs for the keys of up to kMaxBatchSize `lookups`.
+  void PrefetchLeaves(std::span<EntryLookup* const> lookups) const;
 
   // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount.
   void Put(const EntryKey& key, const StoredEntry& entry);

@@ -32,6 +32,13 @@ struct StoredEntry {
   bool operator==(const StoredEntry&) const = default;
 };
 
+// The argument and the result of one search.
+struct EntryLookup {
+  EntryKey key;
+  bool exists = false;
+  StoredEntry entry;  // Valid if `exists`.
+};
+
 // The arguments are valid during the call. Returning false ends the scan.
 using EntryVisitor = absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)>;
 

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <string_view>
+#include <span>
 
 #include "namespace/namespace.h"
 
-// A lookup has two steps, so that a caller can prefetch the entries of a batch in between.
 namespace ridgeway {
 
-// Sets `slot.parent`. Returns true if `slot.key` remains to be loaded with Namespace::LoadEntry;
-// otherwise `slot` is complete. A boundary directory is answered by its own partition.
-bool StartLookup(const Namespace& space, std::string_view path, EntrySlot& slot);
+// Looks up the `path` of each of up to EntryTree::kMaxBatchSize `slots`, and sets its `parent`,
+// `exists` and `entry`. A boundary directory is answered by its own partition.
+void LookUpPaths(const Namespace& space, std::span<EntrySlot* const> slots);
 
 }  // namespace ridgeway

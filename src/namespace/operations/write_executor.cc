@@ -6,7 +6,8 @@
 
 namespace ridgeway {
 
-WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironment& environment) {
+WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironment& environment,
+                                    const EntrySlot* resolved) {
   if (request.operation == Operation::kMkdir) {
     const Partition* own = space_.partitions().FindByKey({request.path, 0});
     if (own != nullptr && own->prefix == request.path) {
@@ -17,7 +18,14 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
   }
   if (IsRootPath(request.path)) return ExecuteOnRoot(request);
 
-  space_.FindEntry(request.path, source_);
+  if (resolved != nullptr && resolved->parent.found()) {
+    source_.path = request.path;
+    source_.parent = resolved->parent;
+    source_.key = resolved->key;
+  } else {
+    space_.ResolveParent(request.path, source_);
+  }
+  space_.LoadEntry(source_);
   if (!source_.parent.owned()) return {.result = {Disposition::kNotOwner}};
   if (!source_.parent.found()) return Finish(source_.parent.error);
   if (source_.parent.partition->outgoing.held) {

@@ -38,8 +38,10 @@ class WriteExecutor {
  public:
   explicit WriteExecutor(Namespace& space) : space_(space) {}
 
-  // The paths of `request` are canonical and not locked.
-  WriteOutcome Execute(const Request& request, const WriteEnvironment& environment);
+  // The paths of `request` are canonical and not locked. If `resolved` has a parent that is found,
+  // it is the current result of ResolveParent for `request.path`, and saves that call.
+  WriteOutcome Execute(const Request& request, const WriteEnvironment& environment,
+                       const EntrySlot* resolved = nullptr);
 
  private:
   WriteOutcome ExecuteOnRoot(const Request& request) const;

@@ -125,16 +125,14 @@ size_t ReadService::DecodeBatch() {
 }
 
 size_t ReadService::ServeBatch() {
-  const Namespace& space = context_.state.space;
   const std::span reads(batch_.data(), DecodeBatch());
-  std::array<EntryKey, kBatchSize> keys;
-  size_t key_count = 0;
+  std::array<EntrySlot*, kBatchSize> slots;
+  size_t slot_count = 0;
   for (Read& read : reads) {
-    read.needs_entry = read.request.operation == Operation::kLookup &&
-                       StartLookup(space, read.request.path, read.slot);
-    if (read.needs_entry) keys[key_count++] = read.slot.key;
+    read.slot.path = read.request.path;
+    if (read.request.operation == Operation::kLookup) slots[slot_count++] = &read.slot;
   }
-  if (key_count > 1) space.tree().Prefetch({keys.data(), key_count});
+  LookUpPaths(context_.state.space, {slots.data(), slot_count});
 
   size_t cost = reads.size() + 1;
   for (Read& read : reads) {
@@ -148,12 +146,11 @@ size_t ReadService::ServeBatch() {
   return cost;
 }
 
-void ReadService::ServeLookup(Read& read) {
+void ReadService::ServeLookup(const Read& read) {
   if (++context_.metrics.lookup_count % ReplicaMetrics::kLatencySamplePeriod == 0) {
     context_.metrics.lookup_latency.Record(context_.loop.Now() - read.frame->arrival);
   }
-  EntrySlot& slot = read.slot;
-  if (read.needs_entry) context_.state.space.LoadEntry(slot);
+  const EntrySlot& slot = read.slot;
   if (!slot.exists) return Answer(read, slot.parent, {.error = slot.GetMissingError()});
   payload_.clear();
   AppendEntry(slot.entry.attributes, payload_);

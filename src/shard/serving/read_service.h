@@ -26,7 +26,7 @@ class ReadService {
 
  private:
   // Lookups whose cache misses overlap.
-  static constexpr size_t kBatchSize = 16;
+  static constexpr size_t kBatchSize = EntryTree::kMaxBatchSize;
 
   struct Frame {
     ClientOrigin origin;
@@ -42,7 +42,6 @@ class ReadService {
     std::string_view encoded;
     Request request;
     EntrySlot slot;
-    bool needs_entry = false;
   };
 
   Frame MakeFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
@@ -55,7 +54,7 @@ class ReadService {
   size_t ServeScan(const Read& read);
 
   size_t DecodeBatch();
-  void ServeLookup(Read& read);
+  void ServeLookup(const Read& read);
   void Answer(const Read& read, const Resolution& resolution, Reply reply);
   void ReleaseServedFrames();
 

@@ -52,7 +52,8 @@ uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
 
 }  // namespace
 
-AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header) {
+AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
+                        const EntrySlot* resolved) {
   const WriteId& id = request.write_id;
   RetryTable::Client& client = state.retries.Observe(id);
   const RetryTable::Record* record = client.Find(id.sequence);
@@ -72,7 +73,7 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
   WriteOutcome outcome;
   std::optional<Conflict> conflict = CheckLocks(state, request);
   if (!conflict) {
-    outcome = state.executor.Execute(request, header.environment);
+    outcome = state.executor.Execute(request, header.environment, resolved);
     conflict = CheckOutcome(state, request, outcome);
   }
   if (conflict) {

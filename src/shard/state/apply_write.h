@@ -17,7 +17,9 @@ struct AppliedWrite {
   std::optional<Conflict> conflict;
 };
 
-// Applies a client's write at most once. A retry gets the first attempt's result.
-AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header);
+// Applies a client's write at most once. A retry gets the first attempt's result. See
+// WriteExecutor::Execute for `resolved`.
+AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
+                        const EntrySlot* resolved = nullptr);
 
 }  // namespace ridgeway

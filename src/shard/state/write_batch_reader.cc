@@ -4,6 +4,15 @@
 #include "base/path.h"
 
 namespace ridgeway {
+namespace {
+
+// Returns true if `operation` can change how a directory that exists is resolved.
+bool MayChangeAncestors(Operation operation) {
+  return operation == Operation::kRmdir || operation == Operation::kRename ||
+         operation == Operation::kRemoveTree;
+}
+
+}  // namespace
 
 std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader& reader,
                                                                      const Namespace& space) {
@@ -13,31 +22,41 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
     write.encoded = reader.remaining();
     RIDGEWAY_CHECK(DecodeRequest(reader, write.request));
     write.encoded.remove_suffix(reader.remaining().size());
+    write.slot.parent = {};
   }
-  const std::span<const Write> writes(writes_.data(), count);
-  if (count > 1) PrefetchLeaves(writes, space);
+  const std::span<Write> writes(writes_.data(), count);
+  if (count == 1) return writes;
+  ResolveParents(writes, space);
+  PrefetchLeaves(writes, space);
+  bool may_be_stale = false;
+  for (Write& write : writes) {
+    if (may_be_stale) write.slot.parent = {};
+    may_be_stale |= MayChangeAncestors(write.request.operation);
+  }
   return writes;
 }
 
-void WriteBatchReader::PrefetchLeaves(std::span<const Write> writes, const Namespace& space) {
-  std::array<EntryKey, kGroupSize> keys;
-  size_t key_count = 0;
-  std::string_view directory;
-  Resolution resolution;
-  bool is_resolved = false;
-  for (const Write& write : writes) {
-    const std::string_view path = write.request.path;
-    if (IsRootPath(path)) continue;
-    if (const std::string_view parent = GetParentPath(path); parent != directory) {
-      directory = parent;
-      is_resolved = false;
-      continue;
-    }
-    const RouteKey key = GetEntryRouteKey(space.hash_seed(), path);
-    if (!std::exchange(is_resolved, true)) resolution = space.Resolve(key);
-    if (resolution.found()) keys[key_count++] = {resolution.directory_key, key.hash};
+void WriteBatchReader::ResolveParents(std::span<Write> writes, const Namespace& space) {
+  std::array<EntrySlot*, kGroupSize> walks;
+  size_t walk_count = 0;
+  for (Write& write : writes) {
+    EntrySlot& slot = write.slot;
+    slot.path = write.request.path;
+    if (IsRootPath(slot.path)) continue;
+    slot.parent.partition =
+        space.partitions().FindByKey(GetEntryRouteKey(space.hash_seed(), slot.path));
+    if (slot.parent.partition != nullptr) walks[walk_count++] = &slot;
   }
-  space.tree().Prefetch({keys.data(), key_count}, tree::PrefetchExtent::kLeaf);
+  space.ResolveParents({walks.data(), walk_count});
+}
+
+void WriteBatchReader::PrefetchLeaves(std::span<Write> writes, const Namespace& space) {
+  std::array<EntryLookup*, kGroupSize> lookups;
+  size_t lookup_count = 0;
+  for (Write& write : writes) {
+    if (write.slot.parent.found()) lookups[lookup_count++] = &write.slot;
+  }
+  space.tree().PrefetchLeaves({lookups.data(), lookup_count});
 }
 
 }  // namespace ridgeway

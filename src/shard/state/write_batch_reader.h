@@ -9,13 +9,15 @@
 
 namespace ridgeway {
 
-// Decodes the writes of a log entry in groups. Consecutive writes to one directory, as a batch call
-// sends them, share one path walk to prefetch their leaves, so that their cache misses overlap.
+// Decodes the writes of a log entry in groups. It resolves the parents of a group and prefetches
+// their leaves together, so that their cache misses overlap.
 class WriteBatchReader {
  public:
   struct Write {
     Request request;
     std::string_view encoded;
+    // If `slot.parent` is found, it and `slot.key` are valid after the earlier writes are applied.
+    EntrySlot slot;
   };
 
   // Consumes the next writes of `reader`. The result is valid until the next call.
@@ -24,7 +26,8 @@ class WriteBatchReader {
  private:
   static constexpr size_t kGroupSize = 16;
 
-  static void PrefetchLeaves(std::span<const Write> writes, const Namespace& space);
+  static void ResolveParents(std::span<Write> writes, const Namespace& space);
+  static void PrefetchLeaves(std::span<Write> writes, const Namespace& space);
 
   std::array<Write, kGroupSize> writes_;
 };

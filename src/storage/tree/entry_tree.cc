@@ -61,11 +61,31 @@ uint64_t EntryTree::GetArenaBytes() const {
 
 bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   const Leaf* leaf = pages_.Seek(key).leaf;
-  return leaf != nullptr && leaf->Find(key, entry);
+  return leaf != nullptr && leaf->Find(key, leaf->PrefetchRecord(key.hash), entry);
 }
 
-void EntryTree::Prefetch(std::span<const EntryKey> keys, tree::PrefetchExtent extent) const {
-  pages_.Prefetch(keys, extent);
+void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
+  if (lookups.size() == 1 || entry_count() == 0) {
+    for (EntryLookup* lookup : lookups) lookup->exists = Find(lookup->key, lookup->entry);
+    return;
+  }
+  const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
+  std::array<size_t, kMaxBatchSize> slots;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    slots[index] = leaves[index]->PrefetchRecord(lookups[index]->key.hash);
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    auto& [key, exists, entry] = *lookups[index];
+    exists = leaves[index]->Find(key, slots[index], entry) || Find(key, entry);
+  }
+}
+
+void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
+  if (entry_count() == 0) return;
+  const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    tree::PrefetchBytes(leaves[index], leaves[index]->size_bytes);
+  }
 }
 
 void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {

@@ -32,14 +32,11 @@ EntryKey Leaf::DecodeKey(size_t slot, NameBuffer& buffer) const {
   return {base.directory, tags()[slot], RecordReader(base, GetSlotData(slot)).DecodeName(buffer)};
 }
 
-bool Leaf::Find(const EntryKey& key, StoredEntry& entry) const {
-  for (size_t slot = FindHash(*this, 0, key.hash); slot < slot_count;
-       slot = FindHash(*this, slot + 1, key.hash)) {
-    const std::string_view record = GetSlotData(slot);
-    PrefetchBytes(record.data(), record.size());
+bool Leaf::Find(const EntryKey& key, size_t slot, StoredEntry& entry) const {
+  for (; slot < slot_count; slot = FindHash(*this, slot + 1, key.hash)) {
     const RunBase base = GetBase(slot);
     if (base.directory != key.directory) continue;
-    const RecordReader reader(base, record);
+    const RecordReader reader(base, GetSlotData(slot));
     NameBuffer buffer;
     if (reader.DecodeName(buffer) != key.name) continue;
     reader.DecodeEntry(entry);
@@ -80,12 +77,16 @@ size_t Leaf::VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisit
   return end;
 }
 
-void Leaf::PrefetchRecord(NameHash hash) const {
+size_t Leaf::PrefetchRecord(NameHash hash) const {
   const size_t slot = FindHash(*this, 0, hash);
-  if (slot == slot_count) return;
+  if (slot == slot_count) return slot;
+  // The first and the last byte cover a typical slot, with no loop whose exit could be
+  // mispredicted.
   for (const std::string_view contents : {GetSlotData(GetBaseSlot(slot)), GetSlotData(slot)}) {
-    PrefetchBytes(contents.data(), contents.size());
+    __builtin_prefetch(&contents.front());
+    __builtin_prefetch(&contents.back());
   }
+  return slot;
 }
 
 }  // namespace ridgeway::tree

@@ -91,7 +91,8 @@ struct Leaf : Page {
   EntryKey DecodeFirstKey(NameBuffer& buffer) const { return DecodeKey(1, buffer); }
   EntryKey DecodeLastKey(NameBuffer& buffer) const { return DecodeKey(slot_count - 1, buffer); }
 
-  bool Find(const EntryKey& key, StoredEntry& entry) const;
+  // `slot` is the result of PrefetchRecord for the hash of `key`.
+  bool Find(const EntryKey& key, size_t slot, StoredEntry& entry) const;
 
   // If the directory of `key` has a run, the result is after its base and at most its end.
   SlotPosition FindPosition(const EntryKey& key) const;
@@ -108,8 +109,9 @@ struct Leaf : Page {
   void PrefetchIndex() const { PrefetchBytes(this, GetIndexBytes(kMaxLeafSlotCount * 7 / 8)); }
   void PrefetchContents() const { PrefetchBytes(this, kLeafSplitBytes * 3 / 4); }
 
-  // Reads the index, and starts to load the slots that Find needs for `hash`.
-  void PrefetchRecord(NameHash hash) const;
+  // Reads the index, and starts to load the slots that Find needs for `hash`. Returns the first
+  // record slot with that hash, or the slot count.
+  size_t PrefetchRecord(NameHash hash) const;
 
   uint64_t base_mask = 0;
 };

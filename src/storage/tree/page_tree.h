@@ -37,13 +37,13 @@ struct Cursor {
   std::array<Step, kMaxHeight> steps;  // Step 0 is in the root.
 };
 
-// What a prefetch loads: a lookup reads one record, and a write copies the whole leaf.
-enum class PrefetchExtent : uint8_t { kRecord, kLeaf };
-
 // The structure of a copy-on-write B+tree: reference-counted inner pages above nonempty leaves. It
 // finds, replaces, splits and merges leaves; EntryTree decides their contents. Copies share pages.
 class PageTree {
  public:
+  static constexpr size_t kMaxBatchSize = 32;
+  using LeafBatch = std::array<const Leaf*, kMaxBatchSize>;
+
   PageTree();
   PageTree(const PageTree& other);
   PageTree& operator=(const PageTree& other);
@@ -57,8 +57,10 @@ class PageTree {
   Cursor Seek(const EntryKey& key) const;
   Cursor SeekFirst() const;
 
-  // Descends for all `keys` one level at a time, so that the cache misses of a level overlap.
-  void Prefetch(std::span<const EntryKey> keys, PrefetchExtent extent) const;
+  // Descends for all keys one level at a time, so that the cache misses of a level overlap. It
+  // ignores names, so a key whose prefix equals a separator may be in an earlier leaf than the
+  // result. Requires a tree that is not empty.
+  LeafBatch SeekMany(std::span<EntryLookup* const> lookups) const;
 
   // Replaces the leaf at `cursor`, or creates the first leaf. An empty `builder` removes the leaf.
   // A leaf that shrinks may be merged with a sibling.

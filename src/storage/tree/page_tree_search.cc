@@ -1,14 +1,12 @@
 // The members of PageTree and Cursor that do not modify the tree.
 
+#include "base/check.h"
 #include "storage/tree/inner_page.h"
 #include "storage/tree/leaf.h"
 #include "storage/tree/page_tree.h"
 
 namespace ridgeway::tree {
 namespace {
-
-// Enough keys to cover the memory latency, and few enough that their pages stay in the L1 cache.
-constexpr size_t kPrefetchGroupSize = 16;
 
 // `height` is the number of levels between `page` and the leaves.
 void PrefetchPage(const Page* page, size_t height) {
@@ -85,26 +83,22 @@ Cursor PageTree::SeekFirst() const {
   return cursor;
 }
 
-void PageTree::Prefetch(std::span<const EntryKey> keys, PrefetchExtent extent) const {
-  if (height_ == 0) return;
-  std::array<const Page*, kPrefetchGroupSize> pages;
-  while (!keys.empty()) {
-    const size_t count = std::min(keys.size(), kPrefetchGroupSize);
-    std::fill_n(pages.begin(), count, root_);
-    for (size_t height = height_; height > 0; --height) {
-      for (size_t index = 0; index < count; ++index) {
-        const auto* inner = static_cast<const InnerPage*>(pages[index]);
-        pages[index] = inner->children[inner->FindSlot(GetKeyPrefix(keys[index]))];
-        PrefetchPage(pages[index], height - 1);
-      }
+PageTree::LeafBatch PageTree::SeekMany(std::span<EntryLookup* const> lookups) const {
+  RIDGEWAY_CHECK(lookups.size() <= kMaxBatchSize);
+  std::array<const Page*, kMaxBatchSize> pages;
+  pages.fill(root_);
+  for (size_t height = height_; height > 0; --height) {
+    for (size_t index = 0; index < lookups.size(); ++index) {
+      const auto* inner = static_cast<const InnerPage*>(pages[index]);
+      pages[index] = inner->children[inner->FindSlot(GetKeyPrefix(lookups[index]->key))];
+      PrefetchPage(pages[index], height - 1);
     }
-    for (size_t index = 0; index < count; ++index) {
-      const auto* leaf = static_cast<const Leaf*>(pages[index]);
-      extent == PrefetchExtent::kLeaf ? leaf->PrefetchContents()
-                                      : leaf->PrefetchRecord(keys[index].hash);
-    }
-    keys = keys.subspan(count);
   }
+  LeafBatch leaves;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    leaves[index] = static_cast<const Leaf*>(pages[index]);
+  }
+  return leaves;
 }
 
 }  // namespace ridgeway::tree

@@ -7,6 +7,24 @@
 namespace ridgeway {
 namespace {
 
+// The lengths cover the vectorized check, with the defect at each offset of a vector.
+TEST(PathTest, FindsADefectAtEveryOffset) {
+  for (size_t head_length = 1; head_length < 40; ++head_length) {
+    for (size_t tail_length = 1; tail_length < 40; ++tail_length) {
+      const std::string head = '/' + std::string(head_length, 'h');
+      const std::string tail(tail_length, 't');
+      const auto join = [&](std::string_view infix) {
+        return std::string(head).append(infix).append(tail);
+      };
+      ASSERT_TRUE(IsCanonicalPath(join("/")) && IsCanonicalPath(join("/.")));
+      for (const std::string& path : {join("//"), join("/./"), join("/../"), join({"\0", 1}),
+                                      join("/") + '/', join("/") + "/.", join("/") + '\0'}) {
+        ASSERT_FALSE(IsCanonicalPath(path)) << QuoteText(path);
+      }
+    }
+  }
+}
+
 TEST(PathTest, NormalizeIgnoresRedundantComponents) {
   EXPECT_EQ(*NormalizePath("//a/./b//"), "/a/b");
   EXPECT_EQ(*NormalizePath("/."), "/");

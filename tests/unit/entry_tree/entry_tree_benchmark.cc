@@ -65,23 +65,27 @@ Dataset& GetDataset() {
   return dataset;
 }
 
-// The argument is the size of the batches to prefetch, or 0 for no call of Prefetch.
+// The argument is the size of the batches.
 void MeasureFind(benchmark::State& state) {
   const Dataset& dataset = GetDataset();
-  const size_t batch_size = state.range(0);
-  StoredEntry entry;
-  size_t index = 0;
-  while (state.KeepRunning()) {
-    if (batch_size > 0 && (index & (batch_size - 1)) == 0) {
-      dataset.tree.Prefetch({&dataset.keys[index], batch_size});
+  std::vector<EntryLookup> lookups(state.range(0));
+  std::vector<EntryLookup*> batch;
+  batch.reserve(lookups.size());
+  for (EntryLookup& lookup : lookups) batch.push_back(&lookup);
+  for (size_t begin = 0; state.KeepRunningBatch(batch.size());
+       begin = (begin + batch.size()) % kKeyCount) {
+    for (size_t index = 0; index < batch.size(); ++index) {
+      lookups[index].key = dataset.keys[begin + index];
     }
-    RIDGEWAY_CHECK(dataset.tree.Find(dataset.keys[index], entry));
-    RIDGEWAY_CHECK(entry.attributes.id == dataset.entries[index].attributes.id);
-    index = (index + 1) % kKeyCount;
+    dataset.tree.FindMany(batch);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      RIDGEWAY_CHECK(lookups[index].entry.attributes.id ==
+                     dataset.entries[begin + index].attributes.id);
+    }
   }
   dataset.ReportMemory(state);
 }
-BENCHMARK(MeasureFind)->Arg(0)->Arg(8)->Arg(32)->Arg(256)->Iterations(4 * kKeyCount);
+BENCHMARK(MeasureFind)->Arg(1)->Arg(8)->Arg(16)->Arg(32)->Iterations(4 * kKeyCount);
 
 void MeasureEraseAndPut(benchmark::State& state) {
   Dataset& dataset = GetDataset();

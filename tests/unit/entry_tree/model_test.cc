@@ -19,11 +19,17 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   }
 
   void CheckFind(const ModelKey& key) {
-    const EntryKey keys[] = {ToEntryKey(key)};
-    tree_.Prefetch(keys);
     StoredEntry entry;
-    ASSERT_EQ(tree_.Find(keys[0], entry), model_.contains(key));
+    ASSERT_EQ(tree_.Find(ToEntryKey(key), entry), model_.contains(key));
     ASSERT_TRUE(entry == (model_.contains(key) ? model_.at(key) : StoredEntry()));
+    EntryLookup lookup{ToEntryKey(key)};
+    EntryLookup missing{{std::get<0>(key), std::get<1>(key), "/"}, true};
+    const std::array batch = {&missing, &lookup};
+    tree_.PrefetchLeaves(batch);
+    tree_.FindMany(batch);
+    ASSERT_EQ(lookup.exists, model_.contains(key));
+    ASSERT_TRUE(lookup.entry == entry);
+    ASSERT_EQ(missing.exists, model_.contains(ToModelKey(missing.key)));
   }
 
   void CheckRange(ModelKey after, bool erases) {

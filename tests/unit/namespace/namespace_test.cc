@@ -7,6 +7,7 @@
 
 #include "base/path.h"
 #include "namespace/effects.h"
+#include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
 #include "namespace/operations/write_executor.h"
 #include "namespace/repartition.h"
@@ -14,6 +15,8 @@
 
 namespace ridgeway {
 namespace {
+
+using namespace std::string_literals;
 
 class NamespaceTest : public testing::Test {
  protected:
@@ -64,6 +67,34 @@ class NamespaceTest : public testing::Test {
   WriteExecutor executor_{space_};
   std::multiset<std::string> paths_;
 };
+
+TEST_F(NamespaceTest, BatchOfLookupsMatchesSingleWalks) {
+  const std::string long_directory = "/a/" + std::string(100, 'x');  // Too long to be cached.
+  for (const std::string& path : {"/a"s, "/a/b"s, "/a/b/c"s, "/remote"s, long_directory}) {
+    Add(Operation::kMkdir, path);
+    Add(Operation::kCreate, path + "/file");
+  }
+  EntrySlot boundary = Find("/remote");
+  space_.ExtractPartition(DelegateDirectory(space_, boundary));
+  std::vector<std::string> paths(paths_.begin(), paths_.end());
+  paths.insert(paths.end(), {"/missing", "/a/missing/file", "/a/b/file/x", "/remote/x/y"});
+  std::vector<EntrySlot> slots(paths.size());
+  std::vector<EntrySlot*> batch;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    slots[index].path = paths[index];
+    batch.push_back(&slots[index]);
+  }
+  LookUpPaths(space_, batch);
+  for (const EntrySlot& slot : slots) {
+    SCOPED_TRACE(slot.path);
+    const EntrySlot expected = Find(slot.path);
+    EXPECT_EQ(slot.exists, paths_.contains(std::string(slot.path)) && slot.path != "/remote/file");
+    EXPECT_EQ(slot.parent.kind, expected.parent.kind);
+    EXPECT_EQ(slot.parent.error, expected.parent.error);
+    EXPECT_EQ(slot.parent.boundary_path, expected.parent.boundary_path);
+    EXPECT_TRUE(!slot.exists || slot.entry == expected.entry);
+  }
+}
 
 TEST_F(NamespaceTest, WalkCoversWideAndDeepTreesAcrossFragments) {
   std::string deep_path;
