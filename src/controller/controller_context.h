@@ -25,8 +25,13 @@ struct ControllerContext {
   // Returns a new secret from a cryptographic generator.
   std::function<std::string()> generate_ticket_secret;
 
-  // Asks the node `leader` to hand `group` over to `target`. The request may be lost.
-  std::function<void(GroupId group, NodeId leader, NodeId target)> transfer_leadership;
+  // Asks the node `leader` to hand `group` over to `target`. The request may be lost, and is less
+  // likely to be if `is_direct`, which costs a connection.
+  std::function<void(GroupId group, NodeId leader, NodeId target, bool is_direct)>
+      transfer_leadership;
+
+  // Asks `node` for a report. Neither the request nor the report passes a relay.
+  std::function<void(NodeId node)> probe_node;
 
   // Called on the leader with each committed delta, and with null when a term starts.
   std::function<void(const ClusterMap& map, const pb::MapDelta* delta)> on_map_committed;

@@ -46,7 +46,7 @@ void ControllerLeader::InitializeMap() {
 }
 
 void ControllerLeader::RunPeriodicWork() {
-  tracker_.DetectSilentNodes();
+  for (const NodeId node : tracker_.DetectSilentNodes()) context_.probe_node(node);
   AdvanceKeyRotation();
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
@@ -64,10 +64,7 @@ void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, Reply
   Status status;
   switch (request.kind_case()) {
     case pb::ControllerRequest::kReport:
-      if (tracker_.AcceptReport(request.report())) ScheduleReconciliation();
-      balancer_.HandleReport(request.report(), *reply.mutable_report());
-      reply.mutable_report()->set_map_version(state_.map().version());
-      reply.mutable_report()->set_controller_leader(group_.GetLeader());
+      HandleReports(request.report(), *reply.mutable_report());
       return respond(reply);
     case pb::ControllerRequest::kListReports:
       for (const auto& [id, entry] : tracker_.reports().nodes()) {
@@ -96,6 +93,25 @@ void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, Reply
   reply.set_message(status.message());
   editor_.WaitForCommit(
       [reply = std::move(reply), respond = std::move(respond)]() mutable { respond(reply); });
+}
+
+void ControllerLeader::HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply) {
+  for (const pb::NodeReport& report : batch.reports()) {
+    if (tracker_.AcceptReport(report)) ScheduleReconciliation();
+    const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(report.node());
+    if (entry != nullptr && entry->report.sequence() == report.sequence()) {
+      balancer_.HandleReport(report);
+    } else {
+      reply.add_unknown_nodes(report.node());
+    }
+  }
+  for (const NodeId node : batch.unchanged_nodes()) {
+    if (!tracker_.AcceptHeartbeat(node)) reply.add_unknown_nodes(node);
+  }
+  balancer_.AddHints(reply);
+  reply.set_map_version(state_.map().version());
+  reply.set_map_holder(group_.GetLeader());
+  reply.set_controller_term(group_.GetTerm());
 }
 
 Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply) {

@@ -31,6 +31,7 @@ class ControllerLeader {
   void InitializeMap();
   void RunPeriodicWork();
   void ScheduleReconciliation();
+  void HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply);
   Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
   void SetBalancerEnabled(bool enabled);
   Status RevokeCredential(uint64_t serial);

@@ -11,7 +11,10 @@
 namespace ridgeway {
 namespace {
 
-constexpr int kMissedReportCount = 4;
+// In report intervals. A node whose relay fails is silent for up to two.
+constexpr double kProbeSilence = 2.5;
+constexpr double kDownSilence = 4.5;
+constexpr double kMaxCheckGap = 2;
 
 bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
   return absl::c_equal(left.voters(), right.voters()) &&
@@ -42,14 +45,29 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   return id;
 }
 
+// A node whose clock was set back has lower sequences from then on, and is heard after a silence.
+bool NodeTracker::IsOvertaken(const pb::NodeReport& report) const {
+  const auto last = last_sequences_.find(report.node());
+  return last != last_sequences_.end() && report.sequence() < last->second &&
+         GetSilence(report.node()) <
+             kProbeSilence * GetReportInterval(editor_.map().nodes().size());
+}
+
+bool NodeTracker::AcceptHeartbeat(NodeId node) {
+  if (reports_.FindNode(node) == nullptr) return false;
+  last_heard_[node] = loop_.Now();
+  return true;
+}
+
 bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
-  if (node == nullptr) return false;
+  if (node == nullptr || IsOvertaken(report)) return false;
+  last_sequences_[report.node()] = report.sequence();
   bool changed = false;
   if (node->lifecycle() != pb::NodeRecord::REMOVED) {
     last_heard_[report.node()] = loop_.Now();
     changed = UpdateNode(*node, report);
-    if (node->up()) reports_.Put(report, loop_.Now());
+    if (node->up() && !report.stopping()) reports_.Put(report, loop_.Now());
   }
   // A removed node may still lead a group until its replica is replaced.
   for (const pb::GroupReport& group : report.groups()) changed |= UpdateGroup(group);
@@ -57,15 +75,17 @@ bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
 }
 
 bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report) {
+  const bool has_known_process =
+      known.process().SerializeAsString() == report.process().SerializeAsString();
   if (report.stopping()) {
-    if (!known.up()) return false;
+    // A relay may have delayed the report until the node runs again.
+    if (!known.up() || !has_known_process) return false;
     MarkDown(known, "it is stopping");
     return true;
   }
-  const bool is_same_process =
-      known.up() && known.address() == report.address() &&
-      known.failure_domain() == report.failure_domain() &&
-      known.process().SerializeAsString() == report.process().SerializeAsString();
+  const bool is_same_process = known.up() && known.address() == report.address() &&
+                               known.failure_domain() == report.failure_domain() &&
+                               has_known_process;
   if (is_same_process) return UpdateSpace(known, report.load());
   const bool is_new = known.lifecycle() == pb::NodeRecord::JOINING;
   pb::NodeRecord node = known;
@@ -133,16 +153,22 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   return true;
 }
 
-void NodeTracker::DetectSilentNodes() {
-  const Duration timeout = kMissedReportCount * GetReportInterval(editor_.map().nodes().size());
+std::vector<NodeId> NodeTracker::DetectSilentNodes() {
+  const Duration interval = GetReportInterval(editor_.map().nodes().size());
   // If this process was paused, the silence was its own.
-  if (loop_.Now() - last_check_ > timeout / 2) listening_since_ = loop_.Now();
+  if (loop_.Now() - last_check_ > kMaxCheckGap * interval) listening_since_ = loop_.Now();
   last_check_ = loop_.Now();
+  std::vector<NodeId> silent_nodes;
   for (const auto& [id, node] : editor_.map().nodes()) {
-    if (node.up() && GetSilence(id) > timeout) {
-      MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(GetSilence(id))));
+    if (!node.up()) continue;
+    const Duration silence = GetSilence(id);
+    if (silence > kDownSilence * interval) {
+      MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(silence)));
+    } else if (silence > kProbeSilence * interval) {
+      silent_nodes.push_back(id);
     }
   }
+  return silent_nodes;
 }
 
 Status NodeTracker::SetDraining(NodeId node, bool draining) {
@@ -178,8 +204,8 @@ NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
   if (!IsClusterMember(node)) return NodeCondition::kRemoved;
   if (node.lifecycle() == pb::NodeRecord::DRAINING) return NodeCondition::kDraining;
   if (reports_.FindNode(node.id()) != nullptr) return NodeCondition::kAvailable;
-  return GetSilence(node.id()) < replacement_delay_ ? NodeCondition::kSuspect
-                                                    : NodeCondition::kFailed;
+  return node.up() || GetSilence(node.id()) < replacement_delay_ ? NodeCondition::kSuspect
+                                                                 : NodeCondition::kFailed;
 }
 
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "controller/map_editor.h"
 #include "controller/placement.h"
@@ -20,11 +21,17 @@ class NodeTracker {
   // Returns the id that the request's token already has, or a new one.
   NodeId AdmitNode(const pb::JoinRequest& request);
 
-  // Returns true if the report changed a node or a group in the map.
+  // Returns true if the report changed a node or a group in the map. Ignores a report that a later
+  // one has overtaken.
   bool AcceptReport(const pb::NodeReport& report);
 
-  // Marks the nodes that have stopped reporting as down. Call it about once a report interval.
-  void DetectSilentNodes();
+  // Takes `node` to have repeated its last report. Returns false if that report is not known.
+  bool AcceptHeartbeat(NodeId node);
+
+  // Marks the nodes that have stopped reporting as down. Returns those that soon will be, which the
+  // caller must ask directly, since only their relays may have failed. Call it about once a report
+  // interval.
+  std::vector<NodeId> DetectSilentNodes();
 
   Status SetDraining(NodeId node, bool draining);
   Status RemoveNode(NodeId node);
@@ -35,6 +42,7 @@ class NodeTracker {
   TimePoint GetLastChangeTime() const { return last_change_; }
 
  private:
+  bool IsOvertaken(const pb::NodeReport& report) const;
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
   bool UpdateGroup(const pb::GroupReport& report);
@@ -49,6 +57,7 @@ class NodeTracker {
   const Duration replacement_delay_;
   ReportTable reports_;
   std::map<NodeId, TimePoint> last_heard_;
+  std::map<NodeId, uint64_t> last_sequences_;
   TimePoint listening_since_;  // Silence before this time says nothing about a node.
   TimePoint last_check_;
   TimePoint last_change_;

@@ -14,6 +14,7 @@ constexpr Duration kStabilityDelay = 3s;
 // A node that reports but cannot keep a leadership, such as one with a stalling disk, gets it back
 // less and less often.
 constexpr Duration kMinTransferDelay = 250ms;
+constexpr Duration kDirectTransferDelay = 1s;
 constexpr Duration kMaxTransferDelay = 60s;
 constexpr Duration kTransferBackoffLifetime = 10s;
 
@@ -97,7 +98,7 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.delay = {};
   backoff.delay = std::clamp(backoff.delay * 3 / 2, kMinTransferDelay, kMaxTransferDelay);
   backoff.next_attempt = now + backoff.delay;
-  context_.transfer_leadership(group.id(), leader, target);
+  context_.transfer_leadership(group.id(), leader, target, backoff.delay >= kDirectTransferDelay);
 }
 
 }  // namespace ridgeway

@@ -11,8 +11,11 @@ namespace ridgeway {
 // How often each node reports, in a cluster of `node_count` nodes. It bounds the controller's work.
 Duration GetReportInterval(size_t node_count);
 
+// The most reports that a node or a relay sends in one interval.
+inline constexpr int kUrgentReportsPerInterval = 25;
+
 // The latest report of each node and each group. Soft state: a new leader starts with none, and has
-// all of them again within one report interval.
+// all of them again within two report intervals.
 class ReportTable {
  public:
   struct NodeEntry {

@@ -18,6 +18,7 @@ constexpr Duration kUrgentSilenceDelay = 40ms;
 constexpr Duration kBulkSilenceDelay = 300ms;
 constexpr Duration kRefusalDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kRelaySilenceDelay = 400ms;
 constexpr int kAgePerDelay = 8;
 
 // Two replicas with stale views may name each other as the leader.
@@ -27,6 +28,18 @@ constexpr uint32_t kMaxImmediateRedirectCount = 3;
 
 void CallClient::Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
                       raft::CallCallback done) {
+  SendToLeader(AddCall(group, std::move(request), lane, timeout, std::move(done)));
+}
+
+void CallClient::RelayedCaller::Call(GroupId group, std::string request, PeerLane lane,
+                                     Duration timeout, raft::CallCallback done) {
+  PendingCall& call = client_.AddCall(group, std::move(request), lane, timeout, std::move(done));
+  call.relay_deadline = call.start_time + kRelaySilenceDelay;
+  client_.SendToLeader(call);
+}
+
+CallClient::PendingCall& CallClient::AddCall(GroupId group, std::string request, PeerLane lane,
+                                             Duration timeout, raft::CallCallback done) {
   const uint64_t id = next_call_id_++;
   PendingCall& call = calls_.try_emplace(calls_.end(), id, loop_)->second;
   call.id = id;
@@ -36,7 +49,7 @@ void CallClient::Call(GroupId group, std::string request, PeerLane lane, Duratio
   call.start_time = loop_.Now();
   call.deadline = call.start_time + timeout;
   call.done = std::move(done);
-  SendToLeader(call);
+  return call;
 }
 
 void CallClient::HandleReply(NodeId sender, std::string_view message) {
@@ -53,6 +66,9 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   }
   call.target = sender;
   call.target_has_answered = true;
+  if (loop_.Now() < call.relay_deadline) {
+    call.relay_deadline = loop_.Now() + kMaxRetryDelay + kRelaySilenceDelay;
+  }
   SetLeader(call.group, sender);
   if (header.outcome == CallOutcome::kReplied) Complete(call, reader.remaining());
 }
@@ -97,7 +113,13 @@ void CallClient::SendToLeader(PendingCall& call) {
 }
 
 void CallClient::Transmit(const PendingCall& call, NodeId node) {
-  const CallRequestHeader header{call.id, call.group, call.lane == PeerLane::kBulk};
+  const CallRequestHeader header{call.id, call.group, call.lane == PeerLane::kBulk,
+                                 loop_.Now() < call.relay_deadline};
+  if (header.is_relayed != 0) {
+    pb::RelayedMessage message;
+    message.mutable_call_request()->append(GetHeaderBytes(header)).append(call.request);
+    return router_.SendDown(node, std::move(message));
+  }
   messenger_.SendOnChannel(node, call.lane, PeerChannel::kCallRequest, GetHeaderBytes(header),
                            call.request);
 }

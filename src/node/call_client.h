@@ -7,6 +7,7 @@
 
 #include "controller/cluster_map.h"
 #include "node/peer_messenger.h"
+#include "node/relay_router.h"
 #include "raft/group_caller.h"
 
 namespace ridgeway {
@@ -15,11 +16,19 @@ namespace ridgeway {
 // replicas and the cluster map all correct; a correction resends that group's calls at once.
 class CallClient final : public raft::GroupCaller {
  public:
-  CallClient(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
-      : loop_(loop), messenger_(messenger), map_(map), next_call_id_(loop.DrawRandom() >> 1) {}
+  CallClient(EventLoop& loop, PeerMessenger& messenger, RelayRouter& router, const ClusterMap& map)
+      : loop_(loop),
+        messenger_(messenger),
+        router_(router),
+        map_(map),
+        next_call_id_(loop.DrawRandom() >> 1) {}
 
   void Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
             raft::CallCallback done) override;
+
+  // Its calls go down the relay tree for as long as they are answered that way. They are slower,
+  // but open no connection to the callee.
+  raft::GroupCaller& relayed_caller() { return relayed_caller_; }
 
   void HandleReply(NodeId sender, std::string_view message);
   void HandlePeerDisconnected(NodeId peer);
@@ -30,6 +39,17 @@ class CallClient final : public raft::GroupCaller {
   size_t GetPendingCallCount() const { return calls_.size(); }
 
  private:
+  class RelayedCaller final : public raft::GroupCaller {
+   public:
+    explicit RelayedCaller(CallClient& client) : client_(client) {}
+
+    void Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
+              raft::CallCallback done) override;
+
+   private:
+    CallClient& client_;
+  };
+
   struct PendingCall {
     explicit PendingCall(EventLoop& loop) : timer(loop) {}
 
@@ -39,6 +59,7 @@ class CallClient final : public raft::GroupCaller {
     std::string request;
     TimePoint start_time;
     TimePoint deadline;
+    TimePoint relay_deadline = TimePoint::min();  // Later transmissions are direct.
     raft::CallCallback done;
     NodeId target = kNoNode;
     bool target_has_answered = false;  // Since the last transmission.
@@ -47,6 +68,8 @@ class CallClient final : public raft::GroupCaller {
     Timer timer;
   };
 
+  PendingCall& AddCall(GroupId group, std::string request, PeerLane lane, Duration timeout,
+                       raft::CallCallback done);
   NodeId GetPresumedLeader(GroupId group);
   NodeId GetNextReplica(GroupId group, NodeId after, uint32_t skip_count) const;
   void SendToLeader(PendingCall& call);
@@ -58,6 +81,8 @@ class CallClient final : public raft::GroupCaller {
 
   EventLoop& loop_;
   PeerMessenger& messenger_;
+  RelayRouter& router_;
+  RelayedCaller relayed_caller_{*this};
   const ClusterMap& map_;
   uint64_t next_call_id_;  // Starts at random, so a reply to an earlier process matches no call.
   std::map<uint64_t, PendingCall> calls_;

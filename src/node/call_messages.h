@@ -12,7 +12,8 @@ namespace ridgeway {
 struct CallRequestHeader {
   uint64_t call_id = 0;
   GroupId group = 0;
-  uint32_t is_bulk = 0;  // The reply takes the lane of the request.
+  uint16_t is_bulk = 0;     // The reply takes the lane of the request,
+  uint16_t is_relayed = 0;  // and passes the relay tree if the request did.
 };
 
 enum class CallOutcome : uint32_t {

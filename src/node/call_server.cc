@@ -45,6 +45,11 @@ void CallServer::SendReply(NodeId caller, const CallRequestHeader& request, Call
                            std::string_view payload) {
   const CallReplyHeader header{request.call_id, outcome,
                                replicas_.FindLeader(request.group).value_or(kNoNode)};
+  if (request.is_relayed != 0) {
+    pb::RelayedMessage message;
+    message.mutable_call_reply()->append(GetHeaderBytes(header)).append(payload);
+    return router_.SendUp(caller, std::move(message));
+  }
   messenger_.SendOnChannel(caller, request.is_bulk != 0 ? PeerLane::kBulk : PeerLane::kUrgent,
                            PeerChannel::kCallReply, GetHeaderBytes(header), payload);
 }

@@ -7,6 +7,7 @@
 
 #include "node/call_messages.h"
 #include "node/peer_messenger.h"
+#include "node/relay_router.h"
 #include "node/replica_set.h"
 
 namespace ridgeway {
@@ -15,8 +16,8 @@ namespace ridgeway {
 // acknowledged and not passed on.
 class CallServer {
  public:
-  CallServer(PeerMessenger& messenger, ReplicaSet& replicas)
-      : messenger_(messenger), replicas_(replicas) {}
+  CallServer(PeerMessenger& messenger, RelayRouter& router, ReplicaSet& replicas)
+      : messenger_(messenger), router_(router), replicas_(replicas) {}
 
   void HandleRequest(NodeId sender, std::string_view message);
 
@@ -29,6 +30,7 @@ class CallServer {
                  std::string_view payload = {});
 
   PeerMessenger& messenger_;
+  RelayRouter& router_;
   ReplicaSet& replicas_;
   // Shared, because a handler may drop its callback after this object is gone.
   std::shared_ptr<CallSet> active_calls_ = std::make_shared<CallSet>();

@@ -41,18 +41,22 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       identity_(std::move(identity)),
       messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
                  options.address),
-      copy_(runtime.loop, identity_.cluster().hash_seed(),
+      copy_(runtime.loop, identity_.cluster().hash_seed(), options.relay_fan_out,
             [this](GroupId group) { return replicas_.FindLeader(group); }),
       writer_(runtime, copy_.map(), identity_),
       relay_(runtime.loop, messenger_, copy_, seeds,
              std::bind_front(&ClusterMember::OnMapChanged, this)),
-      caller_(runtime.loop, messenger_, copy_.map()),
-      executor_(runtime.loop, caller_, copy_, copy_.map(), identity_.cluster().hash_seed()),
+      router_(messenger_, copy_.relay_tree()),
+      caller_(runtime.loop, messenger_, router_, copy_.map()),
+      executor_(runtime.loop, caller_.relayed_caller(), copy_, copy_.map(),
+                identity_.cluster().hash_seed()),
       controller_context_(CreateControllerContext()),
       replicas_(runtime, id(), CreateReplicaDependencies()),
-      call_server_(messenger_, replicas_),
+      call_server_(messenger_, router_, replicas_),
       monitor_(runtime, options, replicas_, [this] { reporter_.ReportSoon(); }),
-      reporter_(id(), {runtime.loop, options, copy_.map(), caller_, replicas_, monitor_, relay_}),
+      report_relay_(runtime.loop, messenger_, caller_, copy_),
+      reporter_(id(),
+                {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
       collector_(runtime.loop, messenger_, caller_, copy_.map()),
       control_service_({runtime.client_port, copy_, caller_, executor_, collector_, replicas_,
                         identity_.cluster().id()}),
@@ -65,12 +69,12 @@ ControllerContext ClusterMember::CreateControllerContext() {
           .replacement_delay = options_.replacement_delay,
           .initial_map = CreateInitialMap(identity_, options_),
           .generate_ticket_secret = options_.generate_ticket_secret,
-          .transfer_leadership =
-              [this](GroupId group, NodeId leader, NodeId target) {
+          .transfer_leadership = std::bind_front(&ClusterMember::RequestLeaderTransfer, this),
+          .probe_node =
+              [this](NodeId node) {
                 pb::NodeMessage message;
-                message.mutable_leader_transfer()->set_group(group);
-                message.mutable_leader_transfer()->set_target(target);
-                messenger_.SendNodeMessage(leader, message);
+                message.mutable_report_probe();
+                messenger_.SendNodeMessage(node, message);
               },
           .on_map_committed = std::bind_front(&MapRelay::Publish, &relay_),
           .balancer = options_.balancer};
@@ -125,6 +129,7 @@ void ClusterMember::HandlePeerDisconnected(const Address& peer) {
   for (const NodeId node : messenger_.FindNodesAt(peer)) {
     replicas_.host().HandlePeerDisconnected(node);
     caller_.HandlePeerDisconnected(node);
+    report_relay_.HandlePeerDisconnected(node);
     collector_.HandlePeerDisconnected(node);
   }
 }
@@ -179,10 +184,38 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     messenger_.SendNodeMessage(sender, answer);
   } else if (message.has_report_answer()) {
     collector_.HandleAnswer(sender, message.report_answer());
+  } else if (message.has_report_batch()) {
+    report_relay_.HandleBatch(sender, message.report_batch());
+  } else if (message.has_report_batch_reply()) {
+    report_relay_.HandleReply(message.report_batch_reply());
+  } else if (message.has_report_probe()) {
+    caller_.SetLeader(kControllerGroup, sender);
+    reporter_.HandleProbe();
+  } else if (message.has_relayed()) {
+    HandleRelayedMessage(message.relayed());
+  }
+}
+
+void ClusterMember::HandleRelayedMessage(const pb::RelayedMessage& message) {
+  if (!message.remaining_nodes().empty()) {
+    router_.Forward(message);
+  } else if (message.has_call_request()) {
+    call_server_.HandleRequest(message.origin(), message.call_request());
+  } else if (message.has_call_reply()) {
+    caller_.HandleReply(message.origin(), message.call_reply());
   } else if (message.has_leader_transfer()) {
     replicas_.TransferLeadership(message.leader_transfer().group(),
                                  message.leader_transfer().target());
   }
+}
+
+void ClusterMember::RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target,
+                                          bool is_direct) {
+  pb::RelayedMessage message;
+  message.mutable_leader_transfer()->set_group(group);
+  message.mutable_leader_transfer()->set_target(target);
+  if (is_direct) return router_.Send({}, leader, std::move(message));
+  router_.SendDown(leader, std::move(message));
 }
 
 void ClusterMember::SponsorJoin(const Address& joiner, const pb::JoinRequest& request) {

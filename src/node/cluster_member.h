@@ -50,6 +50,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
                  std::string_view body) override;
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
+  void HandleRelayedMessage(const pb::RelayedMessage& message);
+  void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);
   void SponsorJoin(const Address& joiner, const pb::JoinRequest& request);
 
   ControllerContext CreateControllerContext();
@@ -66,12 +68,14 @@ class ClusterMember final : private PeerMessenger::Handler {
   MapCopy copy_;
   MapWriter writer_;
   MapRelay relay_;
+  RelayRouter router_;
   CallClient caller_;
   PartitionExecutor executor_;
   const ControllerContext controller_context_;
   ReplicaSet replicas_;
   CallServer call_server_;
   LoadMonitor monitor_;
+  ReportRelay report_relay_;
   Reporter reporter_;
   ReportCollector collector_;
   ControlService control_service_;

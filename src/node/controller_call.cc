@@ -3,13 +3,20 @@
 #include "controller/call_reply.h"
 
 namespace ridgeway {
+namespace {
+
+// The urgent lane retransmits after 40 ms, and shares its connection with Raft's heartbeats.
+constexpr size_t kMaxUrgentRequestBytes = 32 << 10;
+
+}  // namespace
 
 void CallController(raft::GroupCaller& caller, const pb::ControllerRequest& request,
                     Duration timeout, absl::AnyInvocable<void(Result<pb::ControllerReply>)> done) {
-  const bool has_large_reply = request.has_list_reports() || request.control().has_events();
-  caller.Call(kControllerGroup, request.SerializeAsString(),
-              has_large_reply ? PeerLane::kBulk : PeerLane::kUrgent, timeout,
-              [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
+  std::string body = request.SerializeAsString();
+  const bool is_large = body.size() > kMaxUrgentRequestBytes || request.has_list_reports() ||
+                        request.control().has_events();
+  caller.Call(kControllerGroup, std::move(body), is_large ? PeerLane::kBulk : PeerLane::kUrgent,
+              timeout, [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                 Result<pb::ControllerReply> reply = ParseCallReply<pb::ControllerReply>(bytes);
                 if (reply.ok() && reply->error() != 0) {
                   return done(Status(static_cast<ErrorCode>(reply->error()), reply->message()));

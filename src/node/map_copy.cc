@@ -12,6 +12,8 @@ constexpr int kMaxLocatedShardCount = 256;
 
 void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
   map_.ApplyDelta(delta);
+  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
+    relay_tree_.Rebuild(map_);
   for (const pb::MapChange& change : delta.changes()) {
     const pb::RouteDelta& routes = change.routes();
     for (const pb::Route& route : routes.removed()) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/cluster_map.h"
+#include "node/relay_tree.h"
 #include "routing/cluster_view.h"
 #include "routing/route_table.h"
 #include "runtime/event_loop.h"
@@ -16,14 +17,17 @@ class MapCopy final : public ClusterView {
   // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
   using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
 
-  MapCopy(const EventLoop& loop, uint64_t hash_seed, LeaderFinder find_local_leader)
+  MapCopy(const EventLoop& loop, uint64_t hash_seed, size_t relay_fan_out,
+          LeaderFinder find_local_leader)
       : loop_(loop),
         hash_seed_(hash_seed),
         find_local_leader_(std::move(find_local_leader)),
-        route_table_(hash_seed) {}
+        route_table_(hash_seed),
+        relay_tree_(relay_fan_out) {}
 
   const ClusterMap& map() const { return map_; }
   const RouteTable& route_table() const { return route_table_; }
+  const RelayTree& relay_tree() const { return relay_tree_; }
 
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(const pb::MapDelta& snapshot);
@@ -45,6 +49,7 @@ class MapCopy final : public ClusterView {
   const LeaderFinder find_local_leader_;
   ClusterMap map_;
   RouteTable route_table_;
+  RelayTree relay_tree_;
 };
 
 }  // namespace ridgeway

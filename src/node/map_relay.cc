@@ -8,25 +8,12 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kRelayFanOut = 16;
+constexpr size_t kMaxSearchingNodeCount = 16;
 constexpr size_t kMaxHistoryBytes = 256 << 10;
 constexpr size_t kMaxPushedDeltaCount = 8;
 constexpr Duration kMinFetchInterval = 20ms;
 
 }  // namespace
-
-std::vector<NodeId> GetRelayChildren(const ClusterMap& map, NodeId node) {
-  std::vector<NodeId> up_nodes;
-  for (const auto& [id, record] : map.nodes()) {
-    if (record.up()) up_nodes.push_back(id);
-  }
-  // A node that is not in the list gets an index past its end, and so no children.
-  const size_t rank =
-      node == kNoNode ? 0 : std::ranges::find(up_nodes, node) - up_nodes.begin() + 1;
-  const size_t first_index = std::min(rank * kRelayFanOut, up_nodes.size());
-  const size_t end_index = std::min(first_index + kRelayFanOut, up_nodes.size());
-  return {up_nodes.begin() + first_index, up_nodes.begin() + end_index};
-}
 
 MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, SeedList& seeds,
                    ChangeCallback on_changed)
@@ -85,8 +72,9 @@ void MapRelay::FetchFrom(const Address& address) {
 }
 
 void MapRelay::FetchFromAnyNode() {
-  for (const Address& seed : seeds_.TakeNextAddresses()) FetchFrom(seed);
   const auto& nodes = copy_.map().nodes();
+  if (!nodes.empty() && loop_.DrawRandom() % nodes.size() >= kMaxSearchingNodeCount) return;
+  for (const Address& seed : seeds_.TakeNextAddresses()) FetchFrom(seed);
   if (nodes.empty()) return;
   const pb::NodeRecord& node = std::next(nodes.begin(), loop_.DrawRandom() % nodes.size())->second;
   if (IsClusterMember(node)) messenger_.SendNodeMessage(node.id(), CreateFetch());
@@ -130,7 +118,7 @@ void MapRelay::InstallSnapshot(const pb::MapDelta& snapshot) {
 }
 
 void MapRelay::Forward(uint64_t previous_version, NodeId parent) {
-  std::vector<NodeId> children = GetRelayChildren(copy_.map(), parent);
+  std::vector<NodeId> children = copy_.relay_tree().GetChildren(parent);
   std::erase(children, messenger_.local_node());
   if (children.empty()) return;
   messenger_.BroadcastNodeMessage(children, CreateUpdate(previous_version, kMaxPushedDeltaCount));

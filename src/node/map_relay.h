@@ -10,13 +10,9 @@
 
 namespace ridgeway {
 
-// Returns the nodes to which `node` forwards map updates; for kNoNode, those to which the
-// controller's leader sends them. The nodes that are up form a tree, in the order of their ids.
-std::vector<NodeId> GetRelayChildren(const ClusterMap& map, NodeId node);
-
-// Keeps the node's copy of the map current. Deltas are pushed down a tree. A node that finds a gap
-// fetches from the sender, and one whose parent has failed learns of the gap from the reply to its
-// next report.
+// Keeps the node's copy of the map current. Deltas are pushed down the relay tree. A node that
+// finds a gap fetches from the sender, and one whose parent has failed learns of the gap from the
+// reply to its next report.
 class MapRelay {
  public:
   // Called after the copy has changed, with the delta or the snapshot that changed it.
@@ -36,7 +32,8 @@ class MapRelay {
 
   void FetchFrom(const Address& address);
 
-  // For a node that cannot find the controller: asks some seeds, and a random node of the map.
+  // For a node that cannot find the controller: asks some seeds, and a random node of the map. In a
+  // large cluster most calls do nothing, since all nodes lose the controller together.
   void FetchFromAnyNode();
 
  private:

@@ -35,6 +35,7 @@ struct NodeOptions {
   pb::NodeProcess process;
   uint64_t memory_limit_bytes = 0;  // 0: no limit.
   Duration replacement_delay = 20s;
+  size_t relay_fan_out = 16;  // At least 2, and the same on all nodes. See RelayTree.
   raft::Options raft;
   SharedLogOptions log;
   BalancerOptions balancer;

@@ -1,17 +1,29 @@
 #include "node/reporter.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "controller/report_table.h"
-#include "node/controller_call.h"
 
 namespace ridgeway {
 namespace {
 
-constexpr int kUrgentReportsPerInterval = 25;
-constexpr int kIntervalsPerTimeout = 2;
+// Every node sends a full report at this interval times the node count, so their total rate is
+// fixed.
+constexpr Duration kRefreshIntervalPerNode = 20ms;
+
+// Leaves out the fields that change on an idle node.
+std::string SerializeStableContent(pb::NodeReport report) {
+  report.mutable_load()->clear_cpu_utilization();
+  report.mutable_load()->clear_resident_bytes();
+  report.mutable_load()->clear_free_disk_bytes();
+  for (pb::GroupReport& group : *report.mutable_groups()) {
+    group.mutable_observation()->clear_applied_index();
+  }
+  return report.SerializeAsString();
+}
 
 }  // namespace
 
@@ -75,51 +87,89 @@ bool Reporter::HasUnreportedRoutes(const pb::GroupReport& group) const {
 }
 
 void Reporter::ScheduleReport() {
-  if (is_in_flight_) return;
+  // An urgent report overtakes a periodic one, which the relays delay.
+  if (is_in_flight_ && (was_urgent_ || !is_urgent_)) return;
   const Duration interval = GetReportInterval(dependencies_.map.nodes().size());
   const TimePoint due_time =
       last_report_time_ + (is_urgent_ ? interval / kUrgentReportsPerInterval : interval);
   timer_.Start(std::max(due_time - dependencies_.loop.Now(), Duration(0)),
-               [this] { SendReport(); });
+               [this] { SendReport(/*is_direct=*/false); });
 }
 
-void Reporter::SendReport() {
-  is_urgent_ = false;
-  is_in_flight_ = true;
+pb::ReportBatch Reporter::CreateBatch(bool may_omit_report) {
+  pb::NodeReport report = CreateReport();
+  std::string content = SerializeStableContent(report);
   awaits_routes_ = false;
-  last_report_time_ = dependencies_.loop.Now();
-  pb::ControllerRequest request;
-  *request.mutable_report() = CreateReport();
-  for (pb::GroupReport& group : *request.mutable_report()->mutable_groups()) {
+  for (pb::GroupReport& group : *report.mutable_groups()) {
     if (!HasUnreportedRoutes(group)) continue;
     awaits_routes_ = true;
     *group.mutable_routes() = dependencies_.map.DiffRoutes(
         group.group(), group.summary().route_version() + 1,
         dependencies_.replicas.FindReplica(group.group())->GetRoutes());
   }
-  CallController(dependencies_.caller, request,
-                 kIntervalsPerTimeout * GetReportInterval(dependencies_.map.nodes().size()),
-                 [this](const Result<pb::ControllerReply>& reply) { HandleReply(reply); });
+  const TimePoint now = dependencies_.loop.Now();
+  pb::ReportBatch batch;
+  if (may_omit_report && !awaits_routes_ && content == known_content_ && now < next_refresh_time_) {
+    batch.add_unchanged_nodes(local_node_);
+    return batch;
+  }
+  known_content_ = std::move(content);
+  // The random part keeps the nodes from refreshing together after a common event.
+  const Duration refresh_interval =
+      kRefreshIntervalPerNode * std::max<int64_t>(std::ssize(dependencies_.map.nodes()), 1);
+  next_refresh_time_ = now + refresh_interval / 2 +
+                       Duration(dependencies_.loop.DrawRandom() % refresh_interval.count());
+  report.set_sequence(sequence_);
+  *batch.add_reports() = std::move(report);
+  return batch;
 }
 
-void Reporter::HandleReply(const Result<pb::ControllerReply>& reply) {
-  is_in_flight_ = false;
-  if (std::exchange(is_controller_reachable_, reply.ok()) != reply.ok()) {
-    spdlog::log(reply.ok() ? spdlog::level::info : spdlog::level::warn,
-                "event=controller_contact reachable={}", reply.ok());
-  }
-  if (reply.ok()) {
-    const uint64_t version = reply->report().map_version();
-    first_controller_version_ = first_controller_version_.value_or(version);
-    if (dependencies_.map.version() >= version) dependencies_.replicas.TrustMap();
-    dependencies_.relay.ExpectVersion(version, reply->report().controller_leader());
-    for (const auto& [id, member] : dependencies_.replicas.members()) {
-      if (member->replica != nullptr) member->replica->SetBalancerHints(reply->report().hints());
+void Reporter::SendReport(bool is_direct) {
+  timer_.Cancel();
+  sequence_ = std::max<uint64_t>(sequence_ + 1, dependencies_.loop.GetWallTimeNs() / 1000);
+  // The controller may not have a report that is still in flight.
+  pb::ReportBatch batch = CreateBatch(/*may_omit_report=*/!is_in_flight_);
+  was_urgent_ = std::exchange(is_urgent_, false) || is_direct || !is_controller_reachable_;
+  batch.set_is_urgent(was_urgent_);
+  is_in_flight_ = true;
+  last_report_time_ = dependencies_.loop.Now();
+  auto done = [this, sequence = sequence_,
+               was_omitted = batch.reports().empty()](const Result<pb::ReportReply>& reply) {
+    if (sequence != sequence_) return;
+    is_in_flight_ = false;
+    SetControllerReachable(reply.ok());
+    if (reply.ok()) {
+      HandleReply(*reply, was_omitted);
+    } else {
+      known_content_.clear();
+      dependencies_.map_relay.FetchFromAnyNode();
     }
-  } else {
-    dependencies_.relay.FetchFromAnyNode();
+    ScheduleReport();
+  };
+  if (is_direct) return dependencies_.report_relay.SendToController(std::move(batch), done);
+  dependencies_.report_relay.Submit(std::move(batch), done);
+}
+
+void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
+  // A new leader may have a report that a relay delayed, and that the last one had overtaken.
+  const bool is_new_term =
+      std::exchange(controller_term_, reply.controller_term()) != reply.controller_term();
+  if ((is_new_term && was_omitted) || absl::c_linear_search(reply.unknown_nodes(), local_node_)) {
+    known_content_.clear();
+    is_urgent_ |= was_omitted;
   }
-  ScheduleReport();
+  first_controller_version_ = first_controller_version_.value_or(reply.map_version());
+  if (dependencies_.map.version() >= reply.map_version()) dependencies_.replicas.TrustMap();
+  dependencies_.map_relay.ExpectVersion(reply.map_version(), reply.map_holder());
+  for (const auto& [id, member] : dependencies_.replicas.members()) {
+    if (member->replica != nullptr) member->replica->SetBalancerHints(reply.hints());
+  }
+}
+
+void Reporter::SetControllerReachable(bool is_reachable) {
+  if (std::exchange(is_controller_reachable_, is_reachable) == is_reachable) return;
+  spdlog::log(is_reachable ? spdlog::level::info : spdlog::level::warn,
+              "event=controller_contact reachable={}", is_reachable);
 }
 
 }  // namespace ridgeway

@@ -1,26 +1,28 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "node/load_monitor.h"
 #include "node/map_relay.h"
 #include "node/replica_set.h"
-#include "raft/group_caller.h"
+#include "node/report_relay.h"
 
 namespace ridgeway {
 
-// Sends the node's report to the controller: periodically, and sooner on request, with at most one
-// in flight. The reply tells whether the node's copy of the map is current.
+// Sends the node's report to the controller: periodically, and sooner on request. While the report
+// stays the same, it sends only the node's id. The reply tells whether the node's copy of the map
+// is current.
 class Reporter {
  public:
   struct Dependencies {
     EventLoop& loop;
     const NodeOptions& options;
     const ClusterMap& map;
-    raft::GroupCaller& caller;
+    ReportRelay& report_relay;
     ReplicaSet& replicas;
     const LoadMonitor& monitor;
-    MapRelay& relay;
+    MapRelay& map_relay;
   };
 
   Reporter(NodeId local_node, const Dependencies& dependencies)
@@ -28,6 +30,9 @@ class Reporter {
 
   // Also starts the periodic reports.
   void ReportSoon();
+
+  // Reports at once, without a relay.
+  void HandleProbe() { SendReport(/*is_direct=*/true); }
 
   void OnMapChanged();
 
@@ -43,17 +48,24 @@ class Reporter {
  private:
   bool HasUnreportedRoutes(const pb::GroupReport& group) const;
   void ScheduleReport();
-  void SendReport();
-  void HandleReply(const Result<pb::ControllerReply>& reply);
+  pb::ReportBatch CreateBatch(bool may_omit_report);
+  void SendReport(bool is_direct);
+  void HandleReply(const pb::ReportReply& reply, bool was_omitted);
+  void SetControllerReachable(bool is_reachable);
 
   const NodeId local_node_;
   const Dependencies dependencies_;
   bool is_urgent_ = false;
   bool is_in_flight_ = false;
+  bool was_urgent_ = false;  // The last report.
   bool is_stopping_ = false;
   bool is_controller_reachable_ = false;
   bool awaits_routes_ = false;  // The last report had a route delta.
   std::optional<uint64_t> first_controller_version_;
+  uint64_t controller_term_ = 0;
+  uint64_t sequence_ = 0;
+  std::string known_content_;  // Of the last full report. Empty if the controller may not have it.
+  TimePoint next_refresh_time_;
   TimePoint last_report_time_;
   Timer timer_;
 };

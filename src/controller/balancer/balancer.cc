@@ -37,9 +37,12 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
   ScheduleRound(/*is_urgent=*/false);
 }
 
-void Balancer::HandleReport(const pb::NodeReport& report, pb::ReportReply& reply) {
+void Balancer::AddHints(pb::ReportReply& reply) const {
+  if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = policy_.hints();
+}
+
+void Balancer::HandleReport(const pb::NodeReport& report) {
   if (!editor_.map().settings().balancer_enabled()) return;
-  *reply.mutable_hints() = policy_.hints();
   for (const pb::ShardLoad& load : report.loads()) {
     if (policy_.IsUrgent(load)) ScheduleRound(/*is_urgent=*/true);
   }

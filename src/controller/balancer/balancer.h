@@ -12,8 +12,10 @@ class Balancer {
  public:
   Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports);
 
-  // Brings the next round forward if `report` has something urgent, and adds the hints to `reply`.
-  void HandleReport(const pb::NodeReport& report, pb::ReportReply& reply);
+  // Brings the next round forward if `report` has something urgent.
+  void HandleReport(const pb::NodeReport& report);
+
+  void AddHints(pb::ReportReply& reply) const;
 
   void ObserveManualChange(const std::string& path) {
     policy_.ObserveManualChange(path, context_.loop.Now());

@@ -44,34 +44,40 @@ class ScaleTest : public ClusterFixture {
   }
 
  private:
-  // Only the controller's leader talks to every node.
+  // The limits are the same at every size, and apply to the controller's leader too.
   void ExpectBoundedIdleTraffic() {
+    constexpr int kSeconds = 4;
     absl::flat_hash_map<Address, absl::flat_hash_set<Address>> peers;
     absl::flat_hash_map<Address, size_t> byte_counts;
     simulator_.GetNetwork().SetFilter([&](const Message& message) {
       peers[message.source].insert(message.destination);
+      peers[message.destination].insert(message.source);
       byte_counts[message.source] += message.bytes.size();
+      byte_counts[message.destination] += message.bytes.size();
       return true;
     });
-    simulator_.RunFor(2s);
+    simulator_.RunFor(kSeconds * 1s);
     simulator_.GetNetwork().SetFilter(nullptr);
-    peers.erase(cluster_->GetMachine(GetLeaderIndex(kControllerGroup)).GetAddress());
     size_t max_peer_count = 0;
     size_t max_byte_count = 0;
     for (const auto& [address, destinations] : peers) {
       max_peer_count = std::max(max_peer_count, destinations.size());
       max_byte_count = std::max(max_byte_count, byte_counts[address]);
     }
-    fmt::print("idle node, at most: {} peers, {} bytes/s\n", max_peer_count, max_byte_count / 2);
-    EXPECT_LE(max_peer_count, 32);
-    EXPECT_LE(max_byte_count / 2, 50'000);
+    const Address leader = cluster_->GetMachine(GetLeaderIndex(kControllerGroup)).GetAddress();
+    fmt::print("idle, sent and received: at most {} peers and {} bytes/s; the leader {} and {}\n",
+               max_peer_count, max_byte_count / kSeconds, peers[leader].size(),
+               byte_counts[leader] / kSeconds);
+    EXPECT_LE(max_peer_count, 40);
+    EXPECT_LE(max_byte_count / kSeconds, 50'000);
   }
 };
 
 // Larger than the clusters in which a status request asks every node.
 TEST_P(ScaleTest, EightyNodes) { RunScenario(80); }
 
-// Takes minutes and gigabytes. Run it with --gtest_also_run_disabled_tests.
+// These take minutes and gigabytes. Run them with --gtest_also_run_disabled_tests.
+TEST_P(ScaleTest, DISABLED_ThreeHundredNodes) { RunScenario(300); }
 TEST_P(ScaleTest, DISABLED_ThousandNodes) { RunScenario(1000); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScaleTest, testing::Values(0));

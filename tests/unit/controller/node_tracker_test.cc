@@ -97,6 +97,33 @@ TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {
   EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
 }
 
+TEST_F(NodeTrackerTest, SilentNodeIsProbedBeforeItIsMarkedDown) {
+  Report(1);
+  RunFor(500ms);
+  EXPECT_TRUE(tracker_.DetectSilentNodes().empty());
+  RunFor(250ms);
+  EXPECT_EQ(tracker_.DetectSilentNodes(), std::vector<NodeId>{1});
+  EXPECT_TRUE(tracker_.AcceptHeartbeat(1));
+  RunFor(1s);
+  EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
+  RunFor(1s);
+  EXPECT_FALSE(tracker_.AcceptHeartbeat(1)) << "a node that is down must send a full report";
+}
+
+TEST_F(NodeTrackerTest, IgnoresAnOvertakenReportUnlessTheNodeWasSilent) {
+  const auto send_report = [&](uint64_t sequence) {
+    pb::NodeReport report;
+    report.set_node(1);
+    report.set_sequence(sequence);
+    tracker_.AcceptReport(report);
+    return tracker_.reports().FindNode(1)->report.sequence();
+  };
+  EXPECT_EQ(send_report(10), 10);
+  EXPECT_EQ(send_report(5), 10);
+  RunFor(750ms);
+  EXPECT_EQ(send_report(6), 6) << "its clock was set back";
+}
+
 TEST_F(NodeTrackerTest, PauseOfTheControllerFailsNoNode) {
   Report(1);
   simulator_.RunFor(60s);

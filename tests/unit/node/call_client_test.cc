@@ -17,7 +17,7 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
   CallingNode(simulation::Process& process, uint64_t cluster_id, NodeId id, const ClusterMap& map)
       : messenger(process.GetLoop(), process.GetPeerNetwork(), *this, cluster_id, id,
                   process.GetAddress()),
-        client(process.GetLoop(), messenger, map) {
+        client(process.GetLoop(), messenger, router, map) {
     process.GetPeerNetwork().SetHandler(this);
   }
 
@@ -39,6 +39,8 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
   }
 
   PeerMessenger messenger;
+  RelayTree tree{16};
+  RelayRouter router{messenger, tree};
   CallClient client;
   NodeId leader = kNoNode;
   int request_count = 0;
