@@ -1,7 +1,7 @@
 option(RIDGEWAY_LIBFUZZER "Build the libFuzzer program ridgeway_fuzz (needs Clang)" OFF)
 
-set(fuzz_sources protocol_targets.cc storage_targets.cc)
-set(fuzz_dependencies ridgeway_storage ridgeway_simulation)
+set(fuzz_sources import_targets.cc protocol_targets.cc storage_targets.cc)
+set(fuzz_dependencies ridgeway_cli ridgeway_storage ridgeway_simulation)
 
 ridgeway_add_test(fuzz ${fuzz_dependencies})
 target_sources(fuzz_test PRIVATE ${fuzz_sources})

@@ -20,8 +20,11 @@ extern const Target kPageTarget;
 extern const Target kLogSegmentTarget;
 extern const Target kLogRecordTarget;
 extern const Target kSnapshotTarget;
+extern const Target kJsonLineTarget;
+extern const Target kCsvTarget;
 
 inline constexpr std::array kTargets = {&kRequestTarget,    &kReplyTarget,     &kPageTarget,
-                                        &kLogSegmentTarget, &kLogRecordTarget, &kSnapshotTarget};
+                                        &kLogSegmentTarget, &kLogRecordTarget, &kSnapshotTarget,
+                                        &kJsonLineTarget,   &kCsvTarget};
 
 }  // namespace ridgeway::fuzz
