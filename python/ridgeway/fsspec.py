@@ -5,6 +5,7 @@ from __future__ import annotations
 import datetime
 import errno
 import posixpath
+from collections.abc import Iterator
 from typing import Any, NoReturn
 
 import fsspec
@@ -39,9 +40,41 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem):
         path = self._strip_protocol(path)
         return _describe_entry(path, self.client.lookup(path))
 
+    # The base class reports every error of these as a missing path, an unreachable shard included.
+
+    def _get_type(self, path: str) -> str | None:
+        entry = self.client.lookup_many([self._strip_protocol(path)])[0]
+        return None if entry is None else entry.type
+
     def exists(self, path: str, **options: Any) -> bool:
-        """Unlike the base class, does not report an unreachable cluster as a missing file."""
-        return self.client.lookup_many([self._strip_protocol(path)])[0] is not None
+        return self._get_type(path) is not None
+
+    def isdir(self, path: str) -> bool:
+        return self._get_type(path) == "directory"
+
+    def isfile(self, path: str) -> bool:
+        return self._get_type(path) == "file"
+
+    def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True,
+             detail: bool = False, **options: Any) -> Iterator[tuple[str, Any, Any]]:
+        path = self._strip_protocol(path)
+        try:
+            items = self.ls(path)
+        except (FileNotFoundError, NotADirectoryError):
+            return
+        children: dict[str, dict[str, Any]] = {"directory": {}, "file": {}}
+        for item in items:
+            name = "" if item["name"] == path else posixpath.basename(item["name"])
+            children[item["type"]][name] = item
+        directories, files = (group if detail else list(group) for group in children.values())
+        if topdown:
+            yield path, directories, files
+        if maxdepth is None or maxdepth > 1:
+            for name in directories:
+                yield from self.walk(posixpath.join(path, name), maxdepth and maxdepth - 1, topdown,
+                                     detail)
+        if not topdown:
+            yield path, directories, files
 
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)

@@ -46,6 +46,26 @@ def test_fsspec_find_and_glob(file_system, directory):
     assert file_system.du(directory) == 40
 
 
+def test_fsspec_walk(file_system, directory):
+    levels = [(f"{directory}/train", ["deep"], ["0.tar", "1.tar"]),
+              (f"{directory}/train/deep", [], ["2.tar"])]
+    assert list(file_system.walk(f"{directory}/train")) == levels
+    assert list(file_system.walk(f"{directory}/train", topdown=False)) == levels[::-1]
+    assert list(file_system.walk(f"{directory}/train", maxdepth=1)) == levels[:1]
+    assert list(file_system.walk(f"{directory}/missing")) == []
+
+
+def test_fsspec_does_not_take_an_unavailable_shard_for_an_empty_directory(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("import", "-", stdin=b"path\n/train/0.tar\n")
+    cluster.stop()
+    file_system = fsspec.filesystem("ridgeway", config=str(cluster.config_path), timeout=0.2)
+    for method in (file_system.exists, file_system.isdir, file_system.isfile, file_system.find,
+                   lambda path: list(file_system.walk(path))):
+        with pytest.raises(ridgeway.UnavailableError):
+            method("/train")
+
+
 def test_fsspec_is_read_only(file_system, directory):
     with pytest.raises(OSError) as caught:
         file_system.rm(f"{directory}/README")
