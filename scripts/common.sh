@@ -32,8 +32,7 @@ build_preset() {
   local preset=$1 python_executable
   shift
   python_executable=$(python3 -c 'import sys; print(sys.executable)')
-  cmake --preset "$preset" --log-level=WARNING \
-    -DPython_EXECUTABLE="$python_executable" -DPython3_EXECUTABLE="$python_executable"
+  cmake --preset "$preset" --log-level=WARNING -DPython_EXECUTABLE="$python_executable"
   cmake --build --preset "$preset" --parallel "$(get_job_count)" --target "${@:-all}"
 }
 

@@ -1,0 +1,159 @@
+"""Writes the stored data of this release to tests/fixtures/VERSION, and unpacks such a directory.
+
+A fixture holds no key: stored data does not depend on the credentials, so a test issues new ones.
+"""
+
+from __future__ import annotations
+
+import json
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import ridgeway
+
+from local_cluster import REPOSITORY_ROOT, VERSION, LocalCluster, wait_until
+
+FIXTURES_DIRECTORY = REPOSITORY_ROOT / "tests" / "fixtures"
+ARCHIVE_NAME = "data.tar.xz"
+BACKUP_NAME = "namespace.backup"
+EXPECTED_NAME = "expected.jsonl"
+
+NODE_COUNT = 3
+# The stored cluster maps name these ports, which no other test uses.
+BASE_PORT = 16000
+MAX_FIXTURE_BYTES = 1_000_000
+BOUNDARY_PATHS = ["/split", "/migrated", "/renamed/boundary"]
+LARGEST_LOCATIONS = [(2**32 - 1, 2**64 - 1)] * 1024
+
+
+def describe_cluster(cluster: LocalCluster) -> list[Any]:
+    """Returns everything that must survive an upgrade: the identities, routes and entries."""
+    status = cluster.get_status()
+    summary = {"cluster_id": status["cluster_id"],
+               "node_ids": [node["id"] for node in status["nodes"]],
+               "balancer_enabled": status["balancer_enabled"],
+               "fragment_shards": {path: cluster.run_json("route", path)["fragment_shards"]
+                                   for path in BOUNDARY_PATHS}}
+    return [summary, *sorted(cluster.run_json("find", "/"), key=lambda entry: entry["path"])]
+
+
+def read_expected_description(fixture_directory: Path) -> list[Any]:
+    with (fixture_directory / EXPECTED_NAME).open() as file:
+        return [json.loads(line) for line in file]
+
+
+def replace_data(cluster: LocalCluster, fixture_directory: Path) -> None:
+    """Gives the stopped nodes of `cluster` the data directories of the fixture."""
+    for number in cluster.get_node_numbers():
+        shutil.rmtree(cluster.get_node_directory(number) / "data")
+    with tarfile.open(fixture_directory / ARCHIVE_NAME) as archive:
+        archive.extractall(cluster.directory)
+
+
+def create_entries(cluster: LocalCluster, client: ridgeway.Client) -> None:
+    for directory in ("/plain/empty", "/split", "/migrated/deep", "/original/boundary"):
+        client.mkdir(directory, parents=True)
+    for directory in ("/plain", "/split", "/migrated/deep", "/original/boundary"):
+        for index in range(40):
+            client.create(f"{directory}/part-{index:05}", size=index << 20,
+                          locations=[(index + copy, index << 32) for copy in range(index % 4)])
+    client.create(b"/plain/\xff\n\xc3\xa9", size=2**64 - 1, mtime_ns=-1)
+    client.create("/plain/" + "n" * 255, locations=LARGEST_LOCATIONS)
+    client.create("/split/unfinished.tmp")  # The name hash ignores this suffix.
+    cluster.run("admin", "split", "/split", "--fragments", 4)
+    cluster.run("admin", "migrate", "/migrated", "--to", 2)
+    cluster.run("admin", "migrate", "/original/boundary", "--to", 3)
+
+
+def has_snapshot(cluster: LocalCluster, node_number: int, shard: int) -> bool:
+    return (cluster.get_node_directory(node_number) / "data" / f"snapshot-{shard}").exists()
+
+
+def force_snapshots(cluster: LocalCluster, client: ridgeway.Client) -> None:
+    """Fills the logs of the first three shards until every replica has written a snapshot."""
+    for shard, directory in enumerate(["/plain", "/migrated", "/original/boundary"], 1):
+        path = f"{directory}/updated"
+        client.create(path)
+        while not all(has_snapshot(cluster, number, shard)
+                      for number in cluster.get_node_numbers()):
+            client.update(path, locations=LARGEST_LOCATIONS)
+        client.update(path, locations=[(1, 2)])
+
+
+def replace_nodes(cluster: LocalCluster) -> range:
+    """Returns the numbers of the new nodes, which have the snapshots without the long logs."""
+    old_numbers = cluster.get_node_numbers()
+    cluster.node_count += NODE_COUNT
+    cluster.run("cluster", "add", "--directory", cluster.directory, "--nodes", NODE_COUNT)
+    cluster.run("admin", "drain", *old_numbers)
+    wait_until(lambda: min(cluster.get_status()["controller"]["replicas"]) > NODE_COUNT,
+               "the controller leaves the drained nodes")
+    cluster.run("admin", "remove", *old_numbers)
+    cluster.stop_nodes(*old_numbers)
+    cluster.run("status", "--wait")
+    return cluster.get_node_numbers()[NODE_COUNT:]
+
+
+def write_log_tail(cluster: LocalCluster, client: ridgeway.Client) -> None:
+    """Logs each kind of write and of transaction after the snapshots."""
+    client.create("/split/tail", size=1, locations=[(7, 8)])
+    client.update("/plain/part-00001", size=2, if_version=1)
+    client.delete("/plain/part-00002")
+    client.rename("/plain/part-00003", "/plain/part-00004", replace=True)
+    client.rename("/plain/part-00005", "/migrated/across-shards")
+    client.rename("/original", "/renamed")
+    client.mkdir("/removed/merged/empty", parents=True)
+    cluster.run("admin", "split", "/removed/merged", "--fragments", 2)
+    cluster.run("admin", "merge", "/removed/merged")
+    client.rmdir("/removed/merged/empty")
+    client.remove_tree("/removed")
+    cluster.run("admin", "migrate", "/migrated", "--to", 5)
+
+
+def write_archive(cluster: LocalCluster, node_numbers: range, path: Path) -> None:
+    def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
+        member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+        return member
+
+    with tarfile.open(path, "w:xz") as archive:
+        for index, number in enumerate(node_numbers, 1):
+            assert all(has_snapshot(cluster, number, shard) for shard in (1, 2, 3))
+            archive.add(cluster.get_node_directory(number) / "data", f"node-{index}/data",
+                        filter=remove_owner)
+
+
+def write_fixture(cluster: LocalCluster, output_directory: Path) -> None:
+    cluster.start()
+    cluster.run("admin", "balancer", "off")
+    with ridgeway.Client(cluster.config_path) as client:
+        create_entries(cluster, client)
+        force_snapshots(cluster, client)
+    node_numbers = replace_nodes(cluster)
+    with ridgeway.Client(cluster.config_path) as client:
+        write_log_tail(cluster, client)
+    cluster.run("backup", output_directory / BACKUP_NAME)
+    (output_directory / EXPECTED_NAME).write_text(
+        "".join(json.dumps(item) + "\n" for item in describe_cluster(cluster)))
+    cluster.kill_all_nodes()
+    write_archive(cluster, node_numbers, output_directory / ARCHIVE_NAME)
+
+
+def main() -> None:
+    output_directory = FIXTURES_DIRECTORY / VERSION
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="ridgeway-fixture-") as directory:
+        cluster = LocalCluster(Path(directory), NODE_COUNT, BASE_PORT)
+        try:
+            write_fixture(cluster, output_directory)
+        finally:
+            cluster.kill_all_nodes()
+    size_bytes = sum(path.stat().st_size for path in output_directory.iterdir())
+    assert size_bytes < MAX_FIXTURE_BYTES, f"the fixture has {size_bytes} bytes"
+    print(f"wrote {size_bytes} bytes to {output_directory}")
+
+
+if __name__ == "__main__":
+    main()
