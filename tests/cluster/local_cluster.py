@@ -96,7 +96,7 @@ def reserve_ports() -> Iterator[int]:
 
 
 class LocalCluster:
-    """A cluster directory. Nodes are numbered from 1; a node's number is not its node id."""
+    """A cluster directory. Nodes are numbered from 1; a node that rejoins gets another id."""
 
     def __init__(self, directory: Path, node_count: int, base_port: int) -> None:
         self.directory = directory

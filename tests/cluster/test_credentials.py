@@ -79,6 +79,18 @@ def test_revocation_stops_old_and_new_clients(cluster, directory, issue_config):
     run_as(other_config, "ls", directory)
 
 
+def test_revoking_a_node_retires_the_ticket_keys(cluster, issue_config):
+    def count_new_keys():
+        return len(cluster.run_json("admin", "events", "--kind", "ticket_key_added"))
+
+    key_count = count_new_keys()
+    cluster.run("credentials", "revoke", issue_config("job", "--read", "/").with_suffix(".pem"))
+    assert count_new_keys() == key_count
+    cluster.run("credentials", "revoke", issue_config("host", "--role", "node").with_suffix(".pem"))
+    assert count_new_keys() == key_count + 1
+    cluster.run("lookup", "/")
+
+
 def test_rotation_interrupts_no_client(cluster, directory, issue_config):
     client = ridgeway.Client(cluster.config_path)
     for index in range(3):

@@ -164,7 +164,7 @@ def test_configuration_page(create_cluster, tmp_path):
     node = subprocess.Popen(["bash", "-c", f"exec {BUILD_DIRECTORY}/bin/{start}"], cwd=tmp_path)
     try:
         status = cluster.run_json("status", "--wait")
-        assert status["nodes"][0]["data_directory"] == str(tmp_path / "node-1")
+        assert status["nodes"][0]["data_directory"] == str(tmp_path / "node-1" / "data")
     finally:
         node.send_signal(signal.SIGTERM)
     assert node.wait(timeout=60) == 0

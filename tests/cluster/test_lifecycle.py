@@ -1,6 +1,7 @@
 """Starting, stopping, growing and restarting clusters."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -35,6 +36,26 @@ def test_start_restarts_only_the_nodes_that_are_down(create_cluster):
     summary = cluster.run_json("cluster", "start", "--directory", cluster.directory)
     assert summary["started_node_count"] == 3
     cluster.run("lookup", "/file")
+
+
+def test_node_ids_equal_the_directory_numbers(create_cluster):
+    cluster = create_cluster(node_count=6)
+    cluster.node_count += 3
+    cluster.run("cluster", "add", "--directory", cluster.directory, "--nodes", 3)
+    assert [node["pid"] for node in cluster.get_status()["nodes"]] == get_pids(cluster)
+    assert re.search(r"^9 .* node-9/data$", cluster.run("status").stdout, re.MULTILINE)
+
+
+def test_added_nodes_become_seeds_unless_the_configuration_was_edited(create_cluster):
+    cluster = create_cluster(node_count=1)
+    add_node = ["cluster", "add", "--directory", cluster.directory, "--nodes", 1]
+    cluster.node_count += 2
+    cluster.run(*add_node)
+    config_text = cluster.config_path.read_text()
+    assert f":{cluster.get_node_port(2)}" in config_text
+    cluster.config_path.write_text(config_text + "timeout_s = 30\n")
+    cluster.run(*add_node)
+    assert cluster.config_path.read_text() == config_text + "timeout_s = 30\n"
 
 
 def test_stop_ignores_a_reused_process_id(create_cluster):
@@ -142,6 +163,7 @@ def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
     assert "role" in start_host(hosts[1], *seed, credentials="admin.pem", expected_status=1).stderr
     assert "IPv6" in start_host(hosts[1], *seed, "--advertise-host", "::1",
                                 expected_status=1).stderr
+    assert "first --seed" in start_host(hosts[1], *seed, "--bootstrap", expected_status=1).stderr
     start_host(hosts[1], *seed)
     start_host(first_host, "--bootstrap", "--initial-nodes", 6)
     start_host(hosts[2], *seed)
@@ -157,3 +179,10 @@ def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
     start_host(first_host, "--bootstrap")
     first_host.run("lookup", "/file")
     assert first_host.get_status()["cluster_id"] == status["cluster_id"]
+
+    # Nor must it after the host was reinstalled.
+    first_host.run("host", "stop", "--directory", first_host.directory)
+    shutil.rmtree(first_host.directory)
+    assert "already belongs to a cluster" in start_host(
+        first_host, *seed, "--seed", f"localhost:{hosts[1].base_port}", "--bootstrap",
+        expected_status=1).stderr

@@ -125,25 +125,34 @@ Status CheckSameAuthority(Session& session, const Credentials& credentials) {
       credentials.identity.serial);
 }
 
+pb::ControlRequest MakeRevocation(uint64_t serial) {
+  pb::ControlRequest request;
+  request.mutable_revoke_credential()->set_serial(serial);
+  return request;
+}
+
+pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
+  pb::ControlRequest request;
+  request.mutable_rotate_ticket_keys()->set_retire_previous(retire_previous);
+  return request;
+}
+
 Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   if (arguments.credentials_path.empty() != arguments.serial.has_value()) {
     return session.ReportUsageError("pass either a credentials file or --serial");
   }
-  pb::ControlRequest request;
-  if (arguments.serial) {
-    request.mutable_revoke_credential()->set_serial(*arguments.serial);
-  } else {
-    RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
-    RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
-    request.mutable_revoke_credential()->set_serial(credentials.identity.serial);
-  }
-  return session.RunRequest(request);
+  if (arguments.serial) return session.RunRequest(MakeRevocation(*arguments.serial));
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
+  RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
+  RIDGEWAY_RETURN_IF_ERROR(
+      session.SendRequest(MakeRevocation(credentials.identity.serial)).status());
+  if (credentials.identity.principal.role != Role::kNode) return session.PrintResult();
+  // A node knows the ticket keys, with which it could still act as any client.
+  return session.RunRequest(MakeTicketKeyRotation(/*retire_previous=*/true));
 }
 
 Status RunRotateTicketKeys(Session& session, const CredentialArguments& arguments) {
-  pb::ControlRequest request;
-  request.mutable_rotate_ticket_keys()->set_retire_previous(arguments.retire_previous);
-  return session.RunRequest(request);
+  return session.RunRequest(MakeTicketKeyRotation(arguments.retire_previous));
 }
 
 Status RunRotateAuthority(Session& session, const CredentialArguments& arguments) {

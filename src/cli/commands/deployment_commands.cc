@@ -128,7 +128,8 @@ void AddHostOptions(Command command, HostOptions& options) {
                "How others reach this host; default: --listen-host, or the host name")
       .AddText("--metrics-host", options.metrics_host, "Default: 127.0.0.1")
       .AddText("--failure-domain", options.failure_domain, "Default: the host name")
-      .AddFlag("--bootstrap", options.bootstrap, "Start a new cluster; on one host only")
+      .AddFlag("--bootstrap", options.bootstrap,
+               "Start a new cluster; only on the host of the first seed")
       .AddInteger<uint32_t>("--initial-nodes", options.initial_node_count,
                             "With --bootstrap: create the shards once this many nodes have joined",
                             Presence::kOptional, {.minimum = 1});

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -94,18 +95,25 @@ std::string FormatStatusJson(const pb::StatusReply& status) {
   return result.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
 
+// Such as "node-3/data", which names the node's directory and its systemd unit.
+std::string FormatDataDirectory(const pb::NodeStatus& node) {
+  const std::filesystem::path path = node.process().data_directory();
+  return QuoteIfNeeded((path.parent_path().filename() / path.filename()).native());
+}
+
 std::string FormatNodeTable(const pb::StatusReply& status) {
   std::vector<std::vector<std::string>> rows = {{"NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS",
                                                  "LEADERS", "CPU", "LOOKUPS/S", "WRITES/S",
-                                                 "MEMORY"}};
+                                                 "MEMORY", "DIRECTORY"}};
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeLoad& load = node.load();
-    rows.push_back(
-        {fmt::to_string(node.id()), GetStateName(node.state()), QuoteIfNeeded(node.address()),
-         QuoteIfNeeded(node.failure_domain()), fmt::to_string(node.replica_count()),
-         fmt::to_string(node.leader_count()), fmt::format("{:.0f}%", 100 * load.cpu_utilization()),
-         fmt::format("{:.0f}", load.lookups_per_second()),
-         fmt::format("{:.0f}", load.writes_per_second()), FormatByteCount(load.resident_bytes())});
+    rows.push_back({fmt::to_string(node.id()), GetStateName(node.state()),
+                    QuoteIfNeeded(node.address()), QuoteIfNeeded(node.failure_domain()),
+                    fmt::to_string(node.replica_count()), fmt::to_string(node.leader_count()),
+                    fmt::format("{:.0f}%", 100 * load.cpu_utilization()),
+                    fmt::format("{:.0f}", load.lookups_per_second()),
+                    fmt::format("{:.0f}", load.writes_per_second()),
+                    FormatByteCount(load.resident_bytes()), FormatDataDirectory(node)});
   }
   return FormatTable(rows);
 }

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <span>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -13,6 +15,8 @@
 #include "cli/deployment/port_probe.h"
 #include "cli/output.h"
 #include "cli/wait.h"
+#include "client/control.h"
+#include "ridgeway/client.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
@@ -84,6 +88,36 @@ Status ConfigureNewNodes(const NodeSet& nodes, const HostOptions& options, uint3
   return Status();
 }
 
+// Only a node of a cluster that has shards answers a route query.
+bool IsClusterMember(const std::string& seed, const std::string& credentials_file) {
+  constexpr Duration kTimeout = 1s;
+  const Result<std::unique_ptr<Client>> client =
+      Client::Open({.seeds = {seed}, .credential_path = credentials_file, .force_tcp = true});
+  pb::ControlRequest request;
+  request.mutable_route_query()->set_directory("/");
+  return client.ok() && SendControlRequest(**client, request, kTimeout).ok();
+}
+
+// Keeps a command that is run on every host, or again on a reinstalled one, from starting a second
+// cluster with the same credentials.
+Status CheckBootstrapIsFirst(const HostOptions& options, uint32_t node_count) {
+  if (options.seeds.empty()) return Status();
+  if (!IsLocalSeed(options.seeds[0], options.addresses.advertise_host, options.base_port,
+                   2 * node_count)) {
+    return MakeArgumentError(
+        "--bootstrap is only for the host of the first --seed, and {} is not a node of this host",
+        QuoteText(options.seeds[0]));
+  }
+  for (const std::string& seed : std::span(options.seeds).subspan(1)) {
+    if (!IsClusterMember(seed, options.credentials_file)) continue;
+    return Status(
+        ErrorCode::kExists,
+        fmt::format("the seed {} already belongs to a cluster; omit --bootstrap to join it",
+                    QuoteText(seed)));
+  }
+  return Status();
+}
+
 Status CheckListening(const NodeSet& nodes) {
   for (const NodeDirectory& node : nodes.ListNodes()) {
     RIDGEWAY_ASSIGN_OR_RETURN(address, ReadConfigString(node.GetConfigPath(), "listen_address"));
@@ -105,6 +139,11 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
     PrintMessage(fmt::format("{} existing nodes keep their node.toml", existing_count));
   }
   const uint32_t node_count = options.node_count.value_or(existing_count == 0 ? CountCores() : 0);
+  if (options.bootstrap && !nodes.IsBootstrapped()) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
+    RIDGEWAY_RETURN_IF_ERROR(
+        CheckBootstrapIsFirst(options, std::max<size_t>(node_count, existing_count)));
+  }
   RIDGEWAY_RETURN_IF_ERROR(ConfigureNewNodes(nodes, options, node_count));
   if (options.bootstrap) {
     RIDGEWAY_RETURN_IF_ERROR(nodes.BootstrapOnce(

@@ -59,6 +59,18 @@ Status CheckSeedSyntax(const std::vector<std::string>& seeds) {
   return Status();
 }
 
+bool IsLocalSeed(const std::string& seed, const std::string& advertise_host, uint16_t first_port,
+                 uint32_t port_count) {
+  const Result<std::vector<Address>> addresses = ResolveAddress(seed);
+  if (!addresses.ok()) return false;
+  const Address& address = addresses->front();
+  if (address.port < first_port || address.port >= first_port + port_count) return false;
+  const Result<Address> advertised = ResolveHost(advertise_host);
+  if (address.IsLoopback() || (advertised.ok() && advertised->ip == address.ip)) return true;
+  // The route to a local address has that address as its source.
+  return FindSourceAddress(address).value_or(Address()).ip == address.ip;
+}
+
 Result<HostAddresses> ChooseHostAddresses(HostAddresses requested,
                                           const std::vector<std::string>& seeds) {
   auto& [listen_host, advertise_host] = requested;

@@ -23,6 +23,9 @@ constexpr std::string_view kLoopbackHost = "127.0.0.1";
 // A cluster under load may keep moving replicas, so settling is awaited only this long.
 constexpr Duration kMaxSettlingTime = 30s;
 
+// Enough for about 200 nodes to join one by one.
+constexpr Duration kJoinOrderingTimeout = 10s;
+
 std::vector<std::string> GetSeeds(uint16_t base_port, uint32_t node_count) {
   std::vector<std::string> seeds;
   for (uint32_t number = 1; number <= std::min(node_count, kMaxSeedCount); ++number) {
@@ -62,6 +65,19 @@ Status InitializeCluster(const fs::path& directory, uint16_t base_port, uint32_t
                        fmt::format("format_version = 1\nbase_port = {}\n", base_port));
 }
 
+// Makes added nodes seeds too, since the first ones may be removed. Keeps a file that was edited.
+Status UpdateClientConfig(const fs::path& path, uint16_t base_port, uint32_t node_count) {
+  const auto format_config = [base_port](uint32_t seed_count) {
+    return FormatClientConfig(GetSeeds(base_port, seed_count), "credentials/admin.pem");
+  };
+  const std::string contents = ReadFileTail(path);
+  bool is_outdated = !fs::exists(path);
+  for (uint32_t count = 1; count < std::min(node_count, kMaxSeedCount); ++count) {
+    is_outdated |= contents == format_config(count);
+  }
+  return is_outdated ? WriteTextFile(path, format_config(node_count)) : Status();
+}
+
 // Configures the nodes from `first_number` to `last_number` that do not exist yet.
 Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
                       uint32_t first_number, uint32_t last_number) {
@@ -84,9 +100,7 @@ Status ConfigureNodes(const NodeSet& nodes, const LocalClusterOptions& options,
          .memory_limit_mib = options.memory_limit_mib,
          .core_index = options.pins_nodes ? std::optional(number - 1) : std::nullopt}));
   }
-  if (fs::exists(nodes.path() / "client.toml")) return Status();
-  return WriteTextFile(nodes.path() / "client.toml",
-                       FormatClientConfig(seeds, "credentials/admin.pem"));
+  return UpdateClientConfig(nodes.path() / "client.toml", base_port, last_number);
 }
 
 Status PrepareCluster(const NodeSet& nodes, const LocalClusterOptions& options) {
@@ -129,14 +143,14 @@ Status CheckServing(const pb::StatusReply& status, const std::vector<NodeDirecto
 }
 
 // Starts the nodes, and returns the number of shards.
-Result<size_t> WaitUntilServing(NodeSet& nodes, Duration timeout) {
+Result<size_t> WaitUntilServing(NodeSet& nodes, bool orders_joins, Duration timeout) {
   Session session({.config_path = nodes.path() / "client.toml", .timeout = 1s});
   RIDGEWAY_RETURN_IF_ERROR(session.GetClient().status());
   Status start_status;
   Status serving_status;
   pb::StatusReply cluster_status;
   const auto poll_cluster = [&] {
-    start_status = nodes.StartNodes();
+    start_status = nodes.StartNodes(orders_joins ? kJoinOrderingTimeout : 0s);
     if (!start_status.ok()) return true;
     const Result<pb::StatusReply> reply = session.GetClusterStatus();
     cluster_status = reply.ok() ? *reply : pb::StatusReply();
@@ -166,7 +180,8 @@ Result<LocalClusterSummary> StartLocalCluster(const LocalClusterOptions& options
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, NodeSet::Open(options.directory));
   const bool is_new_cluster = !nodes.IsBootstrapped();
   RIDGEWAY_RETURN_IF_ERROR(PrepareCluster(nodes, options));
-  const Result<size_t> shard_count = WaitUntilServing(nodes, timeout);
+  const Result<size_t> shard_count =
+      WaitUntilServing(nodes, is_new_cluster || options.added_node_count > 0, timeout);
   if (!shard_count.ok()) {
     // The healthy nodes of an existing cluster keep running, since they may have a majority.
     if (is_new_cluster) (void)NodeSet::StopNodes(nodes.ListNodes(), 10s);

@@ -23,6 +23,8 @@ bool NodeDirectory::HasData() const {
   return fs::exists(GetDataPath()) && !fs::is_empty(GetDataPath());
 }
 
+bool NodeDirectory::HasJoined() const { return fs::exists(GetDataPath() / "identity"); }
+
 Status NodeDirectory::Configure(const NodeSettings& settings) const {
   if (IsConfigured()) return Status();
   fs::create_directories(path_);
@@ -56,7 +58,7 @@ Status NodeDirectory::CheckPorts() const {
     RIDGEWAY_ASSIGN_OR_RETURN(address, ReadConfigString(GetConfigPath(), key));
     if (address.empty() || address.ends_with(":0")) continue;
     RIDGEWAY_RETURN_IF_ERROR(
-        AddContext(fmt::format("node {}, {}", number_, key), CheckAddressIsFree(address)));
+        AddContext(fmt::format("node-{}, {}", number_, key), CheckAddressIsFree(address)));
   }
   return Status();
 }
@@ -74,7 +76,7 @@ Status NodeDirectory::DescribeFailure(std::string_view cause) const {
   std::string log_tail = ReadFileTail(GetLogPath(), kLogTailBytes);
   if (log_tail.size() == kLogTailBytes) log_tail.erase(0, log_tail.find('\n'));
   return Status(ErrorCode::kUnavailable,
-                fmt::format("node {} {}; {} ends with:\n{}", number_, cause,
+                fmt::format("node-{} {}; {} ends with:\n{}", number_, cause,
                             QuoteText(GetLogPath().native()), TrimSpace(log_tail)));
 }
 

@@ -18,7 +18,7 @@ namespace ridgeway {
 //   node-N/node.toml, ridgewayd.log, ridgewayd.pid
 //   node-N/data/    The only part that the node writes. It may be emptied or deleted.
 //
-// N is not the node id, which the controller assigns.
+// The controller assigns the node id, which need not be N, so messages say "node-N".
 class NodeDirectory {
  public:
   // `parent_path` must be canonical.
@@ -31,6 +31,9 @@ class NodeDirectory {
 
   bool IsConfigured() const;
   bool HasData() const;
+
+  // True once the node has stored its id.
+  bool HasJoined() const;
 
   // Keeps an existing node.toml, which an operator may have edited.
   Status Configure(const NodeSettings& settings) const;
@@ -46,7 +49,7 @@ class NodeDirectory {
 
   Result<pid_t> Spawn() const;
 
-  // Adds the end of the log to `cause`, which completes the sentence "node N ...".
+  // Adds the end of the log to `cause`, which completes the sentence "node-N ...".
   Status DescribeFailure(std::string_view cause) const;
 
  private:

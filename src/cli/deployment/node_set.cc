@@ -69,7 +69,7 @@ Status NodeSet::BootstrapOnce(uint32_t initial_node_count, uint32_t replica_coun
                        "A cluster was bootstrapped here. This file prevents a second one.\n");
 }
 
-Status NodeSet::StartNodes() {
+Status NodeSet::StartNodes(Duration ordering_timeout) {
   std::vector<NodeDirectory> down_nodes;
   for (const NodeDirectory& node : ListNodes()) {
     if (const std::optional<pid_t> pid = node.FindProcess()) {
@@ -83,9 +83,12 @@ Status NodeSet::StartNodes() {
       down_nodes.push_back(node);
     }
   }
+  const TimePoint deadline = std::chrono::steady_clock::now() + ordering_timeout;
   for (const NodeDirectory& node : down_nodes) {
     RIDGEWAY_ASSIGN_OR_RETURN(pid, node.Spawn());
     spawned_pids_[node.number()] = pid;
+    WaitUntil([&] { return node.HasJoined() || HasProcessExited(pid); },
+              deadline - std::chrono::steady_clock::now(), /*max_interval=*/2ms);
   }
   return Status();
 }
@@ -103,7 +106,7 @@ Result<size_t> NodeSet::StopNodes(const std::vector<NodeDirectory>& nodes, Durat
   if (WaitUntil(have_exited, timeout)) return pids.size();
   for (const NodeDirectory& node : nodes) {
     if (const std::optional<pid_t> pid = node.FindProcess()) {
-      PrintMessage(fmt::format("node {} did not stop in {} s; sending SIGKILL", node.number(),
+      PrintMessage(fmt::format("node-{} did not stop in {} s; sending SIGKILL", node.number(),
                                ToSeconds(timeout)));
       RIDGEWAY_RETURN_IF_ERROR(SignalProcess(*pid, SIGKILL));
     }

@@ -45,7 +45,10 @@ class NodeSet {
   // Spawns the nodes that are down, and resumes those that are paused. Spawns none if a port is in
   // use. Call it again while waiting for the nodes: it then fails if one that it spawned has
   // exited, and starts one that was still exiting at the last call.
-  Status StartNodes();
+  //
+  // For up to `ordering_timeout` in total, each node joins before the next is spawned, so that the
+  // ids follow the numbers.
+  Status StartNodes(Duration ordering_timeout = {});
 
   size_t GetSpawnedNodeCount() const { return spawned_pids_.size(); }
 
