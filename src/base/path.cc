@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <bit>
 #include <boost/locale/utf.hpp>
 
 #include "ridgeway/entry.h"
@@ -27,6 +26,7 @@ bool IsInvisible(uint32_t code_point) {
 }
 
 using ByteVector = char __attribute__((vector_size(16)));
+using WordVector = uint64_t __attribute__((vector_size(16)));
 
 // Returns true if `path` has no NUL byte, and no slash that precedes a slash or a dot. Requires
 // more bytes than one vector has.
@@ -41,7 +41,8 @@ bool HasOnlyPlainNames(std::string_view path) {
     defects |=
         (successors == '\0') | ((bytes == '/') & ((successors == '/') | (successors == '.')));
   }
-  return std::bit_cast<__uint128_t>(defects) == 0;
+  const auto words = reinterpret_cast<WordVector>(defects);
+  return (words[0] | words[1]) == 0;
 }
 
 }  // namespace

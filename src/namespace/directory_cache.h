@@ -1,12 +1,12 @@
 #pragma once
 
-#include <algorithm>
-#include <bit>
-#include <cstring>
+#include <memory>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "storage/entry_tree.h"
+#include "storage/tree/arena_pool.h"
 
 namespace ridgeway {
 
@@ -19,48 +19,49 @@ class DirectoryCache {
     DirectoryKey children_key = 0;
   };
 
+  DirectoryCache() { Resize(kMinSlotCount); }
+
   const Directory* Find(const EntryKey& key) const {
-    const Slot& slot = slots_[GetIndex(key)];
+    const Slot& slot = GetSlot(key);
     return slot.parent == key.directory && std::string_view(slot.name, slot.name_size) == key.name
                ? &slot.directory
                : nullptr;
   }
 
-  void Prefetch(const EntryKey& key) const { __builtin_prefetch(&slots_[GetIndex(key)]); }
+  void Prefetch(const EntryKey& key) const { PrefetchLine(&GetSlot(key)); }
 
-  // The cache grows with `entry_count`, the size of the tree.
-  void Insert(const EntryKey& key, const Directory& directory, uint64_t entry_count) {
-    if (key.name.size() > sizeof(Slot::name)) return;
-    const size_t slot_count =
-        std::clamp<size_t>(entry_count / kEntriesPerSlot,
-                           std::min<size_t>(2 * entry_count, kSmallTreeSlotCount), kMaxSlotCount);
-    if (slot_count >= 2 * slots_.size()) slots_.assign(std::bit_floor(slot_count), Slot());
-    Slot& slot = slots_[GetIndex(key)];
-    slot.parent = key.directory;
-    slot.directory = directory;
-    slot.name_size = static_cast<uint8_t>(key.name.size());
-    std::memcpy(slot.name, key.name.data(), key.name.size());
-  }
+  // The cache grows with its misses, up to a size that depends on the tree's `entry_count`.
+  void Insert(const EntryKey& key, const Directory& directory, uint64_t entry_count);
 
-  void Invalidate(const EntryKey& key) { slots_[GetIndex(key)].parent = 0; }
+  void Invalidate(const EntryKey& key) { GetSlot(key).parent = 0; }
 
  private:
-  static constexpr size_t kEntriesPerSlot = 32;
-  static constexpr size_t kSmallTreeSlotCount = 4096;  // Twice the depth of the deepest path.
-  static constexpr size_t kMaxSlotCount = 1 << 18;
-
-  struct alignas(64) Slot {
+  struct alignas(kCacheLineBytes) Slot {
     DirectoryKey parent = 0;  // No directory has key 0.
     Directory directory;
     uint8_t name_size = 0;
     char name[39] = {};
   };
 
-  size_t GetIndex(const EntryKey& key) const {
-    return (key.hash ^ (key.directory * 0x9e3779b97f4a7c15 >> 32)) & (slots_.size() - 1);
+  // A chunk of full size is an arena, so that a large cache needs few TLB entries.
+  static constexpr size_t kChunkSlotCount = tree::kArenaBytes / sizeof(Slot);
+  static constexpr size_t kMaxChunkCount = 8;
+  static constexpr size_t kMinSlotCount = 16;
+
+  using Chunk = std::unique_ptr<Slot[], void (*)(void*)>;
+
+  Slot& GetSlot(const EntryKey& key) const {
+    const size_t index =
+        (key.hash ^ (key.directory * 0x9e3779b97f4a7c15 >> 32)) & (slot_count_ - 1);
+    return chunks_[index / kChunkSlotCount][index % kChunkSlotCount];
   }
 
-  std::vector<Slot> slots_{16};
+  static Chunk CreateChunk(size_t slot_count);
+  void Resize(size_t slot_count);
+
+  std::vector<Chunk> chunks_;
+  size_t slot_count_ = 0;    // A power of two.
+  size_t insert_count_ = 0;  // Since the last resize.
 };
 
 }  // namespace ridgeway

@@ -64,7 +64,7 @@ struct Replica::Components {
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     while (!reader.empty()) {
-      for (const auto& write : batch_reader.ReadGroup(reader, state.space)) {
+      for (const auto& write : batch_reader.ReadGroup(reader, state)) {
         ApplyClientWrite(write, header);
       }
     }

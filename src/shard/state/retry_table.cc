@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace ridgeway {
 namespace {
 
@@ -42,6 +44,13 @@ RetryTable::Client& RetryTable::Observe(const WriteId& id) {
     client.records.erase(client.records.begin(), FindLowerBound(client, id.lowest_sequence));
   }
   return client;
+}
+
+void RetryTable::Prefetch(const ClientId& client) const {
+  const auto& bucket = buckets_[client.low % kBucketCount];
+  if (bucket == nullptr) return;
+  const auto found = bucket->find({client.high, client.low});
+  if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
 }
 
 void RetryTable::FinishTransaction(const ClientId& client, uint64_t sequence, WriteResult result) {

@@ -40,6 +40,9 @@ class RetryTable {
   // Valid until the next call of a non-const method.
   Client& Observe(const WriteId& id);
 
+  // Starts to load what Observe reads for `client`. The misses of consecutive calls overlap.
+  void Prefetch(const ClientId& client) const;
+
   // Returns true if a write without a record may have had one that was freed.
   bool IsExpired(const Client& client, const WriteId& id) const {
     return id.sequence < client.lowest_sequence || id.issued_at_us < watermark_us_;

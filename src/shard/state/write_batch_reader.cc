@@ -15,7 +15,7 @@ bool MayChangeAncestors(Operation operation) {
 }  // namespace
 
 std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader& reader,
-                                                                     const Namespace& space) {
+                                                                     const ShardState& state) {
   size_t count = 0;
   while (count < kGroupSize && !reader.empty()) {
     Write& write = writes_[count++];
@@ -26,8 +26,9 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
   }
   const std::span<Write> writes(writes_.data(), count);
   if (count == 1) return writes;
-  ResolveParents(writes, space);
-  PrefetchLeaves(writes, space);
+  for (const Write& write : writes) state.retries.Prefetch(write.request.write_id.client);
+  ResolveParents(writes, state.space);
+  PrefetchLeaves(writes, state.space);
   bool may_be_stale = false;
   for (Write& write : writes) {
     if (may_be_stale) write.slot.parent = {};

@@ -4,8 +4,8 @@
 #include <span>
 #include <string_view>
 
-#include "namespace/namespace.h"
 #include "protocol/frame.h"
+#include "shard/state/shard_state.h"
 
 namespace ridgeway {
 
@@ -21,7 +21,7 @@ class WriteBatchReader {
   };
 
   // Consumes the next writes of `reader`. The result is valid until the next call.
-  std::span<const Write> ReadGroup(ByteReader& reader, const Namespace& space);
+  std::span<const Write> ReadGroup(ByteReader& reader, const ShardState& state);
 
  private:
   static constexpr size_t kGroupSize = 16;

@@ -84,7 +84,7 @@ void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
   if (entry_count() == 0) return;
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
   for (size_t index = 0; index < lookups.size(); ++index) {
-    tree::PrefetchBytes(leaves[index], leaves[index]->size_bytes);
+    PrefetchBytes(leaves[index], leaves[index]->size_bytes);
   }
 }
 

@@ -83,8 +83,8 @@ size_t Leaf::PrefetchRecord(NameHash hash) const {
   // The first and the last byte cover a typical slot, with no loop whose exit could be
   // mispredicted.
   for (const std::string_view contents : {GetSlotData(GetBaseSlot(slot)), GetSlotData(slot)}) {
-    __builtin_prefetch(&contents.front());
-    __builtin_prefetch(&contents.back());
+    PrefetchLine(&contents.front());
+    PrefetchLine(&contents.back());
   }
   return slot;
 }

@@ -30,16 +30,4 @@ struct Page {
   uint16_t size_bytes = 0;  // Including this header.
 };
 
-// Starts to load the cache lines of a range, which need not be mapped.
-inline void PrefetchBytes(const void* data, size_t byte_count) {
-  const auto begin = reinterpret_cast<uintptr_t>(data);
-  __builtin_prefetch(reinterpret_cast<const void*>(begin + byte_count - 1));
-#pragma GCC unroll 12
-  for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const void*>(begin + offset));
-    // Without a side effect, GCC 12 may delete a call whose only work is to prefetch.
-    asm volatile("");
-  }
-}
-
 }  // namespace ridgeway::tree

@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
-namespace ridgeway::tree {
+#include "base/prefetch.h"
 
-inline constexpr size_t kCacheLineBytes = 64;
+namespace ridgeway::tree {
 
 // Allocates the variable-sized pages of one tree and its copies. Thread-safe.
 //

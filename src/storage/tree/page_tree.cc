@@ -159,7 +159,7 @@ void PageTree::ReleasePage(Page* page, size_t height) {
   if (page->reference_count.fetch_sub(1, std::memory_order_acq_rel) > 1) return;
   if (height > 0) {
     const std::span children(static_cast<InnerPage*>(page)->children.data(), page->slot_count);
-    for (const Page* child : children) __builtin_prefetch(child);
+    for (const Page* child : children) PrefetchLine(child);
     for (Page* child : children) ReleasePage(child, height - 1);
   }
   heap_->Free(page);
@@ -175,7 +175,7 @@ InnerPage* PageTree::UnshareInnerPage(Page*& link, size_t height) {
     InnerPage* copy = CreateInnerPage();
     copy->AppendSlots(*static_cast<InnerPage*>(link), 0);
     const std::span children(copy->children.data(), copy->slot_count);
-    for (const Page* child : children) __builtin_prefetch(child);
+    for (const Page* child : children) PrefetchLine(child);
     for (Page* child : children) child->AddReference();
     DetachPage(std::exchange(link, copy), height);
   }
