@@ -48,3 +48,15 @@ replies of 15 datagrams each would slow the healthy nodes.
 
 One query is in flight for each client, not for each prefix. Any node answers it and one answer covers many
 prefixes, so a cold batch of 4,096 directories sends one query and not 4,096.
+
+## The route feed
+
+Each migration cost one redirect for each client, at the shard that had shed the partition for being busy. In `peak` that was 1% of all
+requests (38,500 of 4M), and a redirected lookup takes twice as long, so it alone decided the p99.
+
+Wrong guess: that a version for the whole table must cause refresh storms. That holds if clients ask for the changes. Here a request
+carries the client's position, and the reply, from any shard, carries up to 24 newer routes. No request is added, and no node keeps
+state for a client. A client that is too far behind skips what the feed has dropped, and falls back on redirects.
+
+Rejected: announcing only hot directories for a fixed time. Every reply would carry them, known or not, and ordinary moves would
+still cost redirects.

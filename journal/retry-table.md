@@ -25,3 +25,36 @@ clock that jumps a year ahead would stop a shard's writes for a year.
 
 A clock that stays wrong for more than five minutes does raise the watermark. Writes then fail with
 `outcome_unknown` and are never executed twice.
+
+## Fences: final redirects without a log entry
+
+A checkpoint sends 100,000 creates/s from 25,000 clients to one shard, which serves about 35,000/s. The directory is split and
+moved within 150 ms, but every write that was sent has to get its final answer from that shard. Its slowest create took 2.3 s.
+
+`checkpoint --rate 100000 --background-rate 100000` on 15 pinned nodes, each change on top of the previous ones:
+
+| Change | Slowest create | Redirects | Timeouts |
+| --- | --- | --- | --- |
+| Before | 2.4 s | 57,000 | 120,000 |
+| The [route feed](client-routing.md#the-route-feed), and a redirect of one datagram instead of three | 2.1 s | 24,000 | 78,000 |
+| Separate sockets for reads and writes; followers tell clients the leader's queue delay; load counts the queue's growth | 1.8, 1.8, 1.6, 1.5 s | 20,000 | 26,000 to 39,000 |
+| Fences | 0.60, 0.98 s | 18,000 | 12,000 to 19,000 |
+| A write that times out at the leader always asks a follower next | 0.40, 0.28, 0.73 s | 16,000 | 2,000 to 10,000 |
+
+The separate sockets cut the slowest lookup from 600 ms to 17 to 109 ms.
+
+Wrong guess: that the log entries were the cost. A profile of the source showed about 25 µs for each redirect, nearly half of it the
+datagram. So an unlogged redirect by the leader alone gains little. The gain is that followers can answer, and that the leader can
+then drop its backlog without replying.
+
+An unlogged refusal is safe only if no later state can execute the write, since a duplicate of its datagram may arrive at any time.
+"The shard does not own the path" is not such a property: the partition can come back, or the directory can be created again.
+
+| Rule | Problem |
+| --- | --- |
+| Refuse a write whose route version is old, and raise the parent's version at each split | Every client's next write to the parent is refused too |
+| Refuse by path, for the writes issued up to 2 s after the handover | A partition that comes back refuses all writes for 2 s |
+| The same, unless the write carries the shard's current version | A new client knows no version |
+| The same, unless the write was redirected before | Chosen. A partition that comes back costs one more round trip for 2 s |
+
+A fence is kept until the watermark passes its end, after which its writes are expired anyway.

@@ -34,16 +34,22 @@ struct Call {
 
   enum class State : uint8_t { kIdle, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
 
+  enum class Target : uint8_t {
+    kPreferred,  // See ReplicaSet::ChooseReplica.
+    kLeader,     // A replica has named it.
+    kFollower,   // It knows whether the leader is gone or slow, and whether the write is fenced.
+  };
+
   // Restarts whenever the call goes to another shard or takes a new sequence.
   struct Binding {
     ShardChannel* channel = nullptr;
     uint64_t serial = 0;  // Identifies the binding in request ids. 0 until the first attempt.
     uint32_t attempt_count = 0;
-    uint32_t failure_count = 0;  // Attempts that ended without a final reply.
-    bool needs_token = false;    // The last attempt is a congestion signal.
-    bool follows_hint = false;   // The next attempt goes to the leader that a replica named.
-    bool was_hinted = false;     // No attempt was lost since the last hint.
-    Address node;                // Of the last attempt.
+    uint32_t failure_count = 0;          // Attempts that ended without a final reply.
+    bool needs_token = false;            // The last attempt is a congestion signal.
+    Target target = Target::kPreferred;  // Of the next attempt.
+    bool was_hinted = false;             // No attempt was lost since the last hint.
+    Address node;                        // Of the last attempt.
     TimePoint first_sent_at;
     TimePoint sent_at;
   };

@@ -13,8 +13,6 @@ using State = Call::State;
 // Two redirects are normal for a stale cache. More mean a handover or a loop.
 constexpr uint32_t kImmediateRedirectCount = 2;
 
-constexpr uint32_t kBusyLeaderRetryCount = 2;
-
 // Calls that started this recently may have started after the network returned.
 constexpr Duration kMinBacklogAge = 1s;
 
@@ -123,10 +121,9 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
       lane.pacer.OnLoss(now - binding.sent_at, replicas.IsBusy(now) ? busy_limit : silence / 4);
     }
   }
-  // A follower would only send the write back to its busy leader.
-  if (!is_timeout || !call.IsInDoubt() || !replicas.IsBusy(now) ||
-      binding.failure_count >= kBusyLeaderRetryCount) {
-    replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
+  replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
+  if (call.IsInDoubt() && binding.node == replicas.GetLeader()) {
+    binding.target = Call::Target::kFollower;
   }
   outage_.OnSilence(binding.node, control_.GetNodeCount(), now);
   if (outage_.IsOffline()) {
@@ -189,6 +186,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   call.binding.channel->timeout_backoff.OnReply(now);
   if (reply.busy) replicas.SpreadReads(now);
   if (reply.request_id != CallPool::GetRequestId(call)) outage_.OnLateReply(now);
+  router_.ApplyFeed(reply);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
       router_.ApplyReply(call, reply);
@@ -199,8 +197,9 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
     return;
   }
   ++call.binding.failure_count;
-  if (reply.disposition == Disposition::kNotLeader) return OnNotLeader(call, node, names_leader);
-  OnOverloaded(call, std::chrono::microseconds(reply.retry_after_us));
+  const Duration retry_after = std::chrono::microseconds(reply.retry_after_us);
+  if (reply.disposition == Disposition::kOverloaded) return OnOverloaded(call, retry_after);
+  OnNotLeader(call, node, names_leader, retry_after);
 }
 
 void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
@@ -227,17 +226,26 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(call.progress.started_at));
 }
 
-void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader) {
+void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
+                             Duration leader_delay) {
   ++statistics_.not_leader_count;
   Call::Binding& binding = call.binding;
   ReplicaSet& replicas = binding.channel->replicas;
   binding.needs_token = false;
-  binding.follows_hint = names_leader && replicas.GetLeader() != node;
-  if (!binding.follows_hint) replicas.SuspectReplica(node, loop_.Now(), loop_.Now());
+  const bool follows_hint = names_leader && replicas.GetLeader() != node;
+  if (follows_hint) {
+    binding.target = Call::Target::kLeader;
+  } else {
+    replicas.SuspectReplica(node, loop_.Now(), loop_.Now());
+  }
   if (binding.failure_count > replicas.replicas().size()) router_.RecheckRoute(call);
+  if (leader_delay > Duration::zero() && binding.attempt_count > 1) {
+    RIDGEWAY_COVER("client.waits_for_slow_leader");
+    return RetryCall(call, leader_delay);
+  }
   // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one
   // here.
-  const bool is_immediate = binding.follows_hint && !std::exchange(binding.was_hinted, true);
+  const bool is_immediate = follows_hint && !std::exchange(binding.was_hinted, true);
   RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(binding.first_sent_at));
 }
 

@@ -110,13 +110,20 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   if (lane.pacer.IsActive() && !AcquireSendSlot(channel, lane)) return;
   const bool is_bulk_work = IsBulkWork(lane);
   const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
+  const Address* follower = nullptr;
+  const auto choose_node = [&](Call::Target target) -> const Address& {
+    if (target == Call::Target::kPreferred) return replica;
+    if (target == Call::Target::kLeader) return channel.replicas.GetLeader();
+    if (follower == nullptr) follower = &channel.replicas.ChooseFollower(loop_);
+    return *follower;
+  };
   const TimePoint now = loop_.Now();
   Frame frame;
   while (Call* const call = DequeueCall(channel, lane)) {
     // Retries use datagrams, in case the node has no room for another connection.
     const bool uses_stream =
         (is_bulk_work || call->prefers_stream) && call->binding.attempt_count == 0;
-    const Frame next_frame{call->binding.follows_hint ? channel.replicas.GetLeader() : replica,
+    const Frame next_frame{choose_node(call->binding.target),
                            uses_stream ? Delivery::kStream : Delivery::kDatagram};
     const size_t previous_bytes = buffer_.size();
     AppendAttempt(*call, next_frame, now);
@@ -170,7 +177,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   }
   binding.node = frame.node;
   binding.sent_at = now;
-  binding.follows_hint = false;
+  binding.target = Call::Target::kPreferred;
 
   Request& request = call.request;
   const RouteChoice& choice = call.progress.route;
@@ -191,6 +198,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
 void FrameSender::AssignSequence(Call& call, TimePoint now) {
   WriteId& id = call.request.write_id;
   id.client = client_id_;
+  id.obeys_fences = call.progress.redirect_count == 0;
   id.sequence = call.binding.channel->next_sequence++;
   const int64_t time_us = clock_.GetTimeUs(now);
   if (std::abs(time_us - id.issued_at_us) > kMaxInheritedAgeUs) id.issued_at_us = time_us;
@@ -213,13 +221,20 @@ void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {
   initial_round_trips_[static_cast<size_t>(call.GetLane())].AddSample(round_trip);
 }
 
+// The slack of a write or a page covers what it takes beyond a lookup.
+const RoundTripEstimator& FrameSender::GetInitialEstimator(Lane lane) const {
+  const RoundTripEstimator& estimator = initial_round_trips_[static_cast<size_t>(lane)];
+  return estimator.HasSample() ? estimator
+                               : initial_round_trips_[static_cast<size_t>(Lane::kLookup)];
+}
+
 Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery, TimePoint now) const {
   const auto lane_index = static_cast<size_t>(call.GetLane());
   const Duration slack =
       delivery == Delivery::kStream ? kStreamTimeoutSlack : kTimeoutSlack[lane_index];
   const ShardChannel::LaneState& lane = call.binding.channel->lanes[lane_index];
   const RoundTripEstimator& estimator =
-      now < lane.round_trip_expiry ? lane.round_trip : initial_round_trips_[lane_index];
+      now < lane.round_trip_expiry ? lane.round_trip : GetInitialEstimator(call.GetLane());
   return std::max(
       {estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout),
        call.binding.channel->timeout_backoff.GetMinTimeout(now),

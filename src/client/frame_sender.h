@@ -46,6 +46,7 @@ class FrameSender {
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
+  const RoundTripEstimator& GetInitialEstimator(Lane lane) const;
   Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                              TimePoint now) const;
 

@@ -35,13 +35,31 @@ const Address& ReplicaSet::ChooseReplica(bool is_read, EventLoop& loop) const {
   const TimePoint now = loop.Now();
   const size_t first_index =
       is_read && IsBusy(now) ? loop.DrawRandom() % replicas_.size() : leader_index_;
-  const Replica* best = &replicas_[first_index];
-  // If all are suspected, this finds the one that failed longest ago, so retries take turns.
-  for (size_t offset = 1; offset < replicas_.size() && best->suspected_until > now; ++offset) {
-    const Replica& replica = replicas_[(first_index + offset) % replicas_.size()];
-    if (replica.suspected_until < best->suspected_until) best = &replica;
+  const Replica& first = replicas_[first_index];
+  if (first.suspected_until <= now) return first.address;
+  const Replica& other = ChooseOther(first_index, loop);
+  return (other.suspected_until < first.suspected_until ? other : first).address;
+}
+
+const Address& ReplicaSet::ChooseFollower(EventLoop& loop) const {
+  return ChooseOther(leader_index_, loop).address;
+}
+
+// All clients leave a slow leader together, and must not all turn to the same follower. If all
+// replicas are suspected, this finds the one that failed longest ago, so retries take turns.
+const ReplicaSet::Replica& ReplicaSet::ChooseOther(size_t index, EventLoop& loop) const {
+  const size_t other_count = replicas_.size() - 1;
+  if (other_count == 0) return replicas_[index];
+  const TimePoint now = loop.Now();
+  const size_t rotation = loop.DrawRandom() % other_count;
+  const auto get_other = [&](size_t step) {
+    return &replicas_[(index + 1 + (rotation + step) % other_count) % replicas_.size()];
+  };
+  const Replica* best = get_other(0);
+  for (size_t step = 1; step < other_count && best->suspected_until > now; ++step) {
+    if (get_other(step)->suspected_until < best->suspected_until) best = get_other(step);
   }
-  return best->address;
+  return *best;
 }
 
 void ReplicaSet::OnReply(const Address& node, TimePoint now) {

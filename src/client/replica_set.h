@@ -27,8 +27,11 @@ class ReplicaSet {
 
   const Address& GetLeader() const { return replicas_[leader_index_].address; }
 
-  // Returns the leader, or the next replica that is not suspected. Requires a replica.
+  // Returns the leader, or another replica that is not suspected. Requires a replica.
   const Address& ChooseReplica(bool is_read, EventLoop& loop) const;
+
+  // Returns the leader only if it is the only replica.
+  const Address& ChooseFollower(EventLoop& loop) const;
 
   void OnReply(const Address& node, TimePoint now);
   void OnWriteAnswered(const Address& node);
@@ -46,6 +49,9 @@ class ReplicaSet {
 
   // Returns the replica count if `node` is not a replica.
   size_t FindIndex(const Address& node) const;
+
+  // Returns another replica than that of `index`, if any. Prefers one that is not suspected.
+  const Replica& ChooseOther(size_t index, EventLoop& loop) const;
 
   Replicas replicas_;
   uint32_t leader_index_ = 0;

@@ -26,6 +26,11 @@ bool IsUsableRoute(const pb::Route& route) {
          (route.prefix().empty() || IsCanonicalPath(route.prefix()));
 }
 
+bool IsWholeNamespace(const pb::RouteScope& scope) {
+  return scope.prefix_hash() == kRootPrefixHash &&
+         HashRange{scope.first_hash(), scope.last_hash()}.IsFull();
+}
+
 }  // namespace
 
 Router::Router(EventLoop& loop, ControlCaller& control, const CallPool& calls,
@@ -47,6 +52,7 @@ ShardChannel* Router::FindChannel(ShardId shard) {
 
 ShardChannel* Router::ResolveCall(Call& call) {
   if (!has_hash_seed_) return nullptr;
+  call.request.feed_position = feed_position_;
   Call::Progress& progress = call.progress;
   if (progress.redirect_count < kGuidedRedirectCount) {
     const RouteKey key = GetKey(call);
@@ -103,6 +109,10 @@ void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration 
         ApplyWallTime(update, sent_at);
         ApplyLocations(update, kControllerGroup);
         if (update.has_scope()) ApplyScope(update.scope());
+        // Only a scope of the whole namespace makes the earlier changes redundant.
+        if (feed_position_ == 0 || (update.has_scope() && IsWholeNamespace(update.scope()))) {
+          feed_position_ = update.feed_position();
+        }
         ApplyRoutes(update, kRootPrefixHash);
         // The slot may have been reused. A call asks once, since a node may withhold the scope.
         const pb::RouteQuery& query = request.route_query();
@@ -176,11 +186,24 @@ void Router::ApplyRoutes(const pb::RouteUpdate& update, PrefixHash forwarded_pre
   for (const pb::Route& route : update.table_routes()) {
     if (IsUsableRoute(route)) InsertTableRoute(HashPrefix(route.prefix()), ToCompactRoute(route));
   }
+  DecodePackedRoutes(update.packed_fragments(),
+                     [&](PrefixHash prefix_hash, const CompactRoute& route) {
+                       cache_.InsertRoute(prefix_hash, route, RouteCache::Source::kShard);
+                     });
   for (const pb::Route& route : update.shard_routes()) {
     if (!IsUsableRoute(route)) continue;
     cache_.InsertRoute(route.prefix().empty() ? forwarded_prefix_hash : HashPrefix(route.prefix()),
                        ToCompactRoute(route), RouteCache::Source::kShard);
   }
+}
+
+void Router::ApplyFeed(const Reply& reply) {
+  if (reply.feed_position <= feed_position_) return;
+  feed_position_ = reply.feed_position;
+  cache_.ClearIfFull();
+  DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
+    InsertTableRoute(prefix_hash, route);
+  });
 }
 
 bool Router::ApplyReply(Call& call, const Reply& reply) {

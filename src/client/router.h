@@ -35,6 +35,9 @@ class Router {
   // Learns from a reply to `call`. Returns true if it named the leader of the call's shard.
   bool ApplyReply(Call& call, const Reply& reply);
 
+  // Learns the route changes that came with any reply.
+  void ApplyFeed(const Reply& reply);
+
  private:
   struct RejectedRoute {
     RouteChoice choice;
@@ -63,6 +66,7 @@ class Router {
   ClusterClock clock_;
   uint64_t hash_seed_ = 0;
   bool has_hash_seed_ = false;
+  uint64_t feed_position_ = 0;
   absl::node_hash_map<ShardId, ShardChannel> channels_;
 
   // Routes that a shard has just denied. The nodes' tables may still have them.

@@ -11,6 +11,14 @@ constexpr int kMaxLocatedShardCount = 256;
 }  // namespace
 
 void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
+  ApplyChanges(delta);
+  for (const pb::MapChange& change : delta.changes()) {
+    for (const pb::Route& route : change.routes().added()) route_feed_.AddRoute(route);
+  }
+}
+
+void MapCopy::ApplyChanges(const pb::MapDelta& delta) {
+  route_feed_.StartVersion(delta.version());
   map_.ApplyDelta(delta);
   if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
     relay_tree_.Rebuild(map_);
@@ -26,7 +34,7 @@ void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
 void MapCopy::InstallSnapshot(const pb::MapDelta& snapshot) {
   for (const auto& [shard, routes] : map_.routes()) route_table_.RemoveShardRoutes(shard);
   map_ = ClusterMap();
-  ApplyDelta(snapshot);
+  ApplyChanges(snapshot);
 }
 
 void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {

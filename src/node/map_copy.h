@@ -35,6 +35,7 @@ class MapCopy final : public ClusterView {
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override {
     return route_table_.FindRoute(key);
   }
+  const RouteFeed& GetRouteFeed() const override { return route_feed_; }
   void AddRoutes(const RouteKey& key, const Principal& principal,
                  pb::RouteUpdate& update) const override {
     route_table_.AddRoutes(key, principal, update);
@@ -42,6 +43,7 @@ class MapCopy final : public ClusterView {
   void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
 
  private:
+  void ApplyChanges(const pb::MapDelta& delta);
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
 
   const EventLoop& loop_;
@@ -50,6 +52,7 @@ class MapCopy final : public ClusterView {
   ClusterMap map_;
   RouteTable route_table_;
   RelayTree relay_tree_;
+  RouteFeed route_feed_;
 };
 
 }  // namespace ridgeway

@@ -32,6 +32,7 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
     return Status(ErrorCode::kInvalidArgument, "the directory of a route query is not canonical");
   }
   copy.AddLocations(shard, update);
+  update.set_feed_position(copy.GetRouteFeed().GetEndPosition());
   return reply;
 }
 

@@ -13,6 +13,7 @@ enum ReplyFlag : uint8_t {
   kHasEntry = 4,
   kHasRoutes = 8,
   kHasPayload = 16,
+  kHasFeed = 32,
 };
 
 constexpr size_t kMaxLocationBytes = 5 + kMaxVarintBytes;
@@ -70,6 +71,7 @@ void AppendWriteId(const WriteId& id, std::string& frame) {
   AppendVarint(id.sequence, frame);
   AppendVarint(id.sequence - id.lowest_sequence, frame);
   AppendFixed(id.issued_at_us, frame);
+  AppendVarint(id.obeys_fences ? 1 : 0, frame);
 }
 
 void DecodeWriteId(ByteReader& reader, WriteId& id) {
@@ -77,6 +79,7 @@ void DecodeWriteId(ByteReader& reader, WriteId& id) {
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
+  id.obeys_fences = reader.ReadBoundedVarint(1) != 0;
 }
 
 uint32_t ReadVarint32(ByteReader& reader) {
@@ -86,12 +89,12 @@ uint32_t ReadVarint32(ByteReader& reader) {
 }  // namespace
 
 void AppendRequest(const Request& request, std::string& frame) {
-  AppendEncoded(1 + 4 * kMaxVarintBytes + sizeof(NameHash), frame, [&](char* output) {
+  AppendEncoded(1 + 5 * kMaxVarintBytes + sizeof(NameHash), frame, [&](char* output) {
     *output++ = static_cast<char>(request.operation);
     output = EncodeVarint(request.timeout_ms, EncodeVarint(request.request_id, output));
     output = EncodeVarint(request.route.version, EncodeVarint(request.route.directory_id, output));
     std::memcpy(output, &request.route.hash, sizeof(NameHash));
-    return output + sizeof(NameHash);
+    return EncodeVarint(request.feed_position, output + sizeof(NameHash));
   });
   AppendBytes(request.path, frame);
   if (IsWrite(request.operation)) AppendWriteId(request.write_id, frame);
@@ -123,6 +126,7 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
   request.route.directory_id = reader.ReadVarint();
   request.route.version = reader.ReadVarint();
   request.route.hash = reader.ReadFixed<NameHash>();
+  request.feed_position = reader.ReadVarint();
   request.path = reader.ReadBytes();
   if (IsWrite(request.operation)) DecodeWriteId(reader, request.write_id);
   switch (request.operation) {
@@ -162,12 +166,15 @@ void AppendReply(const Reply& reply, std::string& frame) {
   *end++ = static_cast<char>(
       (reply.busy ? kBusy : 0) | (reply.retry_after_us != 0 ? kHasRetryAfter : 0) |
       (reply.entry.empty() ? 0 : kHasEntry) | (reply.routes.empty() ? 0 : kHasRoutes) |
-      (reply.payload.empty() ? 0 : kHasPayload));
+      (reply.payload.empty() ? 0 : kHasPayload) | (reply.feed_position != 0 ? kHasFeed : 0));
   frame.append(header, end - header);
   if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
   for (const std::string_view field : {reply.entry, reply.routes, reply.payload}) {
     if (!field.empty()) AppendBytes(field, frame);
   }
+  if (reply.feed_position == 0) return;
+  AppendVarint(reply.feed_position, frame);
+  AppendBytes(reply.feed_routes, frame);
 }
 
 bool DecodeReply(ByteReader& reader, Reply& reply) {
@@ -180,6 +187,8 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.entry = (flags & kHasEntry) ? reader.ReadBytes() : std::string_view();
   reply.routes = (flags & kHasRoutes) ? reader.ReadBytes() : std::string_view();
   reply.payload = (flags & kHasPayload) ? reader.ReadBytes() : std::string_view();
+  reply.feed_position = (flags & kHasFeed) ? reader.ReadVarint() : 0;
+  reply.feed_routes = (flags & kHasFeed) ? reader.ReadBytes() : std::string_view();
   return reader.ok() && reply.disposition <= Disposition::kOverloaded &&
          reply.error <= ErrorCode::kCorruption;
 }

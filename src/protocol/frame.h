@@ -53,8 +53,8 @@ struct ClientId {
   auto operator<=>(const ClientId&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-// Identifies a write in one shard's retry table. Every attempt carries the same `client`,
-// `sequence` and `issued_at_us`, and goes to the same shard until a reply is final.
+// Identifies a write in one shard's retry table. Every attempt carries the same fields, except for
+// `lowest_sequence`, and goes to the same shard until a reply is final.
 struct WriteId {
   ClientId client;
   uint64_t sequence = 0;         // Counted for each shard.
@@ -62,6 +62,8 @@ struct WriteId {
   // Wall time as the nodes report it. It is also the age in lock conflicts, so a write that was
   // refused keeps it for some seconds under its new sequence.
   int64_t issued_at_us = 0;
+  // See FenceTable. False after a redirect, so that the write succeeds if its partition came back.
+  bool obeys_fences = false;
 };
 
 // The cached route that chose the shard. It never affects an answer: it selects the forwarding
@@ -92,7 +94,8 @@ struct Request {
   uint64_t request_id = 0;  // Echoed in the reply. Never reused for another read.
   uint32_t timeout_ms = 0;  // Counted from arrival. The node drops the request after it.
   RouteHint route;
-  std::string_view path;  // Canonical.
+  uint64_t feed_position = 0;  // The first change of the RouteFeed that the client lacks, or 0.
+  std::string_view path;       // Canonical.
 
   WriteId write_id;
 
@@ -127,6 +130,7 @@ enum class Disposition : uint8_t {
   // The shard no longer remembers whether the write was applied. Reply::routes holds the time.
   kExpired = 3,
   // Not final. The node is not the leader or has no replica. Reply::routes locates the shard.
+  // Reply::retry_after_us is not 0 if the leader works but is that far behind.
   kNotLeader = 4,
   // Not final. Retry after Reply::retry_after_us.
   kOverloaded = 5,
@@ -144,6 +148,10 @@ struct Reply {
   std::string_view entry;    // See DecodeEntry. Empty if absent.
   std::string_view routes;   // A pb::RouteUpdate. Any reply may have one.
   std::string_view payload;  // A page (protocol/page.h), a control reply, or an error message.
+
+  // If not 0, the client's new position in the RouteFeed, and the packed routes that lead to it.
+  uint64_t feed_position = 0;
+  std::string_view feed_routes;
 };
 
 void AppendRequest(const Request& request, std::string& frame);

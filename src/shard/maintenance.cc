@@ -53,7 +53,8 @@ void Maintenance::Tick() {
 
 void Maintenance::AdvanceWatermark() {
   const std::optional<int64_t> watermark_us = watermark_clock_.GetWatermarkUs();
-  if (watermark_us && context_.state.retries.GetClientCount() > 0) {
+  const ShardState& state = context_.state;
+  if (watermark_us && (state.retries.GetClientCount() > 0 || !state.fences.fences().empty())) {
     pb::ShardCommand command;
     command.set_watermark_us(*watermark_us);
     commands_.Run(command, nullptr);

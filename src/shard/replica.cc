@@ -63,6 +63,7 @@ struct Replica::Components {
 
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
+    admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
     while (!reader.empty()) {
       for (const auto& write : batch_reader.ReadGroup(reader, state)) {
         ApplyClientWrite(write, header);
@@ -135,20 +136,22 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
                                 {.error = ErrorCode::kInvalidArgument,
                                  .payload = "the request frame is empty or exceeds 65536 bytes"});
   }
-  parts.load.ObserveFrame(origin, frame);
+
   const auto operation = static_cast<Operation>(frame[0]);
   const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
   ReadService& reads = is_scan ? parts.scans : parts.lookups;
-  const Duration delay = parts.context.loop.Now() - arrival + reads.GetBacklogDelay();
-  parts.admission.ObserveDelay(delay);
+  const TimePoint now = parts.context.loop.Now();
+  const Duration delay = now - arrival + (IsWrite(operation) ? 0ns : reads.GetBacklogDelay(now));
+  parts.admission.ObserveDelay(operation, now, delay);
+  parts.load.ObserveFrame(origin, frame, parts.admission.GetQueue(operation).GetOfferedRatio());
   if (parts.admission.ShouldShed(frame, delay)) {
     parts.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
   } else if (!IsWrite(operation)) {
     reads.Enqueue(origin, frame, arrival);
   } else if (parts.leader) {
-    parts.leader->writes.Enqueue(origin, frame, arrival);
+    parts.leader->writes.Enqueue(origin, frame, arrival, delay);
   } else {
-    parts.responder.RejectFrame(origin, frame, Disposition::kNotLeader);
+    parts.responder.RedirectWrites(origin, frame);
   }
 }
 

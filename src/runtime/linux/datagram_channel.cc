@@ -32,7 +32,10 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                            std::string_view payload) {
   RIDGEWAY_CHECK(session_key_ && payload.size() <= kMaxDatagramFrameBytes);
   if (!OpenSocketFor(node)) return;
+  const bool is_write = type == DatagramType::kRequestFrame && !payload.empty() &&
+                        IsWrite(static_cast<Operation>(payload.front()));
   const RequestHeader header{.type = type,
+                             .is_write = is_write,
                              .destination = destination,
                              .ticket = ticket_.ticket,
                              .nonce = resources_.nonces.DrawNonce()};

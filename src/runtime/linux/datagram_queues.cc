@@ -23,8 +23,7 @@ void LogSteeringFailure(const Status& status) {
 
 }  // namespace
 
-DatagramQueues::DatagramQueues(LinuxEventLoop& loop,
-                               std::function<void(const Descriptor&)> on_readable)
+DatagramQueues::DatagramQueues(LinuxEventLoop& loop, ReadableCallback on_readable)
     : loop_(loop), on_readable_(std::move(on_readable)) {}
 
 DatagramQueues::~DatagramQueues() {
@@ -50,21 +49,25 @@ Status DatagramQueues::Bind(const Address& address) {
 
 void DatagramQueues::OpenQueue(GroupId destination) {
   if (std::ranges::count(queues_, std::optional(destination), &Queue::destination) != 0) return;
-  size_t index = 1;
-  while (index < queues_.size() && queues_[index].destination) ++index;
-  if (index == kMaxQueueCount) return;
-  if (index == queues_.size()) {
-    if (const Status status = AddSocket(); !status.ok()) return LogSteeringFailure(status);
-  }
-  queues_[index].destination = destination;
+  for (const bool is_write : {false, true}) LogSteeringFailure(AssignSocket(destination, is_write));
   LogSteeringFailure(AttachSteeringProgram());
 }
 
 void DatagramQueues::CloseQueue(GroupId destination) {
-  const auto queue = std::ranges::find(queues_, std::optional(destination), &Queue::destination);
-  if (queue == queues_.end()) return;
-  queue->destination.reset();
+  for (Queue& queue : queues_) {
+    if (queue.destination == destination) queue.destination.reset();
+  }
   LogSteeringFailure(AttachSteeringProgram());
+}
+
+Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
+  size_t index = 1;
+  while (index < queues_.size() && queues_[index].destination) ++index;
+  if (index == kMaxQueueCount) return {};
+  if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  queues_[index].destination = destination;
+  queues_[index].is_write = is_write;
+  return {};
 }
 
 Status DatagramQueues::AddSocket() {
@@ -87,12 +90,18 @@ Status DatagramQueues::AddSocket() {
 }
 
 Status DatagramQueues::AttachSteeringProgram() {
-  // The program sees the UDP payload, and loads words as big-endian.
+  // The program sees the UDP payload, and loads words as big-endian. It adds `is_write` to the byte
+  // that is most significant in the destination, and 0 in every group id.
   std::vector<sock_filter> code = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(RequestHeader, destination))};
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(RequestHeader, is_write)),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(RequestHeader, destination)),
+      BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0)};
   for (uint32_t index = 1; index < queues_.size(); ++index) {
-    if (const std::optional<GroupId> destination = queues_[index].destination) {
-      code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(*destination), 0, 1));
+    const Queue& queue = queues_[index];
+    if (queue.destination) {
+      const uint32_t key = ntohl(*queue.destination) | (queue.is_write ? 1 : 0);
+      code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1));
       code.push_back(BPF_STMT(BPF_RET | BPF_K, index));
     }
   }

@@ -40,7 +40,7 @@ DatagramServer::DatagramServer(LinuxEventLoop& loop, AccessControl& access_contr
       access_control_(access_control),
       handler_(handler),
       statistics_(statistics),
-      queues_(loop, [this](const Descriptor& socket) { ReceiveDatagrams(socket); }),
+      queues_(loop, std::bind_front(&DatagramServer::ReceiveDatagrams, this)),
       received_(kDatagramsPerQueueAndIteration, kMaxDatagramBytes),
       next_train_id_(loop.DrawRandom()) {}
 
@@ -50,7 +50,8 @@ Status DatagramServer::Bind(const Address& address) {
   return {};
 }
 
-void DatagramServer::ReceiveDatagrams(const Descriptor& socket) {
+void DatagramServer::ReceiveDatagrams(const Descriptor& socket,
+                                      std::optional<GroupId> destination) {
   const bool is_throttled = overloaded_socket_ == &socket && batch_time_ < contended_until_;
   const size_t limit = is_throttled ? kThrottledDatagramCount : kDatagramsPerQueueAndIteration;
   size_t count = ReceiveNextBatch(socket, limit);
@@ -65,9 +66,10 @@ void DatagramServer::ReceiveDatagrams(const Descriptor& socket) {
   }
   if (get_backlog_delay() > kOverloadQueueDelay) {
     overloaded_socket_ = &socket;
+    overloaded_destination_ = destination;
   } else if (overloaded_socket_ == &socket) {
     overloaded_socket_ = nullptr;
-  } else if (&socket != &queues_.GetSharedSocket()) {
+  } else if (destination && destination != overloaded_destination_) {
     contended_until_ = batch_time_ + kContentionDuration;
   }
   loop_.CountArrivals(count);

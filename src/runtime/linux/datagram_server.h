@@ -36,7 +36,7 @@ class DatagramServer {
     TimePoint arrival;
   };
 
-  void ReceiveDatagrams(const Descriptor& socket);
+  void ReceiveDatagrams(const Descriptor& socket, std::optional<GroupId> destination);
   size_t ReceiveNextBatch(const Descriptor& socket, size_t limit);
   bool ProcessDatagram(size_t index);
   void ParkFrame(ParkedFrame frame);
@@ -55,6 +55,7 @@ class DatagramServer {
   NonceSequence nonces_{NonceSequence::Direction::kReply};
   uint32_t next_train_id_;
   const Descriptor* overloaded_socket_ = nullptr;
+  std::optional<GroupId> overloaded_destination_;
   TimePoint contended_until_;  // Until then, a queue that is not overloaded counts as active.
   TimePoint batch_time_;
   Duration batch_wall_time_{};

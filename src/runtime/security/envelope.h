@@ -50,7 +50,8 @@ enum class DatagramType : uint8_t {
 struct RequestHeader {
   uint8_t version = kEnvelopeVersion;
   DatagramType type = DatagramType::kRequestFrame;
-  uint16_t reserved = 0;
+  uint8_t is_write = 0;  // Selects the receive queue, together with `destination`.
+  uint8_t reserved = 0;
   GroupId destination = 0;
   Ticket ticket;
   Nonce nonce{};

@@ -71,8 +71,9 @@ void DropExcessSizeSplits(pb::ShardLoad& report) {
 
 }  // namespace
 
-void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame) {
-  const double frame_count = -1 / std::expm1(-CountUnits(frame) / units_per_sample_);
+void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame,
+                              double offered_ratio) {
+  const double frame_count = -offered_ratio / std::expm1(-CountUnits(frame) / units_per_sample_);
   DecayRates();
   ScheduleNextSample(frame_count * CountUnits(frame));
   if (IsWrite(static_cast<Operation>(frame[0])) && !context_.group.IsLeader()) return;

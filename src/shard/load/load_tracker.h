@@ -19,10 +19,11 @@ class LoadTracker {
   explicit LoadTracker(const ShardContext& context) : context_(context), sizer_(context) {}
 
   // `frame` is not empty, and may be malformed. A batch is sampled in proportion to its size.
-  void ObserveFrame(const ClientOrigin& origin, std::string_view frame) {
+  // While a queue grows, each frame that leaves it stands for `offered_ratio` that arrive.
+  void ObserveFrame(const ClientOrigin& origin, std::string_view frame, double offered_ratio) {
     units_until_sample_ -= CountUnits(frame);
     if (units_until_sample_ <= 0) [[unlikely]] {
-      SampleFrame(origin, frame);
+      SampleFrame(origin, frame, offered_ratio);
     }
   }
 
@@ -50,7 +51,7 @@ class LoadTracker {
 
   double GetCostFactor() const { return std::max(hints_.cost_factor(), 1U); }
 
-  void SampleFrame(const ClientOrigin& origin, std::string_view frame);
+  void SampleFrame(const ClientOrigin& origin, std::string_view frame, double offered_ratio);
 
   // The current sample stands for `unit_count` units.
   void ScheduleNextSample(double unit_count);

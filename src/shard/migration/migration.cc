@@ -19,6 +19,8 @@ constexpr Duration kProgressTimeout = 1s;
 // Covers the drain of the partition's transactions and one commit on the destination, also when the
 // source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
 constexpr Duration kMaxHoldTime = 250ms;
+// By then a busy client has learnt the new route from the route feed.
+constexpr Duration kFenceDuration = 2s;
 
 }  // namespace
 
@@ -121,6 +123,8 @@ void Migration::RequestHold() {
 void Migration::SendLastChunk(const Partition& partition) {
   handover_.emplace();
   handover_->set_partition_version(partition.version);
+  handover_->set_fence_end_time_us((Duration(context_.loop.GetWallTimeNs()) + kFenceDuration) /
+                                   1us);
   handover_->set_effect_count(partition.outgoing.effect_count);
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));

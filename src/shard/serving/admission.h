@@ -5,28 +5,26 @@
 
 #include "protocol/frame.h"
 #include "runtime/event_loop.h"
+#include "shard/serving/queue_monitor.h"
 
 namespace ridgeway {
 
-// Detects a standing queue as CoDel does: by the minimum queue delay of an interval, which a burst
-// does not raise.
+// Decides from the delays of a replica's two queues what to refuse, and what to tell the clients.
 class Admission {
  public:
   explicit Admission(EventLoop& loop) : loop_(loop) {}
 
-  void ObserveDelay(Duration delay) {
-    const TimePoint now = loop_.Now();
-    if (now >= interval_end_) {
-      const bool was_idle = now >= interval_end_ + kInterval;
-      standing_delay_ = was_idle ? Duration::zero() : min_delay_;
-      min_delay_ = Duration::max();
-      interval_end_ = now + kInterval;
-    }
-    min_delay_ = std::min(min_delay_, delay);
+  void ObserveDelay(Operation operation, TimePoint now, Duration delay) {
+    now_ = now;
+    (IsWrite(operation) ? writes_ : reads_).ObserveDelay(now, delay);
+  }
+
+  const QueueMonitor& GetQueue(Operation operation) const {
+    return IsWrite(operation) ? writes_ : reads_;
   }
 
   // Followers should share the reads.
-  bool IsBusy() const { return standing_delay_ > kBusyDelay; }
+  bool IsBusy() const { return GetStandingDelay() > kBusyDelay; }
 
   // For a frame with one lookup or write, a refusal costs almost as much as the answer, and the
   // retry costs the same again. So only costly frames are refused, and only a sample of the late
@@ -35,26 +33,49 @@ class Admission {
     const auto operation = static_cast<Operation>(frame[0]);
     const bool is_costly = frame.size() >= kMinCostlyFrameBytes ||
                            (operation != Operation::kLookup && !IsWrite(operation));
-    return is_costly && standing_delay_ > kTargetDelay && delay > 2 * kTargetDelay &&
-           loop_.DrawRandom() % kShedPeriod == 0;
+    return is_costly && GetQueue(operation).GetStandingDelay(now_) > kTargetDelay &&
+           delay > 2 * kTargetDelay && loop_.DrawRandom() % kShedPeriod == 0;
   }
 
   uint32_t DrawRetryAfterUs() {
-    const Duration delay = std::max<Duration>(standing_delay_, kTargetDelay);
-    return static_cast<uint32_t>((delay + loop_.DrawDuration(2 * delay)) / 1us);
+    return DrawRetryAfterUs(std::max(GetStandingDelay(), kTargetDelay));
+  }
+
+  // A follower learns from the log how long writes wait at the leader.
+  void ObserveLeaderDelay(Duration delay) {
+    if (delay <= kTargetDelay && leader_delay_ == Duration::zero()) return;
+    leader_delay_ = delay > kTargetDelay ? delay : Duration::zero();
+    leader_delay_expiry_ = loop_.Now() + kLeaderDelayLifetime;
+  }
+
+  // For a write that came to a follower. If the leader works but is behind, the write's earlier
+  // attempt is probably still in its queue, and another would only lengthen that. Otherwise 0.
+  uint32_t DrawLeaderRetryAfterUs() {
+    if (leader_delay_ == Duration::zero() || loop_.Now() >= leader_delay_expiry_) return 0;
+    return DrawRetryAfterUs(leader_delay_ / 2) + (leader_delay_ / 2 + kLeaderDelayLifetime) / 1us;
   }
 
  private:
-  static constexpr Duration kInterval = 25ms;
   static constexpr Duration kBusyDelay = 500us;
   static constexpr Duration kTargetDelay = 5ms;
+  static constexpr Duration kLeaderDelayLifetime = 50ms;
   static constexpr uint64_t kShedPeriod = 8;
   static constexpr size_t kMinCostlyFrameBytes = 1024;  // About eight requests.
 
+  Duration GetStandingDelay() const {
+    return std::max(reads_.GetStandingDelay(now_), writes_.GetStandingDelay(now_));
+  }
+
+  uint32_t DrawRetryAfterUs(Duration delay) {
+    return static_cast<uint32_t>((delay + loop_.DrawDuration(2 * delay)) / 1us);
+  }
+
   EventLoop& loop_;
-  TimePoint interval_end_;
-  Duration min_delay_{};
-  Duration standing_delay_{};
+  TimePoint now_;  // Of the last frame. Reading the clock for each reply would cost more.
+  QueueMonitor reads_;
+  QueueMonitor writes_;
+  Duration leader_delay_{};
+  TimePoint leader_delay_expiry_;
 };
 
 }  // namespace ridgeway

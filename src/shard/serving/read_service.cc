@@ -54,8 +54,8 @@ void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, Ti
   frames_.back().ticket = context_.group.RequestRead();
 }
 
-Duration ReadService::GetBacklogDelay() const {
-  return confirmed_count_ == 0 ? Duration() : context_.loop.Now() - frames_.front().confirmed_at;
+Duration ReadService::GetBacklogDelay(TimePoint now) const {
+  return confirmed_count_ == 0 ? Duration() : now - frames_.front().confirmed_at;
 }
 
 void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {

@@ -22,7 +22,7 @@ class ReadService {
   void OnIntentsResolved() { in_doubt_reads_.OnIntentsResolved(); }
 
   // How long confirmed frames have been waiting for a turn.
-  Duration GetBacklogDelay() const;
+  Duration GetBacklogDelay(TimePoint now) const;
 
  private:
   // Lookups whose cache misses overlap.

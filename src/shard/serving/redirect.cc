@@ -1,46 +1,86 @@
 #include "shard/serving/redirect.h"
 
 #include "base/coverage.h"
+#include "routing/packed_routes.h"
 
 namespace ridgeway {
 namespace {
 
-// Above this size a redirect names only the fragment that the request needs.
+// Above these limits a redirect names only the fragment that the request needs.
 constexpr size_t kMaxRedirectBytes = 12 << 10;
 constexpr size_t kRouteOverheadBytes = 40;
+constexpr size_t kMaxPackedFragmentCount = 512;
 
-void AddRoute(std::string_view prefix, EntryId directory_id, const Fragment& fragment,
-              RouteList& routes) {
-  pb::Route& route = *routes.Add();
-  route.set_prefix(std::string(prefix));
-  route.set_directory_id(directory_id);
-  SetFragment(fragment, route);
+struct NextHop {
+  void AddRoute(const Fragment& fragment, RouteList& routes) const {
+    pb::Route& route = *routes.Add();
+    route.set_prefix(prefix.data(), prefix.size());
+    route.set_directory_id(directory_id);
+    SetFragment(fragment, route);
+  }
+
+  std::string_view prefix;  // Empty for a forwarding record.
+  EntryId directory_id = 0;
+  NameHash hash = 0;
+  FragmentMap fragments;
+};
+
+NextHop FindNextHop(const Namespace& space, const RouteKey& key, const RouteHint& hint) {
+  if (const auto found = space.forwardings().find(hint.directory_id);
+      found != space.forwardings().end()) {
+    if (const Fragment* fragment = found->second.Find(hint.hash)) {
+      RIDGEWAY_COVER("shard.forwarded");
+      NextHop hop{{}, hint.directory_id, hint.hash};
+      hop.fragments.Assign(*fragment);
+      return hop;
+    }
+  }
+  const Resolution resolution = space.Resolve(key);
+  if (resolution.owned() || resolution.partition == nullptr) return {};
+  const std::string_view prefix = resolution.boundary_path;
+  const Boundary& boundary = resolution.partition->GetBoundary(prefix);
+  NextHop hop{prefix, boundary.directory_id, GetFragmentHash(space.hash_seed(), key, prefix),
+              boundary.hints};
+  // The hints are updated in the background, and until then lead back to this shard.
+  if (const auto found = space.forwardings().find(boundary.directory_id);
+      found != space.forwardings().end()) {
+    for (const Fragment& fragment : found->second.fragments()) hop.fragments.Assign(fragment);
+  }
+  return hop;
 }
 
 }  // namespace
 
 void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteHint& hint,
                        RouteList& routes) {
-  if (const auto found = space.forwardings().find(hint.directory_id);
-      found != space.forwardings().end()) {
-    if (const Fragment* fragment = found->second.Find(hint.hash)) {
-      RIDGEWAY_COVER("shard.forwarded");
-      return AddRoute({}, hint.directory_id, *fragment, routes);
-    }
-  }
-  const Resolution resolution = space.Resolve(key);
-  if (resolution.owned() || resolution.partition == nullptr) return;
-  const std::string_view prefix = resolution.boundary_path;
-  const Boundary& boundary = resolution.partition->GetBoundary(prefix);
-  const std::vector<Fragment>& fragments = boundary.hints.fragments();
+  const NextHop hop = FindNextHop(space, key, hint);
+  const std::vector<Fragment>& fragments = hop.fragments.fragments();
   const bool all_fit =
-      fragments.size() * (prefix.size() + kRouteOverheadBytes) <= kMaxRedirectBytes;
-  const NameHash hash = GetFragmentHash(space.hash_seed(), key, prefix);
+      fragments.size() * (hop.prefix.size() + kRouteOverheadBytes) <= kMaxRedirectBytes;
   for (const Fragment& fragment : fragments) {
-    if (all_fit || fragment.range.Contains(hash)) {
-      AddRoute(prefix, boundary.directory_id, fragment, routes);
-    }
+    if (all_fit || fragment.range.Contains(hop.hash)) hop.AddRoute(fragment, routes);
   }
+}
+
+void AddPackedRedirect(const Namespace& space, const RouteKey& key, const RouteHint& hint,
+                       pb::RouteUpdate& update) {
+  const NextHop hop = FindNextHop(space, key, hint);
+  const std::vector<Fragment>& fragments = hop.fragments.fragments();
+  if (const Fragment* owner = hop.fragments.Find(hop.hash))
+    hop.AddRoute(*owner, *update.mutable_shard_routes());
+  if (fragments.empty()) {
+    // A fence refuses a write even if its partition has come back.
+    const Resolution resolution = space.Resolve(key);
+    if (resolution.owned())
+      *update.add_shard_routes() = resolution.partition->GetRoute(space.shard());
+  }
+  if (fragments.size() < 2 || fragments.size() > kMaxPackedFragmentCount) return;
+  std::vector<CompactRoute> routes;
+  routes.reserve(fragments.size());
+  for (const Fragment& fragment : fragments) {
+    routes.push_back({hop.directory_id, fragment.version, fragment.range, fragment.shard});
+  }
+  AppendPackedRoutes(HashPrefix(hop.prefix), routes, *update.mutable_packed_fragments());
 }
 
 }  // namespace ridgeway

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "base/path.h"
 #include "shard/serving/redirect.h"
 
@@ -10,7 +11,6 @@ namespace {
 
 // A frame ends before the reply that would pass this size. A route correction may come on top.
 constexpr size_t kTargetFrameBytes = 16 << 10;
-constexpr Duration kTableRoutesLifetime = 1ms;
 
 Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
                  Access access) {
@@ -38,21 +38,21 @@ Status CheckRequest(const Principal& principal, const Request& request) {
 
 }  // namespace
 
-// After a split, thousands of clients get the same redirect within a second, and building it costs
-// several times as much as a write.
-const std::string& Responder::EncodeTableRoutes(const Principal& principal, const RouteKey& key,
-                                                const pb::RouteUpdate& redirect) {
-  const TimePoint now = context_.loop.Now();
-  TableRoutes& cached = table_routes_;
-  if (now >= cached.expiry || cached.principal != &principal || cached.directory != key.directory) {
-    pb::RouteUpdate update = redirect;
-    context_.node.cluster.AddRoutes(key, principal, update);
-    context_.node.cluster.AddLocations(context_.state.shard(), update);
-    update.clear_shard_routes();
-    cached = {&principal, std::string(key.directory), now + kTableRoutesLifetime,
-              update.SerializeAsString()};
-  }
-  return cached.encoded;
+// After a split, thousands of clients need a redirect from a busy shard. So the routes of the
+// node's table, with the locations of all their shards, are added only if they lead further.
+void Responder::AddCorrection(const Principal& principal, const Request& request,
+                              pb::RouteUpdate& update) const {
+  const Namespace& space = context_.state.space;
+  const RouteKey key = GetRouteKey(space.hash_seed(), request);
+  AddPackedRedirect(space, key, request.route, update);
+  const std::optional<pb::Route> table_route = context_.node.cluster.FindRoute(key);
+  if (!table_route) return;
+  const bool is_redundant = std::ranges::any_of(update.shard_routes(), [&](const pb::Route& route) {
+    return route.directory_id() == table_route->directory_id() &&
+           route.version() >= table_route->version() &&
+           (route.prefix().empty() || route.prefix() == table_route->prefix());
+  });
+  if (!is_redundant) context_.node.cluster.AddRoutes(key, principal, update);
 }
 
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
@@ -63,10 +63,7 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
     *update.add_shard_routes() = partition->GetRoute(space.shard());
   } else if (disposition == Disposition::kNotOwner) {
     ++context_.metrics.redirect_count;
-    const RouteKey key = GetRouteKey(space.hash_seed(), request);
-    AddRedirectRoutes(space, key, request.route, *update.mutable_shard_routes());
-    // Concatenated messages parse as their union.
-    return update.SerializeAsString() + EncodeTableRoutes(*origin.principal, key, update);
+    AddCorrection(*origin.principal, request, update);
   }
   context_.node.cluster.AddLocations(space.shard(), update);
   return update.SerializeAsString();
@@ -79,6 +76,8 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;
     reply.retry_after_us = admission_.DrawRetryAfterUs();
+  } else if (reply.disposition == Disposition::kNotLeader && IsWrite(request.operation)) {
+    reply.retry_after_us = admission_.DrawLeaderRetryAfterUs();
   }
   if (partition != nullptr && partition->directory_id == request.route.directory_id &&
       partition->version == request.route.version) {
@@ -89,6 +88,14 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
       reply.disposition == Disposition::kNotLeader || reply.disposition == Disposition::kExpired) {
     routes = EncodeRoutes(origin, request, reply.disposition, partition);
     reply.routes = routes;
+  }
+  // Once in each frame.
+  const RouteFeed& feed = context_.node.cluster.GetRouteFeed();
+  if (output.empty() && feed.HasChanges(request.feed_position)) {
+    feed_routes_.clear();
+    reply.feed_position =
+        feed.AppendChanges(request.feed_position, *origin.principal, feed_routes_);
+    reply.feed_routes = feed_routes_;
   }
   AppendReply(reply, output);
 }
@@ -113,6 +120,17 @@ void Responder::RejectFrame(const ClientOrigin& origin, std::string_view frame,
   Request request;
   for (ByteReader reader(frame); !reader.empty() && DecodeRequest(reader, request);) {
     Send(origin, request, {.disposition = disposition});
+  }
+}
+
+void Responder::RedirectWrites(const ClientOrigin& origin, std::string_view frame) {
+  Request request;
+  for (ByteReader reader(frame); !reader.empty();) {
+    if (!AcceptRequest(origin, /*is_write=*/true, reader, request)) continue;
+    const bool is_fenced = context_.state.IsFenced(request);
+    if (is_fenced) RIDGEWAY_COVER("shard.write_fenced_on_follower");
+    Send(origin, request,
+         {.disposition = is_fenced ? Disposition::kNotOwner : Disposition::kNotLeader});
   }
 }
 

@@ -26,25 +26,20 @@ class Responder {
   // Answers each request of `frame` with kNotLeader or kOverloaded.
   void RejectFrame(const ClientOrigin& origin, std::string_view frame, Disposition disposition);
 
+  // On a follower: answers each write of `frame` with kNotOwner if it is fenced, or kNotLeader.
+  void RedirectWrites(const ClientOrigin& origin, std::string_view frame);
+
   // Decodes the next request of a frame of writes, or of reads. Returns false after it has answered
   // a request that is malformed or not permitted; a malformed one also empties `reader`.
   bool AcceptRequest(const ClientOrigin& origin, bool is_write, ByteReader& reader,
                      Request& request);
 
  private:
-  // The part of the last redirect that came from the node's route table.
-  struct TableRoutes {
-    const Principal* principal = nullptr;
-    std::string directory;
-    TimePoint expiry;
-    std::string encoded;
-  };
-
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,
                            Disposition disposition, const Partition* partition);
-  const std::string& EncodeTableRoutes(const Principal& principal, const RouteKey& key,
-                                       const pb::RouteUpdate& redirect);
+  void AddCorrection(const Principal& principal, const Request& request,
+                     pb::RouteUpdate& update) const;
   void StartReply(const ClientOrigin& origin, size_t reply_bytes);
   void Flush();
 
@@ -52,7 +47,7 @@ class Responder {
   Admission& admission_;
   ClientOrigin origin_;
   std::string frame_;
-  TableRoutes table_routes_;
+  std::string feed_routes_;
   bool is_flush_scheduled_ = false;
   CallbackGuard guard_;
 };

@@ -11,6 +11,9 @@ constexpr size_t kTargetBatchBytes = 12 << 10;
 // About 8,000 writes, or a client's timeout of work. Beyond it a queue adds delay, duplicates and
 // several copies of itself in buffers, and no throughput.
 constexpr size_t kMaxUnappliedBytes = 1 << 20;
+// The client of an older write has asked a follower, which redirects a fenced write too. Dropping
+// it here costs a fifth of a reply, and so shortens the queue for the writes that this shard owns.
+constexpr Duration kMaxFencedWriteDelay = 50ms;
 constexpr size_t kMaxTransactionCount = 1024;
 constexpr Duration kMaxParkTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
@@ -24,8 +27,9 @@ bool WriteService::IsOverloaded(const Request& request) const {
           context_.state.transactions.size() >= kMaxTransactionCount);
 }
 
-void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
-  const Duration delay = context_.loop.Now() - arrival;
+void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
+                           Duration delay) {
+  queue_delay_ = delay;
   const int64_t max_issued_at_us = context_.loop.GetWallTimeNs() / 1000 + kMaxClockLead.count();
   for (ByteReader reader(frame); !reader.empty();) {
     std::string_view encoded = reader.remaining();
@@ -37,6 +41,12 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
     if (request_.write_id.issued_at_us > max_issued_at_us) {
       Answer(waiter, {Disposition::kExpired});
+    } else if (context_.state.IsFenced(request_)) {
+      RIDGEWAY_COVER("shard.write_fenced_on_leader");
+      // A frame of one request came in a datagram, whose timeout is short.
+      if (delay < kMaxFencedWriteDelay || encoded.size() < frame.size()) {
+        responder_.Send(origin, request_, {.disposition = Disposition::kNotOwner});
+      }
     } else if (IsOverloaded(request_)) {
       Answer(waiter, {Disposition::kOverloaded});
     } else if (request_.operation == Operation::kRename && conflicts_.IsBarred(request_.path)) {
@@ -56,7 +66,8 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded,
     batch_refuses_on_conflict_ = refuse_on_conflict;
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     WriteBatchHeader{{context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
-                     refuse_on_conflict}
+                     refuse_on_conflict,
+                     static_cast<uint32_t>(queue_delay_ / 1ms)}
         .AppendTo(batch_);
   }
   batch_.append(encoded);

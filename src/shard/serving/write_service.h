@@ -17,7 +17,9 @@ class WriteService {
   WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts)
       : context_(context), responder_(responder), conflicts_(conflicts) {}
 
-  void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+  // `delay` is the time since `arrival`.
+  void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
+               Duration delay);
 
   // Called for each applied write. They come in proposal order, since every entry that a leader
   // applies is its own.
@@ -49,6 +51,7 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   Request request_;
+  Duration queue_delay_{};  // Of the last frame.
   std::string batch_;
   bool batch_refuses_on_conflict_ = false;
   bool is_flush_scheduled_ = false;

@@ -77,6 +77,7 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       break;
     case pb::ShardCommand::kWatermarkUs:
       state.retries.AdvanceWatermark(command.watermark_us());
+      state.fences.RemoveExpired(command.watermark_us());
       break;
     case pb::ShardCommand::KIND_NOT_SET:
       // Skipping a command of a later release would make this replica diverge.

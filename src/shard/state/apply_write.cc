@@ -7,6 +7,7 @@ namespace ridgeway {
 namespace {
 
 const WriteResult kExpiredResult{Disposition::kExpired};
+const WriteResult kFencedResult{Disposition::kNotOwner};
 const WriteResult kOutsideWindowResult{Disposition::kOverloaded};
 
 std::optional<Conflict> CheckLocks(const ShardState& state, const Request& request) {
@@ -65,6 +66,10 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
   if (state.retries.IsExpired(client, id)) {
     RIDGEWAY_COVER("shard.expired_write");
     return {.result = &kExpiredResult};
+  }
+  if (state.fences.Covers(state.space.hash_seed(), request)) {
+    RIDGEWAY_COVER("shard.write_fenced_at_apply");
+    return {.result = &kFencedResult};
   }
   if (id.sequence - client.lowest_sequence >= RetryTable::kSequenceWindow) {
     return {.result = &kOutsideWindowResult};

@@ -14,6 +14,23 @@ void CountWritePause(pb::ShardCounters& counters, uint64_t pause_us) {
   counters.set_total_write_pause_us(counters.total_write_pause_us() + pause_us);
 }
 
+// A fence above a partition that stays would refuse that partition's writes too.
+void AddFence(ShardState& state, const Partition& moved, int64_t end_time_us) {
+  for (const Partition* partition : state.space.partitions().FindBelow(moved.prefix)) {
+    if (partition->directory_id != moved.directory_id &&
+        moved.range.Contains(
+            GetFragmentHash(state.space.hash_seed(), {partition->prefix}, moved.prefix))) {
+      return;
+    }
+  }
+  pb::Fence fence;
+  fence.set_prefix(moved.prefix);
+  fence.set_first_hash(moved.range.first);
+  fence.set_last_hash(moved.range.last);
+  fence.set_end_time_us(end_time_us);
+  state.fences.Add(fence);
+}
+
 // Returns true if the handover committed.
 bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::Decide& decide) {
   Partition* partition = state.FindExportedPartition(decide.number());
@@ -29,6 +46,7 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
   state.space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
   state.space.forwardings()[moved.directory_id].Assign(
       {moved.range, migration.shard(), moved.version + 1});
+  AddFence(state, moved, decide.fence_end_time_us());
   state.counters.set_migrations(state.counters.migrations() + 1);
   return true;
 }

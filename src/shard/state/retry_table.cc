@@ -53,6 +53,16 @@ void RetryTable::Prefetch(const ClientId& client) const {
   if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
 }
 
+bool RetryTable::IsUnseen(const WriteId& id) const {
+  if (id.issued_at_us < watermark_us_) return false;
+  const std::shared_ptr<Bucket>& bucket = buckets_[id.client.low % kBucketCount];
+  if (!bucket) return true;
+  const auto found = bucket->find({id.client.high, id.client.low});
+  return found == bucket->end() ||
+         (!IsExpired(found->second, id) &&
+          !std::ranges::binary_search(found->second.records, id.sequence, {}, &Record::sequence));
+}
+
 void RetryTable::FinishTransaction(const ClientId& client, uint64_t sequence, WriteResult result) {
   Bucket& bucket = GetMutableBucket(client);
   const auto found = bucket.find({client.high, client.low});

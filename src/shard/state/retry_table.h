@@ -48,6 +48,9 @@ class RetryTable {
     return id.sequence < client.lowest_sequence || id.issued_at_us < watermark_us_;
   }
 
+  // Returns true if the write has no record, and never had one.
+  bool IsUnseen(const WriteId& id) const;
+
   // Does nothing if the client no longer waits for the write.
   void FinishTransaction(const ClientId& client, uint64_t sequence, WriteResult result);
 

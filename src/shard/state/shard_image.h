@@ -15,6 +15,7 @@ struct ShardImage {
     *metadata.mutable_space() = state.space.SaveState();
     for (const auto& [id, intent] : state.intents.intents()) *metadata.add_intents() = intent;
     for (const auto& [number, record] : state.transactions) *metadata.add_transactions() = record;
+    for (const auto& [end_time_us, fence] : state.fences.fences()) *metadata.add_fences() = fence;
     metadata.set_last_intent_id(state.last_intent_id);
     metadata.set_last_transaction_number(state.last_transaction_number);
     *metadata.mutable_counters() = state.counters;

@@ -1,5 +1,6 @@
 #include "shard/state/shard_state.h"
 
+#include "base/injected_bug.h"
 #include "base/path.h"
 
 namespace ridgeway {
@@ -24,6 +25,11 @@ Partition* ShardState::FindExportedPartition(uint64_t number) const {
   Partition* partition =
       space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
   return partition != nullptr && partition->outgoing.transaction == number ? partition : nullptr;
+}
+
+bool ShardState::IsFenced(const Request& write) const {
+  return fences.Covers(space.hash_seed(), write) &&
+         (retries.IsUnseen(write.write_id) || IsBugInjected("fence_ignores_retry_table"));
 }
 
 bool ShardState::HasIntentOn(const Partition& partition) const {

@@ -6,6 +6,7 @@
 #include "namespace/operations/write_executor.h"
 #include "namespace/repartition.h"
 #include "protocol/shard.pb.h"
+#include "shard/state/fence_table.h"
 #include "shard/state/intent_table.h"
 #include "shard/state/retry_table.h"
 
@@ -35,9 +36,14 @@ struct ShardState {
   // Returns true if an unresolved intent would modify `partition`.
   bool HasIntentOn(const Partition& partition) const;
 
+  // Returns true if `write` has not been executed and never will be. Valid on a lagging replica
+  // too.
+  bool IsFenced(const Request& write) const;
+
   Namespace space;
   WriteExecutor executor;
   RetryTable retries;
+  FenceTable fences;
   IntentTable intents;
   std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
   uint64_t last_intent_id = 0;

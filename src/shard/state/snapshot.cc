@@ -76,6 +76,8 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     for (const pb::Transaction& record : metadata_.transactions()) {
       state_.transactions[record.id().number()] = record;
     }
+    state_.fences = FenceTable();
+    for (const pb::Fence& fence : metadata_.fences()) state_.fences.Add(fence);
     state_.last_intent_id = metadata_.last_intent_id();
     state_.last_transaction_number = metadata_.last_transaction_number();
     state_.counters = metadata_.counters();

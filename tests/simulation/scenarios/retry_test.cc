@@ -80,6 +80,60 @@ TEST(RetryScenarioTest, DelayedDuplicateIsNeverExecutedAgain) {
   test.Create("/after-the-watermark");
 }
 
+// A follower's redirect has no log entry, so only the fence keeps a late duplicate from executing.
+TEST(RetryScenarioTest, WriteThatAFollowerRedirectedNeverExecutes) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  Request create = MakeWrite(test, Operation::kCreate, "/a/file", 1);
+  create.write_id.obeys_fences = true;
+  size_t redirect_count = 0;
+  for (size_t index = 0; index < test.cluster().GetAddresses().size(); ++index) {
+    redirect_count += test.cluster().Send(index, 1, create)->disposition == Disposition::kNotOwner;
+  }
+  EXPECT_EQ(redirect_count, 3);
+
+  ASSERT_EQ(test.Wait(test.StartMigrate("/a", 1)), kOk);
+  test.Create("/a/other");  // The fence does not stop a client for good.
+  EXPECT_EQ(SendToRoot(test, create).disposition, Disposition::kNotOwner);
+  test.simulator().RunFor(6min);
+  EXPECT_TRUE(test.FindLeaderState(1)->fences.fences().empty());
+  EXPECT_EQ(SendToRoot(test, create).disposition, Disposition::kExpired);
+  EXPECT_EQ(test.Lookup("/a/file"), kNotFound);
+}
+
+TEST(RetryScenarioTest, FenceDoesNotHideAnEarlierExecution) {
+  Scenario test;
+  test.Mkdir("/a");
+  Request create = MakeWrite(test, Operation::kCreate, "/a/file", 1);
+  create.write_id.obeys_fences = true;
+  const ReceivedReply first = SendToRoot(test, create);
+  test.Split("/a", 1);
+  ASSERT_EQ(test.Wait(test.StartMigrate("/a", 2)), kOk);
+  for (size_t index = 0; index < test.cluster().GetAddresses().size(); ++index) {
+    EXPECT_NE(test.cluster().Send(index, 1, create)->disposition, Disposition::kNotOwner);
+  }
+  EXPECT_EQ(SendToRoot(test, create).entry, first.entry);
+}
+
+// Any reply brings the new route, so the shard that shed the partition sees none of its requests.
+TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.Create("/a/file");
+  AsyncClient* const client = test.ReplaceClient();
+  test.UseClient(client);
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_path("/a");
+  request.mutable_migrate()->set_destination(4);
+  RunControl(test, request);
+  test.simulator().RunFor(1s);
+  EXPECT_EQ(test.Lookup("/b/missing"), kNotFound);
+  const uint64_t redirect_count = client->GetStatistics().redirect_count;
+  EXPECT_EQ(test.Lookup("/a/file"), kOk);
+  EXPECT_EQ(client->GetStatistics().redirect_count, redirect_count);
+}
+
 // A watermark that followed the jump would refuse every write for a year.
 TEST(RetryScenarioTest, TemporaryClockJumpDoesNotRaiseTheWatermark) {
   Scenario test;

@@ -98,6 +98,18 @@ TEST_F(ClientTransportTest, FloodOfOneDestinationDoesNotDelayAnother) {
   EXPECT_LT(std::ranges::count(node.destinations, 5U), 100);
 }
 
+TEST_F(ClientTransportTest, FloodOfWritesDoesNotDelayAReadOfTheSameDestination) {
+  TestNode& node = StartNode();
+  node.endpoint->GetClientPort().OpenQueue(7);
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "first"), "first");
+  const std::string write(1, static_cast<char>(Operation::kCreate));
+  for (int count = 0; count < 150; ++count) client.SendDatagram(node.address, write, 7);
+  client.SendDatagram(node.address, "read", 7);
+  ASSERT_TRUE(WaitUntil([&] { return std::ranges::count(client.frames, "read") == 1; }));
+  EXPECT_LT(std::ranges::count(node.destinations, 7U), 150);
+}
+
 TEST_F(ClientTransportTest, SecondNodeCannotShareThePort) {
   NodeEndpointOptions options = MakeNodeOptions();
   options.listen_address = StartNode().address;

@@ -113,6 +113,30 @@ TEST_F(ShardStateTest, SnapshotHoldsTheStateAtItsPin) {
   EXPECT_TRUE(Write(Operation::kCreate, "/f").conflict);
 }
 
+// The write was in the log, or parked, before its leader knew of the fence.
+TEST_F(ShardStateTest, FenceSurvivesASnapshotAndRefusesOnlyTheWritesThatItCovers) {
+  Write(Operation::kMkdir, "/a");
+  pb::Fence fence;
+  fence.set_prefix("/a");
+  fence.set_last_hash(kMaxNameHash);
+  fence.set_end_time_us(100);
+  state_.fences.Add(fence);
+  const auto source = PinShardSnapshot(state_);
+  const auto loader = CreateShardLoader(state_, [] {});
+  for (std::string block; source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
+  ASSERT_TRUE(loader->Install().ok());
+
+  const auto create = [&](std::string_view path, int64_t issued_at_us, bool obeys_fences) {
+    const WriteId id{{1, 2}, ++sequence_, 0, issued_at_us, obeys_fences};
+    return ApplyWrite(state_, {.operation = Operation::kCreate, .path = path, .write_id = id}, {})
+        .result->disposition;
+  };
+  EXPECT_EQ(create("/a/covered", 99, true), Disposition::kNotOwner);
+  EXPECT_EQ(create("/a/later", 100, true), Disposition::kAnswered);
+  EXPECT_EQ(create("/a/redirected", 99, false), Disposition::kAnswered);
+  EXPECT_EQ(create("/ab", 99, true), Disposition::kAnswered);
+}
+
 TEST_F(ShardStateTest, AuditFindsOrphanAndCycle) {
   Write(Operation::kMkdir, "/a");
   EXPECT_THAT(Audit().problems(), ElementsAre());

@@ -1,0 +1,51 @@
+#include "routing/route_feed.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/path.h"
+
+namespace ridgeway {
+
+// A version owns kMaxRouteCount positions. Its further routes are left to redirects.
+void RouteFeed::StartVersion(uint64_t map_version) {
+  next_position_ = map_version * kMaxRouteCount + 1;
+  version_end_position_ = next_position_ + kMaxRouteCount;
+  // A snapshot of an earlier version was installed.
+  if (HasChanges(next_position_)) changes_.clear();
+}
+
+void RouteFeed::AddRoute(const pb::Route& route) {
+  const CompactRoute compact = ToCompactRoute(route);
+  if (next_position_ == version_end_position_ || !IsCanonicalPath(route.prefix()) ||
+      !IsValidRoute(compact)) {
+    return;
+  }
+  std::erase_if(changes_, [&](const Change& change) {
+    return change.route.directory_id == compact.directory_id &&
+           change.route.range == compact.range && change.route.version < compact.version;
+  });
+  if (changes_.size() == kMaxRouteCount) changes_.pop_front();
+  changes_.push_back({next_position_++, route.prefix(), HashPrefix(route.prefix()), compact});
+}
+
+uint64_t RouteFeed::AppendChanges(uint64_t position, const Principal& principal,
+                                  std::string& output) const {
+  auto change = std::ranges::lower_bound(changes_, position, {}, &Change::position);
+  const auto end = change + std::min<ptrdiff_t>(changes_.end() - change, kMaxRoutesPerReply);
+  while (change != end) {
+    const Change& first = *change;
+    absl::InlinedVector<CompactRoute, kMaxRoutesPerReply> fragments;
+    for (; change != end && change->prefix_hash == first.prefix_hash; ++change) {
+      fragments.push_back(change->route);
+      position = change->position + 1;
+    }
+    if (principal.Permits(first.prefix, Access::kRead)) {
+      AppendPackedRoutes(first.prefix_hash, fragments, output);
+    }
+  }
+  return position;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,34 @@
+#include "shard/state/fence_table.h"
+
+#include <algorithm>
+
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxFenceCount = 1024;
+
+}  // namespace
+
+void FenceTable::Add(const pb::Fence& fence) {
+  if (fences_.size() < kMaxFenceCount) fences_.emplace(fence.end_time_us(), fence);
+}
+
+bool FenceTable::Covers(uint64_t hash_seed, const Request& write) const {
+  const auto first = fences_.upper_bound(write.write_id.issued_at_us);
+  if (first == fences_.end() || !write.write_id.obeys_fences) return false;
+  const RouteKey key = GetRouteKey(hash_seed, write);
+  return std::any_of(first, fences_.end(), [&](const auto& item) {
+    const pb::Fence& fence = item.second;
+    return HasPathPrefix(key.directory, fence.prefix()) &&
+           HashRange{fence.first_hash(), fence.last_hash()}.Contains(
+               GetFragmentHash(hash_seed, key, fence.prefix()));
+  });
+}
+
+void FenceTable::RemoveExpired(int64_t watermark_us) {
+  fences_.erase(fences_.begin(), fences_.upper_bound(watermark_us));
+}
+
+}  // namespace ridgeway
