@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <random>
@@ -15,6 +14,7 @@
 #include "bench/workloads/plans.h"
 #include "bench/workloads/workloads.h"
 #include "cli/errors.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -74,7 +74,7 @@ uint64_t DrawRunKey(const Placement& placement) {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-Status Load(Session& session, const RunArguments& arguments) {
+Status RunLoad(Session& session, const RunArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(CheckGeneratorIndex(session, arguments));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   const NamespaceModel model(arguments.options.seed, arguments.options.entry_count);
@@ -86,7 +86,7 @@ Status Load(Session& session, const RunArguments& arguments) {
       model.root_path() + '\n');
 }
 
-Status Run(Session& session, const RunArguments& arguments) {
+Status RunWorkload(Session& session, const RunArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(CheckRunArguments(session, arguments));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   // A bad path must not cost a whole run.
@@ -109,15 +109,14 @@ Status Run(Session& session, const RunArguments& arguments) {
 }
 
 Result<Trace> LoadTrace(const std::string& path) {
-  const int descriptor = open(path == "-" ? "/dev/stdin" : path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return MakeFileError("open", path, errno);
-  Result<Trace> trace = ReadTrace(descriptor);
-  close(descriptor);
+  const Descriptor file(open(path == "-" ? "/dev/stdin" : path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("open", path, errno);
+  Result<Trace> trace = ReadTrace(file.get());
   if (!trace.ok()) return AddContext(QuoteText(path), trace.status());
   return trace;
 }
 
-Status Replay(Session& session, const ReplayArguments& arguments) {
+Status RunReplay(Session& session, const ReplayArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(trace, LoadTrace(arguments.trace_path));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   const double duration_s =
@@ -142,7 +141,7 @@ Status Replay(Session& session, const ReplayArguments& arguments) {
   return PrintReport(session, result);
 }
 
-Status Merge(Session& session, const MergeArguments& arguments) {
+Status RunMerge(Session& session, const MergeArguments& arguments) {
   RunResult merged;
   for (const std::string& path : arguments.result_paths) {
     RIDGEWAY_ASSIGN_OR_RETURN(text, ReadFile(path));
@@ -189,7 +188,7 @@ void AddRunCommand(Command& root) {
   RunOptions& options = arguments->options;
   Command command = root.AddCommand(
       "run", "Load the namespace if it is not there, run a workload, and check every answer",
-      arguments, Run);
+      arguments, RunWorkload);
   command.AddChoice("workload", options.workload, GetWorkloadNames(), "The workload",
                     Presence::kRequired);
   AddNamespaceOptions(command, *arguments);
@@ -230,12 +229,12 @@ void AddRunCommands(Command& root) {
   AddRunCommand(root);
 
   const auto load_arguments = std::make_shared<RunArguments>();
-  Command load = root.AddCommand("load", "Only load the namespace", load_arguments, Load);
+  Command load = root.AddCommand("load", "Only load the namespace", load_arguments, RunLoad);
   AddNamespaceOptions(load, *load_arguments);
 
   const auto replay_arguments = std::make_shared<ReplayArguments>();
   Command replay =
-      root.AddCommand("replay", "Send the requests of a trace", replay_arguments, Replay);
+      root.AddCommand("replay", "Send the requests of a trace", replay_arguments, RunReplay);
   replay.AddText("trace", replay_arguments->trace_path,
                  "A JSON Lines file, or - for standard input", Presence::kRequired);
   replay.AddNumber("--speed", replay_arguments->speed, "Divides the trace's times (default 1)",
@@ -243,7 +242,8 @@ void AddRunCommands(Command& root) {
   AddMeasurementOptions(replay, replay_arguments->placement, replay_arguments->round_trip_ms);
 
   const auto merge_arguments = std::make_shared<MergeArguments>();
-  root.AddCommand("merge", "Report on the result files of several machines", merge_arguments, Merge)
+  root.AddCommand("merge", "Report on the result files of several machines", merge_arguments,
+                  RunMerge)
       .AddTextList("results", merge_arguments->result_paths, "A file from `run --output`",
                    Presence::kRequired);
 }

@@ -13,7 +13,6 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "bench/run/files.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -42,18 +41,16 @@ std::string GetDescriptorPath(int descriptor) {
 
 ChildProcesses::~ChildProcesses() {
   for (const Child& child : children_) {
-    if (child.pid > 0) {
-      kill(child.pid, SIGKILL);
-      waitpid(child.pid, nullptr, 0);
-    }
-    close(child.output_descriptor);
+    if (child.pid <= 0) continue;
+    kill(child.pid, SIGKILL);
+    waitpid(child.pid, nullptr, 0);
   }
 }
 
 Status ChildProcesses::Start(const std::function<Result<std::string>()>& run) {
   const int descriptor = memfd_create("ridgeway-bench-output", MFD_CLOEXEC);
   if (descriptor < 0) return MakeSystemError("create a memory file");
-  Child& child = children_.emplace_back(Child{.output_descriptor = descriptor});
+  Child& child = children_.emplace_back(Child{.output = Descriptor(descriptor)});
   const pid_t parent_pid = getpid();
   child.pid = fork();
   if (child.pid < 0) return MakeSystemError("fork");
@@ -76,7 +73,7 @@ Status ChildProcesses::CollectOutput(const Child& child, int wait_status) {
     return Status(ErrorCode::kIoError, fmt::format("a generator process ended with the signal {}",
                                                    strsignal(WTERMSIG(wait_status))));
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(output, ReadFile(GetDescriptorPath(child.output_descriptor)));
+  RIDGEWAY_ASSIGN_OR_RETURN(output, ReadFile(GetDescriptorPath(child.output.get())));
   const int exit_status = WEXITSTATUS(wait_status);
   if (exit_status > kErrorExitStatusBase) {
     return Status(static_cast<ErrorCode>(exit_status - kErrorExitStatusBase), output);

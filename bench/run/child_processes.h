@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ridgeway/status.h"
+#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 
@@ -30,7 +31,7 @@ class ChildProcesses {
  private:
   struct Child {
     pid_t pid = 0;  // 0 after it has exited.
-    int output_descriptor = -1;
+    Descriptor output;
   };
 
   Status CollectOutput(const Child& child, int wait_status);

@@ -32,11 +32,6 @@ TimePoint Now() { return std::chrono::steady_clock::now(); }
 // Owns descriptors, and the address of the echo server.
 class Sockets {
  public:
-  Sockets() = default;
-  Sockets(const Sockets&) = delete;
-  Sockets& operator=(const Sockets&) = delete;
-  ~Sockets() { std::ranges::for_each(descriptors_, close); }
-
   Result<int> OpenServer() {
     RIDGEWAY_ASSIGN_OR_RETURN(descriptor, OpenSocket());
     socklen_t length = sizeof(address_);
@@ -66,13 +61,13 @@ class Sockets {
 
   Result<int> Adopt(int descriptor, std::string_view action) {
     if (descriptor < 0) return MakeSystemError(action);
-    return descriptors_.emplace_back(descriptor);
+    return descriptors_.emplace_back(descriptor).get();
   }
 
   sockaddr* GetAddress() { return reinterpret_cast<sockaddr*>(&address_); }
 
   sockaddr_in address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  std::vector<int> descriptors_;
+  std::vector<Descriptor> descriptors_;
 };
 
 struct Cost {

@@ -59,7 +59,7 @@ def test_credentials_of_another_authority_are_refused(cluster, issue_config, tmp
     cluster.run("credentials", "create-ca", "--ca", authority_path)
     assert "exists" in cluster.run("credentials", "create-ca", "--ca", authority_path,
                                    expected_status=1).stderr
-    config = issue_config("stranger", "--role", "admin", authority_path=authority_path)
+    config = issue_config("foreign", "--role", "admin", authority_path=authority_path)
     for command in ("ls", "status"):
         assert "permission_denied" in run_as(config, command, expected_status=1).stderr
     assert "another cluster" in cluster.run("credentials", "revoke", config.with_suffix(".pem"),

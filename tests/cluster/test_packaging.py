@@ -60,6 +60,16 @@ def test_every_artifact_reports_the_version(package_path, prefix):
     assert ridgeway.__version__ == VERSION
 
 
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_systemd_units_are_valid(prefix):
+    for target_path in Path("/lib/systemd/system").glob("*.target"):
+        shutil.copy(target_path, prefix / "lib" / "systemd" / "system")
+    # An unknown key or a bad value is only a warning.
+    result = subprocess.run(["systemd-analyze", "verify", "--man=no", f"--root={prefix.parent}",
+                             "ridgewayd@1.service", "ridgeway.target"], capture_output=True)
+    assert (result.returncode, result.stderr) == (0, b"")
+
+
 def test_library_exports_only_the_public_api(prefix):
     library_path, = prefix.glob("lib/**/libridgeway.so")
     symbols = run_command("nm", "--dynamic", "--defined-only", "--demangle", "-j", library_path)

@@ -11,8 +11,8 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "cli/deployment/config_files.h"
 #include "cli/deployment/process.h"
+#include "cli/deployment/text_file.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway::verify {

@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/deployment/config_files.h"
 #include "cli/deployment/host_addresses.h"
+#include "cli/deployment/text_file.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "runtime/security/certificate_authority.h"

@@ -1,15 +1,12 @@
 #include "cli/deployment/config_files.h"
 
-#include <fcntl.h>
 #include <toml++/toml.h>
 
-#include <fstream>
 #include <sstream>
 
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 namespace {
@@ -73,29 +70,6 @@ Result<uint16_t> ReadConfigPort(const std::filesystem::path& file_path, std::str
   RIDGEWAY_ASSIGN_OR_RETURN(table, ParseTomlFile(file_path));
   if (const std::optional<uint16_t> port = table[key].value<uint16_t>()) return *port;
   return MakeArgumentError("{}: {} is not a port number", QuoteText(file_path.native()), key);
-}
-
-Status WriteTextFile(const std::filesystem::path& file_path, std::string_view contents) {
-  const std::string temporary_path = file_path.native() + ".tmp";
-  const Descriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  if (!file.IsOpen()) return MakeSystemError("create", temporary_path);
-  RIDGEWAY_RETURN_IF_ERROR(WriteFully(file.get(), 0, contents, temporary_path));
-  if (fsync(file.get()) != 0 || rename(temporary_path.c_str(), file_path.c_str()) != 0) {
-    return MakeSystemError("write", file_path.native());
-  }
-  return SyncParentDirectory(file_path);
-}
-
-std::string ReadFileTail(const std::filesystem::path& file_path, size_t max_bytes) {
-  std::error_code error;
-  const uintmax_t size_bytes = std::filesystem::file_size(file_path, error);
-  std::ifstream file(file_path, std::ios::binary);
-  if (!error && size_bytes > max_bytes) file.seekg(size_bytes - max_bytes);
-  std::string contents(max_bytes, '\0');
-  file.read(contents.data(), std::ssize(contents));
-  contents.resize(file.gcount());
-  return contents;
 }
 
 }  // namespace ridgeway

@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "cli/deployment/node_set.h"
 #include "cli/deployment/port_probe.h"
+#include "cli/deployment/text_file.h"
 #include "cli/output.h"
 #include "cli/session.h"
 #include "cli/wait.h"

@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "cli/deployment/port_probe.h"
 #include "cli/deployment/process.h"
+#include "cli/deployment/text_file.h"
 #include "cli/parsing.h"
 #include "cli/wait.h"
 

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "cli/deployment/process.h"
+#include "cli/deployment/text_file.h"
 #include "cli/errors.h"
 #include "cli/output.h"
 #include "cli/wait.h"

@@ -10,7 +10,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "cli/deployment/config_files.h"
+#include "cli/deployment/text_file.h"
 #include "cli/errors.h"
 #include "cli/wait.h"
 
