@@ -37,14 +37,6 @@ Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   };
 }
 
-pb::ShardReply AnswerRead(const ShardState& state, const pb::ShardRequest& request) {
-  if (request.has_status()) return AnswerStatusQuery(state, request.status());
-  if (request.has_locate()) return AnswerLocate(state.space, request.locate());
-  pb::ShardReply reply;
-  DescribeSubtree(state.space, request.has_probe_prefix() ? request.probe_prefix() : "/", reply);
-  return request.has_admin() ? ToAdminReply(reply) : reply;
-}
-
 // The path whose entry's owner must apply `command`, or an empty view.
 std::string_view GetRoutedPath(const pb::ShardCommand& command) {
   if (command.has_update_hints()) return command.update_hints().routes(0).prefix();
@@ -60,17 +52,29 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
   if (!request.has_command() && (!request.has_admin() || request.admin().has_describe())) {
-    return read_barrier_.Wait([&state = context_.state, request = std::move(request),
-                               respond = std::move(respond)](bool confirmed) mutable {
-      if (!confirmed) return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
-      respond(std::string_view(AnswerRead(state, request).SerializeAsString()));
-    });
+    // Only a leader knows its open transactions, so the read must not outlive the leadership.
+    return read_barrier_.Wait(guard_.Wrap(
+        [this, request = std::move(request), respond = std::move(respond)](bool confirmed) mutable {
+          if (!confirmed || !context_.group.IsLeader()) {
+            return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
+          }
+          respond(std::string_view(AnswerRead(request).SerializeAsString()));
+        }));
   }
   ShardReplyCallback send_reply = [respond = std::move(respond)](const auto& reply) mutable {
     respond(std::string_view(reply.SerializeAsString()));
   };
   request.has_admin() ? HandleAdminCommand(request.admin(), std::move(send_reply))
                       : HandleCommand(request, std::move(send_reply));
+}
+
+pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
+  const ShardState& state = context_.state;
+  if (request.has_status()) return AnswerStatusQuery(state, renames_, request.status());
+  if (request.has_locate()) return AnswerLocate(state.space, request.locate());
+  pb::ShardReply reply;
+  DescribeSubtree(state.space, request.has_probe_prefix() ? request.probe_prefix() : "/", reply);
+  return request.has_admin() ? ToAdminReply(reply) : reply;
 }
 
 void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond) {

@@ -9,16 +9,18 @@ namespace ridgeway {
 class CallService {
  public:
   CallService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands,
-              ConflictQueue& conflicts, Coordinator& coordinator)
+              ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames)
       : context_(context),
         read_barrier_(read_barrier),
         commands_(commands),
         conflicts_(conflicts),
-        coordinator_(coordinator) {}
+        coordinator_(coordinator),
+        renames_(renames) {}
 
   void HandleCall(std::string_view bytes, raft::CallCallback respond);
 
  private:
+  pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;
   void HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
   void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
@@ -29,6 +31,8 @@ class CallService {
   CommandRunner& commands_;
   ConflictQueue& conflicts_;
   Coordinator& coordinator_;
+  const OptimisticRenames& renames_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

@@ -19,13 +19,15 @@ struct Leader {
          StatusResolver& resolver, const WatermarkClock& watermark_clock)
       : conflicts(context),
         commands(context, conflicts),
-        writes(context, responder, conflicts),
+        renames(context),
+        writes(context, responder, conflicts, renames),
         coordinator(context, commands, writes),
-        calls(context, read_barrier, commands, conflicts, coordinator),
+        calls(context, read_barrier, commands, conflicts, coordinator, renames),
         maintenance(context, commands, resolver, watermark_clock) {}
 
   ConflictQueue conflicts;
   CommandRunner commands;
+  OptimisticRenames renames;
   WriteService writes;
   Coordinator coordinator;
   CallService calls;
@@ -65,17 +67,22 @@ struct Replica::Components {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
     while (!reader.empty()) {
-      for (const auto& write : batch_reader.ReadGroup(reader, state)) {
+      for (const auto& write : batch_reader.ReadGroup(reader, header, state)) {
         ApplyClientWrite(write, header);
       }
     }
   }
 
   void ApplyClientWrite(const WriteBatchReader::Write& write, const WriteBatchHeader& header) {
-    const auto& [request, encoded, slot] = write;
+    const auto& [request, encoded, slot, destination] = write;
     ++metrics.applied_write_count;
-    const AppliedWrite applied = ApplyWrite(state, request, header, &slot);
+    const AppliedWrite applied = ApplyWrite(state, request, header, &slot, destination);
     if (!leader) return;
+    if (destination.transaction != 0) {
+      leader->renames.Close(destination, applied.committed_destination);
+    }
+    if (applied.committed_destination)
+      leader->coordinator.CompleteCommitted(destination.transaction);
     leader->writes.OnWriteApplied(request, encoded, applied);
     if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
         applied.result->error == ErrorCode::kOk) {

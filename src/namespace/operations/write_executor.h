@@ -43,6 +43,9 @@ class WriteExecutor {
   WriteOutcome Execute(const Request& request, const WriteEnvironment& environment,
                        const EntrySlot* resolved = nullptr);
 
+  // The entry at the path of the last write, if its outcome was kNeedsTransaction.
+  const EntrySlot& source() const { return source_; }
+
  private:
   WriteOutcome ExecuteOnRoot(const Request& request) const;
 

@@ -24,7 +24,7 @@ constexpr std::chrono::microseconds kMaxClockLead = 24h;
 bool WriteService::IsOverloaded(const Request& request) const {
   return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes ||
          (request.operation >= Operation::kRmdir &&
-          context_.state.transactions.size() >= kMaxTransactionCount);
+          context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount);
 }
 
 void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -49,28 +49,44 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       }
     } else if (IsOverloaded(request_)) {
       Answer(waiter, {Disposition::kOverloaded});
-    } else if (request_.operation == Operation::kRename && conflicts_.IsBarred(request_.path)) {
-      Park(waiter, encoded, std::nullopt, request_.path);
+    } else if (request_.operation == Operation::kRename) {
+      StartRename(waiter, encoded);
     } else {
       Propose(waiter, encoded, /*refuse_on_conflict=*/false);
     }
   }
 }
 
-void WriteService::Propose(const Waiter& waiter, std::string_view encoded,
-                           bool refuse_on_conflict) {
-  if (batch_.size() >= kTargetBatchBytes || refuse_on_conflict != batch_refuses_on_conflict_) {
+void WriteService::StartRename(const Waiter& waiter, std::string_view encoded) {
+  if (conflicts_.IsBarred(request_.path)) return Park(waiter, encoded, std::nullopt, request_.path);
+  if (!renames_.IsEligible(request_)) return Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+  const std::pair key(request_.write_id.client, request_.write_id.sequence);
+  // A retransmission replaces the first attempt, with whose intent its own prepare would conflict.
+  if (!preparing_.insert_or_assign(key, Attempt{waiter, std::string(encoded)}).second) return;
+  renames_.Prepare(request_, [this, key](const PreparedDestination& destination) {
+    const Attempt attempt = std::move(preparing_.extract(key).mapped());
+    Propose(attempt.waiter, attempt.encoded, /*refuse_on_conflict=*/false, destination);
+  });
+}
+
+void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
+                           const PreparedDestination& destination) {
+  const bool has_destination = destination.transaction != 0;
+  if (batch_.size() >= kTargetBatchBytes ||
+      refuse_on_conflict != batch_header_.refuse_on_conflict ||
+      has_destination != batch_header_.has_destinations) {
     FlushBatch();
   }
   if (batch_.empty()) {
-    batch_refuses_on_conflict_ = refuse_on_conflict;
-    AppendFixed(LogEntryKind::kWriteBatch, batch_);
-    WriteBatchHeader{{context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
+    batch_header_ = {{context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
                      refuse_on_conflict,
-                     static_cast<uint32_t>(queue_delay_ / 1ms)}
-        .AppendTo(batch_);
+                     static_cast<uint32_t>(queue_delay_ / 1ms),
+                     has_destination};
+    AppendFixed(LogEntryKind::kWriteBatch, batch_);
+    batch_header_.AppendTo(batch_);
   }
   batch_.append(encoded);
+  if (has_destination) destination.AppendTo(batch_);
   proposed_.push_back(waiter);
   if (std::exchange(is_flush_scheduled_, true)) return;
   context_.loop.Defer(guard_.Wrap([this] {
@@ -141,6 +157,7 @@ void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {
 void WriteService::RejectAll() {
   for (const Waiter& waiter : proposed_) Answer(waiter, {Disposition::kNotLeader});
   for (const auto& [number, waiter] : in_transaction_) Answer(waiter, {Disposition::kNotLeader});
+  for (const auto& [key, attempt] : preparing_) Answer(attempt.waiter, {Disposition::kNotLeader});
 }
 
 }  // namespace ridgeway

@@ -7,6 +7,7 @@
 #include "shard/serving/responder.h"
 #include "shard/state/apply_write.h"
 #include "shard/transaction/conflict_queue.h"
+#include "shard/transaction/optimistic_renames.h"
 
 namespace ridgeway {
 
@@ -14,8 +15,9 @@ namespace ridgeway {
 // applied, and parks those that meet a lock.
 class WriteService {
  public:
-  WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts)
-      : context_(context), responder_(responder), conflicts_(conflicts) {}
+  WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts,
+               OptimisticRenames& renames)
+      : context_(context), responder_(responder), conflicts_(conflicts), renames_(renames) {}
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -39,8 +41,15 @@ class WriteService {
     TimePoint park_deadline;    // Set when the write is first parked.
   };
 
+  struct Attempt {
+    Waiter waiter;
+    std::string encoded;
+  };
+
   bool IsOverloaded(const Request& request) const;
-  void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict);
+  void StartRename(const Waiter& waiter, std::string_view encoded);
+  void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
+               const PreparedDestination& destination = {});
   void FlushBatch();
   void Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
             std::string_view path);
@@ -50,13 +59,15 @@ class WriteService {
   const ShardContext& context_;
   Responder& responder_;
   ConflictQueue& conflicts_;
+  OptimisticRenames& renames_;
   Request request_;
   Duration queue_delay_{};  // Of the last frame.
   std::string batch_;
-  bool batch_refuses_on_conflict_ = false;
+  WriteBatchHeader batch_header_;
   bool is_flush_scheduled_ = false;
   std::deque<Waiter> proposed_;
   std::map<uint64_t, Waiter> in_transaction_;
+  std::map<std::pair<ClientId, uint64_t>, Attempt> preparing_;  // By client and sequence.
   CallbackGuard guard_;
 };
 

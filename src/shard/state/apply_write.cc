@@ -51,10 +51,40 @@ uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
   return transaction.id().number();
 }
 
+// Returns true if `destination` decides the rename for which the executor asked for a transaction.
+bool IsCurrent(const PreparedDestination& destination, const EntrySlot& source) {
+  if (destination.transaction == 0) return false;
+  if (source.exists && source.entry.attributes.id == destination.source_id &&
+      source.entry.attributes.version == destination.source_version) {
+    return true;
+  }
+  RIDGEWAY_COVER("shard.optimistic_rename_source_changed");
+  return false;
+}
+
+WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& destination) {
+  const EntrySlot& source = state.executor.source();
+  if (destination.intent_id == 0) {
+    RIDGEWAY_COVER("shard.optimistic_rename_refused");
+    state.counters.set_aborted_transactions(state.counters.aborted_transactions() + 1);
+    return {.result = {Disposition::kRefused}};
+  }
+  state.space.EraseEntry(source);
+  pb::Transaction& record = state.transactions[destination.transaction];
+  *record.mutable_id() = MakeTransactionId(state.shard(), destination.transaction);
+  record.set_committed(true);
+  pb::Participant& participant = *record.add_participants();
+  participant.set_shard(destination.shard);
+  participant.add_intent_ids(destination.intent_id);
+  state.counters.set_committed_transactions(state.counters.committed_transactions() + 1);
+  return {.result = {.entry = std::string(destination.replaced_entry)},
+          .partition = source.parent.partition};
+}
+
 }  // namespace
 
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
-                        const EntrySlot* resolved) {
+                        const EntrySlot* resolved, const PreparedDestination& destination) {
   const WriteId& id = request.write_id;
   RetryTable::Client& client = state.retries.Observe(id);
   const RetryTable::Record* record = client.Find(id.sequence);
@@ -86,13 +116,19 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     RIDGEWAY_COVER("shard.write_refused_after_wait");
     outcome = {.result = {Disposition::kRefused}};
   }
-  if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
+  bool committed_destination = false;
+  if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction &&
+      IsCurrent(destination, state.executor.source())) {
+    outcome = DecidePreparedRename(state, destination);
+    committed_destination = outcome.result.disposition == Disposition::kAnswered;
+  } else if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
     const uint64_t transaction = BeginWriteTransaction(state, request);
     client.Insert({id.sequence, transaction});
     return {.transaction = transaction, .began_transaction = true};
   }
   return {.result = &client.Insert({id.sequence, 0, std::move(outcome.result)}).result,
-          .partition = outcome.partition};
+          .partition = outcome.partition,
+          .committed_destination = committed_destination};
 }
 
 }  // namespace ridgeway

@@ -4,6 +4,7 @@
 
 #include "shard/state/conflict.h"
 #include "shard/state/log_entry.h"
+#include "shard/state/prepared_destination.h"
 
 namespace ridgeway {
 
@@ -14,12 +15,14 @@ struct AppliedWrite {
   const Partition* partition = nullptr;  // The serving partition, if `result` is new.
   uint64_t transaction = 0;
   bool began_transaction = false;
+  bool committed_destination = false;
   std::optional<Conflict> conflict;
 };
 
 // Applies a client's write at most once. A retry gets the first attempt's result. See
 // WriteExecutor::Execute for `resolved`.
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
-                        const EntrySlot* resolved = nullptr);
+                        const EntrySlot* resolved = nullptr,
+                        const PreparedDestination& destination = {});
 
 }  // namespace ridgeway

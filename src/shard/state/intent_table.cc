@@ -25,6 +25,14 @@ std::pair<uint64_t, uint64_t> GetTransactionKey(const pb::TransactionId& transac
 
 }  // namespace
 
+pb::TransactionId MakeTransactionId(uint32_t coordinator, uint64_t number, int64_t issued_at_us) {
+  pb::TransactionId id;
+  id.set_coordinator(coordinator);
+  id.set_number(number);
+  id.set_issued_at_us(issued_at_us);
+  return id;
+}
+
 bool IsOlder(const pb::TransactionId& left, const pb::TransactionId& right) {
   return std::tuple(left.issued_at_us(), left.coordinator(), left.number()) <
          std::tuple(right.issued_at_us(), right.coordinator(), right.number());

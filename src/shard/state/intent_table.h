@@ -12,6 +12,9 @@
 
 namespace ridgeway {
 
+pb::TransactionId MakeTransactionId(uint32_t coordinator, uint64_t number,
+                                    int64_t issued_at_us = 0);
+
 // Which locks concern an operation on a path. A lock covers its path and all that is below it.
 enum class LockScope : uint8_t {
   kPath,      // Locks that cover the path.

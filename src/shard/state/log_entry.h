@@ -13,21 +13,27 @@ namespace ridgeway {
 enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
 
 struct WriteBatchHeader {
+  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2 };
+
   WriteEnvironment environment;
   bool refuse_on_conflict = false;  // The writes have waited too long.
-  uint32_t queue_delay_ms = 0;  // Of the leader's queue of writes. It does not affect the state.
+  uint32_t queue_delay_ms = 0;    // Of the leader's queue of writes. It does not affect the state.
+  bool has_destinations = false;  // A PreparedDestination follows each request.
 
   void AppendTo(std::string& entry) const {
     AppendFixed(environment.wall_time_ns, entry);
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
-    AppendVarint(refuse_on_conflict ? 1 : 0, entry);
+    AppendVarint(
+        (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0),
+        entry);
     AppendVarint(queue_delay_ms, entry);
   }
 
   static WriteBatchHeader Decode(ByteReader& reader) {
-    return {{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0},
-            reader.ReadVarint() != 0,
-            static_cast<uint32_t>(reader.ReadVarint())};
+    const WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
+    const uint64_t flags = reader.ReadVarint();
+    return {environment, (flags & kRefuseOnConflict) != 0,
+            static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0};
   }
 };
 

@@ -7,9 +7,7 @@ namespace ridgeway {
 
 pb::Transaction& ShardState::BeginTransaction(int64_t issued_at_us) {
   pb::Transaction& transaction = transactions[++last_transaction_number];
-  transaction.mutable_id()->set_coordinator(shard());
-  transaction.mutable_id()->set_number(last_transaction_number);
-  transaction.mutable_id()->set_issued_at_us(issued_at_us);
+  *transaction.mutable_id() = MakeTransactionId(shard(), last_transaction_number, issued_at_us);
   return transaction;
 }
 

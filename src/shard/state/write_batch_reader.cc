@@ -15,6 +15,7 @@ bool MayChangeAncestors(Operation operation) {
 }  // namespace
 
 std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader& reader,
+                                                                     const WriteBatchHeader& header,
                                                                      const ShardState& state) {
   size_t count = 0;
   while (count < kGroupSize && !reader.empty()) {
@@ -23,6 +24,8 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
     RIDGEWAY_CHECK(DecodeRequest(reader, write.request));
     write.encoded.remove_suffix(reader.remaining().size());
     write.slot.parent = {};
+    write.destination =
+        header.has_destinations ? PreparedDestination::Decode(reader) : PreparedDestination();
   }
   const std::span<Write> writes(writes_.data(), count);
   if (count == 1) return writes;

@@ -5,6 +5,8 @@
 #include <string_view>
 
 #include "protocol/frame.h"
+#include "shard/state/log_entry.h"
+#include "shard/state/prepared_destination.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -18,10 +20,12 @@ class WriteBatchReader {
     std::string_view encoded;
     // If `slot.parent` is found, it and `slot.key` are valid after the earlier writes are applied.
     EntrySlot slot;
+    PreparedDestination destination;
   };
 
   // Consumes the next writes of `reader`. The result is valid until the next call.
-  std::span<const Write> ReadGroup(ByteReader& reader, const ShardState& state);
+  std::span<const Write> ReadGroup(ByteReader& reader, const WriteBatchHeader& header,
+                                   const ShardState& state);
 
  private:
   static constexpr size_t kGroupSize = 16;

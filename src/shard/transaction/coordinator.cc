@@ -10,12 +10,6 @@ constexpr Duration kResolveTimeout = 1s;
 // Nobody waits for the removal of a write's record, so one log entry removes many.
 constexpr Duration kFinishDelay = 10ms;
 
-pb::ShardRequest MakeResolveRequest(const pb::TransactionId& id) {
-  pb::ShardRequest request;
-  *request.mutable_command()->mutable_resolve()->mutable_transaction() = id;
-  return request;
-}
-
 }  // namespace
 
 Coordinator::Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes)
@@ -48,6 +42,11 @@ void Coordinator::StartWrite(uint64_t number, const Request& request) {
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(context_, source_intent, request,
                                                                   MakeDecideCallback())};
+}
+
+void Coordinator::CompleteCommitted(uint64_t number) {
+  transactions_[number].id = context_.state.transactions.at(number).id();
+  ResolveParticipants(number);
 }
 
 void Coordinator::JoinMigration(uint64_t number, AdminCallback done) {
@@ -107,10 +106,8 @@ void Coordinator::OnDecided(const pb::Decide& decide, bool committed) {
                  "the partition or its leader changed during the handover");
   if (preparation) {
     if (!preparation->failure().ok()) failure = preparation->failure();
-    // Best effort: a participant that misses this learns of the abort from its own status query.
     for (const auto& [shard, intent_ids] : preparation->participants()) {
-      if (shard == context_.state.shard()) continue;
-      caller_.Call(shard, MakeResolveRequest(transaction.id), kResolveTimeout, [](const auto&) {});
+      if (shard != context_.state.shard()) caller_.SendAbort(shard, transaction.id);
     }
   }
   transaction.reply.set_error(static_cast<uint32_t>(failure.code()));
@@ -130,9 +127,10 @@ void Coordinator::ResolveParticipants(uint64_t number) {
 }
 
 void Coordinator::SendCommit(uint64_t number, const pb::Participant& participant) {
-  pb::ShardRequest request = MakeResolveRequest(transactions_.at(number).id);
-  *request.mutable_command()->mutable_resolve()->mutable_committed_intent_ids() =
-      participant.intent_ids();
+  pb::ShardRequest request;
+  pb::Resolve& resolve = *request.mutable_command()->mutable_resolve();
+  *resolve.mutable_transaction() = transactions_.at(number).id;
+  *resolve.mutable_committed_intent_ids() = participant.intent_ids();
   caller_.Call(participant.shard(), request, kResolveTimeout,
                [this, number, participant](const pb::ShardReply& reply) {
                  if (reply.outcome() != pb::ShardReply::OK) return SendCommit(number, participant);

@@ -21,6 +21,7 @@ class Coordinator {
 
   // Each is called directly after the transaction's record was applied.
   void StartWrite(uint64_t number, const Request& request);
+  void CompleteCommitted(uint64_t number);  // For a record that began as committed.
   void JoinMigration(uint64_t number, AdminCallback done);
   void StartCut(uint64_t number, const pb::BeginCutRequest& request, AdminCallback done);
 

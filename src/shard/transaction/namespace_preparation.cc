@@ -1,13 +1,10 @@
 #include "shard/transaction/namespace_preparation.h"
 
 #include "base/coverage.h"
-#include "namespace/moved_entries.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
 namespace {
-
-constexpr Duration kPrepareTimeout = 200ms;
 
 // With more shards than this, each must answer a probe before any is locked. A paused participant
 // then cannot keep the others' writes waiting.
@@ -62,17 +59,12 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
 
 void NamespacePreparation::PrepareDestination(const Request& request, const EntrySlot& source,
                                               const RouteList& hints) {
-  const Namespace& space = context_.state.space;
   const std::string path(request.destination);
   pb::ShardRequest prepare = MakePrepareRequest();
   pb::DestinationIntent& intent =
       *prepare.mutable_command()->mutable_prepare()->mutable_destination();
-  intent.set_path(path);
-  intent.set_source_path(std::string(request.path));
-  intent.set_replace(request.replace);
-  if (source.exists) intent.set_entries(PackMovedEntries(space, source));
+  DescribeRename(context_.state.space, request, source, intent);
   *intent.mutable_hints() = hints;
-  if (source.is_directory()) intent.set_version_clock(space.version_clock());
   if (source.is_delegated()) {
     renamed_subtree_.emplace(MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, path),
                              hints);

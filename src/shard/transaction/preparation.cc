@@ -1,6 +1,17 @@
 #include "shard/transaction/preparation.h"
 
+#include "namespace/moved_entries.h"
+
 namespace ridgeway {
+
+void DescribeRename(const Namespace& space, const Request& request, const EntrySlot& source,
+                    pb::DestinationIntent& intent) {
+  intent.set_path(std::string(request.destination));
+  intent.set_source_path(std::string(request.path));
+  intent.set_replace(request.replace);
+  if (source.exists) intent.set_entries(PackMovedEntries(space, source));
+  if (source.is_directory()) intent.set_version_clock(space.version_clock());
+}
 
 pb::ShardRequest Preparation::MakePrepareRequest() const {
   pb::ShardRequest request;

@@ -7,6 +7,12 @@
 
 namespace ridgeway {
 
+inline constexpr Duration kPrepareTimeout = 200ms;
+
+// Fills `intent` for the rename `request`, whose source is in `source`.
+void DescribeRename(const Namespace& space, const Request& request, const EntrySlot& source,
+                    pb::DestinationIntent& intent);
+
 // The first phase of one transaction on its coordinator's leader. It lives until the decision is
 // applied. It is not replicated: a new leader aborts each undecided transaction.
 class Preparation {

@@ -8,6 +8,7 @@ namespace {
 
 // Two shards may redirect to each other during a handover.
 constexpr int kMaxHopCount = 64;
+constexpr Duration kAbortTimeout = 1s;
 
 pb::Route GetInitialRootRoute() {
   pb::Route route;
@@ -51,6 +52,12 @@ void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration 
         }
         done(reply);
       }));
+}
+
+void ShardCaller::SendAbort(ShardId shard, const pb::TransactionId& transaction) {
+  pb::ShardRequest request;
+  *request.mutable_command()->mutable_resolve()->mutable_transaction() = transaction;
+  Call(shard, request, kAbortTimeout, [](const pb::ShardReply& /*reply*/) {});
 }
 
 pb::Route ShardCaller::FindFirstHop(const RouteKey& key) const {

@@ -19,6 +19,9 @@ class ShardCaller {
   void Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
             ShardReplyCallback done, PeerLane lane = PeerLane::kUrgent);
 
+  // Best effort: a participant that misses this learns of the abort from its own status query.
+  void SendAbort(ShardId shard, const pb::TransactionId& transaction);
+
   // Calls the shard that stores the entry `path`, following redirects.
   void CallOwner(std::string path, pb::ShardRequest request, Duration timeout,
                  OwnerReplyCallback done);

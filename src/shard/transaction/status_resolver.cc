@@ -41,8 +41,7 @@ void StatusResolver::OnReply(ShardId coordinator, Waiters& waiters, const pb::Sh
       for (Task& task : tasks) task();
     } else {
       pb::Resolve resolve;
-      resolve.mutable_transaction()->set_coordinator(coordinator);
-      resolve.mutable_transaction()->set_number(number);
+      *resolve.mutable_transaction() = MakeTransactionId(coordinator, number);
       *resolve.mutable_committed_intent_ids() = status->committed_intent_ids();
       on_decided_(std::move(resolve));
     }
@@ -50,10 +49,16 @@ void StatusResolver::OnReply(ShardId coordinator, Waiters& waiters, const pb::Sh
   }
 }
 
-pb::ShardReply AnswerStatusQuery(const ShardState& state, const pb::StatusQuery& query) {
+pb::ShardReply AnswerStatusQuery(const ShardState& state, const OptimisticRenames& renames,
+                                 const pb::StatusQuery& query) {
   pb::ShardReply reply;
   for (const uint64_t number : query.numbers()) {
     pb::TransactionStatus& status = *reply.add_statuses();
+    if (renames.IsOpen(number)) {
+      RIDGEWAY_COVER("shard.status_optimistic");
+      status.set_pending(true);
+      continue;
+    }
     const auto found = state.transactions.find(number);
     if (found == state.transactions.end()) {
       RIDGEWAY_COVER("shard.status_absent");

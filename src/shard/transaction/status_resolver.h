@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "shard/transaction/optimistic_renames.h"
 #include "shard/transaction/shard_caller.h"
 
 namespace ridgeway {
@@ -36,6 +37,7 @@ class StatusResolver {
 };
 
 // The coordinator's answer, after a read confirmation.
-pb::ShardReply AnswerStatusQuery(const ShardState& state, const pb::StatusQuery& query);
+pb::ShardReply AnswerStatusQuery(const ShardState& state, const OptimisticRenames& renames,
+                                 const pb::StatusQuery& query);
 
 }  // namespace ridgeway

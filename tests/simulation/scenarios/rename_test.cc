@@ -130,6 +130,41 @@ TEST(RenameScenarioTest, ReadOfUnresolvedIntentSeesTheCommit) {
   test.UnblockCalls();
 }
 
+// The source of a file's rename is not locked while its destination is prepared.
+TEST(RenameScenarioTest, SourceReplacedAfterThePrepareIsNotMovedInItsOldState) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.Create("/a/file");
+  test.WaitUntilQuiescent();
+  test.BlockCallsTo(3);
+  const Future rename = test.StartRename("/a/file", "/b/file");
+  test.simulator().RunFor(5ms);
+  EXPECT_EQ(test.Wait(test.StartDelete("/a/file")), kOk);
+  test.Mkdir("/a/file/child");
+  test.UnblockCalls();
+  EXPECT_EQ(test.Wait(rename), kOk);
+  EXPECT_THAT(test.Walk("/"), ElementsAre("/a", "/b", "/b/file", "/b/file/child"));
+}
+
+// An open transaction has no record, and a status query must not take that for an abort.
+TEST(RenameScenarioTest, ReadsOfTheDestinationDoNotAbortAnOpenRename) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.CreateFiles("/a", 20);
+  for (int index = 0; index < 20; ++index) {
+    const std::string destination = fmt::format("/b/file-{}", index);
+    const Future rename = test.StartRename(fmt::format("/a/file-{}", index), destination);
+    while (!*rename) {
+      test.StartLookup(destination);
+      test.simulator().RunFor(50us);
+    }
+    EXPECT_EQ(*rename, kOk);
+  }
+  EXPECT_EQ(test.Walk("/b").size(), 20);
+}
+
 TEST(RenameScenarioTest, UnresponsiveParticipantDelaysNoReadAndAppliesNothing) {
   Scenario test;
   test.MkdirOnShard("/a", 2);
