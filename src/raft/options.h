@@ -28,6 +28,10 @@ struct Options {
   // The least delay after which a read round is repeated to every voter.
   Duration min_read_retry_delay = 1ms;
 
+  // The read rounds of a leader, or read requests of a follower, that may be unanswered at once.
+  // With one, a read waits for the previous round trip before its own starts.
+  size_t max_reads_in_flight = 2;
+
   // Serves reads on the leader without a confirmation round, for half an election timeout after
   // the start of each confirmed round. It saves one round trip and two messages for each batch of
   // reads. It is off because it gives stale answers if a clock stands still during a pause, and

@@ -12,8 +12,12 @@ std::optional<ReadTicket> ReadQueue::TakeRequest() {
   if (!has_work || request_term_ != state_.term) retry_timer_.Cancel();
   if (!has_work) return std::nullopt;
   const TimePoint now = state_.environment.Now();
-  if (retry_timer_.IsRunning() && !retry_timer_.IsOverdue(now)) return std::nullopt;
-  retry_timer_.RecordSend(now);
+  // After a change of term, the newest ticket is requested again.
+  const bool is_unrequested = issued_ticket_ > requested_ticket_ || retry_timer_.IsIdle();
+  if (!(is_unrequested && retry_timer_.HasCapacity()) && !retry_timer_.IsOverdue(now)) {
+    return std::nullopt;
+  }
+  retry_timer_.RecordSend(issued_ticket_, now);
   request_term_ = state_.term;
   return requested_ticket_ = issued_ticket_;
 }
@@ -22,7 +26,7 @@ void ReadQueue::HandleReadIndex(ReadTicket ticket, LogIndex read_index) {
   if (ticket <= indexed_ticket_ || ticket > requested_ticket_) return;
   indexed_ticket_ = ticket;
   unapplied_reads_.push_back({ticket, read_index});
-  if (ticket == requested_ticket_) retry_timer_.RecordReply(state_.environment.Now());
+  retry_timer_.RecordReply(ticket, state_.environment.Now());
 }
 
 std::optional<ReadTicket> ReadQueue::TakeConfirmed() {

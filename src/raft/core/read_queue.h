@@ -9,9 +9,9 @@
 
 namespace ridgeway::raft {
 
-// The local reads of a replica, from their ticket to their confirmation or failure. It keeps one
-// request to the leader in flight, and all reads that arrive meanwhile share the next ticket. Reads
-// survive a change of leader: the request is repeated to the new one.
+// The local reads of a replica, from their ticket to their confirmation or failure. It keeps up to
+// `max_reads_in_flight` requests to the leader in flight, and all reads that arrive meanwhile share
+// the next ticket. Reads survive a change of leader: the request is repeated to the new one.
 class ReadQueue {
  public:
   explicit ReadQueue(ReplicaState& state);

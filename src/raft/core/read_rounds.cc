@@ -52,23 +52,23 @@ void ReadRounds::ConfirmRounds() {
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_read_target = follower.read_round >= round;
   }
-  if (round < started_round_) return;
-  retry_timer_.RecordReply(state_.environment.Now());
-  lease_end_time_ = round_start_time_ + state_.options.election_timeout / 2;
+  if (const auto start_time = retry_timer_.RecordReply(round, state_.environment.Now())) {
+    lease_end_time_ = *start_time + state_.options.election_timeout / 2;
+  }
 }
 
 void ReadRounds::Advance() {
   if (requests_.empty()) return;
   const TimePoint now = state_.environment.Now();
   const bool is_overdue = retry_timer_.IsOverdue(now);
-  if (retry_timer_.IsRunning() && !is_overdue) return;
+  const bool needs_round = requests_.back().round > started_round_;
+  if (!(needs_round && retry_timer_.HasCapacity()) && !is_overdue) return;
   if (is_overdue) RIDGEWAY_COVER("raft.read_round_overdue");
-  if (requests_.back().round > started_round_) {
+  if (needs_round) {
     ++started_round_;
     ++state_.read_round_count;
-    round_start_time_ = now;
   }
-  retry_timer_.RecordSend(now);
+  retry_timer_.RecordSend(started_round_, now);
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_reply_needed |=
         (is_overdue || follower.is_read_target) && ContainsNode(state_.GetVoters(), follower.node);

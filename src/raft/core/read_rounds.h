@@ -51,7 +51,6 @@ class ReadRounds {
   uint64_t confirmed_round_ = 0;
   std::deque<Request> requests_;
   bool is_lease_allowed_;
-  TimePoint round_start_time_;
   TimePoint lease_end_time_;
 };
 

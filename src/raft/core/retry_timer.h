@@ -1,46 +1,85 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <cstdint>
+#include <optional>
 
 #include "raft/options.h"
 
 namespace ridgeway::raft {
 
-// Decides when one outstanding request is overdue: after twice the usual round trip, and then with
+// Tracks pipelined requests with increasing sequence numbers, where a reply also answers all
+// earlier requests. The oldest is overdue after twice the usual round trip, and then with
 // exponential backoff up to the tick interval.
 class RetryTimer {
  public:
   explicit RetryTimer(const Options& options) : options_(options) {}
 
-  bool IsRunning() const { return deadline_ != TimePoint::max(); }
+  bool IsIdle() const { return requests_.empty(); }
+  bool HasCapacity() const { return requests_.size() < options_.max_reads_in_flight; }
   bool IsOverdue(TimePoint now) const { return now >= deadline_; }
   TimePoint GetDeadline() const { return deadline_; }
 
-  // Records the first transmission or, while running, a retransmission.
-  void RecordSend(TimePoint now) {
-    if (!IsRunning()) start_time_ = now;
-    delay_ = std::min(IsRunning() ? 2 * delay_ : GetFirstDelay(), options_.tick_interval);
-    deadline_ = now + delay_;
+  // Records a first transmission or a retransmission. Without capacity, `sequence` replaces that of
+  // the newest request, which keeps its send time.
+  void RecordSend(uint64_t sequence, TimePoint now) {
+    if (requests_.empty()) {
+      StartTimer(now, GetFirstDelay());
+    } else if (IsOverdue(now)) {
+      StartTimer(now, 2 * delay_);
+    }
+    if (requests_.empty() || (HasCapacity() && sequence > requests_.back().sequence)) {
+      requests_.push_back({sequence, now});
+    } else {
+      requests_.back().sequence = sequence;
+    }
   }
 
-  // The cap on the sample keeps one outage from slowing the detection of the next.
-  void RecordReply(TimePoint now) {
-    if (!IsRunning()) return;
-    round_trip_ += (std::min(now - start_time_, 2 * GetFirstDelay()) - round_trip_) / 8;
-    Cancel();
+  // If the reply answers any request, returns a time no later than the first transmission of
+  // `sequence`.
+  std::optional<TimePoint> RecordReply(uint64_t sequence, TimePoint now) {
+    std::optional<TimePoint> send_time;
+    while (!requests_.empty() && requests_.front().sequence <= sequence) {
+      send_time = requests_.front().send_time;
+      requests_.erase(requests_.begin());
+    }
+    if (!send_time) return std::nullopt;
+    // The cap on the sample keeps one outage from slowing the detection of the next.
+    round_trip_ += (std::min(now - *send_time, 2 * GetFirstDelay()) - round_trip_) / 8;
+    if (requests_.empty()) {
+      Cancel();
+    } else {
+      StartTimer(now, GetFirstDelay());
+    }
+    return send_time;
   }
 
-  void Cancel() { deadline_ = TimePoint::max(); }
+  void Cancel() {
+    requests_.clear();
+    deadline_ = TimePoint::max();
+  }
 
  private:
+  struct Request {
+    uint64_t sequence = 0;
+    TimePoint send_time;
+  };
+
   Duration GetFirstDelay() const {
     return std::max(options_.min_read_retry_delay, 2 * round_trip_);
   }
 
+  void StartTimer(TimePoint now, Duration delay) {
+    delay_ = std::min(delay, options_.tick_interval);
+    deadline_ = now + delay_;
+  }
+
   const Options& options_;
+  absl::InlinedVector<Request, 4> requests_;
   Duration round_trip_{};
   Duration delay_{};
-  TimePoint start_time_;
   TimePoint deadline_ = TimePoint::max();
 };
 
