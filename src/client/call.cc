@@ -1,6 +1,7 @@
 #include "client/call.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace ridgeway {
 
@@ -13,6 +14,7 @@ Call& CallPool::AcquireCall() {
   }
   Call& call = *free_calls_.back();
   free_calls_.pop_back();
+  PrefetchBytes(&call, sizeof(call));
   return call;
 }
 
@@ -29,6 +31,7 @@ Call* CallPool::FindCall(uint64_t request_id) const {
   const uint64_t slot = request_id >> kSlotShift & (kMaxCallCount - 1);
   const uint64_t serial = request_id >> (kSlotShift + kSlotBitCount);
   if (slot >= calls_.size() || serial == 0) return nullptr;
+  PrefetchBytes(calls_[slot].get(), sizeof(Call));
   return calls_[slot]->binding.serial == serial ? calls_[slot].get() : nullptr;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/any_invocable.h>
 
 #include <boost/intrusive/list.hpp>
@@ -100,6 +101,8 @@ using CallQueue = CallList<&Call::queue_hook>;
 // slot and the serial. A reply to an earlier binding therefore matches no call.
 class CallPool {
  public:
+  using Calls = absl::InlinedVector<std::unique_ptr<Call>, 4>;
+
   static constexpr int kSlotBitCount = 20;
   static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
 
@@ -116,7 +119,7 @@ class CallPool {
   }
 
   bool IsFull() const { return free_calls_.empty() && calls_.size() == kMaxCallCount; }
-  const std::vector<std::unique_ptr<Call>>& calls() const { return calls_; }
+  const Calls& calls() const { return calls_; }
 
   // Requires !IsFull().
   Call& AcquireCall();
@@ -129,8 +132,8 @@ class CallPool {
   static constexpr int kSlotShift = 5;
   static constexpr uint32_t kAttemptMask = 15;
 
-  std::vector<std::unique_ptr<Call>> calls_;
-  std::vector<Call*> free_calls_;
+  Calls calls_;
+  absl::InlinedVector<Call*, 4> free_calls_;
 };
 
 }  // namespace ridgeway

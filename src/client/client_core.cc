@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
+#include "base/prefetch.h"
 #include "client/client_factory.h"
 
 namespace ridgeway {
@@ -71,6 +72,8 @@ ClientCore::ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transpo
       dispatcher_(loop, std::move(transport), seeds, config, statistics_) {}
 
 Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
+  // A training process evicts the client from the CPU's caches between two requests.
+  PrefetchBytes(this, sizeof(*this));
   if (path.size() <= kMaxPathBytes && IsCanonicalPath(path)) {
     return CreateUncheckedCall(operation, path);
   }

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -140,6 +141,7 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
 }
 
 void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
+  PrefetchBytes(this, sizeof(*this));
   const TimePoint now = loop_.Now();
   if (outage_.OnFrame(now)) {
     sender_.Resume();
@@ -275,8 +277,9 @@ void Dispatcher::RetryCall(Call& call, Duration delay) {
 void Dispatcher::SuspendCall(Call& call) {
   if (call.progress.state == State::kInFlight) {
     ShardChannel& channel = *call.binding.channel;
-    channel.GetLane(call.GetLane()).window.Release();
-    if (channel.HasQueuedCalls()) sender_.RequestFlush(channel);
+    ShardChannel::LaneState& lane = channel.GetLane(call.GetLane());
+    lane.window.Release();
+    if (lane.HasQueuedCalls()) sender_.RequestFlush(channel, call.GetLane());
   }
   call.queue_hook.unlink();
   call.progress.state = State::kIdle;

@@ -59,7 +59,7 @@ void FrameSender::EnqueueCall(Call& call) {
   (call.binding.needs_token ? lane.retry_queue : lane.queue).push_back(call);
   call.progress.state = Call::State::kQueued;
   new_calls_.push_back(&call);
-  RequestFlush(*call.binding.channel);
+  RequestFlush(*call.binding.channel, call.GetLane());
 }
 
 void FrameSender::EnqueueBacklog(ShardChannel::LaneState& lane) {
@@ -75,22 +75,21 @@ void FrameSender::Resume() {
   recovery_end_ = loop_.Now() + kRecoveryDuration;
 }
 
-void FrameSender::RequestFlush(ShardChannel& channel) {
-  if (std::exchange(channel.is_flush_pending, true)) return;
-  pending_channels_.push_back(&channel);
-  if (pending_channels_.size() > 1) return;
+void FrameSender::RequestFlush(ShardChannel& channel, Lane lane) {
+  if (std::exchange(channel.GetLane(lane).is_flush_pending, true)) return;
+  pending_lanes_.emplace_back(&channel, lane);
+  if (pending_lanes_.size() > 1) return;
   loop_.Defer([self = std::weak_ptr(self_)] {
     if (const auto sender = self.lock()) (*sender)->Flush();
   });
 }
 
 void FrameSender::Flush() {
-  for (ShardChannel* channel : pending_channels_) {
-    channel->is_flush_pending = false;
-    if (is_paused_) continue;
-    for (const Lane lane : {Lane::kLookup, Lane::kWrite, Lane::kScan}) FlushLane(*channel, lane);
+  for (const auto& [channel, lane] : pending_lanes_) {
+    channel->GetLane(lane).is_flush_pending = false;
+    if (!is_paused_) FlushLane(*channel, lane);
   }
-  pending_channels_.clear();
+  pending_lanes_.erase(pending_lanes_.begin(), pending_lanes_.end());  // Keeps the capacity.
 
   // Most calls were sent above, and so need only one timer entry.
   for (Call* call : new_calls_) {
@@ -101,13 +100,13 @@ void FrameSender::Flush() {
     }
     timer_.ScheduleCall(*call, wake_at);
   }
-  new_calls_.clear();
+  new_calls_.erase(new_calls_.begin(), new_calls_.end());
 }
 
 void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   ShardChannel::LaneState& lane = channel.GetLane(lane_id);
   if (!lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
-  if (lane.pacer.IsActive() && !AcquireSendSlot(channel, lane)) return;
+  if (lane.pacer.IsActive() && !AcquireSendSlot(channel, lane_id)) return;
   const bool is_bulk_work = IsBulkWork(lane);
   const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
   const Address* follower = nullptr;
@@ -137,7 +136,8 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
 }
 
 // Returns false, and flushes the channel again later, if the pacer's interval has not passed.
-bool FrameSender::AcquireSendSlot(ShardChannel& channel, ShardChannel::LaneState& lane) {
+bool FrameSender::AcquireSendSlot(ShardChannel& channel, Lane lane_id) {
+  ShardChannel::LaneState& lane = channel.GetLane(lane_id);
   const TimePoint now = loop_.Now();
   Pacer& pacer = lane.pacer;
   if (now >= pacer.GetNextSendTime()) {
@@ -145,10 +145,10 @@ bool FrameSender::AcquireSendSlot(ShardChannel& channel, ShardChannel::LaneState
     return true;
   }
   if (std::exchange(lane.has_pacing_timer, true)) return false;
-  loop_.StartTimer(pacer.GetNextSendTime() - now, [self = std::weak_ptr(self_), &channel, &lane] {
+  loop_.StartTimer(pacer.GetNextSendTime() - now, [self = std::weak_ptr(self_), &channel, lane_id] {
     if (const auto sender = self.lock()) {
-      lane.has_pacing_timer = false;
-      (*sender)->RequestFlush(channel);
+      channel.GetLane(lane_id).has_pacing_timer = false;
+      (*sender)->RequestFlush(channel, lane_id);
     }
   });
   return false;

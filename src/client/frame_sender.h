@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "client/call_timer.h"
 #include "client/cluster_clock.h"
@@ -24,8 +26,8 @@ class FrameSender {
   // Queues a few calls of the lane's backlog, to share the frame of a new call.
   void EnqueueBacklog(ShardChannel::LaneState& lane);
 
-  // Call this when a window or the budget of `channel` may have grown.
-  void RequestFlush(ShardChannel& channel);
+  // Call this when the window of a lane may have grown.
+  void RequestFlush(ShardChannel& channel, Lane lane);
 
   void AddRoundTrip(const Call& call, Duration round_trip);
 
@@ -41,7 +43,7 @@ class FrameSender {
 
   void Flush();
   void FlushLane(ShardChannel& channel, Lane lane);
-  bool AcquireSendSlot(ShardChannel& channel, ShardChannel::LaneState& lane);
+  bool AcquireSendSlot(ShardChannel& channel, Lane lane);
   Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
@@ -61,8 +63,8 @@ class FrameSender {
   bool is_paused_ = false;
   TimePoint recovery_end_;
   std::string buffer_;
-  std::vector<ShardChannel*> pending_channels_;
-  std::vector<Call*> new_calls_;  // Queued since the last flush.
+  absl::InlinedVector<std::pair<ShardChannel*, Lane>, 2> pending_lanes_;
+  absl::InlinedVector<Call*, 2> new_calls_;  // Queued since the last flush.
   // Over all shards, for a shard that has no sample of its own yet.
   std::array<RoundTripEstimator, kLaneCount> initial_round_trips_;
   // Lets a deferred flush outlive the sender, and fits a Task without an allocation.

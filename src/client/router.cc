@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "base/prefetch.h"
 #include "routing/route_table.h"
 
 namespace ridgeway {
@@ -45,9 +46,10 @@ Router::Router(EventLoop& loop, ControlCaller& control, const CallPool& calls,
       reload_threshold_(kMinReloadThreshold) {}
 
 ShardChannel* Router::FindChannel(ShardId shard) {
-  const auto position = channels_.find(shard);
-  if (position == channels_.end() || position->second.replicas.replicas().empty()) return nullptr;
-  return &position->second;
+  ShardChannel* const channel = shard < channels_.size() ? channels_[shard].get() : nullptr;
+  if (channel == nullptr) return nullptr;
+  PrefetchBytes(channel, sizeof(*channel));
+  return channel->replicas.replicas().empty() ? nullptr : channel;
 }
 
 ShardChannel* Router::ResolveCall(Call& call) {
@@ -148,8 +150,10 @@ bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_s
   bool names_leader = false;
   for (const pb::GroupLocation& location : update.groups()) {
     if (location.group() < kFirstShard || location.group() > kMaxShard) continue;
-    ReplicaSet& replicas =
-        channels_.try_emplace(location.group(), location.group()).first->second.replicas;
+    if (location.group() >= channels_.size()) channels_.resize(location.group() + 1);
+    std::unique_ptr<ShardChannel>& channel = channels_[location.group()];
+    if (channel == nullptr) channel = std::make_unique<ShardChannel>(location.group());
+    ReplicaSet& replicas = channel->replicas;
     const bool is_redirect = location.group() == redirecting_shard;
     names_leader |= replicas.ApplyLocation(location, is_redirect, loop_.Now()) && is_redirect;
     for (const ReplicaSet::Replica& replica : replicas.replicas())

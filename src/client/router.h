@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
+#include <memory>
 #include <vector>
 
 #include "client/cluster_clock.h"
@@ -67,7 +66,7 @@ class Router {
   uint64_t hash_seed_ = 0;
   bool has_hash_seed_ = false;
   uint64_t feed_position_ = 0;
-  absl::node_hash_map<ShardId, ShardChannel> channels_;
+  std::vector<std::unique_ptr<ShardChannel>> channels_;  // By shard id, which is dense.
 
   // Routes that a shard has just denied. The nodes' tables may still have them.
   std::vector<RejectedRoute> rejected_routes_;

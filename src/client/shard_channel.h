@@ -18,6 +18,7 @@ struct ShardChannel {
     TimePoint round_trip_expiry = TimePoint::min();
     Pacer pacer;
     bool has_pacing_timer = false;
+    bool is_flush_pending = false;
     CallQueue retry_queue;  // Each call in it needs a token of the retry budget.
     CallQueue queue;
     CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.
@@ -27,12 +28,8 @@ struct ShardChannel {
 
   LaneState& GetLane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
 
-  bool HasQueuedCalls() const {
-    return std::ranges::any_of(lanes, [](const LaneState& lane) { return lane.HasQueuedCalls(); });
-  }
-
   const ShardId shard;
-  bool is_flush_pending = false;
+
   ReplicaSet replicas;
   RetryBudget retry_budget;
   TimeoutBackoff timeout_backoff;

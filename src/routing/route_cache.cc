@@ -32,6 +32,7 @@ NameHash GetChildHash(uint64_t hash_seed, const RouteKey& key, const Prefix& pre
 
 RouteChoice RouteCache::FindRoute(uint64_t hash_seed, const RouteKey& key) const {
   const auto prefixes = SplitPrefixes(key.directory);
+  for (const Prefix& prefix : prefixes) routes_.prefetch(prefix.hash);
   for (size_t depth = prefixes.size(); depth-- > 0;) {
     const auto fragments = routes_.find(prefixes[depth].hash);
     if (fragments == routes_.end()) continue;

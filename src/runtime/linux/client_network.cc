@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "runtime/linux/client_streams.h"
 #include "runtime/linux/silence_probe.h"
 #include "runtime/linux/stream_message.h"
@@ -59,6 +60,7 @@ class LinuxClientTransport final : public ClientTransport,
 
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
+    PrefetchBytes(this, sizeof(*this));
     if (delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
         shared_.force_tcp || shared_.probe.CheckUdpBlocked(node)) {
       return streams_.SendFrame(node, destination, frame);

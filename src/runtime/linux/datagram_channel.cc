@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -67,6 +68,7 @@ bool DatagramChannel::OpenSocketFor(const Address& node) {
 }
 
 void DatagramChannel::OnReady(uint32_t events) {
+  PrefetchBytes(this, sizeof(*this));
   Resources& resources = resources_;
   resources.receiver = this;
   if ((events & EPOLLERR) != 0) ReceiveErrors();

@@ -99,6 +99,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   void RunOnce(Duration max_wait) override {
     const int event_count = PollEvents(max_wait);
     due_yielded_tasks_.swap(yielded_tasks_);
+    for (int index = 0; index < event_count; ++index)
+      __builtin_prefetch(GetWatch(events_[index]).watcher);
     for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
     if (!ShouldPostponeTimers(event_count)) timers_.RunDueTimers(Now());
     RunAndClear(due_yielded_tasks_);
@@ -222,8 +224,12 @@ class EpollEventLoop final : public LinuxEventLoop {
     return count;
   }
 
+  WatchSlot GetWatch(const epoll_event& event) const {
+    return watches_[static_cast<uint32_t>(event.data.u64)];
+  }
+
   void Dispatch(const epoll_event& event) {
-    const WatchSlot slot = watches_[static_cast<uint32_t>(event.data.u64)];
+    const WatchSlot slot = GetWatch(event);
     if (slot.generation == event.data.u64 >> 32) slot.watcher->OnReady(event.events);
   }
 
