@@ -17,7 +17,14 @@ enum class BackgroundLane : uint8_t {
   kLog,   // Log writes and syncs: latency-critical.
   kBulk,  // Snapshot files and other long work, at low CPU priority.
   kScan,  // Walks of pinned trees for migration and sizing.
+  // The lane kBulk, at a higher CPU priority: work on which a replica waits to catch up.
+  kRecovery,
 };
+
+// Returns the lane whose order the work of `lane` follows.
+constexpr BackgroundLane GetOrderingLane(BackgroundLane lane) {
+  return lane == BackgroundLane::kRecovery ? BackgroundLane::kBulk : lane;
+}
 
 // The clock, the randomness and the scheduler of one single-threaded process. Protocol code uses no
 // other source of time, randomness or concurrency, so one seed reproduces a simulated run.

@@ -101,7 +101,7 @@ class SegmentedLog final : public SharedLog {
         ErrorCode::kNotFound, fmt::format("group {} has no durable entry {}", group, first_index)));
     // Segments are recycled on the same lane, and therefore only after this read.
     loop_.RunInBackground(
-        BackgroundLane::kBulk,
+        BackgroundLane::kRecovery,
         [result, &file_system = file_system_, manifest = manifest_, group, max_bytes,
          extents = index_.FindExtents(group, first_index, last_index, max_bytes)] {
           if (extents.empty()) return;

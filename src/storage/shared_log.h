@@ -128,7 +128,7 @@ class SharedLog {
   virtual LogSequence SetGroupMetadata(GroupId group, std::string_view metadata) = 0;
   virtual LogSequence SetNodeMetadata(std::string_view metadata) = 0;
 
-  // Reads, on BackgroundLane::kBulk, consecutive entries from `first_index` to at most
+  // Reads, on BackgroundLane::kRecovery, consecutive entries from `first_index` to at most
   // `last_index`, as they are durable at the time of the call. Returns at least one entry, and
   // stops after about `max_bytes`. Fails with not_found if `first_index` is compacted or not
   // durable, and with corruption if the data is damaged.

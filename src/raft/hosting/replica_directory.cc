@@ -36,7 +36,7 @@ void ReplicaDirectory::StartRecoveredReplicas() {
   for (auto& [id, group] : std::exchange(recovered_groups_, {})) {
     HostedReplica& replica = replicas_.try_emplace(id, host_, id, group).first->second;
     group = {};
-    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundLane::kScan : BackgroundLane::kBulk);
+    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundLane::kScan : BackgroundLane::kRecovery);
     uses_scan_lane = !uses_scan_lane;
   }
 }

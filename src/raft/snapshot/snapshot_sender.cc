@@ -21,7 +21,7 @@ SnapshotSender::SnapshotSender(EventLoop& loop, const Options& options,
       send_(std::move(send)),
       done_(std::move(done)),
       timer_(loop),
-      steps_(loop, BackgroundLane::kBulk) {
+      steps_(loop, BackgroundLane::kRecovery) {
   SendBlock(0);
 }
 

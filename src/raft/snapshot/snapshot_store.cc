@@ -104,7 +104,7 @@ void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex
     return SendReply(sender, block.nonce, 0, /*is_accepted=*/false);
   }
   CancelJob();
-  StartJob(Job::kReceive, BackgroundLane::kBulk, *header, state_machine.CreateLoader());
+  StartJob(Job::kReceive, BackgroundLane::kRecovery, *header, state_machine.CreateLoader());
   reception_ = {
       .sender = sender, .nonce = block.nonce, .stored_count = 1, .block_time = loop_.Now()};
   SendReply(sender, block.nonce, 0, /*is_accepted=*/true);

@@ -39,31 +39,48 @@ BackgroundThread::~BackgroundThread() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_one();
+  condition_.notify_all();
   thread_.join();
+  if (recovery_thread_.joinable()) recovery_thread_.join();
 }
 
-void BackgroundThread::Submit(Task work, Task done) {
+void BackgroundThread::Submit(bool is_recovery, Task work, Task done) {
+  if (is_recovery && !recovery_thread_.joinable()) {
+    recovery_thread_ =
+        StartThread("ridgeway-recov", [this] { RunJobs(BackgroundLane::kRecovery); });
+  }
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(done)});
+    jobs_.push_back({std::move(work), std::move(done), is_recovery});
+    recovery_job_count_ += is_recovery;
   }
-  condition_.notify_one();
+  condition_.notify_all();
 }
 
 void BackgroundThread::RunJobs(BackgroundLane lane) {
-  if (lane != BackgroundLane::kLog) PreferThroughput();
+  const bool is_recovery_thread = lane == BackgroundLane::kRecovery;
+  if (lane != BackgroundLane::kLog) {
+    PreferThroughput(is_recovery_thread ? CpuShare::kQuarter : CpuShare::kTenth);
+  }
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    condition_.wait(lock, [&] {
+      return is_stopping_ || (!jobs_.empty() && !is_job_running_ &&
+                              (recovery_job_count_ > 0) == is_recovery_thread);
+    });
     if (is_stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    recovery_job_count_ -= job.is_recovery;
+    is_job_running_ = true;
     lock.unlock();
     job.work();
     loop_.Post([job = std::move(job)]() mutable {
       if (job.done) job.done();
     });
+    lock.lock();
+    is_job_running_ = false;
+    if (!jobs_.empty()) condition_.notify_all();
   }
 }
 

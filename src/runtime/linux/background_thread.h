@@ -14,7 +14,8 @@ class LinuxEventLoop;
 // Starts a thread that receives no signals. `name` is a literal of at most 15 characters.
 std::thread StartThread(const char* name, Task body);
 
-// The thread of one background lane.
+// The thread of one background lane. An unprivileged thread cannot raise its priority again, so a
+// second thread takes over the queue while it holds recovery work. Only one job runs at a time.
 class BackgroundThread {
  public:
   BackgroundThread(LinuxEventLoop& loop, BackgroundLane lane);
@@ -22,12 +23,13 @@ class BackgroundThread {
   // Waits for the running work, and discards the queued work.
   ~BackgroundThread();
 
-  void Submit(Task work, Task done);
+  void Submit(bool is_recovery, Task work, Task done);
 
  private:
   struct Job {
     Task work;
     Task done;
+    bool is_recovery;
   };
 
   void RunJobs(BackgroundLane lane);
@@ -36,8 +38,11 @@ class BackgroundThread {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Job> jobs_;
+  size_t recovery_job_count_ = 0;  // In `jobs_`.
+  bool is_job_running_ = false;
   bool is_stopping_ = false;
   std::thread thread_;
+  std::thread recovery_thread_;  // Starts with the first recovery job.
 };
 
 }  // namespace ridgeway

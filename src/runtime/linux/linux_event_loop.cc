@@ -79,9 +79,10 @@ class EpollEventLoop final : public LinuxEventLoop {
   void Yield(Task task) override { yielded_tasks_.push_back(std::move(task)); }
 
   void RunInBackground(BackgroundLane lane, Task work, Task done) override {
-    std::unique_ptr<BackgroundThread>& thread = background_threads_[static_cast<size_t>(lane)];
-    if (!thread) thread = std::make_unique<BackgroundThread>(*this, lane);
-    thread->Submit(std::move(work), std::move(done));
+    std::unique_ptr<BackgroundThread>& thread =
+        background_threads_[static_cast<size_t>(GetOrderingLane(lane))];
+    if (!thread) thread = std::make_unique<BackgroundThread>(*this, GetOrderingLane(lane));
+    thread->Submit(lane == BackgroundLane::kRecovery, std::move(work), std::move(done));
   }
 
   void StopBackgroundThreads() override {

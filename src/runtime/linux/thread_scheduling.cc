@@ -15,8 +15,9 @@ namespace {
 constexpr uint64_t kTimerSlackNs = 1'000;
 constexpr uint64_t kShortSliceNs = 500'000;
 
-// The loop wins, but a snapshot still ends on a saturated host.
-constexpr int kLowPriorityNiceIncrement = 10;
+// The longest that long work keeps a saturated event loop waiting.
+constexpr uint64_t kBackgroundSliceNs = 200'000;
+
 constexpr int kMaxNice = 19;
 
 std::atomic<bool> is_any_thread_pinned = false;
@@ -63,7 +64,9 @@ void PreferLowLatency() {
   ChangeScheduling(SCHED_OTHER, 0, kShortSliceNs);
 }
 
-void PreferThroughput() { ChangeScheduling(SCHED_BATCH, kLowPriorityNiceIncrement, 0); }
+void PreferThroughput(CpuShare share) {
+  ChangeScheduling(SCHED_BATCH, static_cast<int>(share), kBackgroundSliceNs);
+}
 
 void PinToCore(size_t core_index) {
   const cpu_set_t& process_cores = GetProcessCores();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 // Scheduling hints for the calling thread, which the threads that it starts inherit. They need no
 // privilege, and a failure leaves the thread as it was.
@@ -10,8 +11,11 @@ namespace ridgeway {
 // preempts other threads when it wakes (Linux 6.12 and later). Its share of the CPU is unchanged.
 void PreferLowLatency();
 
-// For long work: it never preempts another thread, and gets a tenth of a contended core.
-void PreferThroughput();
+// Of a core that one busy thread of the default priority also uses. The values are nice increments.
+enum class CpuShare : uint8_t { kQuarter = 5, kTenth = 10 };
+
+// For long work: it never preempts another thread, and runs in short time slices.
+void PreferThroughput(CpuShare share = CpuShare::kTenth);
 
 // Binds the thread to the core at `core_index` among those that the process may use, modulo their
 // count. Threads from StartThread do not inherit this.

@@ -36,6 +36,7 @@ void SimulatedLoop::Yield(Task task) { StartTimer(kIterationDuration, std::move(
 
 void SimulatedLoop::RunInBackground(BackgroundLane lane, Task work, Task done) {
   if (is_stopped_) return;
+  lane = GetOrderingLane(lane);
   GetJobs(lane).push_back({std::move(work), std::move(done)});
   if (GetJobs(lane).size() == 1) StartJob(lane);
 }

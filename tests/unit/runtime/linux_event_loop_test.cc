@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <csignal>
 #include <future>
+#include <set>
 #include <thread>
 
 namespace ridgeway {
@@ -70,6 +72,26 @@ TEST_F(LinuxEventLoopTest, LaneKeepsItsOrderAndDoesNotWaitForAnother) {
       BackgroundLane::kLog, [] {}, [&] { log_done.set_value(); });
   ASSERT_TRUE(WaitForEvents(2));
   EXPECT_THAT(events, ElementsAre("bulk 1", "bulk 2"));
+}
+
+TEST_F(LinuxEventLoopTest, RecoveryWorkKeepsTheOrderOfTheBulkLaneOnAnotherThread) {
+  constexpr size_t kJobCount = 300;
+  std::vector<size_t> order;
+  std::set<std::thread::id> threads;
+  const auto submit = [&](size_t index, BackgroundLane lane) {
+    const auto work = [&, index] {
+      order.push_back(index);
+      threads.insert(std::this_thread::get_id());
+    };
+    loop->RunInBackground(lane, work, RecordEvent("done"));
+  };
+  for (size_t index = 0; index < kJobCount; ++index) {
+    submit(index, index % 7 == 1 ? BackgroundLane::kRecovery : BackgroundLane::kBulk);
+  }
+  ASSERT_TRUE(WaitForEvents(kJobCount));
+  EXPECT_EQ(order.size(), kJobCount);
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+  EXPECT_EQ(threads.size(), 2);
 }
 
 TEST_F(LinuxEventLoopTest, OtherThreadsPostAndStop) {
