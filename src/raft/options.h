@@ -47,6 +47,7 @@ struct Options {
   size_t max_small_inflight_appends = 2;
 
   // The applied entries that a group keeps in memory. Older ones are read from the shared log.
+  // A group whose log has not grown for 25 ticks keeps none.
   size_t max_cached_bytes = 2 << 20;
 
   // A follower stops acknowledging while more committed entries than this are unapplied.

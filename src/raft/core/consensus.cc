@@ -99,11 +99,21 @@ void Consensus::HandlePeerDisconnected(NodeId peer) {
 
 void Consensus::Tick() {
   state_.SaveCommitIndex();
+  TrimIdleCache();
   if (!leader_ || leader_->Tick()) return;
   RIDGEWAY_COVER("raft.leader_lost_quorum");
   StepDown();
   // The pre-vote also tells any follower that still hears this node that it no longer leads.
   election_.ScheduleCampaign({});
+}
+
+void Consensus::TrimIdleCache() {
+  const LogIndex last_index = state_.log.GetLastIndex();
+  idle_tick_count_ =
+      std::exchange(last_index_at_tick_, last_index) == last_index ? idle_tick_count_ + 1 : 0;
+  if (idle_tick_count_ == kCacheIdleTickCount) {
+    state_.log.TrimCache(state_.conditions.applied_index, 0);
+  }
 }
 
 void Consensus::Flush() {

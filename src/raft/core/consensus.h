@@ -54,11 +54,14 @@ class Consensus {
   void RestartRecovery();
 
  private:
+  static constexpr uint64_t kCacheIdleTickCount = 25;
+
   void HandleCurrentTermMessage(NodeId sender, const Message& message);
   void HandleReadReply(NodeId leader, const Message& reply);
   void AdvanceRecovery();
   void SendReadRequest();
   void UpdateLeader();
+  void TrimIdleCache();
 
   ReplicaState state_;
   Election election_{state_};
@@ -67,6 +70,8 @@ class Consensus {
   std::optional<Recovery> recovery_;
   std::optional<Leader> leader_;
   bool is_preferred_leader_ = false;
+  LogIndex last_index_at_tick_ = 0;
+  uint64_t idle_tick_count_ = 0;
 };
 
 }  // namespace ridgeway::raft

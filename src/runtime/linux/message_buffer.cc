@@ -5,8 +5,8 @@
 namespace ridgeway {
 namespace {
 
-// An empty buffer gives back a larger allocation.
-constexpr size_t kMaxRetainedBytes = 4 << 20;
+// An empty buffer gives back a larger allocation: a node has two connections for each peer.
+constexpr size_t kMaxRetainedBytes = 128 << 10;
 
 }  // namespace
 

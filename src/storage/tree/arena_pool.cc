@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t kMinSpareCount = 2;
 constexpr size_t kMaxSpareCount = 3;
+constexpr size_t kIdleSpareCount = 1;
+constexpr std::chrono::seconds kIdleDelay{2};
 constexpr size_t kBasePageBytes = 4096;
 
 struct ArenaPool {
@@ -85,15 +88,20 @@ void MaintainArenas() {
   std::unique_lock lock(pool.mutex);
   pool.is_maintained = true;
   while (true) {
-    pool.has_changed.wait(lock);
-    while (pool.spares.size() < kMinSpareCount) {
+    bool is_idle = false;
+    if (pool.spares.size() > kIdleSpareCount) {
+      is_idle = pool.has_changed.wait_for(lock, kIdleDelay) == std::cv_status::timeout;
+    } else {
+      pool.has_changed.wait(lock);
+    }
+    while (!is_idle && pool.spares.size() < kMinSpareCount) {
       lock.unlock();
       void* arena = MapResidentArena();
       lock.lock();
       if (arena == nullptr) break;
       pool.spares.push_back(arena);
     }
-    while (pool.spares.size() > kMaxSpareCount) {
+    while (pool.spares.size() > (is_idle ? kIdleSpareCount : kMaxSpareCount)) {
       void* arena = PopSpare(pool);
       lock.unlock();
       munmap(arena, kArenaBytes);

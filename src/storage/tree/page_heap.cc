@@ -56,7 +56,7 @@ void* PageHeap::Allocate(size_t page_bytes) {
   const size_t line_count = block_bytes / kCacheLineBytes;
   const std::lock_guard lock(mutex_);
   Block* block = nullptr;
-  if (malloc_bytes_ < kMallocLimitBytes || line_count >= kFreeListCount) {
+  if ((arena_count_ == 0 && malloc_bytes_ < kMallocLimitBytes) || line_count >= kFreeListCount) {
     block = new (operator new(block_bytes))
         Block{.line_count = static_cast<uint16_t>(line_count), .state = Block::State::kMalloc};
     malloc_bytes_ += block_bytes;
