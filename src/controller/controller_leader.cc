@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kReconciliationDelayPerNode = 500us;
 
 // A new ticket key issues nothing until every node has had time to learn it.
+// A page of events takes the loop for about 0.2 ms.
+constexpr ptrdiff_t kEventsPerReply = 256;
+constexpr Duration kQueryInterval = 20ms;
 constexpr Duration kKeyActivationDelay = 5s;
 constexpr Duration kOldKeyLifetime = 9h;  // Longer than a ticket's.
 constexpr int kMaxTicketKeyCount = 3;
@@ -29,6 +32,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       placement_(context, editor_, tracker_),
       balancer_(context, editor_, tracker_.reports()),
       key_activation_time_(context.loop.Now() + kKeyActivationDelay),
+      queries_(context.loop, kQueryInterval),
       periodic_timer_(context.loop),
       reconciliation_timer_(context.loop) {
   if (state.map().version() == 0) InitializeMap();
@@ -60,6 +64,21 @@ void ControllerLeader::ScheduleReconciliation() {
 }
 
 void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, ReplyCallback respond) {
+  if (!request.has_list_reports() && !request.control().has_events()) {
+    return AnswerRequest(request, std::move(respond));
+  }
+  if (queries_.IsFull()) {
+    pb::ControllerReply reply;
+    reply.set_error(static_cast<uint32_t>(ErrorCode::kUnavailable));
+    reply.set_message("the controller has too many queries waiting");
+    return respond(reply);
+  }
+  queries_.Submit([this, request, respond = std::move(respond)]() mutable {
+    AnswerRequest(request, std::move(respond));
+  });
+}
+
+void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, ReplyCallback respond) {
   pb::ControllerReply reply;
   Status status;
   switch (request.kind_case()) {
@@ -129,16 +148,23 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       AddTicketKey(request.rotate_ticket_keys().retire_previous());
       return {};
     case pb::ControlRequest::kEvents:
-      reply.mutable_events();
-      for (const pb::Event& event : state_.events()) {
-        if (event.sequence() > request.events().after_sequence()) {
-          *reply.mutable_events()->add_events() = event;
-        }
-      }
+      AddEvents(request.events(), *reply.mutable_events());
       return {};
     default:
       return Status(ErrorCode::kInvalidArgument, "unknown kind of control request");
   }
+}
+
+void ControllerLeader::AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const {
+  const auto& events = state_.events();
+  const auto first =
+      std::ranges::upper_bound(events, request.after_sequence(), {}, &pb::Event::sequence);
+  const auto last = request.before_sequence() == 0
+                        ? events.end()
+                        : std::ranges::lower_bound(first, events.end(), request.before_sequence(),
+                                                   {}, &pb::Event::sequence);
+  reply.set_has_older_events(last - first > kEventsPerReply);
+  reply.mutable_events()->Add(last - std::min(last - first, kEventsPerReply), last);
 }
 
 void ControllerLeader::SetBalancerEnabled(bool enabled) {

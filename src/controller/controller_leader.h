@@ -8,6 +8,7 @@
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
 #include "controller/placement_driver.h"
+#include "runtime/paced_queue.h"
 
 namespace ridgeway {
 
@@ -29,6 +30,8 @@ class ControllerLeader {
 
  private:
   void InitializeMap();
+  void AnswerRequest(const pb::ControllerRequest& request, ReplyCallback respond);
+  void AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const;
   void RunPeriodicWork();
   void ScheduleReconciliation();
   void HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply);
@@ -46,6 +49,7 @@ class ControllerLeader {
   PlacementDriver placement_;
   Balancer balancer_;
   TimePoint key_activation_time_;
+  PacedQueue queries_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;
 };

@@ -58,8 +58,8 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       reporter_(id(),
                 {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
       collector_(runtime.loop, messenger_, caller_, copy_.map()),
-      control_service_({runtime.client_port, copy_, caller_, executor_, collector_, replicas_,
-                        identity_.cluster().id()}),
+      control_service_(runtime.loop, {runtime.client_port, copy_, caller_, executor_, collector_,
+                                      replicas_, identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {

@@ -17,6 +17,13 @@ namespace {
 constexpr size_t kMaxActiveRequestCount = 1024;
 constexpr Duration kDefaultTimeout = 10s;
 constexpr Duration kEventTimeout = 5s;
+constexpr Duration kQueryInterval = 20ms;
+
+// The cost of these grows with the cluster, and a monitoring script can repeat them at any rate.
+bool IsCostlyQuery(const pb::ControlRequest& request) {
+  return request.has_status() || request.has_top() || request.has_list_routes() ||
+         request.has_events();
+}
 
 // The node gives up a little before the client does, so that the client sees the reason.
 Duration GetTimeout(const Request& request) {
@@ -26,6 +33,9 @@ Duration GetTimeout(const Request& request) {
 }
 
 }  // namespace
+
+ControlService::ControlService(EventLoop& loop, const Dependencies& dependencies)
+    : dependencies_(dependencies), queries_(loop, kQueryInterval) {}
 
 void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view frame) {
   ByteReader reader(frame);
@@ -62,17 +72,20 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, "this node has no cluster map yet"));
   }
-  if (active_requests_.size() >= kMaxActiveRequestCount) {
+  if (active_requests_.size() >= kMaxActiveRequestCount ||
+      (IsCostlyQuery(request) && queries_.IsFull())) {
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, fmt::format("{} admin requests are in progress",
-                                                               kMaxActiveRequestCount)));
+                                                               active_requests_.size())));
   }
   active_requests_.insert(key);
-  RunAdminRequest(request, GetTimeout(frame_request),
-                  [this, origin, key](const Result<pb::ControlReply>& result) {
-                    active_requests_.erase(key);
-                    Respond(origin, key.second, result);
-                  });
+  Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
+    RunAdminRequest(request, timeout, [this, origin, key](const Result<pb::ControlReply>& result) {
+      active_requests_.erase(key);
+      Respond(origin, key.second, result);
+    });
+  };
+  IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
 }
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,

@@ -12,6 +12,7 @@
 #include "node/report_collector.h"
 #include "protocol/control.pb.h"
 #include "runtime/client_port.h"
+#include "runtime/paced_queue.h"
 
 namespace ridgeway {
 
@@ -29,7 +30,7 @@ class ControlService {
     uint64_t cluster_id = 0;
   };
 
-  explicit ControlService(const Dependencies& dependencies) : dependencies_(dependencies) {}
+  ControlService(EventLoop& loop, const Dependencies& dependencies);
 
   // Accepts any bytes.
   void HandleFrame(const ClientOrigin& origin, std::string_view frame);
@@ -53,6 +54,7 @@ class ControlService {
                const Result<pb::ControlReply>& result);
 
   const Dependencies dependencies_;
+  PacedQueue queries_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> active_requests_;  // Connection and request.
   uint64_t route_query_count_ = 0;
 };

@@ -163,11 +163,17 @@ Status RunRemove(Session& session, const AdminArguments& arguments) {
 Status RunEvents(Session& session, const AdminArguments& arguments) {
   pb::ControlRequest request;
   request.mutable_events()->set_after_sequence(arguments.after_sequence);
-  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
-  std::vector<pb::Event> events(reply.events().events().begin(), reply.events().events().end());
-  std::erase_if(events, [&kinds = arguments.event_kinds](const pb::Event& event) {
-    return !kinds.empty() && std::ranges::count(kinds, event.kind()) == 0;
-  });
+  const auto is_selected = [&kinds = arguments.event_kinds](const pb::Event& event) {
+    return kinds.empty() || std::ranges::count(kinds, event.kind()) > 0;
+  };
+  std::vector<pb::Event> events;
+  while (events.size() < arguments.limit) {
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+    const auto& page = reply.events().events();
+    std::ranges::copy_if(page, std::inserter(events, events.begin()), is_selected);
+    if (!reply.events().has_older_events() || page.empty()) break;
+    request.mutable_events()->set_before_sequence(page[0].sequence());
+  }
   if (events.size() > arguments.limit) events.erase(events.begin(), events.end() - arguments.limit);
 
   std::vector<std::string> objects;
