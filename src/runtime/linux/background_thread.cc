@@ -61,6 +61,8 @@ void BackgroundThread::RunJobs(BackgroundLane lane) {
   const bool is_recovery_thread = lane == BackgroundLane::kRecovery;
   if (lane != BackgroundLane::kLog) {
     PreferThroughput(is_recovery_thread ? CpuShare::kQuarter : CpuShare::kTenth);
+  } else {
+    PreemptEventLoops();
   }
   std::unique_lock lock(mutex_);
   while (true) {

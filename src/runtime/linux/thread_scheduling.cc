@@ -34,13 +34,22 @@ struct SchedulingAttributes {
   uint64_t period_ns = 0;
 };
 
-// Keeps any policy that the operator has chosen.
+bool ReadScheduling(SchedulingAttributes& attributes) {
+  return syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0;
+}
+
+bool IsRealTime(const SchedulingAttributes& attributes) {
+  return attributes.policy == SCHED_FIFO || attributes.policy == SCHED_RR;
+}
+
+// Keeps a policy that the operator has chosen, except a real-time one for long work, which would
+// keep an event loop off its core until it ends.
 void ChangeScheduling(uint32_t policy, int nice_increment, uint64_t slice_ns) {
   SchedulingAttributes attributes;
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
-      attributes.policy != SCHED_OTHER) {
+  if (!ReadScheduling(attributes)) return;
+  if (attributes.policy != SCHED_OTHER && !(IsRealTime(attributes) && policy == SCHED_BATCH))
     return;
-  }
+  attributes.priority = 0;
   attributes.policy = policy;
   attributes.nice = std::min(attributes.nice + nice_increment, kMaxNice);
   attributes.runtime_ns = slice_ns;
@@ -66,6 +75,13 @@ void PreferLowLatency() {
 
 void PreferThroughput(CpuShare share) {
   ChangeScheduling(SCHED_BATCH, static_cast<int>(share), kBackgroundSliceNs);
+}
+
+void PreemptEventLoops() {
+  SchedulingAttributes attributes;
+  if (!ReadScheduling(attributes) || !IsRealTime(attributes)) return;
+  ++attributes.priority;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void PinToCore(size_t core_index) {

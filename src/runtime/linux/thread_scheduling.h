@@ -17,6 +17,10 @@ enum class CpuShare : uint8_t { kQuarter = 5, kTenth = 10 };
 // For long work: it never preempts another thread, and runs in short time slices.
 void PreferThroughput(CpuShare share = CpuShare::kTenth);
 
+// For a thread with short jobs that an event loop waits for. Under a real-time policy it would
+// otherwise wait until a loop sleeps. Does nothing under another policy.
+void PreemptEventLoops();
+
 // Binds the thread to the core at `core_index` among those that the process may use, modulo their
 // count. Threads from StartThread do not inherit this.
 void PinToCore(size_t core_index);
