@@ -19,7 +19,7 @@ struct Leader {
          StatusResolver& resolver, const WatermarkClock& watermark_clock)
       : conflicts(context),
         commands(context, conflicts),
-        renames(context),
+        renames(context, [this] { coordinator.FlushCommits(); }),
         writes(context, responder, conflicts, renames),
         coordinator(context, commands, writes),
         calls(context, read_barrier, commands, conflicts, coordinator, renames),
@@ -82,7 +82,8 @@ struct Replica::Components {
       leader->renames.Close(destination, applied.committed_destination);
     }
     if (applied.committed_destination)
-      leader->coordinator.CompleteCommitted(destination.transaction);
+      leader->coordinator.CompleteCommitted(destination.transaction,
+                                            leader->renames.open_count() > 0);
     leader->writes.OnWriteApplied(request, encoded, applied);
     if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
         applied.result->error == ErrorCode::kOk) {
@@ -106,7 +107,7 @@ struct Replica::Components {
       cuts.Pin(state.last_intent_id, state);
     }
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
-    if (command.has_resolve() || command.has_decide()) {
+    if (command.has_resolve() || command.has_resolve_batch() || command.has_decide()) {
       OnIntentsResolved();
       if (leader) leader->conflicts.Poll();
     }

@@ -44,6 +44,10 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kResolve:
       ApplyResolve(state, command.resolve());
       break;
+    case pb::ShardCommand::kResolveBatch:
+      for (const pb::Resolve& resolve : command.resolve_batch().resolves())
+        ApplyResolve(state, resolve);
+      break;
     case pb::ShardCommand::kDecide:
       return ApplyDecide(state, command.decide());
     case pb::ShardCommand::kFinish:

@@ -6,7 +6,6 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kResolveTimeout = 1s;
 // Nobody waits for the removal of a write's record, so one log entry removes many.
 constexpr Duration kFinishDelay = 10ms;
 
@@ -17,6 +16,10 @@ Coordinator::Coordinator(const ShardContext& context, CommandRunner& commands, W
       commands_(commands),
       writes_(writes),
       caller_(context),
+      commits_(context,
+               [this](uint64_t number) {
+                 if (--transactions_.at(number).unresolved_count == 0) Finish(number);
+               }),
       finish_timer_(context.loop) {
   for (const auto& [number, record] : context.state.transactions) {
     transactions_[number].id = record.id();
@@ -44,9 +47,10 @@ void Coordinator::StartWrite(uint64_t number, const Request& request) {
                                                                   MakeDecideCallback())};
 }
 
-void Coordinator::CompleteCommitted(uint64_t number) {
-  transactions_[number].id = context_.state.transactions.at(number).id();
-  ResolveParticipants(number);
+void Coordinator::CompleteCommitted(uint64_t number, bool expects_more) {
+  expects_more |= commits_.HasQueuedCommits();
+  QueueCommit(context_.state.transactions.at(number));
+  if (!expects_more) commits_.Flush();
 }
 
 void Coordinator::JoinMigration(uint64_t number, AdminCallback done) {
@@ -120,22 +124,13 @@ void Coordinator::ResolveParticipants(uint64_t number) {
   const auto record = context_.state.transactions.find(number);
   // A transaction without other participants has no record after its decision.
   if (record == context_.state.transactions.end()) return Finish(number);
-  transactions_.at(number).unresolved_count = record->second.participants_size();
-  for (const pb::Participant& participant : record->second.participants()) {
-    SendCommit(number, participant);
-  }
+  QueueCommit(record->second);
+  commits_.Flush();
 }
 
-void Coordinator::SendCommit(uint64_t number, const pb::Participant& participant) {
-  pb::ShardRequest request;
-  pb::Resolve& resolve = *request.mutable_command()->mutable_resolve();
-  *resolve.mutable_transaction() = transactions_.at(number).id;
-  *resolve.mutable_committed_intent_ids() = participant.intent_ids();
-  caller_.Call(participant.shard(), request, kResolveTimeout,
-               [this, number, participant](const pb::ShardReply& reply) {
-                 if (reply.outcome() != pb::ShardReply::OK) return SendCommit(number, participant);
-                 if (--transactions_.at(number).unresolved_count == 0) Finish(number);
-               });
+void Coordinator::QueueCommit(const pb::Transaction& record) {
+  transactions_[record.id().number()].unresolved_count = record.participants_size();
+  commits_.Add(record);
 }
 
 void Coordinator::Finish(uint64_t number) {

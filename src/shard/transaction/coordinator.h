@@ -6,6 +6,7 @@
 
 #include "shard/migration/migration.h"
 #include "shard/serving/write_service.h"
+#include "shard/transaction/commit_sender.h"
 
 namespace ridgeway {
 
@@ -21,9 +22,13 @@ class Coordinator {
 
   // Each is called directly after the transaction's record was applied.
   void StartWrite(uint64_t number, const Request& request);
-  void CompleteCommitted(uint64_t number);  // For a record that began as committed.
+
   void JoinMigration(uint64_t number, AdminCallback done);
   void StartCut(uint64_t number, const pb::BeginCutRequest& request, AdminCallback done);
+
+  // For a record that began as committed. If `expects_more`, the commit waits for FlushCommits.
+  void CompleteCommitted(uint64_t number, bool expects_more);
+  void FlushCommits() { commits_.Flush(); }
 
   std::string* GetEffectBuffer(uint64_t number);
 
@@ -44,7 +49,7 @@ class Coordinator {
   void Decide(const pb::Decide& decide);
   void OnDecided(const pb::Decide& decide, bool committed);
   void ResolveParticipants(uint64_t number);
-  void SendCommit(uint64_t number, const pb::Participant& participant);
+  void QueueCommit(const pb::Transaction& record);
   void Finish(uint64_t number);
   void ProposeFinish(uint64_t write_pause_us);
 
@@ -52,6 +57,7 @@ class Coordinator {
   CommandRunner& commands_;
   WriteService& writes_;
   ShardCaller caller_;
+  CommitSender commits_;
   std::map<uint64_t, Transaction> transactions_;
   std::map<uint64_t, Migration*> migrations_;  // The undecided ones.
   pb::Finish finished_;

@@ -14,8 +14,9 @@ constexpr uint64_t kMinNumber = uint64_t{1} << 63;
 
 }  // namespace
 
-OptimisticRenames::OptimisticRenames(const ShardContext& context)
+OptimisticRenames::OptimisticRenames(const ShardContext& context, Task before_prepare)
     : context_(context),
+      before_prepare_(std::move(before_prepare)),
       caller_(context),
       last_number_(kMinNumber + context.loop.DrawRandom() / 4) {}
 
@@ -32,6 +33,7 @@ bool OptimisticRenames::IsEligible(const Request& request) {
 }
 
 void OptimisticRenames::Prepare(const Request& request, ProposeCallback propose) {
+  before_prepare_();
   PreparedDestination prepared{.transaction = ++last_number_,
                                .source_id = source_.entry.attributes.id,
                                .source_version = source_.entry.attributes.version};

@@ -19,7 +19,8 @@ class OptimisticRenames {
   // general path. The argument is valid during the call.
   using ProposeCallback = absl::AnyInvocable<void(const PreparedDestination&)>;
 
-  explicit OptimisticRenames(const ShardContext& context);
+  // `before_prepare` may send other calls, which can then share a commit with the prepare.
+  OptimisticRenames(const ShardContext& context, Task before_prepare);
 
   size_t open_count() const { return open_numbers_.size(); }
 
@@ -37,6 +38,7 @@ class OptimisticRenames {
 
  private:
   const ShardContext& context_;
+  Task before_prepare_;
   ShardCaller caller_;
   EntrySlot source_;
   uint64_t last_number_;
