@@ -22,6 +22,10 @@ the rate is the number of server cores over about 19 µs, and 1M/s needs about 2
 With 8,192 pending, 16 loader threads queued 131,000 writes, a third of a second of work, in front of the commits of each
 migration: the longest write pause was 558 ms in a load of 10M entries, and 153 ms in one of 20M afterwards.
 
+Later, with [batched path walks](entry-tree.md#walking-a-batch-of-paths) and compaction, 20M entries on 3 nodes took 13.4 µs each
+instead of 14.8 (one run each, other changes included), and 10M on 16 nodes 20 µs, on 14 contended cores. Applying a sorted create takes
+1.2 µs in one process, so three replicas explain under a third of that. The profile is still flat: no function of ours has over 4%.
+
 Not built: a request that carries packed leaves of one directory, which the shard would link into its tree whole. It would
 avoid the path, the retry record and the leaf rewrite for each entry, but needs its own rules for existing names, ids and holds.
 
@@ -30,7 +34,7 @@ avoid the path, the retry record and the leaf rewrite for each entry, but needs 
 `IntentTable` scanned all open intents for each request, on the assumption that there are few. With 512 renames in flight
 that is quadratic. With indexes by path and by transaction a rename took 128 µs instead of 156 µs; with 64 in flight, 274 µs and
 272 µs (one run each). The rest is the protocol: four log entries on two shards and two calls, against one entry for a create.
-The latency is 3 to 4.5 times a create's, and the CPU 5 to 6 times, where the goal was 3.
+The latency is 3 to 4.5 times a create's, and the CPU 5 to 6 times, where the goal was 3. [A later change](transactions.md#a-files-rename-without-a-begin-entry) removed one entry.
 
 ## Deep paths
 

@@ -33,7 +33,7 @@ A lookup has three dependent misses (lowest inner page, leaf index, record), so 
 | Page bytes / resident bytes for each entry | 56.7 / 58.7 | 57.4 / 59.7 |
 | Resident after erasing and reinserting a random half, twice | 59.2 | 59.7 |
 | Find | 980-1,080 ns | 1,265 ns |
-| Prefetch and Find, batches of 32 | 330-450 ns | 408 ns |
+| Prefetch and Find, batches of 32 (since replaced by FindMany) | 330-450 ns | 408 ns |
 | Put, Erase of uniformly random keys | 1.3-1.8 us | 1.6-1.7 us |
 | Scan | 39-60 ns | 39 ns |
 | Serialize | 7-10 ns | 10 ns |
@@ -83,11 +83,66 @@ little cheaper and cost memory; reads outnumber writes 15 to 1, so the larger le
 - Names in separators: inner pages would have variable size. Instead, a lookup that equals a
   separator compares with the first key to its right, and splits choose separators that avoid this.
 
-## Known limit: the heap does not compact
+## Compaction
 
-An arena is unmapped only when it is empty, and free space is reused only by the same tree and its
-copies. While a snapshot is pinned, the first write to each leaf copies it, and afterwards the old
-leaves are holes. With 10M entries, 10,000 random writes under one snapshot left 61.0 resident bytes
-for each entry, and a further 100,000 under another left 76.8. Later snapshots can reuse the holes,
-so the cost follows the peak; snapshots should be released promptly. Erasing scattered entries leaves
-holes in the same way.
+An arena is unmapped only when it is empty. Erases leave holes, and so does a pinned snapshot: the first write to each leaf copies
+it. With 10M entries, 100,000 random writes under a snapshot left 76.8 resident bytes for each entry, and a load of 200M entries
+left 100, against 66 after a restart.
+
+| Option | Verdict |
+| --- | --- |
+| `MADV_DONTNEED` on holes | Most are smaller than a base page, and it would split the huge pages |
+| Sweep the tree in key order, and move the pages of sparse arenas | No arena is empty before the sweep ends, so memory grows first |
+| Copy the tree on another thread | Twice the memory, and the writes of that time must be replayed |
+| Evacuate the emptiest arena in address order; find each page's parent by a search for its first key | Chosen. It needs one extra arena at most, and no parent pointers |
+
+It runs while more than 7% of the arenas is free, in steps of 64 pages every 2 ms, and pauses while the tree has another copy. That
+rule is the whole safety argument: with no copy, no other thread refers to a page or frees one. The cost is that a long backup delays
+compaction. The newest arena is exempt, or pages that fit no hole would move from one new arena to the next forever.
+
+| 3 nodes, 20M entries; one run each | Without | With |
+| --- | --- | --- |
+| Resident MiB of a node, 5 s after the load | 1,323 to 1,385 | 1,182 to 1,186 |
+| After `rm -r` of 65% of the entries (381 MiB of pages remain) | Not measured | 622 after 4 s, 479 after 8 s |
+
+### Fixed costs
+
+A heap profile of one of 8 nodes with 1.1M entry replicas, which took 117 MiB for 60 MiB of pages: shared libraries 15 MiB, Raft's
+entry caches 9, spare arenas 4 to 6, connection buffers 5, directory caches 1.5, and the first 2 MiB of each tree, which churned
+through jemalloc's size classes for ever. Now a group drops its cache after a second without an entry, the pool keeps one spare
+after two idle seconds, an empty connection buffer keeps 128 KiB instead of 4 MiB, and a tree that has arenas stays in them. These
+four were not measured apart.
+
+With compaction and these, 10M entries on 16 nodes take 79 bytes for each entry replica, 8 s after the load; it was 112 to 119. A load
+into nodes with a limit of 60 MiB peaked at 50 to 59 MiB without these four and at 42 to 45 with them (one run each, on contended cores).
+It was refused after 50,000 entries, because the guard extrapolates the growth of the buffers.
+
+## Walking a batch of paths
+
+In a real node the tree was only a part of a batched lookup. The path walk took as much: each level was a dependent miss in a
+directory cache of 8 MiB on base pages. And creates in different directories had no prefetch at all. Now up to 32 paths advance one
+component at a time, the directory cache's misses are searched in the tree together, a batched lookup descends once instead of twice,
+and a write reuses the parent that the prefetch resolved, unless a rename or removal precedes it in its group.
+
+Server CPU in us on 3 nodes with 10M entries, alternating, at load averages of 40 to 53. Every run was overloaded by other jobs, so only
+the direction is reliable. The second row also has the directory cache in huge pages and the prefetch of retry records.
+
+| Version | `lookup-batch`, for each path | `create`, 100,000/s offered |
+| --- | --- | --- |
+| Before | 3.2, 2.9, 3.5 | 33, 28, 36 |
+| After | 2.2, 3.3, 2.8 | 25, 26, 30 |
+
+Wrong guesses, measured in one process on the benchmark's namespace of 7M entries (decode, walk, find and encode take 400 to 600 ns;
+applying a create in a random directory 1.8 to 2.6 us):
+
+- The first version gained nothing in a node. 88% of the walk's samples were on the load of a slot that it had prefetched: GCC had
+  deleted the prefetch, as the comment in the tree already warned. `base/prefetch.h` now has the wrapper for everyone.
+- Rounding leaves to 128 or 256 bytes, so that most inserts need no new block: 0.9 and 2.6 more bytes an entry, and no gain above the noise.
+- Loading only the separators of an inner page, and then one line of children (8 lines instead of 13): no gain above the noise.
+
+Not built: a cache from the whole parent path to its directory. Any directory rename would have to empty it, and `peak` has one in
+every thousand operations.
+
+What remains of 2.4 us a path, at 1.1M paths/s on 3 nodes with the default 256 paths a call: the walk and the tree 28%, decoding and
+encoding 11%, the load tracker's samples 10%, and most of the rest is the kernel, TLS and read rounds. A call gives each shard about
+85 paths, which is just below the client's threshold for a stream, so many travel 12 to a datagram.

@@ -83,7 +83,7 @@ The whole check also ran on the `inject-bugs` build (`RIDGEWAY_BUILD_DIRECTORY`,
 - **A rebuild starves on a saturated host.** After an emptied disk, `settled` took 13 to 36 s, for shards of a few MiB.
   Requests were served meanwhile, but with two copies. A leader reads old log entries and snapshot blocks on the
   `ridgeway-bulk` thread, which runs at nice +10. In about 7 s of one rebuild, that thread ran for 0.3 s and waited 6.7 s
-  for a core, on each of two nodes. No promise bounds this time, and it is not fixed: a higher priority may cost P5.
+  for a core, on each of two nodes. No promise bounds this time. That work now has [a higher priority](background-priority.md).
 - **The guarantees are narrower than the requirements,** and say so: P4's 500 ms hold only without node faults, and P5
   excludes shards that share a paused node. The check follows the guarantees.
 - **The documents omit** that `remove_tree` of a file fails with `not_a_directory`, that ids survive renames and are

@@ -47,7 +47,7 @@ two shards it would add a third to the latency and protect no other shard.
 
 ## Cost
 
-A cross-shard file rename takes three commits before the answer (begin, prepare, decide) and two after
+A transaction with a begin entry takes three commits before the answer (begin, prepare, decide) and two after
 it (resolve, and a share of a batched finish).
 
 ## A prepare must not wait for a migration's hold
@@ -58,3 +58,43 @@ intents to drain, while one of those transactions waits to prepare on the held p
 waits for a subtree lock on the destination, while that transaction waits to lock the source. Now a destination's prepare
 is refused at once and the client retries, and a subtree prepare cancels a handover in progress. It still does not cancel
 a copy.
+
+## A file's rename without a begin entry
+
+Three commits in sequence cannot cost three creates, since each also has a message before it. So one had to go.
+
+| Option | Verdict |
+| --- | --- |
+| Send the prepare while the begin entry replicates | The transaction's number and the source's attributes are known only at apply. A number that a deposed leader guessed would be reused |
+| Let the destination's entry decide | The source stays locked until it hears of that, and the retry record is on the source |
+| Prepare first, with no source lock, and validate in the deciding entry | Chosen: `OptimisticRenames` |
+
+The client's write is logged once, together with the destination's intent id and the file's id and version. Apply runs it as any
+write: retry table, locks, hold. Only where it would begin a transaction, and the file is unchanged, does it erase the file and
+create a committed record. In every other case the leader aborts the intent and the write goes on as before, so there is no second
+set of rules for duplicates and conflicts, and a file that changes constantly still gets renamed under a lock.
+
+What keeps the invariants:
+
+- An open transaction has no record, and "no record" means aborted. So the leader answers "pending" from memory until the entry is
+  applied. A later leader has applied that entry or never will. A status query used to be a plain linearizable read, which a replica
+  could finish as a follower; now it fails when the leadership ends.
+- Numbers are never reused: each leadership counts from a random 62-bit start, above 2^63.
+- An error from the destination is not an answer. The source was not locked then, and could have been renamed away and back. Such
+  a rename takes the general path, so a failing rename costs one commit more than before.
+
+The commits that follow were one call and one entry each. `CommitSender` holds them, while other renames are open, until the next
+prepare or for 1 ms, so that they share its commit.
+
+`scripts/time-features --section renames --entries 500000`, alternating, at load averages of 10 to 20. Each cell is the ratio to the
+create of the same run.
+
+| Version | p50 alone | CPU, 64 in flight | CPU, 512 in flight |
+| --- | --- | --- | --- |
+| With a begin entry (and batched commits, which that path never holds) | 3.3, 3.0, 3.4 | 5.1, 4.5, 5.4 | 4.4, 3.1, 4.2 |
+| Without a begin entry | 2.4, 2.4, 2.3 | 4.0, 3.5, 3.6 | 3.0, 3.3, 3.1 |
+| Also with batched commits | 2.4, 2.1, 2.2 | 2.9, 3.5, 3.3 | 3.0, 3.3, 3.6 |
+
+The latency goal is met and the CPU goal narrowly missed. Batching gains nothing at 512 in flight, where the logs of both shards
+commit without a break anyway. In that profile the log threads take 27%, TLS and TCP 19%, and all apply work 20%, of which Protocol
+Buffers are about 4 points. Three entries on two shards leave little room under 3x.
