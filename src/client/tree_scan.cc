@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kMaxPageCount = 16;
 constexpr size_t kMaxFilteredPageCount = 64;
 
+bool IsMissingDirectory(ErrorCode error) {
+  return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
+}
+
 struct ScanRequest {
   Operation operation = Operation::kWalk;
   WalkFilter filter = WalkFilter::kAllEntries;
@@ -104,14 +108,24 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     core_.dispatcher().StartCall(call);
   }
 
+  // A missing directory below the root is skipped only if the root is still the same directory:
+  // after a rename or removal of the root or of an ancestor, all remaining ranges are missing. This
+  // range is empty, because its cursor sorts after every name, so it only checks the root's id.
+  ScanRange GetRootCheckRange() const {
+    return {.path = root_path_,
+            .directory_id = root_id_,
+            .hash = kMaxNameHash,
+            .name = std::string(kMaxNameBytes, '\xff')};
+  }
+
   Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
     if (reply.error == ErrorCode::kOk) {
       return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
     }
-    // A directory below the root was renamed or removed during the walk.
-    const bool is_gone =
-        reply.error == ErrorCode::kNotFound || reply.error == ErrorCode::kNotDirectory;
-    if (is_gone && range.path != root_path_) return Status();
+    if (IsMissingDirectory(reply.error) && range.path != root_path_) {
+      frontier_.PushRange(GetRootCheckRange());
+      return Status();
+    }
     // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
     const bool was_prefetched = !reader_ || call.progress.started_at < read_started_at_;
     if (reply.error != ErrorCode::kUnavailable || !was_prefetched)
@@ -146,6 +160,9 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
           usage_.directory_count += item.totals.directory_count;
           usage_.size_bytes += item.totals.size_bytes;
           break;
+        case PageItem::Kind::kWalkRoot:
+          root_id_ = item.cursor.directory_id;
+          break;
       }
     }
     if (!page.empty()) pages_.push_back(std::move(page));
@@ -155,6 +172,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   ClientCore& core_;
   const ScanRequest request_;
   std::string root_path_;
+  EntryId root_id_ = 0;  // Set by the first page of a walk.
   ScanFrontier frontier_;
   size_t call_count_ = 0;
   std::list<EntryPage> pages_;

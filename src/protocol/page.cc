@@ -29,6 +29,11 @@ void AppendPageTotals(const WalkTotals& totals, std::string& page) {
   AppendVarint(totals.size_bytes, page);
 }
 
+void AppendPageWalkRoot(EntryId directory_id, std::string& page) {
+  AppendFixed(PageItem::Kind::kWalkRoot, page);
+  AppendVarint(directory_id, page);
+}
+
 bool DecodePageItem(ByteReader& reader, PageItem& item) {
   item.kind = reader.ReadFixed<PageItem::Kind>();
   switch (item.kind) {
@@ -44,6 +49,9 @@ bool DecodePageItem(ByteReader& reader, PageItem& item) {
       return reader.ok();
     case PageItem::Kind::kTotals:
       item.totals = {reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()};
+      return reader.ok();
+    case PageItem::Kind::kWalkRoot:
+      item.cursor = {.directory_id = reader.ReadVarint()};
       return reader.ok();
   }
   return false;

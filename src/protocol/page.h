@@ -23,6 +23,7 @@ struct PageItem {
     kDirectory = 1,     // `text` becomes the current directory.
     kContinuation = 2,  // The directory `text` remains to be scanned from `cursor`.
     kTotals = 3,        // Counts all entries that a walk page visited, whatever its filter.
+    kWalkRoot = 4,      // In a walk's first page: `cursor.directory_id` is the id of its root.
   };
 
   Kind kind = Kind::kEntry;
@@ -38,6 +39,7 @@ void AppendPageDirectory(std::string_view relative_path, std::string& page);
 void AppendPageContinuation(std::string_view relative_path, const ScanCursor& cursor,
                             std::string& page);
 void AppendPageTotals(const WalkTotals& totals, std::string& page);
+void AppendPageWalkRoot(EntryId directory_id, std::string& page);
 
 // Returns false on malformed input.
 bool DecodePageItem(ByteReader& reader, PageItem& item);

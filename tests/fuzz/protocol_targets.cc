@@ -16,6 +16,8 @@ void AppendPageItem(const PageItem& item, std::string& page) {
       return AppendPageContinuation(item.text, item.cursor, page);
     case PageItem::Kind::kTotals:
       return AppendPageTotals(item.totals, page);
+    case PageItem::Kind::kWalkRoot:
+      return AppendPageWalkRoot(item.cursor.directory_id, page);
   }
 }
 

@@ -122,7 +122,10 @@ size_t ScanPage(const EntryTree& tree, const EntryRange& directory, EntryId dire
       last_hash < cursor.last_hash) {
     AppendPageContinuation("", {directory_id, last_hash + 1, "", cursor.last_hash}, page);
   }
-  if (request.operation == Operation::kWalk) AppendPageTotals(scanner.totals(), page);
+  if (request.operation == Operation::kWalk) {
+    AppendPageTotals(scanner.totals(), page);
+    if (request.cursor.directory_id == 0) AppendPageWalkRoot(directory_id, page);
+  }
   return scanner.visited_count();
 }
 

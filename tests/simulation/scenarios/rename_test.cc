@@ -200,6 +200,46 @@ TEST(RenameScenarioTest, StreamOfFileRenamesDoesNotStarveDirectoryRename) {
   EXPECT_EQ(test.Walk("/e").size(), 2000);
 }
 
+// Returns how a walk of /parent/root ends if `change` runs after its first page. That page finishes
+// the root itself, and there are more subdirectories than the walk prefetches.
+ErrorCode WalkDuringChange(absl::FunctionRef<void(Scenario&)> change) {
+  Scenario test;
+  test.Mkdir("/parent");
+  test.Mkdir("/parent/root");
+  for (int index = 0; index < 40; ++index) {
+    const std::string path = fmt::format("/parent/root/{}", index);
+    test.MkdirOnShard(path, 2);
+    test.Create(path + "/file");
+  }
+  const std::unique_ptr<AsyncScan> scan = test.StartWalk("/parent/root");
+  Result<EntryPage> page = test.ReadPage(*scan);
+  change(test);
+  while (page.ok() && !page->empty()) page = test.ReadPage(*scan);
+  return page.code();
+}
+
+TEST(RenameScenarioTest, WalkFailsIfItsRootIsRenamedRemovedOrReplaced) {
+  EXPECT_EQ(WalkDuringChange([](Scenario& test) { test.Wait(test.StartRename("/parent", "/b")); }),
+            kNotFound);
+  EXPECT_EQ(
+      WalkDuringChange([](Scenario& test) { test.Wait(test.StartRemoveTree("/parent/root")); }),
+      kNotFound);
+  EXPECT_EQ(WalkDuringChange([](Scenario& test) {
+              test.Wait(test.StartRename("/parent/root", "/b"));
+              test.Mkdir("/parent/root");
+            }),
+            kNotFound);
+}
+
+TEST(RenameScenarioTest, WalkSkipsRemovedSubdirectories) {
+  EXPECT_EQ(WalkDuringChange([](Scenario& test) {
+              for (int index = 0; index < 40; ++index) {
+                test.Wait(test.StartRemoveTree(fmt::format("/parent/root/{}", index)));
+              }
+            }),
+            kOk);
+}
+
 // Many writers that rename temporary names in one directory must not conflict.
 TEST(RenameScenarioTest, TemporaryNamesRenameInsideOneFragment) {
   Scenario test;

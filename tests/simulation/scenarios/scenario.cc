@@ -144,18 +144,25 @@ void Scenario::Merge(const std::string& path) {
   EXPECT_EQ(Wait(StartControl(request)), ErrorCode::kOk) << path;
 }
 
+Result<EntryPage> Scenario::ReadPage(AsyncScan& scan) {
+  Result<EntryPage> result = EntryPage();
+  Wait(StartOnLoop([&](auto&, auto done) {
+    scan.ReadPage([&result, done](Result<EntryPage> page) {
+      result = std::move(page);
+      done(result.code());
+    });
+  }));
+  return result;
+}
+
 std::multiset<std::string> Scenario::ReadAll(AsyncScan& scan,
                                              const std::function<void()>& between_pages) {
   std::multiset<std::string> names;
   for (size_t previous_count = SIZE_MAX; previous_count != names.size(); between_pages()) {
     previous_count = names.size();
-    const Future future = StartOnLoop([&](auto&, auto done) {
-      scan.ReadPage([&names, done](Result<EntryPage> page) {
-        for (const NamedEntry& item : page.ok() ? *page : EntryPage()) names.insert(item.name);
-        done(page.code());
-      });
-    });
-    EXPECT_EQ(Wait(future), ErrorCode::kOk);
+    const Result<EntryPage> page = ReadPage(scan);
+    EXPECT_EQ(page.code(), ErrorCode::kOk);
+    for (const NamedEntry& item : page.ok() ? *page : EntryPage()) names.insert(item.name);
   }
   return names;
 }

@@ -54,7 +54,9 @@ class Scenario {
 
   // Reads `scan` to its end, and calls `between_pages` after each page.
   std::multiset<std::string> ReadAll(AsyncScan& scan, const std::function<void()>& between_pages);
+  Result<EntryPage> ReadPage(AsyncScan& scan);
   std::unique_ptr<AsyncScan> StartList(const std::string& path) { return client_->List(path); }
+  std::unique_ptr<AsyncScan> StartWalk(const std::string& path) { return client_->Walk(path); }
   std::multiset<std::string> Walk(const std::string& path);
 
   Machine& GetLeaderMachine(ShardId shard);

@@ -205,6 +205,9 @@ std::string FakeCluster::ReadPage(const Request& request, NameHash partition_las
   cursor.directory_id = entries[directory].id;
   const NameHash last_hash = std::min(cursor.last_hash, partition_last_hash);
   std::string page;
+  if (request.operation == Operation::kWalk && request.cursor.directory_id == 0) {
+    AppendPageWalkRoot(cursor.directory_id, page);
+  }
   size_t entry_count = 0;
   for (auto child = children.upper_bound({cursor.hash, std::string(cursor.name)});
        child != children.end() && child->first <= last_hash; ++child) {
