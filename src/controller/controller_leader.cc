@@ -10,13 +10,9 @@ namespace {
 
 constexpr Duration kReconciliationDelayPerNode = 500us;
 
-// A new ticket key issues nothing until every node has had time to learn it.
 // A page of events takes the loop for about 0.2 ms.
 constexpr ptrdiff_t kEventsPerReply = 256;
 constexpr Duration kQueryInterval = 20ms;
-constexpr Duration kKeyActivationDelay = 5s;
-constexpr Duration kOldKeyLifetime = 9h;  // Longer than a ticket's.
-constexpr int kMaxTicketKeyCount = 3;
 constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 
@@ -31,7 +27,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       tracker_(context.loop, editor_, context.replacement_delay),
       placement_(context, editor_, tracker_),
       balancer_(context, editor_, tracker_.reports()),
-      key_activation_time_(context.loop.Now() + kKeyActivationDelay),
+      key_rotator_(context, editor_),
       queries_(context.loop, kQueryInterval),
       periodic_timer_(context.loop),
       reconciliation_timer_(context.loop) {
@@ -51,7 +47,7 @@ void ControllerLeader::InitializeMap() {
 
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectSilentNodes()) context_.probe_node(node);
-  AdvanceKeyRotation();
+  key_rotator_.Advance();
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
                         [this] { RunPeriodicWork(); });
@@ -145,7 +141,7 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       SetBalancerEnabled(request.set_balancer().enabled());
       return {};
     case pb::ControlRequest::kRotateTicketKeys:
-      AddTicketKey(request.rotate_ticket_keys().retire_previous());
+      key_rotator_.AddKey(request.rotate_ticket_keys().retire_previous(), kAdminReason);
       return {};
     case pb::ControlRequest::kEvents:
       AddEvents(request.events(), *reply.mutable_events());
@@ -186,41 +182,6 @@ Status ControllerLeader::RevokeCredential(uint64_t serial) {
   editor_.PutSettings(std::move(settings));
   editor_.RecordEvent("credential_revoked", fmt::format("serial {}", serial), kAdminReason);
   return {};
-}
-
-void ControllerLeader::AddTicketKey(bool retire_previous) {
-  pb::ClusterSettings settings = editor_.map().settings();
-  const uint32_t newest_id = settings.ticket_keys().rbegin()->id();
-  if (retire_previous) {
-    settings.clear_ticket_keys();
-    settings.set_issuing_key_id(newest_id + 1);
-  } else if (newest_id != settings.issuing_key_id()) {
-    return;  // A rotation is in progress.
-  }
-  pb::TicketKey& key = *settings.add_ticket_keys();
-  key.set_id(newest_id + 1);
-  key.set_secret(context_.generate_ticket_secret());
-  if (settings.ticket_keys_size() > kMaxTicketKeyCount) {
-    settings.mutable_ticket_keys()->DeleteSubrange(0, 1);
-  }
-  editor_.PutSettings(std::move(settings));
-  editor_.RecordEvent("ticket_key_added", fmt::format("key {}", newest_id + 1), kAdminReason);
-  key_activation_time_ = context_.loop.Now() + kKeyActivationDelay;
-}
-
-void ControllerLeader::AdvanceKeyRotation() {
-  const pb::ClusterSettings& current = editor_.map().settings();
-  const uint32_t newest_id = current.ticket_keys().rbegin()->id();
-  const Duration key_age = context_.loop.Now() - key_activation_time_;
-  if (newest_id != current.issuing_key_id() && key_age >= Duration(0)) {
-    pb::ClusterSettings settings = current;
-    settings.set_issuing_key_id(newest_id);
-    editor_.PutSettings(std::move(settings));
-  } else if (current.ticket_keys_size() > 1 && key_age > kOldKeyLifetime) {
-    pb::ClusterSettings settings = current;
-    settings.mutable_ticket_keys()->DeleteSubrange(0, settings.ticket_keys_size() - 1);
-    editor_.PutSettings(std::move(settings));
-  }
 }
 
 }  // namespace ridgeway

@@ -5,6 +5,7 @@
 #include "controller/balancer/balancer.h"
 #include "controller/controller_context.h"
 #include "controller/controller_state.h"
+#include "controller/key_rotator.h"
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
 #include "controller/placement_driver.h"
@@ -38,8 +39,6 @@ class ControllerLeader {
   Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
   void SetBalancerEnabled(bool enabled);
   Status RevokeCredential(uint64_t serial);
-  void AddTicketKey(bool retire_previous);
-  void AdvanceKeyRotation();
 
   const ControllerContext& context_;
   raft::Group& group_;
@@ -48,7 +47,7 @@ class ControllerLeader {
   NodeTracker tracker_;
   PlacementDriver placement_;
   Balancer balancer_;
-  TimePoint key_activation_time_;
+  KeyRotator key_rotator_;
   PacedQueue queries_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;

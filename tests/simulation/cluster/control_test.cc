@@ -134,6 +134,7 @@ TEST_P(ControlTest, SettingsAndEventsSurviveAControllerFailover) {
   StartCluster({.configure_node = [&](size_t index, NodeOptions& options) {
     options.on_settings_changed = [&, index](const auto& settings) { installed[index] = settings; };
   }});
+  simulator_.RunFor(6s);  // Until the initial key is replaced.
   pb::ControlRequest request;
   request.mutable_set_balancer()->set_enabled(false);
   ASSERT_TRUE(cluster_->Control(request).ok());
@@ -147,10 +148,10 @@ TEST_P(ControlTest, SettingsAndEventsSurviveAControllerFailover) {
   const pb::ClusterSettings& settings = installed[(leader_index + 1) % 3];
   simulator_.RunFor(2s);
   EXPECT_THAT(settings.revoked_serials(), ElementsAre(77));
-  EXPECT_THAT(settings.ticket_keys(), SizeIs(2));
-  EXPECT_EQ(settings.issuing_key_id(), 0);  // Every node accepts the key before any issues it.
+  EXPECT_THAT(settings.ticket_keys(), SizeIs(3));
+  EXPECT_EQ(settings.issuing_key_id(), 1);  // Every node accepts the key before any issues it.
   simulator_.RunFor(5s);
-  EXPECT_EQ(settings.issuing_key_id(), 1);
+  EXPECT_EQ(settings.issuing_key_id(), 2);
   EXPECT_FALSE(GetStatus().balancer_enabled());
 
   request.mutable_events();
@@ -160,6 +161,34 @@ TEST_P(ControlTest, SettingsAndEventsSurviveAControllerFailover) {
   for (const char* kind : {"node_joined", "shard_created", "credential_revoked", "node_down"}) {
     EXPECT_THAT(kinds, Contains(kind));
   }
+}
+
+TEST_P(ControlTest, TicketKeysRotateAutomatically) {
+  std::vector<pb::ClusterSettings> installed(3);
+  StartCluster({.configure_node = [&](size_t index, NodeOptions& options) {
+    options.on_settings_changed = [&, index](const auto& settings) { installed[index] = settings; };
+  }});
+  const size_t leader_index = GetLeaderIndex(kControllerGroup);
+  const pb::ClusterSettings& settings = installed[(leader_index + 1) % 3];
+  const auto run_after_clock_jump = [&](Duration jump) {
+    for (size_t index = 0; index < 3; ++index) cluster_->GetMachine(index).JumpWallClock(jump);
+    simulator_.RunFor(10s);
+  };
+  run_after_clock_jump(8h);
+  EXPECT_EQ(settings.issuing_key_id(), 1);
+  EXPECT_THAT(settings.ticket_keys(), SizeIs(2));
+
+  // A new leader does not extend the lifetime of the initial key.
+  cluster_->GetMachine(leader_index).LosePower();
+  run_after_clock_jump(2h);
+  ASSERT_THAT(settings.ticket_keys(), SizeIs(1));
+  EXPECT_EQ(settings.ticket_keys(0).id(), 1);
+
+  run_after_clock_jump(15h);
+  EXPECT_EQ(settings.issuing_key_id(), 2);
+  EXPECT_THAT(settings.ticket_keys(), SizeIs(2));
+  run_after_clock_jump(-1000h);  // A creation time in the future must not suspend the rotation.
+  EXPECT_EQ(settings.issuing_key_id(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlTest, GetTestSeeds());

@@ -1,0 +1,65 @@
+#include "controller/key_rotator.h"
+
+#include <fmt/format.h>
+
+namespace ridgeway {
+namespace {
+
+// A new key issues nothing until every node has had time to learn it.
+constexpr Duration kActivationDelay = 5s;
+constexpr std::chrono::seconds kOldKeyLifetime = 9h;  // Longer than a ticket's.
+constexpr std::chrono::seconds kRotationInterval = 24h;
+// A key whose creation time is further in the future is replaced, because its age is unknown.
+constexpr std::chrono::seconds kMaxClockSkew = 1h;
+constexpr int kMaxKeyCount = 3;
+
+int64_t GetWallTimeSeconds(const EventLoop& loop) { return Duration(loop.GetWallTimeNs()) / 1s; }
+
+}  // namespace
+
+KeyRotator::KeyRotator(const ControllerContext& context, MapEditor& editor)
+    : context_(context), editor_(editor), activation_time_(context.loop.Now() + kActivationDelay) {}
+
+void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
+  pb::ClusterSettings settings = editor_.map().settings();
+  const uint32_t newest_id = settings.ticket_keys().rbegin()->id();
+  if (retire_previous) {
+    settings.clear_ticket_keys();
+    settings.set_issuing_key_id(newest_id + 1);
+  } else if (newest_id != settings.issuing_key_id()) {
+    return;
+  }
+  pb::TicketKey& key = *settings.add_ticket_keys();
+  key.set_id(newest_id + 1);
+  key.set_secret(context_.generate_ticket_secret());
+  key.set_created_at_s(GetWallTimeSeconds(context_.loop));
+  if (settings.ticket_keys_size() > kMaxKeyCount) {
+    settings.mutable_ticket_keys()->DeleteSubrange(0, 1);
+  }
+  editor_.PutSettings(std::move(settings));
+  editor_.RecordEvent("ticket_key_added", fmt::format("key {}", newest_id + 1),
+                      std::string(reason));
+  activation_time_ = context_.loop.Now() + kActivationDelay;
+}
+
+void KeyRotator::Advance() {
+  const pb::ClusterSettings& current = editor_.map().settings();
+  const pb::TicketKey& newest = *current.ticket_keys().rbegin();
+  const std::chrono::seconds age(GetWallTimeSeconds(context_.loop) - newest.created_at_s());
+  if (newest.id() != current.issuing_key_id()) {
+    if (context_.loop.Now() < activation_time_) return;
+    pb::ClusterSettings settings = current;
+    settings.set_issuing_key_id(newest.id());
+    editor_.PutSettings(std::move(settings));
+  } else if (newest.secret().empty()) {
+    AddKey(/*retire_previous=*/false, "the initial key is in the nodes' credentials files");
+  } else if (current.ticket_keys_size() > 1 && age > kOldKeyLifetime) {
+    pb::ClusterSettings settings = current;
+    settings.mutable_ticket_keys()->DeleteSubrange(0, settings.ticket_keys_size() - 1);
+    editor_.PutSettings(std::move(settings));
+  } else if (age > kRotationInterval || age < -kMaxClockSkew) {
+    AddKey(/*retire_previous=*/false, "daily rotation");
+  }
+}
+
+}  // namespace ridgeway

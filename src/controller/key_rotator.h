@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "controller/controller_context.h"
+#include "controller/map_editor.h"
+
+namespace ridgeway {
+
+// Replaces the ticket key daily, and the initial key, which is in credentials files, at once. Ages
+// are wall times, so that they survive leader changes. A wrong clock can only rotate early.
+class KeyRotator {
+ public:
+  KeyRotator(const ControllerContext& context, MapEditor& editor);
+
+  // Starts a rotation. If `retire_previous`, the tickets of all other keys become invalid at once.
+  // Otherwise does nothing while the newest key is not issuing yet.
+  void AddKey(bool retire_previous, std::string_view reason);
+
+  // Called periodically. Activates, retires or adds a key, if that is due.
+  void Advance();
+
+ private:
+  const ControllerContext& context_;
+  MapEditor& editor_;
+  TimePoint activation_time_;
+};
+
+}  // namespace ridgeway
