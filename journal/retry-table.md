@@ -23,8 +23,18 @@ clock that jumps a year ahead would stop a shard's writes for a year.
 | Limit each step of the watermark | After a month of downtime it takes days to catch up |
 | Use a wall time that was read 5 monotonic minutes ago, and at most the present one minus 5 minutes | Chosen |
 
-A clock that stays wrong for more than five minutes does raise the watermark. Writes then fail with
-`outcome_unknown` and are never executed twice.
+That alone let a leader whose clock stayed ahead for more than five minutes raise the watermark for good.
+
+| Option | Problem |
+| --- | --- |
+| Limit the watermark by the clients' issue times | Clients take their time from any node, so the wrong clock reaches them too |
+| Limit it by the median time of the nodes' reports | The tables would grow without bound while the controller is down |
+| Let the shard's time run ahead, with an offset in each client | Repairs any number of wrong clocks, but each new client's first write to that shard ends in `outcome_unknown` for as long as the offset lasts |
+| Each follower sends the leader the value that its own clock supports, every 15 s; the leader logs the highest one that a majority and its own clock support | Chosen |
+
+The vote only lowers the value that the leader would have logged, so the arguments for exactly-once execution and for
+fences are unchanged. An idle shard has no records, and sends no votes. If the clocks of a majority that includes the leader stay
+ahead for five minutes, writes fail with `outcome_unknown` after the correction, and are never executed twice.
 
 ## Fences: final redirects without a log entry
 

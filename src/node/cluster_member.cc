@@ -89,6 +89,7 @@ ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
               .client_port = runtime_.client_port,
               .caller = caller_,
               .cluster = copy_,
+              .id = identity_.node(),
               .hash_seed = identity_.cluster().hash_seed(),
               .is_space_exhausted = [this] { return monitor_.load().space_exhausted(); },
               .on_routes_changed =

@@ -52,9 +52,7 @@ void Maintenance::Tick() {
 }
 
 void Maintenance::AdvanceWatermark() {
-  const std::optional<int64_t> watermark_us = watermark_clock_.GetWatermarkUs();
-  const ShardState& state = context_.state;
-  if (watermark_us && (state.retries.GetClientCount() > 0 || !state.fences.fences().empty())) {
+  if (const std::optional<int64_t> watermark_us = watermark_clock_.ChooseWatermarkUs()) {
     pb::ShardCommand command;
     command.set_watermark_us(*watermark_us);
     commands_.Run(command, nullptr);

@@ -16,13 +16,13 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, const WatermarkClock& watermark_clock)
+         StatusResolver& resolver, WatermarkClock& watermark_clock)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this] { coordinator.FlushCommits(); }),
         writes(context, responder, conflicts, renames),
         coordinator(context, commands, writes),
-        calls(context, read_barrier, commands, conflicts, coordinator, renames),
+        calls(context, read_barrier, commands, conflicts, coordinator, renames, watermark_clock),
         maintenance(context, commands, resolver, watermark_clock) {}
 
   ConflictQueue conflicts;
@@ -46,7 +46,7 @@ struct Replica::Components {
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
         lookups(context, responder, resolver),
         scans(context, responder, resolver),
-        watermark_clock(node.loop),
+        watermark_clock(context),
         load(context),
         cuts(node.loop),
         compactor(node.loop, state.space.store()) {}

@@ -17,6 +17,7 @@ struct ReplicaContext {
   ClientPort& client_port;
   raft::GroupCaller& caller;
   const ClusterView& cluster;
+  NodeId id = kNoNode;
   uint64_t hash_seed = 0;
 
   // True while the node is short of memory or disk. A leader then refuses creates and imports with

@@ -1,41 +1,44 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
-#include <utility>
 
-#include "runtime/event_loop.h"
+#include "shard/transaction/shard_caller.h"
 
 namespace ridgeway {
 
-// Chooses the time before which a shard forgets writes. The watermark never decreases, so a wall
-// clock that jumps ahead would make the shard refuse all writes until that time. A reading
-// therefore counts only after the retention period has passed on the monotonic clock as well.
+// Chooses the time before which a shard forgets writes. The watermark never decreases, so one that
+// followed a wall clock that is ahead would make the shard refuse all writes until that time. So a
+// reading counts only after the retention period has passed on the monotonic clock as well, and
+// only as far as the readings of a majority of the voters support it. See journal/retry-table.md.
 class WatermarkClock {
  public:
   static constexpr Duration kSampleInterval = 15s;
   static constexpr Duration kRetention = 5min;
 
-  explicit WatermarkClock(EventLoop& loop) : loop_(loop), timer_(loop) { Sample(); }
+  explicit WatermarkClock(const ShardContext& context);
 
-  std::optional<int64_t> GetWatermarkUs() const {
-    if (samples_us_.size() < kSampleCount) return std::nullopt;
-    return std::min(samples_us_.front(), samples_us_.back() - kRetention / 1us);
-  }
+  // On the leader. Returns nothing if there is no record to expire, or no majority has voted.
+  std::optional<int64_t> ChooseWatermarkUs() const;
+
+  void RecordVote(const pb::WatermarkVote& vote);
 
  private:
-  static constexpr size_t kSampleCount = kRetention / kSampleInterval + 1;
+  struct Vote {
+    int64_t watermark_us = 0;
+    TimePoint received_at;
+  };
 
-  void Sample() {
-    samples_us_.push_back(loop_.GetWallTimeNs() / 1000);
-    if (samples_us_.size() > kSampleCount) samples_us_.pop_front();
-    timer_.Start(kSampleInterval, [this] { Sample(); });
-  }
+  std::optional<int64_t> GetLocalWatermarkUs() const;
+  void SampleWallTime();
+  void SendVote();
 
-  EventLoop& loop_;
+  const ShardContext& context_;
+  ShardCaller caller_;
   Timer timer_;
   std::deque<int64_t> samples_us_;
+  std::map<NodeId, Vote> votes_;
 };
 
 }  // namespace ridgeway

@@ -146,5 +146,23 @@ TEST(RetryScenarioTest, TemporaryClockJumpDoesNotRaiseTheWatermark) {
   test.Create("/after");
 }
 
+// The followers' clocks limit the watermark, and the shard still forgets old clients.
+TEST(RetryScenarioTest, LeaderClockThatStaysAheadDoesNotRaiseTheWatermark) {
+  Scenario test;
+  test.Create("/file");
+  const Request deletion = MakeWrite(test, Operation::kDelete, "/file", 1);
+  ASSERT_EQ(SendToRoot(test, deletion).error, kOk);
+  Machine& leader = test.GetLeaderMachine(1);
+  leader.JumpWallClock(365 * 24h);
+  test.simulator().RunFor(4min);
+  test.Create("/file");
+  test.simulator().RunFor(3min);
+  test.Create("/while-ahead");
+  EXPECT_EQ(SendToRoot(test, deletion).disposition, Disposition::kExpired);
+  leader.JumpWallClock(-365 * 24h);
+  test.Create("/after");
+  EXPECT_EQ(test.Lookup("/file"), kOk);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation
