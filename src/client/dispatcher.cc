@@ -110,6 +110,9 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
   TimeoutBackoff& backoff = binding.channel->timeout_backoff;
   binding.needs_token = is_timeout;
   binding.was_hinted = false;
+  const bool asks_follower =
+      call.IsInDoubt() && binding.node == replicas.GetLeader() && replicas.replicas().size() > 1;
+  if (asks_follower) binding.target = Call::Target::kFollower;
   if (is_timeout) {
     ++statistics_.timeout_count;
     backoff.OnTimeout(binding.sent_at);
@@ -117,15 +120,14 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
     lane.window.OnCongestion(binding.sent_at, now);
     // A shard that is only silent may be back at any time, so its interval follows the silence.
     const Duration silence = backoff.GetSilenceDuration(now);
-    if (replicas.IsBusy(now) || silence >= kMinLongSilence) {
+    // A follower tells a slow leader from a paused one, for which pacing would delay the failover.
+    if ((replicas.IsBusy(now) && !asks_follower) || silence >= kMinLongSilence) {
       const Duration busy_limit = call.IsInDoubt() ? kMaxWritePacingInterval : Duration::max();
       lane.pacer.OnLoss(now - binding.sent_at, replicas.IsBusy(now) ? busy_limit : silence / 4);
     }
   }
   replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
-  if (call.IsInDoubt() && binding.node == replicas.GetLeader()) {
-    binding.target = Call::Target::kFollower;
-  }
+
   outage_.OnSilence(binding.node, control_.GetNodeCount(), now);
   if (outage_.IsOffline()) {
     RIDGEWAY_COVER("client.offline");
@@ -243,6 +245,7 @@ void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
   if (binding.failure_count > replicas.replicas().size()) router_.RecheckRoute(call);
   if (leader_delay > Duration::zero() && binding.attempt_count > 1) {
     RIDGEWAY_COVER("client.waits_for_slow_leader");
+    binding.channel->GetLane(Lane::kWrite).pacer.OnLoss(leader_delay / 2, kMaxWritePacingInterval);
     return RetryCall(call, leader_delay);
   }
   // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one
