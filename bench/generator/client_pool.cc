@@ -32,6 +32,10 @@ class ClientPool::FilteredTransport : public ClientTransport, private ClientTran
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
+  void SetTicketSources(std::vector<Address> nodes) override {
+    if (transport_) transport_->SetTicketSources(std::move(nodes));
+  }
+
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
     if (is_connected_ && transport_) transport_->Send(node, destination, frame, delivery);

@@ -71,6 +71,11 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
       frame);
   const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
   if (is_route_query) ++statistics_.route_query_count;
+  if (is_route_query && request.attempt_count == 0 && responder_expiry_ == TimePoint()) {
+    const size_t stride = std::max<size_t>(nodes_.size() / 3, 1);
+    transport_.SetTicketSources({nodes_[(request.node_index + stride) % nodes_.size()],
+                                 nodes_[(request.node_index + 2 * stride) % nodes_.size()]});
+  }
   transport_.Send(
       nodes_[request.node_index], kNodeService, frame,
       is_route_query ? ClientTransport::Delivery::kDatagram : ClientTransport::Delivery::kStream);
@@ -83,9 +88,7 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
 Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
   switch (request.kind) {
     case pb::ControlRequest::kRouteQuery:
-      // A new client does not know which of its seeds are paused.
-      return DrawInterval(loop_, responder_expiry_ == TimePoint() ? 50ms : 200ms,
-                          request.attempt_count);
+      return DrawInterval(loop_, 200ms, request.attempt_count);
     case pb::ControlRequest::kRotateTicketKeys:  // Not idempotent.
       return request.deadline - loop_.Now();
     case pb::ControlRequest::kRelay:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "base/address.h"
 #include "base/ids.h"
@@ -35,6 +36,9 @@ class ClientTransport {
   virtual ~ClientTransport() = default;
 
   virtual void SetHandler(Handler* handler) = 0;
+
+  // Names a few nodes besides the next frame's. The first ticket comes from the most responsive.
+  virtual void SetTicketSources(std::vector<Address> /*nodes*/) {}
 
   // Never calls the handler.
   virtual void Send(const Address& node, GroupId destination, std::string_view frame,

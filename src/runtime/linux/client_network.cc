@@ -58,6 +58,8 @@ class LinuxClientTransport final : public ClientTransport,
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
+  void SetTicketSources(std::vector<Address> nodes) override { ticket_sources_ = std::move(nodes); }
+
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
     PrefetchBytes(this, sizeof(*this));
@@ -100,16 +102,18 @@ class LinuxClientTransport final : public ClientTransport,
     ++fetch_count_;
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.DrawDuration(fetch_interval_);
     fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
-    shared_.fetcher.RequestTicket(
-        node, this,
-        guard_.Wrap([this, node, replaced_count = ticket_count_](const IssuedTicket* ticket,
-                                                                 const ConnectionError& error) {
-          if (replaced_count != ticket_count_) return;  // A concurrent fetch was faster.
-          --fetch_count_;
-          if (ticket == nullptr) return OnFetchFailed(node, error);
-          InstallTicket(*ticket);
-          SendHeldFrames(node);
-        }));
+    shared_.fetcher.RequestTicket(node, std::exchange(ticket_sources_, {}), this,
+                                  guard_.Wrap([this, node, replaced_count = ticket_count_](
+                                                  const Address& issuer, const IssuedTicket* ticket,
+                                                  const ConnectionError& error) {
+                                    if (replaced_count != ticket_count_)
+                                      return;  // A concurrent fetch was faster.
+                                    --fetch_count_;
+                                    if (ticket == nullptr)
+                                      return OnFetchFailed(node, issuer, error);
+                                    InstallTicket(*ticket);
+                                    SendHeldFrames(issuer);
+                                  }));
   }
 
   void InstallTicket(const IssuedTicket& ticket) {
@@ -143,7 +147,7 @@ class LinuxClientTransport final : public ClientTransport,
     if (query != nullptr) SendDatagram(responsive_node, kNodeService, query->frame, now);
   }
 
-  void OnFetchFailed(const Address& node, const ConnectionError& error) {
+  void OnFetchFailed(const Address& node, const Address& issuer, const ConnectionError& error) {
     std::erase_if(held_frames_, [&node](const HeldFrame& held) { return held.node == node; });
     if (error.kind != ConnectionError::Kind::kOther) {
       // The failure was prompt, so another node can be tried at once.
@@ -151,7 +155,7 @@ class LinuxClientTransport final : public ClientTransport,
       fetch_interval_ = kMinFetchInterval;
       if (!held_frames_.empty()) FetchTicket(held_frames_.back().node, next_fetch_time_);
     }
-    OnConnectionError(node, error);
+    OnConnectionError(issuer, error);
   }
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override {
@@ -205,6 +209,7 @@ class LinuxClientTransport final : public ClientTransport,
   TimePoint next_fetch_time_;
   Duration fetch_interval_ = kMinFetchInterval;
   std::vector<HeldFrame> held_frames_;
+  std::vector<Address> ticket_sources_;
   CallbackGuard guard_;
 };
 

@@ -79,8 +79,10 @@ void HandshakeThread::OnEstablished(TlsConnection& connection) {
 }
 
 void HandshakeThread::OnClosed(TlsConnection& connection, const ConnectionError& error) {
+  const bool is_probe = !connection.HasHandshakeStarted();  // See NodeSelector.
   Callback callback = std::move(handshakes_.extract(&connection).mapped().callback);
-  if (!callback || error.kind == ConnectionError::Kind::kAuthentication) ++failure_count_;
+  if ((!callback && !is_probe) || error.kind == ConnectionError::Kind::kAuthentication)
+    ++failure_count_;
   if (!callback) return;
   node_loop_.Post(
       guard_.Wrap([callback = std::move(callback), error] { callback(nullptr, error); }));

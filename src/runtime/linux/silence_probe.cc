@@ -72,7 +72,8 @@ void SilenceProbe::FetchTicket() {
   step_ = Step::kFetch;
   channel_.reset();
   fetcher_.RequestTicket(
-      node_, this, guard_.Wrap([this](const IssuedTicket* ticket, const ConnectionError& error) {
+      node_, {}, this,
+      guard_.Wrap([this](const Address&, const IssuedTicket* ticket, const ConnectionError& error) {
         if (ticket != nullptr) return StartPings(Step::kPingWithNewTicket, *ticket);
         // Each transport then fetches for itself, and reports the rejection to its handler.
         if (error.kind == ConnectionError::Kind::kAuthentication) ++ticket_generation_;

@@ -25,8 +25,9 @@ BIO_METHOD* CreateMethod() {
   BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ridgeway socket");
   RIDGEWAY_CHECK(method != nullptr);
   BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
-    return FinishTransfer(bio, recv(GetSocket(bio).descriptor.get(), data, size, 0),
-                          BIO_FLAGS_READ);
+    const ssize_t result = recv(GetSocket(bio).descriptor.get(), data, size, 0);
+    GetSocket(bio).has_received |= result > 0;
+    return FinishTransfer(bio, result, BIO_FLAGS_READ);
   });
   BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
     return FinishTransfer(bio, send(GetSocket(bio).descriptor.get(), data, size, MSG_NOSIGNAL),

@@ -8,6 +8,7 @@ namespace ridgeway {
 
 struct StreamSocket {
   Descriptor descriptor;
+  bool has_received = false;
   int first_error_number = 0;  // The kernel reports the cause of a failure only once.
 };
 

@@ -24,10 +24,11 @@ TicketFetcher::TicketFetcher(LinuxEventLoop& loop, const TlsContext& context,
       context_(context),
       tickets_per_handshake_(std::clamp<size_t>(tickets_per_handshake, 1, kMaxTicketsPerRequest)) {}
 
-void TicketFetcher::RequestTicket(const Address& node, const void* requester, Callback callback) {
+void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> alternatives,
+                                  const void* requester, Callback callback) {
   if (node == rejecting_node_ && loop_.Now() < rejection_expiry_) {
-    return loop_.Yield([callback = std::move(callback), error = last_rejection_]() mutable {
-      callback(nullptr, error);
+    return loop_.Yield([node, callback = std::move(callback), error = last_rejection_]() mutable {
+      callback(node, nullptr, error);
     });
   }
   for (std::list<Fetch>* fetches : {&running_fetches_, &waiting_fetches_}) {
@@ -40,7 +41,10 @@ void TicketFetcher::RequestTicket(const Address& node, const void* requester, Ca
       }
     }
   }
-  waiting_fetches_.emplace_back(*this, node).requests.push_back({requester, std::move(callback)});
+  Fetch& fetch = waiting_fetches_.emplace_back(*this, node);
+  fetch.requests.push_back({requester, std::move(callback)});
+  fetch.candidates.push_back(node);
+  std::ranges::remove_copy(alternatives, std::back_inserter(fetch.candidates), node);
   StartWaitingFetches();
 }
 
@@ -62,9 +66,12 @@ void TicketFetcher::StartWaitingFetches() {
     fetch.timer.Start(kFetchTimeout, [this, &fetch] {
       FinishFetch(fetch, {}, ConnectionError::FromErrno(ETIMEDOUT));
     });
-    fetch.tls = std::make_unique<TlsConnection>(
-        loop_, context_.CreateClientSession(StreamProtocol::kClient), fetch);
-    fetch.tls->Connect(fetch.node, {});
+    if (fetch.candidates.size() == 1) {
+      fetch.Connect(fetch.node);
+    } else {
+      fetch.selector.emplace(loop_, fetch.candidates,
+                             [&fetch](const Address& node) { fetch.Connect(node); });
+    }
   }
 }
 
@@ -72,17 +79,25 @@ void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
                                 const ConnectionError& error) {
   if (error.kind == ConnectionError::Kind::kAuthentication) {
     last_rejection_ = error;
-    rejecting_node_ = fetch.node;
+    rejecting_node_ = fetch.issuer;
     rejection_expiry_ = loop_.Now() + kRejectionLifetime;
   }
+  const Address issuer = fetch.issuer;
   std::vector<Request> requests = std::move(fetch.requests);
   running_fetches_.remove_if([&fetch](const Fetch& other) { return &other == &fetch; });
   StartWaitingFetches();
   ByteReader reader(tickets);
   for (Request& request : requests) {
     const auto ticket = reader.ReadFixed<IssuedTicket>();
-    request.callback(reader.ok() ? &ticket : nullptr, error);
+    request.callback(issuer, reader.ok() ? &ticket : nullptr, error);
   }
+}
+
+void TicketFetcher::Fetch::Connect(const Address& address) {
+  issuer = address;
+  tls = std::make_unique<TlsConnection>(
+      fetcher.loop_, fetcher.context_.CreateClientSession(StreamProtocol::kClient), *this);
+  tls->Connect(issuer, {});
 }
 
 void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {

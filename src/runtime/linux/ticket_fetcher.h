@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/linux/node_selector.h"
 #include "runtime/linux/tls_connection.h"
 #include "runtime/security/envelope.h"
 
@@ -13,13 +14,16 @@ namespace ridgeway {
 // handshake share it.
 class TicketFetcher {
  public:
-  // `error` is valid if `ticket` is null. Never runs inside RequestTicket.
-  using Callback =
-      absl::AnyInvocable<void(const IssuedTicket* ticket, const ConnectionError& error)>;
+  // `issuer` made the handshake. `error` is valid if `ticket` is null. Never runs inside
+  // RequestTicket.
+  using Callback = absl::AnyInvocable<void(const Address& issuer, const IssuedTicket* ticket,
+                                           const ConnectionError& error)>;
 
   TicketFetcher(LinuxEventLoop& loop, const TlsContext& context, size_t tickets_per_handshake);
 
-  void RequestTicket(const Address& node, const void* requester, Callback callback);
+  // Asks `node`, or the most responsive of it and `alternatives`.
+  void RequestTicket(const Address& node, std::span<const Address> alternatives,
+                     const void* requester, Callback callback);
 
   // Drops the callbacks of `requester`, and abandons the handshakes that nobody else needs.
   void CancelRequests(const void* requester);
@@ -35,13 +39,17 @@ class TicketFetcher {
 
   struct Fetch final : TlsConnection::Handler {
     Fetch(TicketFetcher& owner, const Address& address)
-        : fetcher(owner), node(address), timer(owner.loop_) {}
+        : fetcher(owner), node(address), issuer(address), timer(owner.loop_) {}
+    void Connect(const Address& address);
     void OnEstablished(TlsConnection& connection) override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
     void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
 
     TicketFetcher& fetcher;
     const Address node;
+    Address issuer;
+    std::vector<Address> candidates;  // Starts with `node`.
+    std::optional<NodeSelector> selector;
     std::vector<Request> requests;
     std::unique_ptr<TlsConnection> tls;
     Timer timer;

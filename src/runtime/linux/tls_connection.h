@@ -46,6 +46,9 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   const RemoteParty& GetRemoteParty() const { return remote_party_; }
   Address GetRemoteAddress() const;
 
+  // False until the first byte has arrived.
+  bool HasHandshakeStarted() const { return socket_.has_received; }
+
   // Fails the connection if sent data stays unacknowledged for `timeout`.
   void SetUnacknowledgedTimeout(Duration timeout);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "protocol/frame.h"
+#include "runtime/linux/socket.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -108,6 +109,20 @@ TEST_F(ClientTransportTest, FloodOfWritesDoesNotDelayAReadOfTheSameDestination) 
   client.SendDatagram(node.address, "read", 7);
   ASSERT_TRUE(WaitUntil([&] { return std::ranges::count(client.frames, "read") == 1; }));
   EXPECT_LT(std::ranges::count(node.destinations, 7U), 150);
+}
+
+// A listener that never accepts looks like a paused node.
+TEST_F(ClientTransportTest, FirstTicketComesFromAResponsiveNode) {
+  TestNode& node = StartNode();
+  const Descriptor listener = *OpenSocket(AF_INET, SOCK_STREAM);
+  ASSERT_TRUE(BindSocket(listener, *Address::Parse("127.0.0.1:0")).ok());
+  ASSERT_EQ(listen(listener.get(), 8), 0);
+  TestClient& client = StartClient();
+  client.transport->SetTicketSources({node.address});
+  client.SendDatagram(GetLocalAddress(listener), "query", kNodeService);
+  ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+  EXPECT_EQ(client.last_sender, node.address);
+  EXPECT_EQ(node.endpoint->GetStatistics().failed_handshake_count, 0);
 }
 
 TEST_F(ClientTransportTest, SecondNodeCannotShareThePort) {
