@@ -15,6 +15,7 @@ constexpr double kSamplesPerSecond = 500;
 constexpr double kMinUnitsPerSample = 2;
 constexpr double kMaxUnitsPerSample = 32;
 constexpr size_t kMaxSamplesPerFrame = 4;
+constexpr size_t kRequestsPerExtraSample = 16;
 constexpr size_t kRecentRequestCount = 512;
 constexpr double kDecaySeconds = 0.5;
 constexpr Duration kDecayStep = 10ms;
@@ -85,7 +86,8 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
     encoded_requests_.push_back(encoded);
   }
   const size_t request_count = encoded_requests_.size();
-  const size_t sample_count = std::min(request_count, kMaxSamplesPerFrame);
+  const size_t sample_count =
+      std::min(1 + request_count / kRequestsPerExtraSample, kMaxSamplesPerFrame);
   RequestRates rates;
   for (size_t index = 0; index < sample_count; ++index) {
     ByteReader reader(encoded_requests_[(2 * index + 1) * request_count / (2 * sample_count)]);

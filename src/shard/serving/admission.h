@@ -44,7 +44,7 @@ class Admission {
   // A follower learns from the log how long writes wait at the leader.
   void ObserveLeaderDelay(Duration delay) {
     if (delay <= kTargetDelay && leader_delay_ == Duration::zero()) return;
-    leader_delay_ = delay > kTargetDelay ? delay : Duration::zero();
+    leader_delay_ = delay > kTargetDelay ? std::min(delay, kMaxLeaderDelay) : Duration::zero();
     leader_delay_expiry_ = loop_.Now() + kLeaderDelayLifetime;
   }
 
@@ -59,6 +59,8 @@ class Admission {
   static constexpr Duration kBusyDelay = 500us;
   static constexpr Duration kTargetDelay = 5ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
+  // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
+  static constexpr Duration kMaxLeaderDelay = 200ms;
   static constexpr uint64_t kShedPeriod = 8;
   static constexpr size_t kMinCostlyFrameBytes = 1024;  // About eight requests.
 

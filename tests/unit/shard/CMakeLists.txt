@@ -1,1 +1,1 @@
-ridgeway_add_test(shard ridgeway_shard)
+ridgeway_add_test(shard ridgeway_shard ridgeway_simulation)
