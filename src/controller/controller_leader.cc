@@ -16,6 +16,16 @@ constexpr Duration kQueryInterval = 20ms;
 constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 
+pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
+  pb::NodeReport copy;
+  copy.set_node(report.node());
+  *copy.mutable_process() = report.process();
+  *copy.mutable_load() = report.load();
+  *copy.mutable_groups() = report.groups();
+  copy.set_replica_count(report.replica_count());
+  return copy;
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -83,7 +93,9 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       return respond(reply);
     case pb::ControllerRequest::kListReports:
       for (const auto& [id, entry] : tracker_.reports().nodes()) {
-        *reply.mutable_reports()->add_reports() = entry.report;
+        *reply.mutable_reports()->add_reports() = request.list_reports().includes_shard_loads()
+                                                      ? entry.report
+                                                      : CopyWithoutShardLoads(entry.report);
       }
       return respond(reply);
     case pb::ControllerRequest::kJoin:

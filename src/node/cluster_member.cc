@@ -308,11 +308,12 @@ NodeMetrics ClusterMember::GetMetrics() const {
 void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback done) {
   pb::ControllerRequest call;
   call.mutable_control()->mutable_events()->set_after_sequence(after_sequence);
-  auto collect_reports =
-      [this, done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {
-        pb::EventsReply events = reply.ok() ? reply->control().events() : pb::EventsReply();
-        collector_.Collect(kReportsTimeout, [this, events = std::move(events),
-                                             done = std::move(done)](const auto& reports) mutable {
+  auto collect_reports = [this, done = std::move(done)](
+                             const Result<pb::ControllerReply>& reply) mutable {
+    pb::EventsReply events = reply.ok() ? reply->control().events() : pb::EventsReply();
+    collector_.Collect(
+        ReportCollector::Detail::kShardLoads, kReportsTimeout,
+        [this, events = std::move(events), done = std::move(done)](const auto& reports) mutable {
           done({.node = id(),
                 .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
                 .status = BuildClusterStatus(copy_.map(), reports),
@@ -320,7 +321,7 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
                 .reports = reports,
                 .events = {events.events().begin(), events.events().end()}});
         });
-      };
+  };
   CallController(caller_, call, kEventsTimeout, std::move(collect_reports));
 }
 

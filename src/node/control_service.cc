@@ -112,7 +112,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
 
 void ControlService::GetStatus(Duration timeout, DoneCallback done) {
   dependencies_.collector.Collect(
-      timeout, [this, done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
+      ReportCollector::Detail::kStatus, timeout,
+      [this, done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
         pb::ControlReply reply;
         *reply.mutable_status() = BuildClusterStatus(dependencies_.copy.map(), reports);
         reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
@@ -121,13 +122,14 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
 }
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {
-  dependencies_.collector.Collect(
-      timeout, [this, done = std::move(done)](const auto& reports) mutable {
-        pb::ControlReply reply;
-        *reply.mutable_top() = BuildTopReply(reports);
-        AddTopPartitions(dependencies_.copy.map(), reports, *reply.mutable_top());
-        done(std::move(reply));
-      });
+  dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,
+                                  [this, done = std::move(done)](const auto& reports) mutable {
+                                    pb::ControlReply reply;
+                                    *reply.mutable_top() = BuildTopReply(reports);
+                                    AddTopPartitions(dependencies_.copy.map(), reports,
+                                                     *reply.mutable_top());
+                                    done(std::move(reply));
+                                  });
 }
 
 void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,

@@ -21,13 +21,13 @@ std::vector<NodeId> GetMemberIds(const ClusterMap& map) {
 
 }  // namespace
 
-void ReportCollector::Collect(Duration timeout, DoneCallback done) {
+void ReportCollector::Collect(Detail detail, Duration timeout, DoneCallback done) {
   if (GetMemberIds(map_).size() <= kMaxDirectNodeCount) {
     return AskNodes(std::min(timeout / 2, kAnswerTimeout), std::move(done));
   }
   const Duration step_timeout = std::min(timeout / 3, kLargeClusterTimeout);
   pb::ControllerRequest request;
-  request.mutable_list_reports();
+  request.mutable_list_reports()->set_includes_shard_loads(detail == Detail::kShardLoads);
   CallController(
       caller_, request, step_timeout,
       [this, step_timeout, done = std::move(done)](Result<pb::ControllerReply> reply) mutable {

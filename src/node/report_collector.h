@@ -17,14 +17,16 @@ namespace ridgeway {
 // nodes only if the controller does not answer.
 class ReportCollector {
  public:
+  enum class Detail : uint8_t { kStatus, kShardLoads };
   using DoneCallback = absl::AnyInvocable<void(const std::vector<pb::NodeReport>&)>;
 
   ReportCollector(EventLoop& loop, PeerMessenger& messenger, raft::GroupCaller& caller,
                   const ClusterMap& map)
       : loop_(loop), messenger_(messenger), caller_(caller), map_(map) {}
 
-  // Runs `done`, never inside this call, within `timeout`.
-  void Collect(Duration timeout, DoneCallback done);
+  // Runs `done`, never inside this call, within `timeout`. With Detail::kStatus the reports may
+  // lack their shard loads.
+  void Collect(Detail detail, Duration timeout, DoneCallback done);
 
   void HandleAnswer(NodeId sender, const pb::ReportAnswer& answer);
   void HandlePeerDisconnected(NodeId peer);

@@ -1,3 +1,4 @@
+
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -241,6 +242,25 @@ TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {
   };
   EXPECT_EQ(cluster.Replay(skew, 45s).return_count, 0);
   EXPECT_LE(cluster.GetLoadImbalance(), 1.35);
+}
+
+// The hot twentieth of the namespace is on so few shards that each has 15 times the mean load.
+// Takes half a minute. Run it with --gtest_also_run_disabled_tests.
+TEST(PolicyAtScaleTest, DISABLED_ThousandNodesSplitAndSpreadAHotDataset) {
+  TraceCluster cluster(1000, GenerateCells(400'000, 0));
+  const Trace import = [](Duration time, std::vector<Cell>& cells) {
+    const double entry_count = std::min(100e3 * std::exp2(ToSeconds(time) / 4), 20e6);
+    for (Cell& cell : cells) cell.entry_count = entry_count / cells.size();
+  };
+  cluster.Replay(import, 50s);
+  const Trace skew = [](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) {
+      cell.cpu = (0.3 + (cell.dataset == 0 ? 0.7 * kDatasetCount : 0)) * 200 / cells.size();
+    }
+  };
+  EXPECT_EQ(cluster.Replay(skew, 45s).return_count, 0);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
+  EXPECT_LE(cluster.Replay(skew, 45s).move_count, 10);
 }
 
 }  // namespace
