@@ -8,9 +8,10 @@
 namespace ridgeway {
 namespace {
 
-// A round takes time in proportion to the routes, so their number bounds the rate of rounds.
+// A round takes time in proportion to the routes and the nodes, so they bound the rate of rounds.
 constexpr Duration kMinRoundInterval = 10ms;
 constexpr Duration kRoundIntervalPerRoute = 15us;
+constexpr Duration kRoundIntervalPerNode = 40us;
 constexpr Duration kSplitTimeout = 2s;
 constexpr Duration kMigrationTimeout = 60s;
 constexpr Duration kMergeTimeout = 10s;
@@ -49,7 +50,7 @@ void Balancer::HandleReport(const pb::NodeReport& report) {
 }
 
 void Balancer::ScheduleRound(bool is_urgent) {
-  Duration interval = kMinRoundInterval;
+  Duration interval = kMinRoundInterval + kRoundIntervalPerNode * editor_.map().nodes().size();
   for (const auto& [shard, routes] : editor_.map().routes()) {
     interval += kRoundIntervalPerRoute * routes.routes.size();
   }
