@@ -58,7 +58,14 @@ ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& op
   AddNodes();
   AddShards();
   AddPartitions(history);
-  ObserveReports(history);
+  // The first round takes the reports as they are, or every partition would look cold.
+  const Duration elapsed =
+      history.last_round ? input_.now - *history.last_round : options_.smoothing_time;
+  const double weight = elapsed >= options_.smoothing_time
+                            ? 1
+                            : -std::expm1(-ToSeconds(elapsed) / ToSeconds(options_.smoothing_time));
+  ObserveReports(weight);
+  ObserveFollowerReads(weight, history);
   max_fragment_count_ = std::min({nodes_.size(), shards_.size(), options.max_fragment_count});
 }
 
@@ -138,7 +145,7 @@ void ClusterModel::AddPartitions(BalancerHistory& history) {
   }
 }
 
-void ClusterModel::ObserveReports(const BalancerHistory& history) {
+void ClusterModel::ObserveReports(double weight) {
   // A partition's offered load is the sum over the replicas that serve it.
   struct Observation {
     const pb::PartitionLoad* leader_report = nullptr;
@@ -158,12 +165,6 @@ void ClusterModel::ObserveReports(const BalancerHistory& history) {
     }
   }
 
-  // The first round takes the reports as they are, or every partition would look cold.
-  const Duration elapsed =
-      history.last_round ? input_.now - *history.last_round : options_.smoothing_time;
-  const double weight = elapsed >= options_.smoothing_time
-                            ? 1
-                            : -std::expm1(-ToSeconds(elapsed) / ToSeconds(options_.smoothing_time));
   for (Partition& partition : partitions_) {
     const pb::Route& route = *partition.route;
     const auto found = observations.find(
@@ -183,6 +184,27 @@ void ClusterModel::ObserveReports(const BalancerHistory& history) {
           weight * (report->follower_cpu() - known.footprint.follower_cpu);
     }
     if (cpu > options_.cold_cpu) known.last_warm = input_.now;
+  }
+}
+
+// A footprint charges all reads to the leader, so this moves the followers' part to their nodes.
+void ClusterModel::ObserveFollowerReads(double weight, BalancerHistory& history) {
+  absl::flat_hash_map<NodeId, double> observations;
+  for (const auto& [id, node] : nodes_) {
+    for (const pb::ShardLoad& shard : input_.reports.FindNode(id)->report.loads()) {
+      if (shard.shard() < kFirstShard || shard.shard() > shards_.size()) continue;
+      const Node* leader = GetShard(shard.shard()).leader;
+      if (leader == nullptr || leader == &node) continue;
+      for (const pb::PartitionLoad& load : shard.partitions()) {
+        observations[id] += load.cpu();
+        observations[leader->id] -= load.cpu();
+      }
+    }
+  }
+  for (auto& [id, node] : nodes_) {
+    double& cpu = history.nodes[id].follower_read_cpu;
+    cpu += weight * (observations[id] - cpu);
+    node.cpu += cpu;
   }
 }
 

@@ -114,7 +114,9 @@ class ClusterModel {
   void AddNodes();
   void AddShards();
   void AddPartitions(BalancerHistory& history);
-  void ObserveReports(const BalancerHistory& history);
+  // `weight` is that of the reports in the moving averages.
+  void ObserveReports(double weight);
+  void ObserveFollowerReads(double weight, BalancerHistory& history);
   void AddFootprint(Shard& shard, const Footprint& footprint);
   const std::vector<double>& GetEntryCountsBelow(std::string_view path);
 

@@ -78,6 +78,8 @@ struct PlannedMove {
 struct NodeHistory {
   TimePoint settle_start;  // When it was last below the low watermark, or began to shed load.
   std::optional<TimePoint> overloaded_since;
+  // Smoothed: the reads that it serves as a follower, less those that its followers serve for it.
+  double follower_read_cpu = 0;
   bool is_shedding_load = false;
   bool is_shedding_memory = false;
 };
