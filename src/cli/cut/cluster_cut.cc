@@ -14,6 +14,8 @@ constexpr Duration kBeginTimeout = 30s;
 // Each attempt delays writes, so attempts are far apart compared with their duration.
 constexpr Duration kMinBeginInterval = 100ms;
 constexpr Duration kMaxBeginInterval = 2s;
+// In a large cluster a coordinator's first attempts time out while it connects to every shard.
+constexpr size_t kAttemptsPerCoordinator = 6;
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kReleaseTimeout = 1s;
 // An audit may take minutes. It is the keep-alive requests that detect a failed replica.
@@ -33,7 +35,8 @@ Result<PinnedCut> TryPinCut(Session& session, size_t attempt_index) {
   }
   const size_t shard_count = status.shards().size();
   pb::ControlRequest request;
-  request.mutable_relay()->set_shard(kFirstShard + attempt_index % shard_count);
+  request.mutable_relay()->set_shard(kFirstShard +
+                                     attempt_index / kAttemptsPerCoordinator % shard_count);
   request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(shard_count);
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
   const pb::ShardAdminReply& result = reply.relay();
