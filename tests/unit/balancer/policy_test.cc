@@ -125,6 +125,13 @@ TEST_P(PolicyTest, NodeThatLeadsTwoShardsTransfersOneInsteadOfMovingData) {
   EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
 }
 
+TEST_P(PolicyTest, NodeThatServesReadsAsAFollowerShedsItsOwnLoad) {
+  cluster_.SetFollowerShare(1, 0.6);
+  EXPECT_GT(cluster_.Replay(MakeUniformTrace(kCpu), 1s).mean_imbalance, 1.4);
+  cluster_.Replay(MakeUniformTrace(kCpu), 40s);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+}
+
 TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
   const auto count_entries = [this] {  // Node 3 has replicas of shards 1 to 3.
     const std::vector<double> entry_counts = cluster_.SumByShard(&Cell::entry_count);

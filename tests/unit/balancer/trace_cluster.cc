@@ -19,6 +19,13 @@ constexpr double kCpuPerSample = 32 * 9.5e-6;  // The most that the replicas' sa
 
 HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
 
+pb::ShardLoad ScaleLoad(pb::ShardLoad load, double factor) {
+  for (pb::PartitionLoad& partition : *load.mutable_partitions()) {
+    partition.set_cpu(factor * partition.cpu());
+  }
+  return load;
+}
+
 double ComputeImbalance(const std::vector<double>& values) {
   const double sum = std::reduce(values.begin(), values.end());
   return sum == 0 ? 1 : std::ranges::max(values) * values.size() / sum;
@@ -105,6 +112,10 @@ double TraceCluster::GetLoadImbalance() const {
   const std::vector<double> shard_loads = SumByShard(&Cell::cpu);
   std::vector<double> node_loads(leaders_.size());
   for (const auto& [shard, leader] : leaders_) node_loads[leader - 1] += shard_loads[shard - 1];
+  for (const auto& [shard, share] : follower_shares_) {
+    node_loads[leaders_.at(shard) - 1] -= share * shard_loads[shard - 1];
+    node_loads[shard % leaders_.size()] += share * shard_loads[shard - 1];
+  }
   return ComputeImbalance(node_loads);
 }
 
@@ -330,6 +341,11 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     }
     summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
     loads[shard].set_shard(shard);
+    if (const auto share = follower_shares_.find(shard); share != follower_shares_.end()) {
+      *node_reports[shard % leaders_.size() + 1].add_loads() =
+          ScaleLoad(loads[shard], share->second);
+      loads[shard] = ScaleLoad(loads[shard], 1 - share->second);
+    }
     *node_reports[leader].add_loads() = std::move(loads[shard]);
   }
   for (auto& [node, report] : node_reports) reports.Put(std::move(report), now_);

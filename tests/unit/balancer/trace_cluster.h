@@ -52,6 +52,8 @@ class TraceCluster {
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
+  // The node after the shard's own serves `share` of its load.
+  void SetFollowerShare(ShardId shard, double share) { follower_shares_[shard] = share; }
   void FailNextSplit() { fails_next_split_ = true; }
   void SplitManually(const std::string& path, bool by_rename);
 
@@ -95,6 +97,7 @@ class TraceCluster {
   std::map<std::string, EntryId> directory_ids_;
   std::map<ShardId, NodeId> leaders_;
   std::map<NodeId, uint64_t> memory_limits_;
+  std::map<ShardId, double> follower_shares_;
   std::vector<Migration> migrations_;
   std::unique_ptr<BalancerPolicy> policy_;
   PlanFunction plan_;  // Replaces `policy_` if set.
