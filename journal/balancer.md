@@ -33,6 +33,10 @@ the largest shard at 1.08 times the mean. Nothing moved afterwards.
 Wrong guesses: I expected the weight of the root's term in the placement score, and the bonus for staying, to matter for
 the worst dataset. Dividing the first by 10 and the second by 5 changed it by 0.05 at most. Only the cap matters.
 
+The cap used to stop at 250,000, which made about 1,750 partitions of 200M entries on 31 shards. The table above depends only on the partitions for
+each shard, so that limit bought nothing. With 1M the trace model ends that import with 790, which one route scope holds. I kept 1/16: a
+twelfth would save a fifth of the routes, and raise the worst dataset to 1.52.
+
 ## Recorded traces
 
 `scripts/record-load-trace` turns the balancer off and samples `top` once a second. The two fixtures are from 8 nodes at
@@ -119,6 +123,10 @@ reached 8,759 frames/s, and the 11 migrations followed within the next second. A
 
 With the balancer turned off after the import (16 nodes, 100,000 creates/s for 14 s, load average 95), the one shard shed 93,715
 requests, 32,859 creates failed and their p99 was the timeout of 10 s. With it on, 6M creates had 784 shed and none failed.
+
+One fragment for each shard was more than balance needs: 31 shards on 16 nodes got 30 migrations for each checkpoint. The limit is now the node count,
+and a sibling gets only what its predecessor's peak load and size needed. By that rule `peak` at 1.2M/s on 16 nodes needs 8 fragments; that is computed, not
+measured. The first directory of a pattern still goes to every node, since 8,000 frames/s says nothing about the rate to come.
 
 At 250,000 entries each of the 16 fragments was split again into 13, which spread nothing and made the directory too wide for one
 redirect. A hot directory's fragments may now reach 1M entries.

@@ -24,9 +24,39 @@ when the copy catches up.
 
 ## Relay
 
-The nodes that are up form a tree of fan-out 16 in id order: three levels for 1,000 nodes. Nothing repairs the tree. A node
-below a dead relay learns from the reply to its next report that it is behind, and fetches from the controller. The interval
-between deltas grows by 0.2 ms for each node (3 ms at 16 nodes, 200 ms at 1,000), which bounds each node's traffic.
+The nodes that are up form a tree of fan-out 16: three levels for 1,000 nodes. Nothing repairs the tree. A node below a dead relay
+learns from the reply to its next report that it is behind, and fetches from the sender of that reply. The interval between deltas
+grows by 0.2 ms for each node (3 ms at 16 nodes, 200 ms at 1,000), which bounds each node's traffic.
+
+The first tree was in id order. Consecutive ids are on one host, so that host held the whole top level, and one node going down
+shifted every later rank. Now the order is by a hash of the id, the last node fills a gap, and a level is dealt to the level above in
+turn: a failed relay changes 17 edges, and a top-level subtree has 62 nodes instead of up to 273. The price is that a join reshuffles the tree.
+
+## Reports go up the same tree
+
+With direct reports the leader held 1,010 to 1,544 connections at 1,000 nodes. Considered:
+
+| Option | Why not |
+| --- | --- |
+| Relays acknowledge, and detect their children's failures | A relay's word would decide liveness, and a paused one looks like a dead subtree. Its cached map version would also let a node trust the map of an old disk |
+| Fall back to the leader after any timeout | A failover of the controller times out every node, and 1,000 TLS handshakes would greet the new leader |
+| Relays summarize the load | The balancer needs every partition's load |
+
+Chosen: a relay only merges reports into batches and passes the controller's own reply down. A sender without a reply for one interval
+tries two other nodes of its parent's level. After 2.5 intervals of silence the leader asks the node directly, and only after 4.5 marks it
+as down, so a relay can delay a report but never decide. The disk witness was never involved: its evidence is in the Raft messages.
+
+- A paused relay delivers old reports later. An old "I am stopping" would mark a restarted node as down, so reports have a sequence, from
+  the wall clock. A node whose clock was set back is heard again after a silence.
+- An unchanged report is only the node's id, and a full one is repeated every 20 ms times the node count. The leader's idle traffic in the
+  simulator is 36, 33 and 25 KB/s at 80, 300 and 1,000 nodes, with 22, 24 and 24 peers.
+- Reports alone were not enough: the leader would still connect to each shard that it splits or migrates. Those calls go down the tree, and
+  directly after 400 ms without an answer.
+- Half of the seeded fault runs use a fan-out of 2, so that their 3 to 6 nodes have relays.
+
+This exposed a defect in `admin check`. It had passed at 1,000 nodes because its first coordinator, the root shard's leader, was the controller's
+leader too and had all its connections open. Now that attempt timed out in its handshakes, and each retry chose another cold coordinator. The command
+now retries six times on the same one.
 
 ## Storing the copy
 
@@ -59,7 +89,7 @@ it does the caller probe another replica.
 | Simulator, virtual time, no CPU cost | 80 | 0.3 s | Idle: at most 7 peers and 6.4 KB/s a node. A split is known everywhere 19 ms after it starts |
 | The same | 1,000 | 2.5 s | Idle: at most 7 peers and 6.2 KB/s a node. A split is known everywhere after 204 ms. The loss of 5% of the nodes is repaired 1 s after the replacement delay |
 
-The controller's CPU at 1,000 real nodes, with 1,000 reports/s, was not measured.
+These rows predate the relayed reports. `docs/scaling.md` has 1,000 real nodes with them.
 
 ## What random churn found
 

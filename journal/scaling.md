@@ -74,6 +74,29 @@ estimate over all shards replaces it.
 The two runs also differ in the hold and in other commits. The last write figure is unexplained. That window followed a checkpoint's start, and
 the estimate over all shards needs about 15 samples, or 8 s of one client's writes, to forget a slow reply; a cap on it is the next thing to try.
 
+## Balancing 1,000 nodes
+
+The first attempt proved nothing: 400,000/s is 0.004 modelled cores a node, a twentieth of the balancer's threshold. Reaching the threshold takes 8.4M/s,
+which this network does not carry. But the model is what was wrong: a node at 400 lookups/s used 0.089 cores, 0.07 above idle, or 18 times the fixed cost,
+and had about a quarter of a core to itself. So the costs got a factor, set to 50 here. Deriving it from measured CPU would make every
+lightly loaded cluster look busy, since most of that time is wake-ups.
+
+At that rate one frame in 32 is 12 samples a second, which is noise of 17% in a 3 s average. The sampler now aims at 500 samples a second.
+
+`oscillate` was the wrong load too. By its Zipf weights the hottest directory gets about 3.5% of all requests, the share of 35 nodes, and most
+directories have a few files. Two `lookup` runs on a small and a large namespace give a skew that can be split.
+
+| Last 30 s of 90 | Busiest over the mean | Nodes above 1.25 | Least loaded |
+| --- | --- | --- | --- |
+| Reads charged to the shard's leader | 1.59 | 15 | 0.42 |
+| Charged to the node that serves them | 1.48 | 5 | 0.80 |
+
+The trace model had predicted 1.24. The busiest nodes of the first run turned out to serve 12,000 to 26,000 lookups as followers, beside their own
+35,000. In the second run four of the five were on one host, where a shard had changed its leader several times. My unconfirmed explanation is that
+its clients drifted between replicas faster than the 15 s cooldown let the balancer follow. Both runs had the low watermark at 1.1.
+
+The leader's traffic under load is the reports of 1,000 busy nodes. `status` no longer copies their shard loads.
+
 ## Measuring a restart
 
 My first criterion was "12M entries are loaded". One node had 11,998,348 and never passed, and others passed only when a migration took them over the

@@ -72,6 +72,25 @@ class BalancerTest : public ClusterFixture {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BalancerTest, GetTestSeeds());
 
+using CostFactorTest = ClusterFixture;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CostFactorTest, GetTestSeeds());
+
+TEST_P(CostFactorTest, LowRateIsMeasuredPreciselyAndScaled) {
+  constexpr int kRate = 500;
+  StartCluster(
+      {.configure_node = [](size_t, NodeOptions& options) { options.balancer.cost_factor = 10; }});
+  for (int index = 0; index < 3 * kRate; ++index) {
+    client_->Lookup("/missing", {}, [](const auto&) {});
+    simulator_.RunFor(Duration(1s) / kRate);
+  }
+  pb::ControlRequest request;
+  request.mutable_top();
+  const pb::HotKey load = cluster_->Control(request)->top().shards(0).load();
+  EXPECT_NEAR(load.reads_per_second(), kRate, 0.2 * kRate);
+  EXPECT_NEAR(load.cpu() / load.reads_per_second(), 10 * 9.5e-6, 1e-6);
+}
+
 TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndItsNextSiblingStartsSplit) {
   MakeDirectory("/step-1");
   CreateFiles("/step-1", 2500, 2500);
