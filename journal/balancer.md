@@ -108,6 +108,28 @@ looked cold and new. Its first round now takes the reports as they are. A run of
 return, its last move after 15 s and no move after its one failover. Its holds were 3.5%: about 33 of its 48 migrations were the
 end of the import, which overlapped the first 10 s, and a hold averaged 160 ms. The goal of 0.1% is not shown for the final code.
 
+### The hold figure
+
+`write_hold_percent` adds the holds of all partitions and divides by the wall time of the swaps, although a hold bars only one of about 150
+partitions. So 0.1% is 600 ms in all: the count of migrations times their hold. The miss had both factors from the overloaded host, 48 moves with
+five failovers and 23 ms each. Five runs of 800 s at 70,000/s on 8 nodes, none with a return:
+
+| Policy | Host, clients | Moves in swaps | Holds | Last move in the steady phase | Busiest node's CPU |
+| --- | --- | --- | --- | --- | --- |
+| As before | Own 8-core VM, 2,500 | 8 | 0.010% | None | 1.02 |
+| More samples at low rates | The same | 19 | 0.034% | None | 1.03 |
+| And follower reads charged to followers, low watermark 1.15 | The same | 16 | 0.023% | 2 s | 1.03 |
+| The same | The same; the generator fell up to 10 s behind | 13 | 0.026% | **200 s** | 1.05 |
+| The same | Shared, load average 41, 25,000 | 17 | 0.093% | **50 s** | 1.02 |
+
+The count depends mostly on how the import happened to place the two subtrees. Several of the 19 moves came from a node that was already below 1.2 times
+the mean, so I raised the low watermark to 1.15. On the traces that saved up to a fifth of the moves at the same balance. On the real runs it saved nothing
+visible, and two had one late move each, from nodes at 1.25 and 1.35 times the mean: the background's hot set keeps moving in the steady phase, and a node left
+at 1.15 has less room for that. Five runs do not prove the cause, but there was no gain to weigh against it, so the watermark is 1.1 again. The final
+combination, 1.1 with the follower reads, has not had a run of its own.
+
+With 25,000 clients the VM's generators collapsed to 2,700 answers/s, at offered rates from 20,000 to 90,000/s. I did not find out why.
+
 ## Departures across a failover
 
 A new leader could wait 60 s before any move, but that would stop the scattering of a running import. Replicating the history

@@ -34,7 +34,7 @@ struct BalancerOptions {
   // has cost as much as a move would, so it is longer for a node with more spare capacity.
   double min_busy_cpu = 0.08;
   double high_watermark = 1.2;
-  double low_watermark = 1.15;
+  double low_watermark = 1.1;
   // Replaces both after `settle_time` above the low watermark. Otherwise sampling noise would make
   // a node that stays near the high watermark shed load at an arbitrary later time.
   double settled_watermark = 1.24;
