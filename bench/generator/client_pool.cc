@@ -32,8 +32,8 @@ class ClientPool::FilteredTransport : public ClientTransport, private ClientTran
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
-  void SetTicketSources(std::vector<Address> nodes) override {
-    if (transport_) transport_->SetTicketSources(std::move(nodes));
+  void SetTicketSources(const std::vector<Address>& nodes) override {
+    if (transport_) transport_->SetTicketSources(nodes);
   }
 
   void Send(const Address& node, GroupId destination, std::string_view frame,

@@ -38,7 +38,7 @@ class ClientTransport {
   virtual void SetHandler(Handler* handler) = 0;
 
   // Names a few nodes besides the next frame's. The first ticket comes from the most responsive.
-  virtual void SetTicketSources(std::vector<Address> /*nodes*/) {}
+  virtual void SetTicketSources(const std::vector<Address>& /*nodes*/) {}
 
   // Never calls the handler.
   virtual void Send(const Address& node, GroupId destination, std::string_view frame,

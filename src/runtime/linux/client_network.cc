@@ -58,7 +58,7 @@ class LinuxClientTransport final : public ClientTransport,
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
-  void SetTicketSources(std::vector<Address> nodes) override { ticket_sources_ = std::move(nodes); }
+  void SetTicketSources(const std::vector<Address>& nodes) override { ticket_sources_ = nodes; }
 
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
