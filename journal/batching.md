@@ -24,7 +24,7 @@ saves CPU only below saturation, and the pinned run without it, which would show
 A read takes about five intervals: it waits for a poll, for the previous round, for the follower's poll and for the
 leader's next. Leases remove all but the first. Several rounds in flight remove one, for more messages.
 
-## Attempts at a shorter tail: none kept
+## First attempts at a shorter tail
 
 `peak` at 400,000/s for 20 s, pinned, on `b412143` with each setting; every run is listed. All missed the SLO, and none
 had a wrong answer or a failed request. The 50 µs interval applied to nodes and generators, with commits still 1 ms
@@ -89,3 +89,36 @@ process of the VM (0.39 s, nearly all in the kernel) and one `ridgeway-bench` pr
 
 These stalls hid any effect of the settings above on the p99, so that comparison should be repeated under `chrt`. The
 last row is one run, and has no counterpart with one round on a quiet host.
+
+## Rounds, intervals and priorities on a quiet host
+
+`peak` with 20M entries for 20 s, after the [route feed](client-routing.md#the-route-feed), on a host with steady CPU. Generators and
+event loops had real-time priority, and the log threads did not, except in the last row. Cells are lookup p50 / lookup p99 / write p99 in
+ms, and server CPU in µs. Each is one run; * marks more than 1 vCPU-second of steal, and bold a run within the SLO.
+
+| Rounds | Interval | Commits | 250,000/s | 350,000/s | 450,000/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 100 µs | 1 ms | **0.75 / 1.7 / 8.1; 50.8*** | **0.78 / 1.3 / 8.1; 37.6*** | 0.81 / 1.5 / 13; 30.2 |
+| 2 | 100 µs | 1 ms | **0.66 / 1.5 / 8.5; 53.6*** | 0.71 / 2.1 / 14; 39.5* | 0.85 / 230 / 3,490; 33.2* |
+| 2 | 100 µs | 2 ms | **0.62 / 1.0 / 7.3; 51.1** | **0.66 / 1.1 / 9.0; 38.5** | 0.69 / 1.2 / 11; 30.8 |
+| 2 | 50 µs | 2 ms | 0.45 / 0.9 / 13; 58.4 | 0.47 / 1.0 / 20; 41.9 | 0.51 / 1.3 / 28; 33.2 |
+| 4 | 50 µs | 1 ms | 0.43 / 1.2 / 17; 59.3* | 0.47 / 1.6 / 73; 43.4* | Saturated* |
+| 2, no real-time priority | 100 µs | 1 ms | **0.68 / 1.5 / 6.3; 52.3** | 0.75 / 1.5 / 7.2; 39.0 | 0.83 / 1.9 / 8.5; 31.5 |
+
+Two rounds are kept: 15% off the median for 2% more CPU, and more on a network with a real round trip. Spinning instead of sleeping
+cut the median to 0.48 ms at 300,000/s, for 16 busy cores instead of 12.
+
+Without real-time priority, a stall of 60 to 70 ms every few seconds missed the p99.9 in two windows of six. The only other busy task
+in a profile was the kernel's `kdamond`, this VM's memory monitor. With it, the log threads waited for a loop to sleep, which the shorter
+interval made worse. So under a real-time policy the log thread now runs one priority above the loops, and long work leaves that policy.
+
+## The client's cache misses
+
+A generator spends half of its CPU in user space, mostly on cache misses, as a real client does between two requests. `lookup` at
+130,000/s, alternating:
+
+| Generator CPU, µs | Runs | Kept |
+| --- | --- | --- |
+| Before | 29.1, 28.0, 28.6 | |
+| Prefetching whole objects, inline vectors, flushing one lane | 27.4, 28.3, 27.8 | Yes |
+| Also huge pages | 26.1, 26.1, 26.4 | No: their faults raised the p99.9 from 2 to 9 ms |

@@ -42,3 +42,28 @@ A new client picks a random seed, and the kernel of a paused node accepts its co
 the first lookup was 2.2 s: the ticket fetch backed off to seconds, and each later query picked a random node again. Now the next
 seed is tried after 25 to 50 ms, and the query goes to the node that issued the ticket: 190 to 340 ms, and 60 ms with one node
 paused. A factor of 2 would need parallel handshakes from every client, which would double the cost of a cold start.
+
+Wrong guess, in the last sentence: the race need not be between handshakes. A client now connects to three seeds and closes its half at
+once. A paused node's kernel accepts, but only a running process closes its half too. The handshake goes to the first that does.
+
+| First lookup's p99, 8 nodes | Quiet | One node paused | Three paused |
+| --- | --- | --- | --- |
+| Next seed after 25 to 50 ms | 34 to 41 ms | 64 ms | 302 ms |
+| Three probes | 46 to 60 ms | 42 ms | 40 to 50 ms |
+
+The quiet figures differ with the host's steal time. A cold start of 25,000 clients on 8 cores took 6.6 and 5.9 s before, and 5.4 and
+6.3 s after.
+
+## The controller's queries
+
+640 outstanding `events` requests, each answered with up to 4,096 events, raised the lookup p99 of the controller's nodes 60 times
+and caused two elections. Each reply is now a page of 256, and the costly queries pass a queue of 50 a second, on the entry node and on
+the controller: 1.4 times, and no election.
+
+## A follower that reported a pause as a queue
+
+After a pause of 4 s, the leader's first batch recorded a queue delay of 4 s. Followers told clients to wait that long, and one write in
+8,000 reached its timeout of 10 s. The reported delay is now at most 200 ms, the age at which a node drops datagrams.
+
+Timeouts at a paused leader that had recently been busy also started the client's pacer, which then delayed the write to the new leader.
+With pacing only on a follower's word, the slowest write after a pause fell from 699 ms to 436, 486 and 319 ms.
