@@ -80,7 +80,7 @@ Status ClientPool::AddClients(size_t count) {
     auto transport =
         std::make_unique<FilteredTransport>(networks_.back()->CreateTransport(), is_connected_);
     transports_.push_back(transport.get());
-    clients_.push_back(CreateAsyncClient(loop_, std::move(transport), seeds_, config_));
+    clients_.push_back(CreateAsyncClient(loop_, std::move(transport), {seeds_}, config_));
   }
   return Status();
 }
@@ -95,7 +95,7 @@ Status ClientPool::Restart() {
 
 AsyncClient& ClientPool::AddExtraClient() {
   return *extra_clients_.emplace_back(
-      CreateAsyncClient(loop_, networks_.back()->CreateTransport(), seeds_, config_));
+      CreateAsyncClient(loop_, networks_.back()->CreateTransport(), {seeds_}, config_));
 }
 
 Counters ClientPool::TakeStatistics() {

@@ -37,6 +37,10 @@ struct ClientConfig {
   // Clients of one context that start together share a TLS handshake, up to this many. Each still
   // has its own ticket. With 1, each costs the nodes what a separate machine does.
   size_t tickets_per_handshake = 256;
+
+  // Not in client.toml. Lets the admin role create and look up canonical paths of up to 16 KiB,
+  // which only a directory rename can produce otherwise. For restoring a backup.
+  bool allow_long_paths = false;
 };
 
 // Fails with invalid_argument and a message that names the file and the key, or with not_found or

@@ -1,4 +1,7 @@
+#include <algorithm>
+
 #include "base/check.h"
+#include "base/errors.h"
 #include "client/client_factory.h"
 #include "client/context_impl.h"
 #include "runtime/linux/resolver.h"
@@ -9,10 +12,23 @@ namespace {
 // The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
 thread_local const ClientContext* started_context = nullptr;
 
+Result<Seeds> CreateSeeds(const std::vector<std::string>& names) {
+  RIDGEWAY_ASSIGN_OR_RETURN(addresses, ResolveSeeds(names));
+  Seeds seeds{std::move(addresses)};
+  if (std::ranges::all_of(names, [](const auto& name) { return Address::Parse(name).ok(); })) {
+    return seeds;
+  }
+  seeds.resolve = [names] {
+    Result<std::vector<Address>> resolved = ResolveSeeds(names);
+    return resolved.ok() ? *std::move(resolved) : std::vector<Address>();
+  };
+  return seeds;
+}
+
 }  // namespace
 
 Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config) {
-  Result<std::vector<Address>> seeds = ResolveSeeds(config.seeds);
+  Result<Seeds> seeds = CreateSeeds(config.seeds);
   if (!seeds.ok()) return seeds.status();
   Result<Credentials> credentials = LoadCredentials(config.credential_path);
   if (!credentials.ok()) return credentials.status();

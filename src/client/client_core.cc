@@ -66,15 +66,16 @@ std::string_view DescribeError(ErrorCode code) {
 }  // namespace
 
 ClientCore::ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
-                       const std::vector<Address>& seeds, const ClientConfig& config)
+                       const Seeds& seeds, const ClientConfig& config)
     : loop_(loop),
+      max_path_bytes_(config.allow_long_paths ? kMaxScanPathBytes : kMaxPathBytes),
       lookup_cache_(loop, config.max_cached_entries),
       dispatcher_(loop, std::move(transport), seeds, config, statistics_) {}
 
 Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
   // A training process evicts the client from the CPU's caches between two requests.
   PrefetchBytes(this, sizeof(*this));
-  if (path.size() <= kMaxPathBytes && IsCanonicalPath(path)) {
+  if (path.size() <= max_path_bytes_ && IsCanonicalPath(path)) {
     return CreateUncheckedCall(operation, path);
   }
   const Result<std::string> canonical_path = NormalizePath(path);
@@ -112,8 +113,7 @@ Status MakeMalformedReplyError(const Call& call) {
 
 std::unique_ptr<AsyncClient> CreateAsyncClient(EventLoop& loop,
                                                std::unique_ptr<ClientTransport> transport,
-                                               const std::vector<Address>& seeds,
-                                               const ClientConfig& config) {
+                                               const Seeds& seeds, const ClientConfig& config) {
   return std::make_unique<AsyncClient>(
       std::make_unique<ClientCore>(loop, std::move(transport), seeds, config));
 }

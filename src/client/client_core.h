@@ -14,8 +14,8 @@ namespace ridgeway {
 // The state that the operations of one AsyncClient share, and the steps that they have in common.
 class ClientCore {
  public:
-  ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
-             const std::vector<Address>& seeds, const ClientConfig& config);
+  ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport, const Seeds& seeds,
+             const ClientConfig& config);
 
   EventLoop& loop() { return loop_; }
   Dispatcher& dispatcher() { return dispatcher_; }
@@ -44,6 +44,7 @@ class ClientCore {
 
  private:
   EventLoop& loop_;
+  const size_t max_path_bytes_;
   ClientStatistics statistics_;
   LookupCache lookup_cache_;
   std::map<void*, std::shared_ptr<void>> states_;

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
-#include "base/address.h"
+#include "client/seeds.h"
 #include "ridgeway/async_client.h"
 #include "runtime/client_transport.h"
 #include "runtime/event_loop.h"
@@ -11,11 +10,10 @@
 namespace ridgeway {
 
 // Creates a client that uses no clock, randomness or network but `loop` and `transport`, so that
-// the simulator runs the production client. `seeds` must not be empty; the seeds and the credential
+// the simulator runs the production client. The seeds and the credential
 // path in `config` are ignored. `loop` must outlive the client.
 std::unique_ptr<AsyncClient> CreateAsyncClient(EventLoop& loop,
                                                std::unique_ptr<ClientTransport> transport,
-                                               const std::vector<Address>& seeds,
-                                               const ClientConfig& config);
+                                               const Seeds& seeds, const ClientConfig& config);
 
 }  // namespace ridgeway

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "client/seeds.h"
 #include "ridgeway/async_client.h"
 #include "runtime/linux/client_network.h"
 #include "runtime/linux/linux_event_loop.h"
@@ -26,7 +27,7 @@ class ClientContext::Impl {
 
   // What the clients with the same seeds and credentials share. None of it is protocol state.
   struct Cluster {
-    std::vector<Address> seeds;
+    Seeds seeds;
     std::unique_ptr<ClientNetwork> network;
   };
   using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;

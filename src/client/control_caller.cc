@@ -13,6 +13,10 @@ constexpr size_t kMaxNodeCount = 4096;
 
 constexpr Duration kResponderLifetime = 10ms;
 
+// After this many failed attempts, all known nodes may have been replaced.
+constexpr uint32_t kAttemptCountBeforeResolution = 4;
+constexpr Duration kResolutionInterval = 5s;
+
 // Bounds how long a client stays idle after the network returns.
 constexpr Duration kMaxProbeInterval = 800ms;
 
@@ -24,14 +28,15 @@ Duration DrawInterval(EventLoop& loop, Duration initial, uint32_t exponent) {
 
 }  // namespace
 
-ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
-                             const std::vector<Address>& seeds, ClientStatistics& statistics)
+ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
+                             ClientStatistics& statistics)
     : loop_(loop),
       transport_(transport),
       statistics_(statistics),
-      next_request_id_(static_cast<uint32_t>(loop.DrawRandom()) | 1) {
-  RIDGEWAY_CHECK(!seeds.empty());
-  for (const Address& seed : seeds) AddNode(seed);
+      next_request_id_(static_cast<uint32_t>(loop.DrawRandom()) | 1),
+      resolve_seeds_(seeds.resolve) {
+  RIDGEWAY_CHECK(!seeds.addresses.empty());
+  for (const Address& seed : seeds.addresses) AddNode(seed);
 }
 
 void ControlCaller::AddNode(const Address& node) {
@@ -52,13 +57,40 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   SendAttempt(request_id);
 }
 
-void ControlCaller::SendAttempt(uint64_t request_id) {
+void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   PendingRequest& request = requests_.at(request_id);
+  if (request.attempt_count >= kAttemptCountBeforeResolution) RefreshSeeds();
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
-  if (request.attempt_count > 0)
-    request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  if (!untried_seed_indexes_.empty()) {
+    request.node_index = untried_seed_indexes_.back();
+    untried_seed_indexes_.pop_back();
+  }
+  SendAttempt(request_id);
+}
+
+void ControlCaller::RefreshSeeds() {
+  if (!resolve_seeds_ || loop_.Now() < next_resolution_at_) return;
+  next_resolution_at_ = TimePoint::max();
+  const auto addresses = std::make_shared<std::vector<Address>>();
+  loop_.RunInBackground(
+      BackgroundLane::kScan, [resolve = resolve_seeds_, addresses] { *addresses = resolve(); },
+      guard_.Wrap([this, addresses] {
+        next_resolution_at_ = loop_.Now() + kResolutionInterval;
+        AddSeeds(*addresses);
+      }));
+}
+
+void ControlCaller::AddSeeds(const std::vector<Address>& addresses) {
+  size_t index = nodes_.size();
+  for (const Address& address : addresses) AddNode(address);
+  for (; index < nodes_.size(); ++index) untried_seed_indexes_.push_back(index);
+}
+
+void ControlCaller::SendAttempt(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
   const auto remaining =
       std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
   std::string frame;
@@ -109,7 +141,7 @@ void ControlCaller::ScheduleAttempt(uint64_t request_id, Duration delay) {
     if (request.is_in_flight) {
       last_failure_ = fmt::format("node {} did not reply", nodes_[request.node_index].ToString());
     }
-    if (loop_.Now() < request.deadline) return SendAttempt(request_id);
+    if (loop_.Now() < request.deadline) return RetryAtNextNode(request_id);
     CompleteRequest(request_id, Status(ErrorCode::kUnavailable, "timed out: " + last_failure_));
   });
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/seeds.h"
 #include "protocol/control.pb.h"
 #include "protocol/frame.h"
 #include "ridgeway/operations.h"
@@ -19,7 +20,7 @@ class ControlCaller {
  public:
   using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
 
-  ControlCaller(EventLoop& loop, ClientTransport& transport, const std::vector<Address>& seeds,
+  ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
                 ClientStatistics& statistics);
 
   void AddNode(const Address& node);
@@ -50,6 +51,9 @@ class ControlCaller {
   };
 
   void SendAttempt(uint64_t request_id);
+  void RetryAtNextNode(uint64_t request_id);
+  void RefreshSeeds();
+  void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);
   Duration GetAttemptTimeout(const PendingRequest& request);
@@ -65,6 +69,10 @@ class ControlCaller {
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;
+  const std::function<std::vector<Address>()> resolve_seeds_;
+  TimePoint next_resolution_at_;  // The maximum during a resolution.
+  std::vector<size_t> untried_seed_indexes_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

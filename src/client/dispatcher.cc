@@ -33,8 +33,7 @@ bool IsFinal(Disposition disposition) {
 }  // namespace
 
 Dispatcher::Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
-                       const std::vector<Address>& seeds, const ClientConfig& config,
-                       ClientStatistics& statistics)
+                       const Seeds& seeds, const ClientConfig& config, ClientStatistics& statistics)
     : loop_(loop),
       timeout_(config.timeout),
       statistics_(statistics),

@@ -18,9 +18,8 @@ namespace ridgeway {
 // reply, so the shard's retry table sees every attempt. A read may change its shard at any retry.
 class Dispatcher : private ClientTransport::Handler {
  public:
-  Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
-             const std::vector<Address>& seeds, const ClientConfig& config,
-             ClientStatistics& statistics);
+  Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport, const Seeds& seeds,
+             const ClientConfig& config, ClientStatistics& statistics);
 
   // Returns nullptr if too many calls are pending. Pass the call to StartCall.
   Call* CreateCall(Operation operation);

@@ -24,7 +24,8 @@ inline constexpr size_t kMaxRequestFrameBytes = 64 << 10;
 inline constexpr size_t kMaxReplyFrameBytes = 64 << 10;
 inline constexpr size_t kMaxStreamFrameBytes = 64 << 20;
 
-// A directory rename can make paths longer than kMaxPathBytes. kList and kWalk still reach them.
+// A directory rename can make paths longer than kMaxPathBytes. kList and kWalk still reach them,
+// and so do an administrator's kCreate, kMkdir and kLookup, which restore a backup.
 inline constexpr size_t kMaxScanPathBytes = 16 << 10;
 
 enum class Operation : uint8_t {

@@ -163,3 +163,26 @@ def test_cuts_need_only_a_majority(create_cluster: ClusterFactory, tmp_path: Pat
         assert "unavailable: cannot pin a consistent cut" in error
     assert list(tmp_path.iterdir()) == [backup_path]
     assert backup_path.read_bytes() == contents
+
+
+def test_restore_creates_paths_that_a_rename_made_too_long(create_cluster: ClusterFactory,
+                                                           tmp_path: Path) -> None:
+    source = create_cluster(node_count=1)
+    client = ridgeway.Client(source.config_path)
+    nested_names = ("/" + "n" * 250) * 15
+    for root in ("/a", "/b", "/c"):
+        client.mkdir(root + nested_names, parents=True)
+    client.create(f"/c{nested_names}/file", size=7)
+    client.rename("/c", f"/b{nested_names}/c")
+    client.rename("/b", f"/a{nested_names}/b")
+    expected_sizes = {path: entry.size for path, entry in client.walk("/")}
+    longest_path = max(expected_sizes, key=len)
+    assert len(longest_path) > 11_000
+    source.run("backup", tmp_path / "backup")
+
+    destination = create_cluster(node_count=1)
+    destination.run("restore", tmp_path / "backup")
+    destination.run("restore", tmp_path / "backup", "--merge")
+    client = ridgeway.Client(destination.config_path)
+    assert {path: entry.size for path, entry in client.walk("/")} == expected_sizes
+    assert "name_too_long" in destination.run("mkdir", longest_path + "2", expected_status=1).stderr

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/transfer/importer.h"
+#include "protocol/frame.h"
 
 namespace ridgeway {
 namespace {
@@ -47,7 +48,7 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
       WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
         counts.AddEntry(entry.type);
         progress.AddEntries(1);
-        if (directory.size() + 1 + name.size() > kMaxPathBytes) ++long_path_count;
+        if (directory.size() + 1 + name.size() > kMaxScanPathBytes) ++long_path_count;
         return writer->AddEntry(directory, name, entry);
       }));
   cut.reset();
@@ -56,7 +57,7 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
     PrintMessage(fmt::format(
         "warning: directory renames have made {} paths longer than {} bytes; restore cannot create "
         "them, so rename their directories and take another backup",
-        long_path_count, kMaxPathBytes));
+        long_path_count, kMaxScanPathBytes));
   }
   return PrintSummary(session, "backed up", counts, writer->size_bytes(),
                       progress.GetElapsedSeconds());
@@ -95,6 +96,7 @@ Status RunRestore(Session& session, const BackupArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(arguments.file_path));
   if (!arguments.verify_only) {
     RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+    config.allow_long_paths = true;
     RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *reader, arguments.options));
     RIDGEWAY_RETURN_IF_ERROR(AddContext("the restore is incomplete", summary.status));
   }

@@ -26,12 +26,18 @@ Status CheckPath(const Principal& principal, std::string_view path, size_t max_b
                             QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
 }
 
+size_t GetMaxPathBytes(Role role, Operation operation) {
+  const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
+  const bool may_be_restore =
+      role == Role::kAdmin && (operation == Operation::kCreate || operation == Operation::kMkdir ||
+                               operation == Operation::kLookup);
+  return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
+}
+
 Status CheckRequest(const Principal& principal, const Request& request) {
-  const bool is_scan =
-      request.operation == Operation::kList || request.operation == Operation::kWalk;
   const Access access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
-  Status status =
-      CheckPath(principal, request.path, is_scan ? kMaxScanPathBytes : kMaxPathBytes, access);
+  Status status = CheckPath(principal, request.path,
+                            GetMaxPathBytes(principal.role, request.operation), access);
   if (!status.ok() || request.operation != Operation::kRename) return status;
   return CheckPath(principal, request.destination, kMaxPathBytes, access);
 }

@@ -32,7 +32,7 @@ class ClusterFixture : public testing::TestWithParam<uint64_t> {
   void ReplaceClient() {
     Process& process = simulator_.AddMachine().Start();
     client_ = &process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
-                                               cluster_->GetAddresses(), {}));
+                                               {cluster_->GetAddresses()}, {}));
   }
 
   // Runs the simulator until the operation that `start` begins has delivered its result.

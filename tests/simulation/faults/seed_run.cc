@@ -71,7 +71,7 @@ class SeedRun {
       client_addresses_.push_back(process.GetAddress());
       clients.push_back(
           &process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(),
-                                           cluster_.GetAddresses(), {.timeout = timeout})));
+                                           {cluster_.GetAddresses()}, {.timeout = timeout})));
     }
     return clients;
   }

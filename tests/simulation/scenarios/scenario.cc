@@ -48,7 +48,7 @@ AsyncClient* Scenario::ReplaceClient(Duration timeout) {
   return std::exchange(client_,
                        &client_process_.Adopt(CreateAsyncClient(
                            client_process_.GetLoop(), client_process_.CreateClientTransport(),
-                           cluster_.GetAddresses(), {.timeout = timeout})));
+                           {cluster_.GetAddresses()}, {.timeout = timeout})));
 }
 
 Future Scenario::StartOnLoop(

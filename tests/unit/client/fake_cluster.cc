@@ -231,7 +231,7 @@ std::string FakeCluster::ReadPage(const Request& request, NameHash partition_las
 
 std::unique_ptr<AsyncClient> ClientFixture::CreateClient(const ClientConfig& config) {
   return CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
-                           cluster_.GetAddresses(), config);
+                           {cluster_.GetAddresses()}, config);
 }
 
 }  // namespace ridgeway

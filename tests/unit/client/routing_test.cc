@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "client/client_factory.h"
 #include "client/control.h"
 #include "unit/client/fake_cluster.h"
 #include "unit/routing/test_routes.h"
@@ -99,6 +100,22 @@ TEST_F(ClientRoutingTest, ControlRequestFindsTheOnlyRunningNode) {
             "needs the admin role");
   cluster_.GetMachine(1).Kill();
   EXPECT_EQ(Await<Result<pb::ControlReply>>(send_request).code(), ErrorCode::kUnavailable);
+}
+
+using ClientSeedsTest = ClientFixture;
+
+TEST_F(ClientSeedsTest, ResolvesTheSeedsAgainWhileNoNodeAnswers) {
+  cluster_.AddEntry("/file");
+  int resolution_count = 0;
+  const auto resolve = [&] {
+    return ++resolution_count == 1 ? std::vector<Address>() : cluster_.GetAddresses();
+  };
+  client_ = CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
+                              {{simulator_.AddMachine().GetAddress()}, resolve}, {});
+  EXPECT_EQ(Lookup("/file").code(), ErrorCode::kOk);
+  simulator_.RunFor(1min);
+  EXPECT_EQ(Lookup("/file").code(), ErrorCode::kOk);
+  EXPECT_EQ(resolution_count, 2);
 }
 
 }  // namespace
