@@ -9,6 +9,7 @@
 
 namespace {
 
+// The systemd unit does not restart a node after this status, because a restart cannot help.
 constexpr int kUsageExitStatus = 2;
 
 void ConfigureLogging(const std::string& level) {
@@ -17,10 +18,10 @@ void ConfigureLogging(const std::string& level) {
   spdlog::set_level(spdlog::level::from_str(level));
 }
 
-int ReportResult(const ridgeway::Status& status) {
+int ReportResult(const ridgeway::Status& status, int failure_exit_status) {
   if (status.ok()) return EXIT_SUCCESS;
   fmt::print(stderr, "ridgewayd: {}\n", status.ToString());
-  return EXIT_FAILURE;
+  return failure_exit_status;
 }
 
 }  // namespace
@@ -32,7 +33,7 @@ int main(int argument_count, char** arguments) {
   uint32_t replica_count = 3;
 
   CLI::App app("Runs one node of a Ridgeway cluster.", "ridgewayd");
-  app.set_version_flag("--version", RIDGEWAY_VERSION);
+  app.set_version_flag("--version", "ridgewayd " RIDGEWAY_VERSION);
   app.add_option("--config", config_path, "The node's TOML configuration file")->required();
   CLI::Option* bootstrap_flag = app.add_flag(
       "--bootstrap", bootstrap, "Make the empty data directory a new cluster's first, and exit");
@@ -52,9 +53,12 @@ int main(int argument_count, char** arguments) {
   }
 
   const ridgeway::Result<ridgeway::NodeConfig> config = ridgeway::LoadNodeConfig(config_path);
-  if (!config.ok()) return ReportResult(config.status());
+  if (!config.ok()) return ReportResult(config.status(), kUsageExitStatus);
   ConfigureLogging(config->log_level);
-  return ReportResult(
+  const ridgeway::Status status =
       bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
-                : ridgeway::RunDaemon(*config));
+                : ridgeway::RunDaemon(*config);
+  // An address that is in use or does not resolve yet has another code, and is worth a restart.
+  const bool is_usage_error = status.code() == ridgeway::ErrorCode::kInvalidArgument;
+  return ReportResult(status, is_usage_error ? kUsageExitStatus : EXIT_FAILURE);
 }

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import bind_port, is_process_running, wait_until
+from local_cluster import bind_port, is_process_running, run_program, wait_until
 from write_load import run_write_load
 
 
@@ -186,3 +186,9 @@ def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
     assert "already belongs to a cluster" in start_host(
         first_host, *seed, "--seed", f"localhost:{hosts[1].base_port}", "--bootstrap",
         expected_status=1).stderr
+
+
+def test_invalid_node_configuration_ends_with_the_status_that_prevents_restarts(tmp_path):
+    (tmp_path / "node.toml").write_text("unknown_key = 1\n")
+    result = run_program("ridgewayd", "--config", tmp_path / "node.toml", expected_status=2)
+    assert "unknown_key" in result.stderr
