@@ -33,12 +33,21 @@ def get_http_port(cluster: LocalCluster, node_number: int = 1) -> int:
     return cluster.get_node_port(node_number) + 1
 
 
+def get_dashboard_url(cluster: LocalCluster, node_number: int = 1) -> str:
+    urls = [node["dashboard_url"] for node in cluster.run_json("status")["nodes"]]
+    return str(next(url for url in urls if f":{get_http_port(cluster, node_number)}/" in url))
+
+
 def fetch_page(cluster: LocalCluster, path: str, node_number: int = 1, method: str = "GET",
-               host_header: str | None = None) -> tuple[int, str]:
+               host_header: str | None = None, sends_token: bool = True) -> tuple[int, str]:
+    headers = {"Host": host_header} if host_header else {}
+    if sends_token and path == "/dashboard.json":
+        token = get_dashboard_url(cluster, node_number).partition("#")[2]
+        headers["Authorization"] = f"Bearer {token}"
     connection = http.client.HTTPConnection("127.0.0.1", get_http_port(cluster, node_number),
                                             timeout=30)
     try:
-        connection.request(method, path, headers={"Host": host_header} if host_header else {})
+        connection.request(method, path, headers=headers)
         response = connection.getresponse()
         return response.status, response.read().decode()
     finally:
@@ -88,7 +97,7 @@ def render_dashboard(cluster: LocalCluster, profile_directory: Path) -> Rendered
                "--disable-background-networking", "--disable-component-update", "--disable-sync",
                f"--user-data-dir={profile_directory}", "--window-size=1600,1200",
                "--no-sandbox", "--virtual-time-budget=1000", "--dump-dom",
-               f"http://127.0.0.1:{get_http_port(cluster)}/"]
+               get_dashboard_url(cluster)]
     return RenderedPage(subprocess.run(command, capture_output=True, check=True, encoding="utf-8",
                                        timeout=120).stdout)
 
@@ -139,6 +148,13 @@ def test_dashboard_needs_a_loopback_host_header(cluster: LocalCluster) -> None:
         assert fetch_page(cluster, path, host_header="rebound.example")[0] == 403
         assert fetch_page(cluster, path, method="POST")[0] == 405
     assert fetch_page(cluster, "/metrics", host_header="node.example")[0] == 200
+
+
+def test_dashboard_data_needs_the_token(cluster: LocalCluster) -> None:
+    status_code, body = fetch_page(cluster, "/dashboard.json", sends_token=False)
+    assert status_code == 403
+    assert "dashboard_url" in body
+    assert get_dashboard_url(cluster).partition("#")[2] not in fetch_page(cluster, "/metrics")[1]
 
 
 def test_every_node_serves_the_sizes_and_shards_of_partitions(cluster: LocalCluster,

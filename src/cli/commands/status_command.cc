@@ -39,6 +39,7 @@ Json ConvertNode(const pb::NodeStatus& node) {
           {"pid", node.process().pid()},
           {"data_directory", node.process().data_directory()},
           {"metrics_url", node.process().metrics_url()},
+          {"dashboard_url", node.process().dashboard_url()},
           {"replica_count", node.replica_count()},
           {"leader_count", node.leader_count()},
           {"cpu_utilization", load.cpu_utilization()},
@@ -151,6 +152,11 @@ std::string FormatStatusText(const pb::StatusReply& status) {
       FormatLeader(status.controller()), FormatReplicas(status.controller()), counters.splits(),
       counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
       FormatNodeTable(status), FormatShardTable(status));
+  const auto node = std::ranges::find(status.nodes(), pb::NODE_STATE_UP, &pb::NodeStatus::state);
+  if (node != status.nodes().end()) {
+    text += fmt::format("\ndashboard, on the host of node {}: {}\n", node->id(),
+                        QuoteIfNeeded(node->process().dashboard_url()));
+  }
   for (const std::string& warning : status.warnings()) {
     text += fmt::format("warning: {}\n", QuoteIfNeeded(warning));
   }

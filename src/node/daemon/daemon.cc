@@ -181,6 +181,7 @@ class Daemon {
     options.process.set_pid(getpid());
     options.process.set_data_directory(config_.data_directory);
     options.process.set_metrics_url(fmt::format("http://{}/metrics", metrics_address.ToString()));
+    options.process.set_dashboard_url(dashboard_.GetUrl(http_server_->address()));
     return options;
   }
 

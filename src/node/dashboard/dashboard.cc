@@ -1,11 +1,14 @@
 #include "node/dashboard/dashboard.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <array>
 
 #include "node/dashboard/assets.h"
+#include "runtime/security/aead.h"
 
 namespace ridgeway {
 namespace {
@@ -36,10 +39,30 @@ bool IsLoopbackHost(std::string_view host_header) {
   return host == "localhost" || (address.ok() && address->IsLoopback());
 }
 
+std::string GenerateToken() {
+  std::array<uint8_t, 16> bytes{};
+  FillRandom(bytes.data(), bytes.size());
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
 }  // namespace
 
 bool IsLocalRequest(const HttpRequest& request) {
   return request.client.IsLoopback() && IsLoopbackHost(request.host);
+}
+
+Dashboard::Dashboard(SnapshotSource source) : source_(std::move(source)), token_(GenerateToken()) {}
+
+std::string Dashboard::GetUrl(const Address& address) const {
+  const std::string host =
+      address.IsLoopback() ? address.ToString() : fmt::format("localhost:{}", address.port);
+  return fmt::format("http://{}/#{}", host, token_);
+}
+
+bool Dashboard::HasToken(const HttpRequest& request) const {
+  const std::string expected = "Bearer " + token_;
+  return request.authorization.size() == expected.size() &&
+         CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) == 0;
 }
 
 std::optional<HttpResponse> Dashboard::Serve(const HttpRequest& request) {
@@ -50,8 +73,13 @@ std::optional<HttpResponse> Dashboard::Serve(const HttpRequest& request) {
                         "the dashboard shows paths, so it is served only to this host, as "
                         "localhost or a loopback address; use an SSH tunnel\n"};
   }
-  if (asset == kAssets.end()) return ServeData();
-  return HttpResponse{200, std::string(asset->body), std::string(asset->content_type)};
+  if (asset != kAssets.end()) {
+    return HttpResponse{200, std::string(asset->body), std::string(asset->content_type)};
+  }
+  if (HasToken(request)) return ServeData();
+  return HttpResponse{403,
+                      "the access token is missing or out of date; open this node's dashboard_url "
+                      "from `ridgeway status --json`\n"};
 }
 
 // Only one thread waits for the cluster, so the others stay free for /health and /metrics.

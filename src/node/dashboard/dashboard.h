@@ -16,23 +16,29 @@ namespace ridgeway {
 // second condition stops a web page whose own host name was rebound to a loopback address.
 bool IsLocalRequest(const HttpRequest& request);
 
-// Serves the read-only web page and its data, to local requests only. Thread-safe.
+// Serves the read-only web page and its data, to local requests only. The data needs a random
+// token, since the host may have other users. Thread-safe.
 class Dashboard {
  public:
   // Blocks. Returns a snapshot with the events after `after_sequence`, or nothing if the node
   // cannot answer.
   using SnapshotSource = std::function<std::optional<ClusterSnapshot>(uint64_t after_sequence)>;
 
-  explicit Dashboard(SnapshotSource source) : source_(std::move(source)) {}
+  explicit Dashboard(SnapshotSource source);
+
+  // Returns the page's URL, with the token as its fragment, for a server on `address`.
+  std::string GetUrl(const Address& address) const;
 
   // Returns nothing if the path is not one of the dashboard's.
   std::optional<HttpResponse> Serve(const HttpRequest& request);
 
  private:
+  bool HasToken(const HttpRequest& request) const;
   HttpResponse ServeData();
   std::optional<std::string> FetchJson();
 
   const SnapshotSource source_;
+  const std::string token_;
   std::deque<pb::Event> events_;  // Belongs to the thread that set `is_refreshing_`.
 
   std::mutex mutex_;

@@ -11,16 +11,21 @@ constexpr const char* kContentSecurityPolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
     "frame-ancestors 'none'";
 
+std::string_view GetHeader(const mg_connection* connection, const char* name) {
+  const char* value = mg_get_header(connection, name);
+  return value == nullptr ? "" : value;
+}
+
 HttpRequest DescribeRequest(const mg_connection* connection, const mg_request_info& info) {
-  const char* host = mg_get_header(connection, "Host");
   const std::string_view ip = info.remote_addr;
   const bool is_ipv6 = ip.find(':') != std::string_view::npos;
   const Result<Address> client =
       Address::Parse(is_ipv6 ? fmt::format("[{}]:{}", ip, info.remote_port)
                              : fmt::format("{}:{}", ip, info.remote_port));
   return {.path = info.local_uri,
-          .host = host == nullptr ? "" : host,
-          .client = client.ok() ? *client : Address()};
+          .host = GetHeader(connection, "Host"),
+          .client = client.ok() ? *client : Address(),
+          .authorization = GetHeader(connection, "Authorization")};
 }
 
 }  // namespace

@@ -15,8 +15,9 @@ namespace ridgeway {
 
 struct HttpRequest {
   std::string_view path;
-  std::string_view host;  // The Host header. Empty if there is none.
-  Address client;         // The unspecified address if it cannot be parsed.
+  std::string_view host;           // The Host header. Empty if there is none.
+  Address client;                  // The unspecified address if it cannot be parsed.
+  std::string_view authorization;  // The Authorization header. Empty if there is none.
 };
 
 struct HttpResponse {

@@ -29,6 +29,24 @@ TEST(DashboardTest, RefusesRemoteClientsWithoutCollectingData) {
   EXPECT_THAT(response, testing::Optional(testing::Field(&HttpResponse::status_code, 403)));
 }
 
+TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
+  const auto source = [](uint64_t /*after_sequence*/) { return ClusterSnapshot(); };
+  Dashboard dashboard(source);
+  const auto get_status_code = [&](const std::string& authorization) {
+    HttpRequest request = MakeRequest("127.0.0.1:5000", "localhost");
+    request.authorization = authorization;
+    return dashboard.Serve(request).value_or(HttpResponse{404}).status_code;
+  };
+  const auto get_token = [](const Dashboard& owner) {
+    const std::string url = owner.GetUrl(*Address::Parse("127.0.0.1:7001"));
+    return url.substr(url.find('#') + 1);
+  };
+  EXPECT_EQ(get_status_code("Bearer " + get_token(dashboard)), 200);
+  EXPECT_EQ(get_status_code("Bearer " + get_token(Dashboard(source))), 403);
+  EXPECT_EQ(get_status_code("Bearer "), 403);
+  EXPECT_EQ(get_status_code(""), 403);
+}
+
 TEST(DashboardTest, UnmeasuredPartitionsShareTheRestOfTheShard) {
   ClusterSnapshot snapshot;
   pb::GroupStatus& shard = *snapshot.status.add_shards();

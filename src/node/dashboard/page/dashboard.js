@@ -245,7 +245,8 @@ function showTooltip({target, clientX, clientY}) {
 async function refreshPage() {
   try {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const response = await fetch("dashboard.json", {signal});
+    const headers = {Authorization: `Bearer ${location.hash.slice(1)}`};
+    const response = await fetch("dashboard.json", {signal, headers});
     if (!response.ok) throw new Error(await response.text());
     snapshot = await response.json();
     for (const render of [renderSummary, renderLoad, renderTimeline, renderNamespace]) render();
