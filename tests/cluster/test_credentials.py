@@ -2,11 +2,12 @@
 
 import json
 import stat
+import subprocess
 
 import pytest
 import ridgeway
 
-from local_cluster import run_program, wait_until
+from local_cluster import get_program_path, run_program, wait_until
 
 
 @pytest.fixture
@@ -153,3 +154,24 @@ def test_revocation_survives_a_restart_and_a_lost_map(create_cluster, tmp_path):
     cluster.run("host", "start", "--directory", cluster.directory)
     assert "no cluster map" in run_as(tmp_path / "revoked.toml", "route", "/", "--timeout", 5,
                                       expected_status=1).stderr
+
+
+def test_seed_that_has_not_joined_issues_no_ticket(create_cluster, tmp_path):
+    """Its ticket would have the initial key, and the cluster's nodes would ignore the client."""
+    cluster = create_cluster(node_count=1)
+    cluster.run("credentials", "rotate-ticket-keys", "--retire-previous")
+    seeds = [f"127.0.0.1:{cluster.get_node_port(number)}" for number in (1, 2)]
+    directory = cluster.directory / "credentials"
+    (tmp_path / "node.toml").write_text(
+        f'data_directory = "data"\ncredentials_file = "{directory / "node.pem"}"\n'
+        f'listen_address = "{seeds[1]}"\nmetrics_address = "127.0.0.1:0"\n')
+    (tmp_path / "client.toml").write_text(
+        f'seeds = {json.dumps(seeds)}\ncredentials = "{directory / "admin.pem"}"\n')
+    with subprocess.Popen([get_program_path("ridgewayd"), "--config", tmp_path / "node.toml"],
+                          stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("event=no_seeds" in line for line in process.stderr)
+            for _ in range(16):
+                run_as(tmp_path / "client.toml", "lookup", "/")
+        finally:
+            process.kill()

@@ -127,7 +127,7 @@ class Daemon {
   }
 
   Status OpenEndpoint() {
-    NodeEndpointOptions options{.credentials = credentials_};
+    NodeEndpointOptions options{.credentials = credentials_, .waits_for_ticket_keys = true};
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(
         "listen_address", ResolveFirstAddress(config_.listen_address), options.listen_address));
     if (!config_.advertise_address.empty()) {

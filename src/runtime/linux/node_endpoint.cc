@@ -58,6 +58,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
 
   void SetTicketKeys(const std::vector<TicketKey>& keys) override {
     access_control_.SetTicketKeys(keys);
+    if (!keys.empty()) streams_.StartIssuingTickets();
   }
 
   void SetRevokedSerials(const std::vector<SerialNumber>& serials) override {

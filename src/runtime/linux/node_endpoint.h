@@ -18,6 +18,9 @@ struct NodeEndpointOptions {
   Address listen_address;  // May be a wildcard address. Port 0 picks a free port.
   std::optional<Address> advertised_address;  // Default: the listen address, if not a wildcard.
   Credentials credentials;                    // Must have the node role.
+  // If set, no ticket is issued before SetTicketKeys: the other nodes may have retired the key in
+  // `credentials`, and would ignore the client.
+  bool waits_for_ticket_keys = false;
   Duration ticket_lifetime = 8h;
   Duration idle_timeout = 60s;  // For TCP connections of clients and of peers.
   size_t max_client_connection_count = 4096;

@@ -14,7 +14,8 @@ StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_con
       handler_(handler),
       statistics_(statistics),
       ticket_lifetime_(options.ticket_lifetime),
-      max_connection_count_(std::max<size_t>(options.max_client_connection_count, 1)) {}
+      max_connection_count_(std::max<size_t>(options.max_client_connection_count, 1)),
+      is_issuing_tickets_(!options.waits_for_ticket_keys) {}
 
 void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
                                    const AccessControl::KnownCredential& credential) {
@@ -53,7 +54,7 @@ void StreamServer::CloseIdleConnections() {
 }
 
 void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_count) {
-  ticket_count = std::min(ticket_count, kMaxTicketsPerRequest);
+  ticket_count = is_issuing_tickets_ ? std::min(ticket_count, kMaxTicketsPerRequest) : 0;
   std::string body;
   for (uint32_t index = 0; index < ticket_count; ++index) {
     AppendFixed(

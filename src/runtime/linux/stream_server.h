@@ -27,6 +27,8 @@ class StreamServer {
   // Closes the connections that carried nothing since the previous call.
   void CloseIdleConnections();
 
+  void StartIssuingTickets() { is_issuing_tickets_ = true; }
+
   size_t GetConnectionCount() const { return connections_.size(); }
 
  private:
@@ -51,6 +53,7 @@ class StreamServer {
   NodeEndpointStatistics& statistics_;
   const Duration ticket_lifetime_;
   const size_t max_connection_count_;
+  bool is_issuing_tickets_;
   absl::node_hash_map<uint64_t, Connection> connections_;
   uint64_t next_connection_id_ = 1;
 };
