@@ -1,5 +1,7 @@
 #include "controller/controller.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 
 namespace ridgeway {
@@ -18,7 +20,12 @@ void Controller::HandleCall(std::string_view request, raft::CallCallback respond
 void Controller::Apply(LogIndex /*index*/, std::string_view command) {
   pb::ControllerCommand parsed;
   RIDGEWAY_CHECK(parsed.ParseFromArray(command.data(), command.size()));
-  RIDGEWAY_CHECK(parsed.format_version() == kControllerFormatVersion);
+  if (parsed.format_version() != kControllerFormatVersion) {
+    return context_.on_fatal_error(
+        Status(ErrorCode::kVersionMismatch,
+               fmt::format("the controller's log has format version {}, and this release reads {}",
+                           parsed.format_version(), kControllerFormatVersion)));
+  }
   RIDGEWAY_CHECK(!parsed.has_delta() || parsed.delta().version() == state_.map().version() + 1);
   state_.Apply(parsed);
   if (leader_ == nullptr) return;

@@ -36,6 +36,9 @@ struct ControllerContext {
   // Called on the leader with each committed delta, and with null when a term starts.
   std::function<void(const ClusterMap& map, const pb::MapDelta* delta)> on_map_committed;
 
+  // Ends the process.
+  std::function<void(const Status&)> on_fatal_error;
+
   BalancerOptions balancer;
 };
 

@@ -77,6 +77,7 @@ ControllerContext ClusterMember::CreateControllerContext() {
                 messenger_.SendNodeMessage(node, message);
               },
           .on_map_committed = std::bind_front(&MapRelay::Publish, &relay_),
+          .on_fatal_error = options_.on_fatal_error,
           .balancer = options_.balancer};
 }
 
@@ -96,6 +97,7 @@ ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
                   [this](ShardId shard) {
                     if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
                   },
+              .on_fatal_error = options_.on_fatal_error,
               .request_report = [this] { reporter_.ReportSoon(); }},
           .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
 }

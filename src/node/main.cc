@@ -9,19 +9,15 @@
 
 namespace {
 
-// The systemd unit does not restart a node after this status, because a restart cannot help.
-constexpr int kUsageExitStatus = 2;
-
 void ConfigureLogging(const std::string& level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ridgewayd"));
   spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(level));
 }
 
-int ReportResult(const ridgeway::Status& status, int failure_exit_status) {
-  if (status.ok()) return EXIT_SUCCESS;
-  fmt::print(stderr, "ridgewayd: {}\n", status.ToString());
-  return failure_exit_status;
+int ReportResult(const ridgeway::Status& status) {
+  if (!status.ok()) fmt::print(stderr, "ridgewayd: {}\n", status.ToString());
+  return ridgeway::GetExitStatus(status);
 }
 
 }  // namespace
@@ -49,16 +45,13 @@ int main(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+    return app.exit(error) == 0 ? EXIT_SUCCESS : ridgeway::kPermanentFailureExitStatus;
   }
 
   const ridgeway::Result<ridgeway::NodeConfig> config = ridgeway::LoadNodeConfig(config_path);
-  if (!config.ok()) return ReportResult(config.status(), kUsageExitStatus);
+  if (!config.ok()) return ReportResult(config.status());
   ConfigureLogging(config->log_level);
-  const ridgeway::Status status =
+  return ReportResult(
       bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
-                : ridgeway::RunDaemon(*config);
-  // An address that is in use or does not resolve yet has another code, and is worth a restart.
-  const bool is_usage_error = status.code() == ridgeway::ErrorCode::kInvalidArgument;
-  return ReportResult(status, is_usage_error ? kUsageExitStatus : EXIT_FAILURE);
+                : ridgeway::RunDaemon(*config));
 }

@@ -48,7 +48,8 @@ std::string_view GetRoutedPath(const pb::ShardCommand& command) {
 void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
   pb::ShardRequest request;
   if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      request.kind_case() == pb::ShardRequest::KIND_NOT_SET) {
+      request.kind_case() == pb::ShardRequest::KIND_NOT_SET ||
+      (request.has_command() && request.command().kind_case() == pb::ShardCommand::KIND_NOT_SET)) {
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
   if (request.has_watermark_vote()) {

@@ -1,5 +1,7 @@
 #include "shard/replica.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 #include "shard/call_service.h"
 #include "shard/cut/cut_store.h"
@@ -92,9 +94,17 @@ struct Replica::Components {
     if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
   }
 
+  // Skipping an entry of a later release would make this replica diverge.
+  void ReportUnknownEntry() const {
+    context.node.on_fatal_error(
+        Status(ErrorCode::kVersionMismatch,
+               fmt::format("the log of shard {} has an entry of a later release", state.shard())));
+  }
+
   void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    if (command.kind_case() == pb::ShardCommand::KIND_NOT_SET) return ReportUnknownEntry();
     const uint64_t last_intent_id = state.last_intent_id;
     const uint64_t migration_count = state.counters.migrations();
     CommandResult result = ApplyCommand(state, command);
@@ -213,9 +223,10 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
   const auto kind = reader.ReadFixed<LogEntryKind>();
   if (kind == LogEntryKind::kWriteBatch) {
     parts.ApplyWriteBatch(reader);
-  } else {
-    RIDGEWAY_CHECK(kind == LogEntryKind::kCommand);
+  } else if (kind == LogEntryKind::kCommand) {
     parts.ApplyShardCommand(command, reader.remaining());
+  } else {
+    return parts.ReportUnknownEntry();
   }
   if (parts.leader) {
     parts.leader->coordinator.AdvanceMigrations();

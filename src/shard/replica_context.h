@@ -27,6 +27,9 @@ struct ReplicaContext {
   // Called when the result of Replica::GetRoutes has changed.
   std::function<void(ShardId)> on_routes_changed;
 
+  // Ends the process.
+  std::function<void(const Status&)> on_fatal_error;
+
   // Called when Replica::CreateLoadReport has something that the balancer should see at once.
   std::function<void()> request_report = [] {};
 };

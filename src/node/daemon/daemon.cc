@@ -168,7 +168,7 @@ class Daemon {
         .on_fatal_error =
             [](const Status& error) {
               spdlog::critical("event=fatal_error error=[{}]", error.ToString());
-              ExitProcess(EXIT_FAILURE);
+              ExitProcess(GetExitStatus(error));
             },
         .measure_usage = &MeasureProcessUsage,
         .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this)};
@@ -254,6 +254,15 @@ class Daemon {
 };
 
 }  // namespace
+
+// An address that is in use or does not resolve yet has another code, and is worth a restart.
+int GetExitStatus(const Status& status) {
+  if (status.code() == ErrorCode::kInvalidArgument ||
+      status.code() == ErrorCode::kVersionMismatch) {
+    return kPermanentFailureExitStatus;
+  }
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
 
 Status RunDaemon(const NodeConfig& config) { return Daemon(config).Run(); }
 

@@ -8,6 +8,11 @@
 // What ridgewayd does: a Node on the Linux runtime.
 namespace ridgeway {
 
+// The systemd unit does not restart a node after this status, because a restart cannot help.
+inline constexpr int kPermanentFailureExitStatus = 2;
+
+int GetExitStatus(const Status& status);
+
 // Runs the node until SIGTERM or SIGINT, and then ends the process with status 0. Returns only an
 // error of the start-up. Call it before the process has started a thread.
 Status RunDaemon(const NodeConfig& config);

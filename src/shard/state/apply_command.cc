@@ -84,7 +84,7 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       state.fences.RemoveExpired(command.watermark_us());
       break;
     case pb::ShardCommand::KIND_NOT_SET:
-      // Skipping a command of a later release would make this replica diverge.
+      // The replica has reported it instead.
       RIDGEWAY_CHECK(command.kind_case() != pb::ShardCommand::KIND_NOT_SET);
   }
   return {};

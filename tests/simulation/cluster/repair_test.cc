@@ -210,6 +210,15 @@ TEST_P(RepairTest, FollowerThatIsShortOfMemoryStopsCreates) {
   EXPECT_EQ(Create("/b"), ErrorCode::kOk);
 }
 
+TEST_P(RepairTest, LogEntryOfALaterReleaseEndsTheNodeWithAnError) {
+  StartCluster({});
+  Replica& replica = *cluster_->FindMember(0)->replicas().FindReplica(kFirstShard);
+  replica.Apply(0, "\x7f");
+  ASSERT_EQ(cluster_->GetFatalErrors().size(), 1);
+  EXPECT_EQ(cluster_->GetFatalErrors()[0].code(), ErrorCode::kVersionMismatch);
+  cluster_.reset();  // TearDown expects no fatal error.
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RepairTest, GetTestSeeds());
 
 }  // namespace
