@@ -119,7 +119,7 @@ struct Replica::Components {
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
     if (command.has_resolve() || command.has_resolve_batch() || command.has_decide()) {
       OnIntentsResolved();
-      if (leader) leader->conflicts.Poll();
+      if (leader) leader->conflicts.OnLocksReleased();
     }
   }
 

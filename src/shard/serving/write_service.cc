@@ -19,11 +19,16 @@ constexpr Duration kMaxParkTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 
+bool MayNeedTransaction(Operation operation) {
+  return operation == Operation::kRmdir || operation == Operation::kRename ||
+         operation == Operation::kRemoveTree;
+}
+
 }  // namespace
 
 bool WriteService::IsOverloaded(const Request& request) const {
   return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes ||
-         (request.operation >= Operation::kRmdir &&
+         (MayNeedTransaction(request.operation) &&
           context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount);
 }
 
@@ -126,8 +131,10 @@ void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<C
   if (waiter.park_deadline == TimePoint()) {
     waiter.park_deadline = context_.loop.Now() + kMaxParkTime;
   }
-  auto resume = [this, waiter, encoded = std::string(encoded)](bool timed_out) {
-    Propose(waiter, encoded, /*refuse_on_conflict=*/timed_out);
+  auto resume = [this, position = parked_.insert(parked_.end(), waiter),
+                 encoded = std::string(encoded)](bool timed_out) {
+    Propose(*position, encoded, /*refuse_on_conflict=*/timed_out);
+    parked_.erase(position);
   };
   if (conflict) {
     conflicts_.Wait(std::move(*conflict), waiter.park_deadline, std::move(resume));
@@ -156,6 +163,7 @@ void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {
 
 void WriteService::RejectAll() {
   for (const Waiter& waiter : proposed_) Answer(waiter, {Disposition::kNotLeader});
+  for (const Waiter& waiter : parked_) Answer(waiter, {Disposition::kNotLeader});
   for (const auto& [number, waiter] : in_transaction_) Answer(waiter, {Disposition::kNotLeader});
   for (const auto& [key, attempt] : preparing_) Answer(attempt.waiter, {Disposition::kNotLeader});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <string>
 
@@ -66,6 +67,7 @@ class WriteService {
   WriteBatchHeader batch_header_;
   bool is_flush_scheduled_ = false;
   std::deque<Waiter> proposed_;
+  std::list<Waiter> parked_;
   std::map<uint64_t, Waiter> in_transaction_;
   std::map<std::pair<ClientId, uint64_t>, Attempt> preparing_;  // By client and sequence.
   CallbackGuard guard_;

@@ -12,6 +12,10 @@ constexpr size_t kMaxWaiterCount = 32768;
 constexpr size_t kMaxBarrierCount = 64;
 constexpr Duration kMaxBarrierTime = 100ms;
 constexpr Duration kPollInterval = 10ms;
+// A poll visits every waiter, so one for each released lock would be quadratic in a burst. Above
+// this length, a poll is followed by a pause of several times its cost.
+constexpr size_t kMaxShortQueueLength = 256;
+constexpr Duration kPausePerWaiter = 500ns;
 
 }  // namespace
 
@@ -45,8 +49,15 @@ void ConflictQueue::WaitForBarrier(std::string_view path, TimePoint deadline, Ca
   Add({std::nullopt, std::string(path), deadline, std::move(resume)});
 }
 
+void ConflictQueue::OnLocksReleased() {
+  const Duration delay = next_long_poll_time_ - context_.loop.Now();
+  if (waiters_.size() <= kMaxShortQueueLength || delay <= 0ns) return Poll();
+  timer_.Start(delay, [this] { Poll(); });
+}
+
 void ConflictQueue::Poll() {
   const TimePoint now = context_.loop.Now();
+  next_long_poll_time_ = now + std::min<Duration>(kPausePerWaiter * waiters_.size(), kPollInterval);
   std::erase_if(barriers_, [&](const Barrier& barrier) { return now >= barrier.end; });
   std::vector<std::pair<Callback, bool>> resumed;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {

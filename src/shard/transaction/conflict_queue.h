@@ -25,8 +25,8 @@ class ConflictQueue {
   bool IsBarred(std::string_view path) const;
   void WaitForBarrier(std::string_view path, TimePoint deadline, Callback resume);
 
-  // Resumes the commands that no longer have to wait.
-  void Poll();
+  // Resumes the commands that no longer have to wait: at once, unless the queue is long.
+  void OnLocksReleased();
 
  private:
   struct Waiter {
@@ -43,11 +43,13 @@ class ConflictQueue {
   };
 
   Waiter* Add(Waiter waiter);
+  void Poll();
   void SchedulePoll();
 
   const ShardContext& context_;
   std::list<Waiter> waiters_;
   std::vector<Barrier> barriers_;
+  TimePoint next_long_poll_time_;
   Timer timer_;
 };
 

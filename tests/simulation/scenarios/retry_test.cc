@@ -134,6 +134,27 @@ TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
   EXPECT_EQ(client->GetStatistics().redirect_count, redirect_count);
 }
 
+TEST(RetryScenarioTest, ParkedWriteIsAnsweredWhenTheLeadershipEnds) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/a/b", 3);
+  test.WaitUntilQuiescent();
+  test.BlockCallsTo(3);
+  const Future rename = test.StartRename("/a", "/z");
+  test.WaitForState(2, [](const ShardState& state) { return state.intents.has_locks(); });
+  const size_t index = test.GetLeaderIndex(2);
+  test.GetLeaderMachine(2).GetProcess()->GetLoop().StartTimer(
+      20ms, [&] { test.cluster().StopNode(index); });
+  const Result<ReceivedReply> reply =
+      test.cluster().Send(index, 2, MakeWrite(test, Operation::kCreate, "/a/file", 1), 100ms);
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(reply->disposition, Disposition::kNotLeader);
+  test.UnblockCalls();
+  test.Wait(rename);
+  test.simulator().RunFor(2s);
+  test.cluster().StartNode(index);
+}
+
 // A watermark that followed the jump would refuse every write for a year.
 TEST(RetryScenarioTest, TemporaryClockJumpDoesNotRaiseTheWatermark) {
   Scenario test;
