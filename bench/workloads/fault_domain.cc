@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "base/address.h"
+#include "base/errors.h"
 #include "cli/deployment/process.h"
-#include "cli/errors.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -5,11 +5,12 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "bench/workloads/fault_domain.h"
 #include "bench/workloads/final_pass.h"
 #include "bench/workloads/mixed_traffic.h"
 #include "bench/workloads/plans.h"
-#include "cli/errors.h"
+#include "bench/workloads/resume_guard.h"
 #include "client/control.h"
 
 namespace ridgeway::bench {
@@ -44,6 +45,7 @@ class IsolationWorkload : public Workload {
     if (fault == IsolationFault::kOverload) return AddOverload(target.id());
     if (generator_.client_range().begin != 0) return Status();
     RIDGEWAY_ASSIGN_OR_RETURN(pids, domain.FindProcesses());
+    RIDGEWAY_RETURN_IF_ERROR(resume_guard_.Start(pids));
     AddSignal(fault_period_.begin, pids, SIGSTOP);
     AddSignal(fault_period_.end, pids, SIGCONT);
     return Status();
@@ -205,6 +207,7 @@ class IsolationWorkload : public Workload {
   std::map<TrafficClass, ClassTraffic> traffic_;
   ReadTraffic new_client_reads_;
   ReadTraffic overload_reads_;
+  ResumeGuard resume_guard_;
 };
 
 }  // namespace
