@@ -9,19 +9,17 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "controller/call_reply.h"
+#include "protocol/route_range.h"
 #include "protocol/shard.pb.h"
 
 namespace ridgeway {
 namespace {
 
-constexpr uint32_t kMaxFragmentCount = 1024;
 constexpr size_t kMaxMigrationCount = 16;  // Concurrent ones, for each change.
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kRoutePollInterval = 2ms;
 constexpr Duration kMaxRouteWait = 2s;
-
-HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
 
 }  // namespace
 
@@ -269,10 +267,10 @@ void PartitionExecutor::Migrate(std::string path, ShardId destination, Duration 
 void PartitionExecutor::Split(const std::string& path, uint32_t fragment_count, Duration timeout,
                               ChangeCallback done) {
   const auto get_layout = [this, path, fragment_count]() -> Result<DirectoryLayout> {
-    if (fragment_count < 1 || fragment_count > kMaxFragmentCount) {
+    if (fragment_count < 1 || fragment_count > kMaxFragmentsPerDirectory) {
       return Status(ErrorCode::kInvalidArgument,
                     fmt::format("fragment count {} is not between 1 and {}", fragment_count,
-                                kMaxFragmentCount));
+                                kMaxFragmentsPerDirectory));
     }
     // The first fragment stays where it is, so every attempt computes the same layout.
     const Result<ShardId> owner = FindOwner({path, 0});

@@ -58,8 +58,6 @@ class PartitionExecutor {
              ChangeCallback done);
   void Merge(const std::string& path, Duration timeout, ChangeCallback done);
 
-  size_t GetActiveChangeCount() const { return changes_.size(); }
-
  private:
   class Change;
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <span>
 
+#include "base/hash_range_map.h"
 #include "base/ids.h"
-#include "base/name_hash.h"
-#include "protocol/route.pb.h"
+#include "protocol/route_range.h"
 
 namespace ridgeway {
 
@@ -20,10 +20,6 @@ struct Fragment {
   bool operator==(const Fragment&) const = default;
 };
 
-inline HashRange GetRange(const pb::Route& route) {
-  return {route.first_hash(), route.last_hash()};
-}
-
 inline Fragment ToFragment(const pb::Route& route) {
   return {GetRange(route), route.shard(), route.version()};
 }
@@ -37,9 +33,9 @@ class FragmentMap {
   FragmentMap() = default;
   explicit FragmentMap(const RouteList& routes);
 
-  const std::vector<Fragment>& fragments() const { return fragments_; }
+  std::span<const Fragment> fragments() const { return fragments_.items(); }
 
-  const Fragment* Find(NameHash hash) const;
+  const Fragment* Find(NameHash hash) const { return fragments_.Find(hash); }
   bool Overlaps(HashRange range) const;
   bool CoversAllHashes() const;
 
@@ -53,7 +49,7 @@ class FragmentMap {
   void AppendTo(RouteList& routes) const;
 
  private:
-  std::vector<Fragment> fragments_;
+  HashRangeMap<Fragment> fragments_;
 };
 
 }  // namespace ridgeway

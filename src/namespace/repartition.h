@@ -10,7 +10,6 @@ namespace ridgeway {
 
 // Bounds the route table, and the state that a snapshot copies on the event loop.
 inline constexpr size_t kMaxPartitionsPerShard = 4096;
-inline constexpr size_t kMaxFragmentsPerDirectory = 1024;
 
 // Makes the directory in `slot`, which is not delegated, a boundary. Updates `slot.entry`.
 Partition& DelegateDirectory(Namespace& space, EntrySlot& slot);

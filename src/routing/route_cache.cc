@@ -37,7 +37,7 @@ RouteChoice RouteCache::FindRoute(uint64_t hash_seed, const RouteKey& key) const
     const auto fragments = routes_.find(prefixes[depth].hash);
     if (fragments == routes_.end()) continue;
     const NameHash hash = GetChildHash(hash_seed, key, prefixes[depth]);
-    if (const CompactRoute* route = fragments->second.FindRoute(hash)) {
+    if (const CompactRoute* route = fragments->second.Find(hash)) {
       return {fragments->first, hash, *route};
     }
   }
@@ -58,24 +58,24 @@ bool RouteCache::IsCovered(uint64_t hash_seed, const RouteKey& key) const {
 
 bool RouteCache::InsertRoute(PrefixHash prefix_hash, const CompactRoute& route, Source source) {
   FragmentList& fragments = routes_[prefix_hash];
-  const size_t previous_count = fragments.routes().size();
-  const bool is_inserted = fragments.InsertRoute(route, [&](const CompactRoute& existing) {
+  const size_t previous_count = fragments.items().size();
+  const bool is_inserted = fragments.Insert(route, [&](const CompactRoute& existing) {
     if (existing.version < route.version) return true;
     return source == Source::kShard &&
            (existing.version == route.version || existing.directory_id != route.directory_id);
   });
-  route_count_ += fragments.routes().size() - previous_count;
+  route_count_ += fragments.items().size() - previous_count;
   return is_inserted;
 }
 
 void RouteCache::RemoveRoute(const RouteChoice& choice) {
   const auto fragments = routes_.find(choice.prefix_hash);
   if (fragments == routes_.end()) return;
-  const CompactRoute* const route = fragments->second.FindRoute(choice.hash);
+  const CompactRoute* const route = fragments->second.Find(choice.hash);
   if (route == nullptr || !HaveSameOwner(*route, choice.route)) return;
-  fragments->second.RemoveRoute(choice.hash);
+  fragments->second.RemoveItem(choice.hash);
   --route_count_;
-  if (fragments->second.routes().empty()) routes_.erase(fragments);
+  if (fragments->second.items().empty()) routes_.erase(fragments);
 }
 
 void RouteCache::AddScope(PrefixHash prefix_hash, HashRange range) {

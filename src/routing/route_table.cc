@@ -13,7 +13,7 @@ auto GetPrecedence(const CompactRoute& route) {
 }
 
 void InsertByPrecedence(const CompactRoute& route, FragmentList& fragments) {
-  fragments.InsertRoute(route, [&](const CompactRoute& existing) {
+  fragments.Insert(route, [&](const CompactRoute& existing) {
     return GetPrecedence(existing) < GetPrecedence(route);
   });
 }
@@ -63,10 +63,6 @@ bool MayRoute(uint64_t hash_seed, const RouteKey& key, const Principal& principa
 }
 
 }  // namespace
-
-void RouteTable::SetHashSeed(uint64_t hash_seed) {
-  if (std::exchange(hash_seed_, hash_seed) != hash_seed) scope_encoders_.clear();
-}
 
 void RouteTable::PutRoute(const pb::Route& route) {
   if (!IsCanonicalPath(route.prefix()) || !IsValidRoute(ToCompactRoute(route))) return;
@@ -118,7 +114,7 @@ const FragmentList& RouteTable::GetFragments(std::string_view prefix,
   FragmentList& fragments = boundary.fragments.emplace();
   for (const auto& [directory_id, reports] : directories) {
     const FragmentList candidates = ResolveOverlaps(*reports);
-    for (const CompactRoute& candidate : candidates.routes()) {
+    for (const CompactRoute& candidate : candidates.items()) {
       if (GetReportedPrefix(*reports, candidate) == prefix)
         InsertByPrecedence(candidate, fragments);
     }
@@ -149,20 +145,9 @@ std::optional<pb::Route> RouteTable::FindRoute(const RouteKey& key) const {
 std::vector<pb::Route> RouteTable::FindFragments(std::string_view path) const {
   std::vector<pb::Route> routes;
   if (const auto boundary = boundaries_.find(path); boundary != boundaries_.end()) {
-    for (const CompactRoute& fragment : GetFragments(path, boundary->second).routes()) {
+    for (const CompactRoute& fragment : GetFragments(path, boundary->second).items()) {
       routes.push_back(ToRoute(path, fragment));
     }
-  }
-  return routes;
-}
-
-std::vector<pb::Route> RouteTable::FindFragmentsById(EntryId directory_id) const {
-  const auto reports = reports_by_directory_.find(directory_id);
-  if (reports == reports_by_directory_.end()) return {};
-  const FragmentList fragments = ResolveOverlaps(reports->second);
-  std::vector<pb::Route> routes;
-  for (const CompactRoute& fragment : fragments.routes()) {
-    routes.push_back(ToRoute(GetReportedPrefix(reports->second, fragment), fragment));
   }
   return routes;
 }
@@ -212,14 +197,13 @@ const ScopeEncoder& RouteTable::GetScopeEncoder(std::string_view directory) cons
   std::vector<ScopeEncoder::Boundary> enclosing;
   if (const auto boundary = boundaries_.find(directory); boundary != boundaries_.end()) {
     enclosing.push_back(
-        {0, HashPrefix(directory), GetFragments(directory, boundary->second).routes()});
+        {0, HashPrefix(directory), GetFragments(directory, boundary->second).items()});
   }
   const std::optional<pb::Route> owner =
       IsRootPath(directory) ? std::nullopt : FindRoute(GetEntryRouteKey(hash_seed_, directory));
   if (owner) {
     const FragmentList& fragments = GetFragments(owner->prefix(), boundaries_.at(owner->prefix()));
-    enclosing.push_back(
-        {0, HashPrefix(owner->prefix()), {fragments.FindRoute(owner->first_hash()), 1}});
+    enclosing.push_back({0, HashPrefix(owner->prefix()), {fragments.Find(owner->first_hash()), 1}});
   }
 
   std::vector<ScopeEncoder::Boundary> descendants;
@@ -228,7 +212,7 @@ const ScopeEncoder& RouteTable::GetScopeEncoder(std::string_view directory) cons
        position != boundaries_.end() && position->first.starts_with(stem); ++position) {
     const auto& [prefix, boundary] = *position;
     descendants.push_back({GetFragmentHash(hash_seed_, {prefix}, directory), HashPrefix(prefix),
-                           GetFragments(prefix, boundary).routes()});
+                           GetFragments(prefix, boundary).items()});
   }
   if (scope_encoders_.size() >= kMaxScopeEncoderCount) scope_encoders_.clear();
   return scope_encoders_

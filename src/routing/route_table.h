@@ -23,9 +23,6 @@ class RouteTable {
  public:
   explicit RouteTable(uint64_t hash_seed = 0) : hash_seed_(hash_seed) {}
 
-  // The cluster's seed of HashName.
-  void SetHashSeed(uint64_t hash_seed);
-
   // Adds `route` to the routes of route.shard(), in place of the one with the same directory id and
   // first hash. Ignores a route with a malformed prefix, range or shard.
   void PutRoute(const pb::Route& route);
@@ -33,12 +30,6 @@ class RouteTable {
   // Does nothing if `shard` has no such route.
   void RemoveRoute(ShardId shard, EntryId directory_id, NameHash first_hash);
 
-  // Makes `routes`, a range of pb::Route that all name `shard`, the routes of `shard`.
-  template <typename Routes>
-  void ReplaceShardRoutes(ShardId shard, const Routes& routes) {
-    RemoveShardRoutes(shard);
-    for (const pb::Route& route : routes) PutRoute(route);
-  }
   void RemoveShardRoutes(ShardId shard);
 
   // As reported, ordered by directory id and first hash.
@@ -51,7 +42,6 @@ class RouteTable {
 
   // The fragments of one boundary directory, in hash order. Empty if it is not a boundary.
   std::vector<pb::Route> FindFragments(std::string_view path) const;
-  std::vector<pb::Route> FindFragmentsById(EntryId directory_id) const;
 
   // Ordered by prefix and first hash.
   std::vector<pb::Route> GetAllRoutes() const;

@@ -193,7 +193,6 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
   summary.set_can_import(state.CanImport());
-  summary.set_reclaiming(state.space.store().HasGarbage());
   return summary;
 }
 

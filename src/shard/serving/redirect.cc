@@ -54,7 +54,7 @@ NextHop FindNextHop(const Namespace& space, const RouteKey& key, const RouteHint
 void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteHint& hint,
                        RouteList& routes) {
   const NextHop hop = FindNextHop(space, key, hint);
-  const std::vector<Fragment>& fragments = hop.fragments.fragments();
+  const std::span<const Fragment> fragments = hop.fragments.fragments();
   const bool all_fit =
       fragments.size() * (hop.prefix.size() + kRouteOverheadBytes) <= kMaxRedirectBytes;
   for (const Fragment& fragment : fragments) {
@@ -65,7 +65,7 @@ void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteH
 void AddPackedRedirect(const Namespace& space, const RouteKey& key, const RouteHint& hint,
                        pb::RouteUpdate& update) {
   const NextHop hop = FindNextHop(space, key, hint);
-  const std::vector<Fragment>& fragments = hop.fragments.fragments();
+  const std::span<const Fragment> fragments = hop.fragments.fragments();
   if (const Fragment* owner = hop.fragments.Find(hop.hash))
     hop.AddRoute(*owner, *update.mutable_shard_routes());
   if (fragments.empty()) {

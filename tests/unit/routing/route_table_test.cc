@@ -88,8 +88,7 @@ TEST(RouteTableTest, RenameHidesFormerPrefix) {
   table.PutRoute(MakeRoute("/old", 10, 2, 1));
   table.PutRoute(MakeRoute("/new", 10, 3, 2));
   EXPECT_TRUE(table.FindFragments("/old").empty());
-  ASSERT_EQ(table.FindFragmentsById(10).size(), 1);
-  EXPECT_EQ(table.FindFragmentsById(10)[0].prefix(), "/new");
+  EXPECT_EQ(table.FindFragments("/new").size(), 1);
   EXPECT_EQ(table.GetShardRoutes(2).size(), 1);
 }
 
