@@ -156,7 +156,7 @@ Status Generator::ConnectClients(std::string_view path) {
   return AddContext("cannot connect the clients", first_error);
 }
 
-void Generator::Idle(Duration duration) {
+void Generator::RunLoopFor(Duration duration) {
   loop_->RunUntil([] { return false; }, duration);
 }
 
@@ -169,7 +169,7 @@ void Generator::Run(TimePoint start_time, std::atomic<uint64_t>& progress) {
   }
   schedule_.AddEvent(plan_.duration(), [](Duration) {});
   clients_->TakeStatistics();
-  if (Now() < 0s) Idle(-Now());
+  if (Now() < 0s) RunLoopFor(-Now());
   const double initial_cpu_seconds = GetThreadCpuSeconds();
   for (RunDueArrivals(); !schedule_.IsEmpty() || pending_count_ > 0; RunDueArrivals()) {
     const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();

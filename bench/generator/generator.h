@@ -79,7 +79,7 @@ class Generator {
   Status ConnectClients(std::string_view path);
 
   // Outside Run: serves the loop for `duration`.
-  void Idle(Duration duration);
+  void RunLoopFor(Duration duration);
 
   // Runs the schedule from `start_time` until the plan has ended and nothing is pending. Publishes
   // the number of answered requests in `progress`.

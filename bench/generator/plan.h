@@ -30,10 +30,6 @@ struct RunOptions {
   bool operator==(const RunOptions&) const = default;
 };
 
-inline Duration FromSeconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
 struct Phase {
   std::string name;
   Period period;

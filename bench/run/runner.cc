@@ -81,11 +81,11 @@ class Runner {
     const std::unique_ptr<Workload> workload = create_workload(*generator);
     RIDGEWAY_RETURN_IF_ERROR(workload->Prepare());
     ++shared_.prepared_count;
-    while (shared_.start_time_ns == 0) generator->Idle(kPollInterval);
+    while (shared_.start_time_ns == 0) generator->RunLoopFor(kPollInterval);
     generator->Run(TimePoint(Duration(shared_.start_time_ns)),
                    shared_.progress[index].answered_count);
     ++shared_.finished_count;
-    while (shared_.finished_count < process_count_) generator->Idle(kPollInterval);
+    while (shared_.finished_count < process_count_) generator->RunLoopFor(kPollInterval);
     workload->Verify();
     workload->CleanUp();
     return EncodeRunResult({options_, plan_, {}, generator->measurements(), {}});

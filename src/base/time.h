@@ -15,6 +15,10 @@ inline double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+inline Duration FromSeconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
 inline double ToMilliseconds(Duration duration) { return ToSeconds(duration) * 1e3; }
 
 }  // namespace ridgeway

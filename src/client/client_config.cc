@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <cerrno>
 #include <filesystem>
-#include <fstream>
 
+#include "base/config_file.h"
 #include "base/path.h"
 #include "base/time.h"
 
@@ -51,7 +50,7 @@ Expectation ParseKey(std::string_view key, const toml::node& value, ClientConfig
   if (!(timeout_s > 0 && timeout_s <= kMaxTimeoutSeconds)) {
     return "must be a number above 0 and at most 86400";
   }
-  config.timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(timeout_s));
+  config.timeout = std::max(FromSeconds(timeout_s), 1ns);
   return std::nullopt;
 }
 
@@ -63,17 +62,11 @@ Status MakeConfigError(const std::string& path, std::string_view cause,
 }  // namespace
 
 Result<ClientConfig> LoadClientConfig(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  file.peek();  // Opening a directory succeeds, but reading it does not.
-  if (!file) {
-    const int error_number = errno;
-    return MakeConfigError(path, std::generic_category().message(error_number),
-                           error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError);
-  }
-  file.clear();
+  const Result<std::string> text = ReadConfigFile(path);
+  if (!text.ok()) return MakeConfigError(path, text.status().message(), text.code());
   toml::table table;
   try {
-    table = toml::parse(file);
+    table = toml::parse(*text);
   } catch (const toml::parse_error& error) {
     return MakeConfigError(
         path, fmt::format("line {}: {}", error.source().begin.line, error.description()));

@@ -10,8 +10,9 @@
 
 namespace ridgeway {
 
-// Tells a client that is cut off from the whole cluster from one that uses a sick shard. The former
-// holds its requests back and sends one probe at a time, so that an outage adds no attempts.
+// Tells a client that is cut off from the whole cluster from one that uses an unresponsive shard.
+// The former holds its requests back and sends one probe at a time, so that an outage adds no
+// attempts.
 class OutageDetector {
  public:
   bool IsOffline() const { return is_offline_; }

@@ -9,7 +9,7 @@
 namespace ridgeway {
 
 // What a client believes about the replicas of one shard. It is kept for each shard, not for each
-// node, so that a sick shard does not divert the traffic of its neighbours.
+// node, so that an unresponsive shard does not divert the traffic of its neighbours.
 class ReplicaSet {
  public:
   struct Replica {

@@ -91,7 +91,8 @@ void Router::RecheckRoute(const Call& call) {
                                  kMinRecheckInterval, kMaxRecheckInterval);
   next_recheck_at_ = now + recheck_interval_ / 2 + loop_.DrawDuration(recheck_interval_ / 2);
   pb::RouteQuery query = MakeQuery(call);
-  query.set_omit_scope(true);  // All clients of a sick shard ask, so the reply must be small.
+  query.set_omit_scope(
+      true);  // All clients of an unresponsive shard ask, so the reply must be small.
   SendQuery(std::move(query), nullptr, kOptionalQueryTimeout);
 }
 

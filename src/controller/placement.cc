@@ -17,7 +17,7 @@ constexpr size_t kLargeClusterNodeCount = 32;  // From here on, the controller h
 
 // Shards are added when one nears the size limit and none has room for much of it.
 constexpr uint64_t kFullShardEntryCount = 8'000'000;
-constexpr uint64_t kRoomyShardEntryCount = 4'000'000;
+constexpr uint64_t kMaxDestinationEntryCount = 4'000'000;
 
 // A node sheds a replica above the high watermark, and takes an optional one only if it stays below
 // the low watermark. The gap keeps replicas from moving back.
@@ -98,7 +98,7 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
       input.groups.begin() + 1, input.groups.end(),
       [](const auto& left, const auto& right) { return left.entry_count < right.entry_count; });
   if (largest->entry_count >= kFullShardEntryCount &&
-      smallest->entry_count >= kRoomyShardEntryCount) {
+      smallest->entry_count >= kMaxDestinationEntryCount) {
     model.CreateShards(std::max<size_t>(1, shard_count / 4), input.replica_count,
                        fmt::format("shard {} had {} entries, and the smallest shard {}",
                                    largest->id, largest->entry_count, smallest->entry_count));

@@ -9,7 +9,7 @@
 namespace ridgeway {
 namespace {
 
-size_t HashPrefix(std::string_view prefix) {
+size_t HashPrefixKey(std::string_view prefix) {
   return absl::Hash<absl::string_view>()({prefix.data(), prefix.size()});
 }
 
@@ -28,13 +28,13 @@ Partition& PartitionTable::Insert(Partition partition) {
   RIDGEWAY_CHECK(FindFragments(partition.directory_id, partition.range).empty());
   auto& stored = by_directory_[{partition.directory_id, partition.range.first}];
   stored = std::make_unique<Partition>(std::move(partition));
-  by_prefix_hash_[HashPrefix(stored->prefix)].push_back(stored.get());
+  by_prefix_hash_[HashPrefixKey(stored->prefix)].push_back(stored.get());
   ++filter_[GetFilterIndex(stored->prefix)];
   return *stored;
 }
 
 Partition PartitionTable::Extract(Partition& partition) {
-  const auto bucket = by_prefix_hash_.find(HashPrefix(partition.prefix));
+  const auto bucket = by_prefix_hash_.find(HashPrefixKey(partition.prefix));
   bucket->second.erase(std::ranges::find(bucket->second, &partition));
   if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
   --filter_[GetFilterIndex(partition.prefix)];
@@ -46,7 +46,7 @@ Partition* PartitionTable::FindByKey(const RouteKey& key) const {
   for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
     const auto bucket = filter_[GetFilterIndex(prefix)] == 0
                             ? by_prefix_hash_.end()
-                            : by_prefix_hash_.find(HashPrefix(prefix));
+                            : by_prefix_hash_.find(HashPrefixKey(prefix));
     if (bucket != by_prefix_hash_.end()) {
       const NameHash hash = GetFragmentHash(hash_seed_, key, prefix);
       for (Partition* partition : bucket->second) {

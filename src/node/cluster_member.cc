@@ -170,7 +170,7 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
       pb::NodeMessage message;
       if (!message.ParseFromArray(body.data(), body.size())) return;
       if (sender != kNoNode) return HandleNodeMessage(sender, message);
-      if (message.has_join_request()) SponsorJoin(sender_address, message.join_request());
+      if (message.has_join_request()) RelayJoinRequest(sender_address, message.join_request());
     }
   }
 }
@@ -221,7 +221,7 @@ void ClusterMember::RequestLeaderTransfer(GroupId group, NodeId leader, NodeId t
   router_.SendDown(leader, std::move(message));
 }
 
-void ClusterMember::SponsorJoin(const Address& joiner, const pb::JoinRequest& request) {
+void ClusterMember::RelayJoinRequest(const Address& joiner, const pb::JoinRequest& request) {
   if (request.token() == 0 || caller_.GetPendingCallCount() >= kMaxPendingCallsForJoin) return;
   pb::ControllerRequest call;
   *call.mutable_join() = request;

@@ -52,7 +52,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   void HandleNodeMessage(NodeId sender, const pb::NodeMessage& message);
   void HandleRelayedMessage(const pb::RelayedMessage& message);
   void RequestLeaderTransfer(GroupId group, NodeId leader, NodeId target, bool is_direct);
-  void SponsorJoin(const Address& joiner, const pb::JoinRequest& request);
+  void RelayJoinRequest(const Address& joiner, const pb::JoinRequest& request);
 
   ControllerContext CreateControllerContext();
   ReplicaSet::Dependencies CreateReplicaDependencies();

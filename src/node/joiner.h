@@ -12,8 +12,8 @@ namespace ridgeway {
 // controller's answer, and stores it.
 class Joiner {
  public:
-  // Runs once the identity is durable. `sponsor` is the node that answered. May destroy the joiner.
-  using DoneCallback = absl::AnyInvocable<void(pb::NodeIdentity identity, const Address& sponsor)>;
+  // Runs once the identity is durable. `contact` is the node that answered. May destroy the joiner.
+  using DoneCallback = absl::AnyInvocable<void(pb::NodeIdentity identity, const Address& contact)>;
 
   Joiner(const NodeRuntime& runtime, const NodeOptions& options, SeedList& seeds,
          DoneCallback done);

@@ -67,11 +67,11 @@ Status Node::StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map
 
 void Node::StartJoining() {
   joiner_ = std::make_unique<Joiner>(
-      runtime_, options_, *seeds_, [this](pb::NodeIdentity identity, const Address& sponsor) {
+      runtime_, options_, *seeds_, [this](pb::NodeIdentity identity, const Address& contact) {
         joiner_.reset();
         const Status status = StartMember(std::move(identity), ClusterMap());
         if (!status.ok()) return options_.on_fatal_error(status);
-        member_->FetchMapFrom(sponsor);
+        member_->FetchMapFrom(contact);
       });
 }
 

@@ -5,18 +5,15 @@
 #include <toml++/toml.h>
 
 #include <array>
-#include <cerrno>
-#include <cstring>
 #include <filesystem>
-#include <fstream>
 
 #include "base/check.h"
+#include "base/config_file.h"
 #include "base/path.h"
 
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxFileBytes = 1 << 20;
 constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
 
 Status CreateKeyError(std::string_view key, std::string_view problem) {
@@ -123,15 +120,10 @@ Result<NodeConfig> LoadNodeConfig(const std::string& file_path) {
     return Status(ErrorCode::kInvalidArgument,
                   fmt::format("configuration file {}: {}", QuoteText(file_path), problem));
   };
-  std::ifstream file(file_path, std::ios::binary);
-  std::string text(kMaxFileBytes + 1, '\0');
-  if (!file.is_open() || file.read(text.data(), text.size()).bad()) {
-    return create_error(std::strerror(errno));
-  }
-  text.resize(file.gcount());
-  if (text.size() > kMaxFileBytes) return create_error("it is larger than 1 MiB");
+  const Result<std::string> text = ReadConfigFile(file_path);
+  if (!text.ok()) return create_error(text.status().message());
   Result<NodeConfig> config =
-      ParseNodeConfig(text, std::filesystem::absolute(file_path).parent_path());
+      ParseNodeConfig(*text, std::filesystem::absolute(file_path).parent_path());
   return config.ok() ? config : create_error(config.status().message());
 }
 

@@ -155,6 +155,7 @@ struct Reply {
   std::string_view feed_routes;
 };
 
+// A request and an entry are stored too: in log entries, the retry table and migration effects.
 void AppendRequest(const Request& request, std::string& frame);
 void AppendReply(const Reply& reply, std::string& frame);
 void AppendEntry(const Entry& entry, std::string& output);

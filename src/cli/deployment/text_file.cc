@@ -1,25 +1,13 @@
 #include "cli/deployment/text_file.h"
 
-#include <fcntl.h>
-
-#include <cstdio>
 #include <fstream>
 
-#include "base/check.h"
 #include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 
 Status WriteTextFile(const std::filesystem::path& file_path, std::string_view contents) {
-  const std::string temporary_path = file_path.native() + ".tmp";
-  const Descriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  if (!file.IsOpen()) return MakeSystemError("create", temporary_path);
-  RIDGEWAY_RETURN_IF_ERROR(WriteFully(file.get(), 0, contents, temporary_path));
-  if (fsync(file.get()) != 0 || rename(temporary_path.c_str(), file_path.c_str()) != 0) {
-    return MakeSystemError("write", file_path.native());
-  }
-  return SyncParentDirectory(file_path);
+  return WriteFileAtomically(file_path, contents, 0644);
 }
 
 std::string ReadFileTail(const std::filesystem::path& file_path, size_t max_bytes) {

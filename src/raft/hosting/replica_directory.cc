@@ -1,7 +1,5 @@
 #include "raft/hosting/replica_directory.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
 #include "base/coverage.h"
 
@@ -146,7 +144,6 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
   }
   RIDGEWAY_COVER("raft.replica_removed");
   const GroupId id = state.group;
-  spdlog::info("event=replica_removed group={} node={}", id, host_.node);
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;
   // If the node is added again, its empty log must not elect a candidate from before the removal.

@@ -61,4 +61,20 @@ Status SyncParentDirectory(const std::string& path) {
   return {};
 }
 
+Status WriteFileAtomically(const std::string& path, std::string_view contents, mode_t mode) {
+  const std::string temporary_path = fmt::format("{}.tmp.{}", path, getpid());
+  unlink(temporary_path.c_str());  // A file that exists would keep its mode and its readers.
+  const Descriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file.IsOpen()) return MakeSystemError("create", path);
+  Status status = WriteFully(file.get(), 0, contents, path);
+  if (status.ok() &&
+      (fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {
+    status = MakeSystemError("write", path);
+  }
+  if (status.ok()) return SyncParentDirectory(path);
+  unlink(temporary_path.c_str());
+  return status;
+}
+
 }  // namespace ridgeway

@@ -56,4 +56,7 @@ Status WriteFully(int descriptor, uint64_t offset, std::string_view data, std::s
 // Makes the entry of `path` in its parent directory durable.
 Status SyncParentDirectory(const std::string& path);
 
+// Replaces the file `path` durably. The umask applies to `mode`.
+Status WriteFileAtomically(const std::string& path, std::string_view contents, mode_t mode);
+
 }  // namespace ridgeway

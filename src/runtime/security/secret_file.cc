@@ -19,25 +19,10 @@ constexpr char kTicketKeyLabel[] = "RIDGEWAY TICKET KEY";
 
 std::string GetFormatName(std::string_view kind) { return fmt::format("{} 1", kind); }
 
-Status WriteAndRename(const Descriptor& file, const std::string& temporary_path,
-                      const std::string& path, std::string_view content) {
-  RIDGEWAY_RETURN_IF_ERROR(WriteFully(file.get(), 0, content, path));
-  if (fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return MakeSystemError("write", path);
-  }
-  return {};
-}
-
 }  // namespace
 
 Status WriteSecretFile(const std::string& path, std::string_view content) {
-  std::string temporary_path = path + ".XXXXXX";
-  const Descriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));  // Mode 0600.
-  if (!file.IsOpen()) return MakeSystemError("create", path);
-  Status status = WriteAndRename(file, temporary_path, path, content);
-  if (status.ok()) return SyncParentDirectory(path);
-  unlink(temporary_path.c_str());
-  return status;
+  return WriteFileAtomically(path, content, 0600);
 }
 
 Result<std::string> ReadSecretFile(const std::string& path) {
