@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/path.h"
 #include "bench/commands/commands.h"
 #include "bench/replay/replay.h"
@@ -14,7 +15,6 @@
 #include "bench/workloads/plans.h"
 #include "bench/workloads/workloads.h"
 #include "cli/errors.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -109,19 +109,4 @@ class Generator {
   uint64_t answered_count_ = 0;
 };
 
-// The traffic of one generator process.
-class Workload {
- public:
-  virtual ~Workload() = default;
-
-  // Before the run: creates what the traffic needs, and fills the schedule.
-  virtual Status Prepare() = 0;
-
-  // After every local process has finished the run: verifies the writes.
-  virtual void Verify() {}
-
-  // Last: removes the writers' entries.
-  virtual void CleanUp() {}
-};
-
 }  // namespace ridgeway::bench

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "bench/measure/run_result.h"
+#include "bench/generator/run_result.h"
 
 namespace ridgeway::bench {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "bench/measure/run_result.h"
+#include "bench/generator/run_result.h"
 
 // Internal to the report.
 namespace ridgeway::bench {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "ridgeway/status.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 

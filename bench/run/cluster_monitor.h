@@ -5,7 +5,7 @@
 #include <optional>
 #include <tuple>
 
-#include "bench/measure/run_result.h"
+#include "bench/generator/run_result.h"
 #include "protocol/control.pb.h"
 #include "ridgeway/client.h"
 

@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/errors.h"
 #include "base/host_resources.h"
 #include "bench/measure/cpu_time.h"
 #include "bench/model/random.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 namespace {

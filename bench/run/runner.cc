@@ -5,13 +5,13 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/errors.h"
 #include "base/host_resources.h"
 #include "bench/run/child_processes.h"
 #include "bench/run/cluster_monitor.h"
 #include "bench/run/progress.h"
 #include "bench/workloads/plans.h"
-#include "runtime/linux/descriptor.h"
 #include "runtime/linux/thread_scheduling.h"
 
 namespace ridgeway::bench {

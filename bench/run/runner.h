@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "bench/generator/generator.h"
-#include "bench/measure/run_result.h"
+#include "bench/generator/run_result.h"
 #include "bench/run/placement.h"
 
 namespace ridgeway::bench {

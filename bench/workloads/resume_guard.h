@@ -4,8 +4,8 @@
 
 #include <vector>
 
+#include "base/descriptor.h"
 #include "ridgeway/status.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::bench {
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "bench/generator/generator.h"
+#include "bench/workloads/workload.h"
 
 namespace ridgeway::bench {
 

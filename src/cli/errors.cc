@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 
 namespace ridgeway {
 

@@ -2,8 +2,8 @@
 
 #include "node/call_client.h"
 #include "node/call_server.h"
+#include "node/cluster_snapshot.h"
 #include "node/control_service.h"
-#include "node/dashboard/cluster_snapshot.h"
 #include "node/load_monitor.h"
 #include "node/map_copy.h"
 #include "node/map_relay.h"

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
+#include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
-#include "shard/serving/redirect.h"
-#include "shard/transaction/status_resolver.h"
+#include "shard/state/redirect.h"
 
 namespace ridgeway {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
-#include "shard/transaction/status_resolver.h"
 #include "shard/watermark_clock.h"
 
 namespace ridgeway {

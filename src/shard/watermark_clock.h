@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "shard/transaction/shard_caller.h"
+#include "shard/coordination/shard_caller.h"
 
 namespace ridgeway {
 

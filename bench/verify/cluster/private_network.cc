@@ -10,10 +10,10 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/errors.h"
 #include "cli/deployment/process.h"
 #include "cli/deployment/text_file.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway::verify {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/coding.h"
+#include "base/descriptor.h"
 #include "cli/transfer/record_source.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 

@@ -7,9 +7,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/descriptor.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 

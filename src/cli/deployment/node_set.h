@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/time.h"
 #include "cli/deployment/node_directory.h"
-#include "runtime/linux/descriptor.h"
 
 // The functions of this directory throw std::filesystem::filesystem_error for a local file that
 // cannot be accessed.

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 
 namespace ridgeway {
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "node/dashboard/cluster_snapshot.h"
+#include "node/dashboard/snapshot_json.h"
 #include "node/http/http_server.h"
 
 namespace ridgeway {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/address.h"
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 #include "runtime/linux/linux_event_loop.h"
 
 namespace ridgeway {

@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "runtime/linux/background_thread.h"
 #include "runtime/linux/batch_pacer.h"
-#include "runtime/linux/descriptor.h"
 #include "runtime/linux/timer_queue.h"
 
 namespace ridgeway {

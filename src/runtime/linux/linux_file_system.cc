@@ -11,8 +11,8 @@
 #include <filesystem>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/path.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 namespace {

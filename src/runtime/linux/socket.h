@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/address.h"
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 
 namespace ridgeway {
 

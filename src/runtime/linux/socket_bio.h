@@ -2,7 +2,7 @@
 
 #include <openssl/types.h>
 
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 
 namespace ridgeway {
 

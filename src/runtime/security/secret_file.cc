@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 #include "runtime/security/openssl.h"
 
 namespace ridgeway {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/transaction/command_runner.h"
+#include "shard/coordination/command_runner.h"
 
 namespace ridgeway {
 

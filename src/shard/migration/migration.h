@@ -5,8 +5,8 @@
 #include <string>
 
 #include "namespace/subtree_reader.h"
-#include "shard/transaction/command_runner.h"
-#include "shard/transaction/preparation.h"
+#include "shard/coordination/command_runner.h"
+#include "shard/coordination/preparation.h"
 
 namespace ridgeway {
 

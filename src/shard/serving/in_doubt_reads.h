@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "shard/coordination/status_resolver.h"
 #include "shard/serving/responder.h"
-#include "shard/transaction/status_resolver.h"
 
 namespace ridgeway {
 

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
-#include "shard/serving/redirect.h"
+#include "shard/state/redirect.h"
 
 namespace ridgeway {
 namespace {

@@ -5,10 +5,10 @@
 #include <map>
 #include <string>
 
+#include "shard/coordination/conflict_queue.h"
+#include "shard/coordination/optimistic_renames.h"
 #include "shard/serving/responder.h"
 #include "shard/state/apply_write.h"
-#include "shard/transaction/conflict_queue.h"
-#include "shard/transaction/optimistic_renames.h"
 
 namespace ridgeway {
 

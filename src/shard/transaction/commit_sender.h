@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "shard/transaction/shard_caller.h"
+#include "shard/coordination/shard_caller.h"
 
 namespace ridgeway {
 

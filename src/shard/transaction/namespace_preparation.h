@@ -3,7 +3,7 @@
 #include <list>
 #include <string>
 
-#include "shard/transaction/preparation.h"
+#include "shard/coordination/preparation.h"
 #include "shard/transaction/subtree_discovery.h"
 
 namespace ridgeway {

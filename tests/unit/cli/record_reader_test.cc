@@ -8,9 +8,9 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/path.h"
 #include "cli/transfer/entry_json.h"
-#include "runtime/linux/descriptor.h"
 
 namespace ridgeway {
 namespace {

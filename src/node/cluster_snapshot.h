@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -23,9 +22,5 @@ struct ClusterSnapshot {
 };
 
 using SnapshotCallback = absl::AnyInvocable<void(ClusterSnapshot)>;
-
-// The document that dashboard.js reads. Control characters and invalid UTF-8 in paths are escaped
-// as QuoteText does.
-std::string FormatSnapshotJson(const ClusterSnapshot& snapshot);
 
 }  // namespace ridgeway

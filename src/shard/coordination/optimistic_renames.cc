@@ -1,9 +1,9 @@
-#include "shard/transaction/optimistic_renames.h"
+#include "shard/coordination/optimistic_renames.h"
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/coordination/preparation.h"
 #include "shard/state/conflict.h"
-#include "shard/transaction/preparation.h"
 
 namespace ridgeway {
 namespace {

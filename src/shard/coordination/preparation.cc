@@ -1,4 +1,4 @@
-#include "shard/transaction/preparation.h"
+#include "shard/coordination/preparation.h"
 
 #include "namespace/moved_entries.h"
 

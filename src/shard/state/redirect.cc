@@ -1,4 +1,4 @@
-#include "shard/serving/redirect.h"
+#include "shard/state/redirect.h"
 
 #include "base/coverage.h"
 #include "routing/packed_routes.h"

@@ -1,4 +1,4 @@
-#include "node/dashboard/cluster_snapshot.h"
+#include "node/dashboard/snapshot_json.h"
 
 #include <algorithm>
 #include <map>

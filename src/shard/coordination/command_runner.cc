@@ -1,4 +1,4 @@
-#include "shard/transaction/command_runner.h"
+#include "shard/coordination/command_runner.h"
 
 #include "base/check.h"
 #include "base/coverage.h"

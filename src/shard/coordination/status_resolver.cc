@@ -1,4 +1,4 @@
-#include "shard/transaction/status_resolver.h"
+#include "shard/coordination/status_resolver.h"
 
 #include "base/coverage.h"
 

@@ -1,4 +1,4 @@
-#include "runtime/linux/descriptor.h"
+#include "base/descriptor.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,7 +1,7 @@
-#include "shard/transaction/shard_caller.h"
+#include "shard/coordination/shard_caller.h"
 
 #include "base/coverage.h"
-#include "shard/serving/redirect.h"
+#include "shard/state/redirect.h"
 
 namespace ridgeway {
 namespace {

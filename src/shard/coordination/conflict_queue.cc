@@ -1,4 +1,4 @@
-#include "shard/transaction/conflict_queue.h"
+#include "shard/coordination/conflict_queue.h"
 
 #include <algorithm>
 

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "shard/coordination/shard_caller.h"
 #include "shard/state/prepared_destination.h"
-#include "shard/transaction/shard_caller.h"
 
 namespace ridgeway {
 

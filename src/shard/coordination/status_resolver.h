@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "shard/transaction/optimistic_renames.h"
-#include "shard/transaction/shard_caller.h"
+#include "shard/coordination/optimistic_renames.h"
+#include "shard/coordination/shard_caller.h"
 
 namespace ridgeway {
 

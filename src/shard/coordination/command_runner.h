@@ -2,9 +2,9 @@
 
 #include <deque>
 
+#include "shard/coordination/conflict_queue.h"
+#include "shard/coordination/shard_caller.h"
 #include "shard/state/apply_command.h"
-#include "shard/transaction/conflict_queue.h"
-#include "shard/transaction/shard_caller.h"
 
 namespace ridgeway {
 

@@ -1,4 +1,4 @@
-#include "bench/measure/run_result.h"
+#include "bench/generator/run_result.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
