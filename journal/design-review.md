@@ -3,7 +3,8 @@
 **Problem.** Several authors wrote the tree in parallel, so plumbing was written more than once, and warnings in the
 manual stood in for checks. The review read `base`, `cli`, the daemon, the dashboard, the Python package, the scripts and
 `bench` (without the generator and the workloads), and then `client`, `routing`, `namespace`, `raft/core`, most of `shard`,
-and `controller` and `node` without the balancer. It did not read `runtime` or `storage`.
+and `controller` and `node` without the balancer. A [second pass](#second-pass) read `runtime`, `raft/hosting`, the generator
+and the workloads. Nobody reviewed `storage`.
 
 A textual search for duplicates found 91 pairs, all of them lists of constants or fields. Every real duplicate below was
 found by reading: each is shorter than six lines, or is written in another way.
@@ -23,8 +24,6 @@ found by reading: each is shorter than six lines, or is written in another way.
 Kept on purpose: most commands format JSON with `fmt`, because the JSON libraries refuse names that are not UTF-8. There
 are two histograms, because the node's has Prometheus's fixed buckets and the benchmark's needs 0.8% precision.
 
-`routing/FragmentList` and `namespace/FragmentMap` are one algorithm over two element types, and should become one template.
-
 ## Bugs
 
 - fsspec's base class takes every `OSError` for a missing path. With one shard unavailable, `glob` and `walk` returned a part
@@ -40,9 +39,6 @@ are two histograms, because the node's has Prometheus's fixed buckets and the be
 | A second `--bootstrap` creates a second cluster | Ask the seeds; allow it only on the host of the first seed | Both. The question misses hosts that start together, and the rule misses a reinstalled first host |
 | After revoking a node, retire the ticket keys | Always rotate; rotate if the file has the node role | The second. Each rotation stalls all clients for seconds. A bare serial has no role, so that case stays in the manual |
 | `node-N` is not node N | Name directories by port; let a node propose its id; join in order | Join in order, and print the directory in `status`. An id must change after a lost disk, so no naming can always agree. It costs about 27 ms a node (48 nodes start in 1.8 s), and stops after 10 s |
-
-Still in the manual: ticket keys rotate only on request; `restore` cannot create a path that a rename made longer than 4,096
-bytes; and every user of a node's host can open its dashboard.
 
 ## The release fixture
 
@@ -62,3 +58,47 @@ also shows that a cluster starts when all its disks are copies and all its addre
 
 The manual had figures without a command for [backup](backup.md) and [`find --server`](filtered-scans.md). They now stand only
 in those entries.
+
+## Second pass
+
+### Faults that the first pass had only listed
+
+| Fault | Options | Choice |
+| --- | --- | --- |
+| A walk skipped every missing directory, so a rename of its root ended it early, with success | Look the root up first, which adds a round trip to every walk; send its id in the first page | The second. Each missing directory then costs one empty page request that checks the id |
+| Ticket keys rotated only on request | Monotonic ages, which restart with each leader; a stored wall time | The second. A wrong clock only rotates early |
+| One clock could stop a shard's writes | See [the retry table](retry-table.md#the-watermark) | A vote of the replicas |
+| `restore` could not create a path above 4,096 bytes | Create it under a short name and rename it, which works at any length but cannot resume or merge; give the admin role the limit of `walk` | The second. `backup` still warns above 16 KiB |
+| Every user of a host could read the dashboard | Check the socket's owner, which fails behind a tunnel or a proxy; a token file, which needs the service's account; a token in `status` | The third. It is the URL's fragment, so no proxy logs it |
+| An interrupted `isolation` run left nodes stopped | A signal handler, which misses SIGKILL; a helper process that waits on a pipe | The second |
+
+Also fixed: a client resolves its seeds again in an outage; an invalid configuration, or a log entry of a later release, ends a
+node with the status that systemd does not restart; parked writes are answered when a leadership ends; and a long conflict queue is
+polled at a bounded rate, which was not measured. The cache that was keyed by a principal's address had already been removed.
+
+Automatic rotation had a side effect, which reading `runtime` found. A node that had not joined issued tickets with the initial
+key. The other nodes would ignore such a client, and the replies of that one node would keep it from fetching another ticket. A node now
+issues none before it has the cluster's keys.
+
+### Structure
+
+| Finding | Change |
+| --- | --- |
+| `FragmentList` and `FragmentMap` were one algorithm | `base/hash_range_map.h`. `Assign` no longer sorts |
+| Two atomic file writes, two readers of configuration files, of which one had no size limit, two `GetRange`, two fragment limits | One of each |
+| `shard/serving`, `shard/transaction` and `shard/migration` included each other | Their common parts are `shard/coordination` |
+| `runtime/security` and `runtime/linux` included each other, for file descriptors | `base/descriptor` |
+| `bench/measure` and `bench/generator` did, for the result of a run; `node` and `node/dashboard`, for the snapshot | Each type moved to the lower user's side |
+| `generator.h` also declared `Workload`; the controller's leader also rotated keys | `workloads/workload.h`, `KeyRotator` |
+| Five unused functions and fields; the removal of a replica was logged twice; the manual called the datagram's write flag reserved | Removed or corrected |
+
+No function on a request's path changed in `runtime`, `raft/hosting` or the generator. Their files have one job each and under 300 lines.
+
+Kept on purpose:
+
+- `raft`, `storage`, `shard` and `controller` each hold a facade and the types that its parts share, so each includes its
+  subdirectories and is included by them. No two sibling directories include each other.
+- `runtime/linux` has its own timer heap and epoll loop, because the simulator must implement the same small interface, and the loop
+  decides when to poll ([batching](batching.md)).
+- The generator opens its `ClientNetwork` itself, as `ClientContext` does, because it puts a filter beneath each client.
+- A workload's name selects its phases, its cost and its traffic in three functions. A table would need a closure in each cell.
