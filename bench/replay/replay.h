@@ -4,6 +4,7 @@
 
 #include "bench/generator/generator.h"
 #include "bench/replay/trace.h"
+#include "bench/workloads/workload.h"
 
 namespace ridgeway::bench {
 

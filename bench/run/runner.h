@@ -6,6 +6,7 @@
 #include "bench/generator/generator.h"
 #include "bench/generator/run_result.h"
 #include "bench/run/placement.h"
+#include "bench/workloads/workload.h"
 
 namespace ridgeway::bench {
 

@@ -1,5 +1,7 @@
 #include "raft/hosting/replica_directory.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 #include "base/coverage.h"
 
