@@ -61,6 +61,25 @@ No compression step has a lookup cost above the noise, so all stay. Smaller leav
 little cheaper and cost memory; reads outnumber writes 15 to 1, so the larger leaf stays. The
 64-bit mask of bases limits a leaf to about this size. Huge pages save 30% of a lookup.
 
+### The same choices in a cluster
+
+`f3b7a4d` with 4M entries, `lookup` at 250,000/s and then `peak` at 170,000/s, in three alternating
+rounds; the rest of the setup is that of [the io_uring runs](io-uring.md#method). Bytes are the nodes'
+whole resident memory for each entry replica, after `lookup`. Latencies are those of lookups. No run
+had a wrong answer or a failed request.
+
+| Variant | Bytes | `lookup`: server CPU, us | p50, ms | `peak`: server CPU, us | p50, ms | Steal in both, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Chosen** | 71, 70, 71 | 14.8, 14.7, 14.5 | 0.76, 0.89, 0.90 | 20.8, 21.1, 21.5 | 0.84, 0.88, 1.18 | 0.1, 0.3, 1.3 |
+| Split at 2,048 bytes | 72, 74, 72 | 13.9, 15.1, 14.7 | 0.70, 0.86, 0.90 | 20.2, 21.4, 21.3 | 0.78, 1.00, 0.96 | 0.0, 0.1, 1.4 |
+| Split at 1,024 bytes | 80, 80, 80 | 14.4, 15.0, 14.4 | 0.87, 0.90, 0.92 | 20.8, 21.5, 21.7 | 0.87, 1.12, 1.27 | 0.2, 0.4, 1.6 |
+| No name template or packing | 85, 85, 85 | 13.4, 14.2, 14.8 | 0.66, 0.78, 0.93 | 20.6, 21.0, 21.4 | 0.83, 0.89, 1.21 | 0.0, 0.1, 2.1 |
+| Locations at 32 + 64 bits | 87, 87, 87 | 14.1, 15.0, 14.5 | 0.73, 0.95, 0.87 | 21.2, 21.3, 21.3 | 0.95, 1.50, 1.20 | 0.5, 1.3, 2.9 |
+
+No variant changes the mean CPU by more than the noise of about 5%; the largest difference is 3% less
+for uncompressed names on `lookup`. That is expected, as a Find is under a tenth of a request. Name
+compression saves 14 bytes for each entry, location compression 16, and the largest leaf 2 to 9.
+
 ## Wrong guesses
 
 - A branch-free binary search of inner pages seemed cheap. It was a third of a batched lookup: five

@@ -53,7 +53,9 @@ Not measured by themselves: direct I/O for the log (but see [file I/O](file-io.m
 arenas, the scheduling hints, and sending Raft messages before replies. With all of them, sampling every loop
 iteration above 3 ms found none above 5 ms on 16 nodes in 18 s at 400,000/s.
 
-Not built: io_uring, for the network or the log; link-time optimization; cached AEAD state (the key schedule and
+[io_uring](io-uring.md), for the network and for the log, was built and not kept.
+
+Not built: link-time optimization; cached AEAD state (the key schedule and
 derivation are about 1% of the profile).
 
 ## Open: the generators stall
