@@ -1,7 +1,10 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <cerrno>
 #include <random>
+#include <set>
 
 #include "base/check.h"
 #include "base/descriptor.h"
@@ -37,10 +40,13 @@ struct ReplayArguments {
 
 struct MergeArguments {
   std::vector<std::string> result_paths;
+  std::set<NodeId> affected_nodes;
 };
 
-Status PrintReport(const Session& session, const RunResult& result) {
-  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJsonReport(result), FormatTextReport(result)));
+Status PrintReport(const Session& session, const RunResult& result,
+                   const std::set<NodeId>& affected_nodes = {}) {
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJsonReport(result, affected_nodes),
+                                               FormatTextReport(result, affected_nodes)));
   return CheckRunResult(result);
 }
 
@@ -141,6 +147,17 @@ Status RunReplay(Session& session, const ReplayArguments& arguments) {
   return PrintReport(session, result);
 }
 
+Status ParseNodeIds(const std::string& text, std::set<NodeId>& nodes) {
+  for (const std::string& item : std::vector<std::string>(absl::StrSplit(text, ','))) {
+    NodeId node = kNoNode;
+    if (!absl::SimpleAtoi(item, &node) || node == kNoNode) {
+      return MakeArgumentError("{} is not a node id", QuoteExcerpt(item));
+    }
+    nodes.insert(node);
+  }
+  return Status();
+}
+
 Status RunMerge(Session& session, const MergeArguments& arguments) {
   RunResult merged;
   for (const std::string& path : arguments.result_paths) {
@@ -154,7 +171,12 @@ Status RunMerge(Session& session, const MergeArguments& arguments) {
     return MakeArgumentError("the run had {} generators, but the files hold {}",
                              merged.options.generator_count, merged.generator_indexes.size());
   }
-  return PrintReport(session, merged);
+  if (!arguments.affected_nodes.empty() &&
+      (!merged.options.records_shard_latencies || merged.cluster.placements.empty())) {
+    return MakeArgumentError(
+        "--affected-nodes needs a run with --shard-latencies and the admin role");
+  }
+  return PrintReport(session, merged, arguments.affected_nodes);
 }
 
 void AddNamespaceOptions(Command& command, RunArguments& arguments) {
@@ -217,6 +239,8 @@ void AddRunCommand(Command& root) {
                             {1, 65'536})
       .AddInteger<uint64_t>("--list-limit", options.list_limit,
                             "list: entries to read, or 0 for all (default 100)")
+      .AddFlag("--shard-latencies", options.records_shard_latencies,
+               "Record latencies for each shard, for `merge --affected-nodes`")
       .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
   command.AddNumber("--start-time", arguments->placement.start_time_s,
                     "The Unix time, in seconds, at which every machine starts", 0, 9e9);
@@ -245,7 +269,13 @@ void AddRunCommands(Command& root) {
   root.AddCommand("merge", "Report on the result files of several machines", merge_arguments,
                   RunMerge)
       .AddTextList("results", merge_arguments->result_paths, "A file from `run --output`",
-                   Presence::kRequired);
+                   Presence::kRequired)
+      .AddParsed(
+          "--affected-nodes", "LIST",
+          [merge_arguments](const std::string& text) {
+            return ParseNodeIds(text, merge_arguments->affected_nodes);
+          },
+          "Node ids, such as 3,4: report the shards with and without a replica on them");
 }
 
 }  // namespace ridgeway::bench

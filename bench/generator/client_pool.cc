@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "cli/errors.h"
+#include "client/client_core.h"
 #include "client/client_factory.h"
 #include "runtime/linux/resolver.h"
 
@@ -80,9 +81,15 @@ Status ClientPool::AddClients(size_t count) {
     auto transport =
         std::make_unique<FilteredTransport>(networks_.back()->CreateTransport(), is_connected_);
     transports_.push_back(transport.get());
-    clients_.push_back(CreateAsyncClient(loop_, std::move(transport), {seeds_}, config_));
+    clients_.push_back(CreateClient(std::move(transport)));
   }
   return Status();
+}
+
+std::unique_ptr<AsyncClient> ClientPool::CreateClient(std::unique_ptr<ClientTransport> transport) {
+  auto client = CreateAsyncClient(loop_, std::move(transport), {seeds_}, config_);
+  client->core().dispatcher().SetCompletionShardOutput(&completion_shard_);
+  return client;
 }
 
 Status ClientPool::Restart() {
@@ -94,8 +101,7 @@ Status ClientPool::Restart() {
 }
 
 AsyncClient& ClientPool::AddExtraClient() {
-  return *extra_clients_.emplace_back(
-      CreateAsyncClient(loop_, networks_.back()->CreateTransport(), {seeds_}, config_));
+  return *extra_clients_.emplace_back(CreateClient(networks_.back()->CreateTransport()));
 }
 
 Counters ClientPool::TakeStatistics() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/ids.h"
 #include "bench/measure/measurements.h"
 #include "ridgeway/async_client.h"
 #include "runtime/linux/client_network.h"
@@ -31,6 +32,9 @@ class ClientPool {
   // Returns a new client without a route or a ticket. It is not counted in size().
   AsyncClient& AddExtraClient();
 
+  // In a client's callback, the shard that answered or was tried last. Otherwise 0.
+  ShardId completion_shard() const { return completion_shard_; }
+
   // The sums of ClientStatistics since the previous call.
   Counters TakeStatistics();
 
@@ -40,12 +44,14 @@ class ClientPool {
   ClientPool(LinuxEventLoop& loop, ClientConfig config);
 
   Status AddClients(size_t count);
+  std::unique_ptr<AsyncClient> CreateClient(std::unique_ptr<ClientTransport> transport);
 
   LinuxEventLoop& loop_;
   ClientConfig config_;
   std::vector<Address> seeds_;
   ClientNetworkOptions network_options_;
   bool is_connected_ = true;
+  ShardId completion_shard_ = 0;
   std::vector<std::unique_ptr<ClientNetwork>> networks_;
   std::vector<FilteredTransport*> transports_;  // Owned by clients_.
   std::vector<std::unique_ptr<AsyncClient>> clients_;

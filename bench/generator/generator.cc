@@ -59,6 +59,9 @@ Generator::Generator(std::unique_ptr<LinuxEventLoop> loop, std::unique_ptr<Clien
       random_(DeriveKey(options_.seed, client_range.begin)),
       schedule_(random_()) {
   measurements_.windows.resize((plan_.duration() - 1ns) / kWindowLength + 1);
+  if (options_.records_shard_latencies) {
+    measurements_.shard_windows.resize(measurements_.windows.size());
+  }
   measurements_.phases.resize(plan_.phases.size());
   measurements_.client_counters_by_phase.resize(plan_.phases.size());
 }
@@ -83,12 +86,15 @@ bool Generator::BeginRequest(const Request& request, uint64_t count) {
 
 bool Generator::EndRequest(const Request& request, ErrorCode code) {
   --pending_count_;
+  const Duration now = Now();
+  const Duration latency = now - request.scheduled_time;
   if (IsFailure(code)) {
     RecordFailure(request, GetErrorName(code), 1);
+    RecordShardLatency(request, std::max(latency, kFailureLatency));
     return false;
   }
-  const Duration now = Now();
-  RecordLatency(request, now - request.scheduled_time, 1, false);
+  RecordLatency(request, latency, 1, false);
+  RecordShardLatency(request, latency);
   Goodput& goodput = measurements_.goodput[static_cast<size_t>(request.traffic_class)];
   const size_t bin = now / kGoodputBinLength;
   if (bin >= goodput.size()) goodput.resize(bin + 1);
@@ -108,8 +114,7 @@ void Generator::RecordLatency(const Request& request, Duration latency, uint64_t
   if (request.kind != RequestKind::kList) {
     measurements_.longest_stall_ns = std::max(measurements_.longest_stall_ns, latency.count());
   }
-  // A request that follows from an earlier one can be scheduled after the plan's end.
-  const Duration time = std::min(request.scheduled_time, plan_.duration() - 1ns);
+  const Duration time = GetPlanTime(request);
   size_t phase = 0;
   while (time >= plan_.phases[phase].period.end) ++phase;
   for (Interval* interval :
@@ -118,6 +123,24 @@ void Generator::RecordLatency(const Request& request, Duration latency, uint64_t
     series.latency.Record(has_failed ? std::max(latency, kFailureLatency) : latency, count);
     if (has_failed) series.failed_count += count;
   }
+}
+
+// A listing can span shards, and a checkpoint's start has an SLO of its own.
+void Generator::RecordShardLatency(const Request& request, Duration latency) {
+  if (!options_.records_shard_latencies || request.kind == RequestKind::kList ||
+      request.traffic_class == TrafficClass::kCheckpointStart) {
+    return;
+  }
+  ShardLatencies& window = measurements_.shard_windows[GetPlanTime(request) / kWindowLength];
+  const ShardId shard = clients_->completion_shard();
+  if (shard >= window.size()) window.resize(shard + 1);
+  (request.kind == RequestKind::kLookup ? window[shard].lookup : window[shard].write)
+      .Record(latency);
+}
+
+// A request that follows from an earlier one can be scheduled after the plan's end.
+Duration Generator::GetPlanTime(const Request& request) const {
+  return std::min(request.scheduled_time, plan_.duration() - 1ns);
 }
 
 void Generator::ReportViolation(std::string_view operation, std::string_view path,

@@ -91,6 +91,8 @@ class Generator {
 
   void RunDueArrivals();
   void RecordLatency(const Request& request, Duration latency, uint64_t count, bool has_failed);
+  void RecordShardLatency(const Request& request, Duration latency);
+  Duration GetPlanTime(const Request& request) const;
   void RecordFailure(const Request& request, std::string_view cause, uint64_t count);
   void RecordClientStatistics(size_t phase);
 

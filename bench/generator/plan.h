@@ -24,6 +24,7 @@ struct RunOptions {
   std::string target = "shard";
   double overload_rate = 0;  // 0: ten times `rate`.
   double round_trip_ms = 0;
+  bool records_shard_latencies = false;
   uint64_t generator_count = 1;  // The number of machines.
   uint64_t run_key = 0;          // Makes the writers' names differ from those of every other run.
 

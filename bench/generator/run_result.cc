@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <stdexcept>
 
 #include "base/errors.h"
 
@@ -13,15 +14,21 @@ struct nlohmann::adl_serializer<ridgeway::Duration> {
   }
 };
 
-template <>
-struct nlohmann::adl_serializer<ridgeway::bench::Histogram> {
-  static void to_json(json& output, const ridgeway::bench::Histogram& histogram) {
-    output = histogram.GetBuckets();
+// An array without keys, because a result can hold a histogram for each shard and window.
+template <int kPrecisionBits>
+struct nlohmann::adl_serializer<ridgeway::bench::BasicHistogram<kPrecisionBits>> {
+  using Histogram = ridgeway::bench::BasicHistogram<kPrecisionBits>;
+
+  static void to_json(json& output, const Histogram& histogram) {
+    const ridgeway::bench::HistogramData data = histogram.ToData();
+    output = json::array({data.first_bucket, data.counts, data.maximum});
   }
-  static void from_json(const json& input, ridgeway::bench::Histogram& histogram) {
-    for (const auto& [value_ns, count] : input.get<ridgeway::bench::Histogram::Buckets>()) {
-      histogram.Record(ridgeway::Duration(value_ns), count);
-    }
+  static void from_json(const json& input, Histogram& histogram) {
+    std::optional<Histogram> decoded =
+        Histogram::FromData({input.at(0).get<uint64_t>(), input.at(1).get<std::vector<uint64_t>>(),
+                             input.at(2).get<ridgeway::Duration>()});
+    if (!decoded) throw std::invalid_argument("a histogram's buckets do not end at its maximum");
+    histogram = std::move(*decoded);
   }
 };
 
@@ -30,20 +37,22 @@ namespace ridgeway::bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOptions, workload, entry_count, client_count, rate,
                                    duration_s, seed, background_rate, variant, batch_size,
                                    list_limit, fault, target, overload_rate, round_trip_ms,
-                                   generator_count, run_key)
+                                   records_shard_latencies, generator_count, run_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, latency, failed_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, phases, client_counters_by_phase, goodput,
-                                   lateness, timings, counters, failures_by_error,
-                                   wrong_answer_count, wrong_answer_examples, longest_stall_ns,
-                                   last_completion_ns, cpu_seconds_by_process)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardLatency, lookup, write)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, time, shard, leader, replicas)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, shard_windows, phases,
+                                   client_counters_by_phase, goodput, lateness, timings, counters,
+                                   failures_by_error, wrong_answer_count, wrong_answer_examples,
+                                   longest_stall_ns, last_completion_ns, cpu_seconds_by_process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterInterval, begin_s, end_s, counters, cpu_seconds_by_node,
                                    resident_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterObservation, intervals, is_cpu_exact, node_count,
-                                   shard_count, entry_replica_count, max_write_pause_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterObservation, intervals, placements, is_cpu_exact,
+                                   node_count, shard_count, entry_replica_count, max_write_pause_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, options, plan, generator_indexes, measurements,
                                    cluster)
 
@@ -92,7 +101,7 @@ Result<RunResult> DecodeRunResult(std::string_view text) {
     RunResult result = document.get<RunResult>();
     if (!IsConsistent(result)) return MakeArgumentError("the phases are inconsistent");
     return result;
-  } catch (const nlohmann::json::exception& error) {
+  } catch (const std::exception& error) {
     return MakeArgumentError("not a file from `ridgeway-bench run --output`: {}", error.what());
   }
 }

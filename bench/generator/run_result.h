@@ -24,6 +24,7 @@ struct ClusterInterval {
 // The counts are those of the last status reply.
 struct ClusterObservation {
   std::vector<ClusterInterval> intervals;  // Empty if the cluster gave no status.
+  std::vector<ShardPlacement> placements;  // Only the changes, by time.
   bool is_cpu_exact = true;  // Read from the local kernel, and not from the nodes' own reports.
   uint64_t node_count = 0;
   uint64_t shard_count = 0;

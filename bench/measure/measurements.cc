@@ -14,6 +14,11 @@ void MergeByIndex(const std::vector<Element>& source, std::vector<Element>& dest
 
 void MergeInterval(const Interval& source, Interval& destination) { destination.Merge(source); }
 
+void MergeShardLatencies(const ShardLatencies& source, ShardLatencies& destination) {
+  MergeByIndex(source, destination,
+               [](const ShardLatency& latency, ShardLatency& sum) { sum.Merge(latency); });
+}
+
 void MergeGoodput(const Goodput& source, Goodput& destination) {
   MergeByIndex(source, destination, [](uint64_t count, uint64_t& sum) { sum += count; });
 }
@@ -57,6 +62,7 @@ void Measurements::AddWrongAnswer(std::string description) {
 
 void Measurements::Merge(const Measurements& other) {
   MergeByIndex(other.windows, windows, MergeInterval);
+  MergeByIndex(other.shard_windows, shard_windows, MergeShardLatencies);
   MergeByIndex(other.phases, phases, MergeInterval);
   MergeByIndex(other.client_counters_by_phase, client_counters_by_phase, MergeCounters);
   for (size_t index = 0; index < goodput.size(); ++index) {

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "bench/measure/histogram.h"
+#include "bench/measure/shard_latencies.h"
 
 // What generators measure. Every part can be merged across processes and machines. Times are
 // offsets from the start of the run.
@@ -74,6 +75,7 @@ struct Measurements {
   static constexpr size_t kMaxExampleCount = 10;
 
   std::vector<Interval> windows;
+  std::vector<ShardLatencies> shard_windows;  // Empty without --shard-latencies.
   std::vector<Interval> phases;
   std::vector<Counters> client_counters_by_phase;  // From ClientStatistics.
   std::array<Goodput, kTrafficClassNames.size()> goodput;

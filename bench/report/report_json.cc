@@ -13,7 +13,8 @@ Duration GetRoundTrip(const RunResult& result) {
   return FromSeconds(result.options.round_trip_ms / 1e3);
 }
 
-Json DescribeHistogram(const Histogram& histogram) {
+template <int kPrecisionBits>
+Json DescribeHistogram(const BasicHistogram<kPrecisionBits>& histogram) {
   const auto get_percentile_ms = [&](double fraction) {
     return RoundFigure(ToMilliseconds(histogram.GetPercentile(fraction)));
   };
@@ -66,12 +67,32 @@ Json DescribeClientCounters(const Counters& counters) {
   return description;
 }
 
-Json DescribeWindows(const RunResult& result) {
+Json DescribeShardGroups(const RunResult& result, const ShardLatencies& latencies,
+                         const std::set<NodeId>& affected_nodes, Period period) {
+  constexpr std::array<const char*, kShardRoleCount> kNames = {"unaffected", "follower", "leader"};
+  const auto groups = GroupShardsByRole(latencies, result.cluster.placements, affected_nodes,
+                                        period.begin, period.end);
+  Json description = Json::object();
+  for (size_t role = 0; role < kShardRoleCount; ++role) {
+    description[kNames[role]] = {{"shards", groups[role].shard_count},
+                                 {"lookup", DescribeHistogram(groups[role].latency.lookup)},
+                                 {"write", DescribeHistogram(groups[role].latency.write)}};
+  }
+  return description;
+}
+
+Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_nodes) {
+  const std::vector<ShardLatencies>& shard_windows = result.measurements.shard_windows;
   Json windows = Json::array();
   Duration begin = 0s;
   for (const Interval& window : result.measurements.windows) {
     const Period period{begin, std::min(begin + kWindowLength, result.plan.duration())};
-    windows.push_back(DescribeInterval(result, window, period));
+    Json description = DescribeInterval(result, window, period);
+    if (!affected_nodes.empty() && windows.size() < shard_windows.size()) {
+      description["shard_groups"] =
+          DescribeShardGroups(result, shard_windows[windows.size()], affected_nodes, period);
+    }
+    windows.push_back(description);
     begin = period.end;
   }
   return windows;
@@ -173,7 +194,7 @@ ClusterInterval SumClusterIntervals(const ClusterObservation& cluster, Period pe
   return sum;
 }
 
-Json BuildReport(const RunResult& result) {
+Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes) {
   const RunOptions& options = result.options;
   const Measurements& measurements = result.measurements;
   const Interval total = measurements.SumWindows();
@@ -216,12 +237,12 @@ Json BuildReport(const RunResult& result) {
   report["server"] = DescribeServer(result);
   report["classes"] = DescribeClasses(total, GetRoundTrip(result));
   report["phases"] = DescribePhases(result);
-  report["windows"] = DescribeWindows(result);
+  report["windows"] = DescribeWindows(result, affected_nodes);
   return report;
 }
 
-std::string FormatJsonReport(const RunResult& result) {
-  return BuildReport(result).dump(-1, ' ', false, Json::error_handler_t::replace);
+std::string FormatJsonReport(const RunResult& result, const std::set<NodeId>& affected_nodes) {
+  return BuildReport(result, affected_nodes).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 Status CheckRunResult(const RunResult& result) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "bench/generator/run_result.h"
 
@@ -24,7 +25,7 @@ double GetOfferedRate(const RunResult& result);
 // The sums of the intervals whose middle is in `period`.
 ClusterInterval SumClusterIntervals(const ClusterObservation& cluster, Period period);
 
-Json BuildReport(const RunResult& result);
+Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes = {});
 
 // The figures that only result.options.workload has.
 Json BuildWorkloadFigures(const RunResult& result);

@@ -46,6 +46,25 @@ std::string FormatLatencyTable(const Json& report) {
   return FormatTable(table);
 }
 
+std::string FormatWindowName(const Json& window) {
+  return fmt::format("{:g}-{:g} s", window["start_s"].get<double>(), window["end_s"].get<double>());
+}
+
+std::string FormatShardGroupTable(const Json& report) {
+  Table table = {
+      {"WINDOW", "SHARDS", "COUNT", "LOOKUP P99 MS", "MAX MS", "WRITE P99 MS", "MAX MS"}};
+  for (const Json& window : report["windows"]) {
+    if (!window.contains("shard_groups")) continue;
+    for (const auto& [name, group] : window["shard_groups"].items()) {
+      table.push_back(
+          {FormatWindowName(window), name, FormatValue(group["shards"]),
+           FormatValue(group["lookup"]["p99_ms"]), FormatValue(group["lookup"]["max_ms"]),
+           FormatValue(group["write"]["p99_ms"]), FormatValue(group["write"]["max_ms"])});
+    }
+  }
+  return table.size() == 1 ? "" : '\n' + FormatTable(table);
+}
+
 std::string FormatWindowTable(const Json& report) {
   Table table = {{"WINDOW", "ANSWERS/S", "SLO"}};
   for (const Json& window : report["windows"]) {
@@ -57,9 +76,7 @@ std::string FormatWindowTable(const Json& report) {
                                FormatValue(series["p99_ms"]), FormatValue(series["p999_ms"]));
       }
     }
-    table.push_back(
-        {fmt::format("{:g}-{:g} s", window["start_s"].get<double>(), window["end_s"].get<double>()),
-         FormatValue(window["achieved_rate"]), verdict});
+    table.push_back({FormatWindowName(window), FormatValue(window["achieved_rate"]), verdict});
   }
   return FormatTable(table);
 }
@@ -77,9 +94,10 @@ std::string FormatSection(std::string_view title, const Json& object) {
 
 }  // namespace
 
-std::string FormatTextReport(const RunResult& result) {
-  const Json report = BuildReport(result);
+std::string FormatTextReport(const RunResult& result, const std::set<NodeId>& affected_nodes) {
+  const Json report = BuildReport(result, affected_nodes);
   std::string text = FormatLatencyTable(report) + '\n' + FormatWindowTable(report);
+  text += FormatShardGroupTable(report);
   text += FormatSection("Workload", report["figures"]);
   text += FormatSection("Server", report["server"]);
   text += FormatSection("Client library", report["client"]);

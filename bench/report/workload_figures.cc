@@ -56,10 +56,7 @@ void AddCheckpointTimings(const Measurements& measurements, Json& figures) {
   }
   const auto listings = measurements.timings.find("checkpoint_list");
   if (listings == measurements.timings.end()) return;
-  double total_s = 0;
-  for (const auto& [value_ns, count] : listings->second.GetBuckets()) {
-    total_s += ToSeconds(Duration(value_ns)) * static_cast<double>(count);
-  }
+  const double total_s = ToSeconds(listings->second.EstimateSum());
   const uint64_t file_count = GetCounter(measurements.counters, "checkpoint_files");
   figures["checkpoint_files"] = file_count;
   figures["checkpoint_list_entries_per_s"] = MakeRatio(static_cast<double>(file_count), total_s);

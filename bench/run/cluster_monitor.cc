@@ -81,6 +81,7 @@ void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
   uint64_t entry_replica_count = 0;
   for (const pb::GroupStatus& shard : status_.shards()) {
     entry_replica_count += shard.summary().entry_count() * shard.replicas_size();
+    RecordPlacement(shard, interval.end_s);
     if (shard.leader() == 0) continue;
     const uint32_t previous_leader = std::exchange(leaders_by_shard_[shard.id()], shard.leader());
     if (previous_leader != 0 && previous_leader != shard.leader()) {
@@ -91,6 +92,19 @@ void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
   observation_.node_count = status_.nodes_size();
   observation_.shard_count = status_.shards_size();
   observation_.max_write_pause_ms = static_cast<double>(counters.max_write_pause_us()) / 1e3;
+}
+
+void ClusterMonitor::RecordPlacement(const pb::GroupStatus& shard, double time_s) {
+  ShardPlacement placement{.time = FromSeconds(time_s),
+                           .shard = shard.id(),
+                           .leader = shard.leader(),
+                           .replicas = {shard.replicas().begin(), shard.replicas().end()}};
+  ShardPlacement& previous = placements_by_shard_[shard.id()];
+  // The outage of a shard without a leader belongs to its last leader.
+  if (placement.leader == kNoNode) placement.leader = previous.leader;
+  if (placement.leader == previous.leader && placement.replicas == previous.replicas) return;
+  previous = placement;
+  observation_.placements.push_back(std::move(placement));
 }
 
 void ClusterMonitor::SampleRoutes(ClusterInterval& interval) {

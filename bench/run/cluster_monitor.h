@@ -11,7 +11,7 @@
 
 namespace ridgeway::bench {
 
-// Samples the cluster during a run: its counters and leaders from `status`, and the CPU time and
+// Samples the cluster during a run: its counters and placements from `status`, and the CPU time and
 // memory of its nodes. Needs the admin role; without it, the observation stays empty.
 class ClusterMonitor {
  public:
@@ -39,6 +39,7 @@ class ClusterMonitor {
 
   void SampleNodes(ClusterInterval& interval);
   void SampleStatus(ClusterInterval& interval);
+  void RecordPlacement(const pb::GroupStatus& shard, double time_s);
   void SampleRoutes(ClusterInterval& interval);
 
   Client& client_;
@@ -47,6 +48,7 @@ class ClusterMonitor {
   pb::StatusReply status_;
   Counters highest_counters_;
   std::map<uint32_t, uint32_t> leaders_by_shard_;
+  std::map<ShardId, ShardPlacement> placements_by_shard_;
   std::map<uint32_t, double> cpu_seconds_by_pid_;
   std::map<PartitionKey, PartitionHistory> partitions_;
   ClusterObservation observation_;

@@ -320,9 +320,13 @@ void Dispatcher::FailCall(Call& call, ErrorCode code, std::string_view cause) {
 }
 
 void Dispatcher::CompleteCall(Call& call, const Reply& reply) {
+  if (completion_shard_ != nullptr && call.binding.channel != nullptr) {
+    *completion_shard_ = call.binding.channel->shard;
+  }
   UnbindCall(call);
   timer_.CancelCall(call);
   call.done(call, reply);
+  if (completion_shard_ != nullptr) *completion_shard_ = 0;
   calls_.ReleaseCall(call);
 }
 

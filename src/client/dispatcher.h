@@ -29,6 +29,10 @@ class Dispatcher : private ClientTransport::Handler {
 
   ControlCaller& control() { return control_; }
 
+  // While a call's completion runs, `*shard` is the shard of its last attempt. It is 0 at other
+  // times, and for a call without a route. `shard` must outlive the dispatcher.
+  void SetCompletionShardOutput(ShardId* shard) { completion_shard_ = shard; }
+
  private:
   void OnFrame(const Address& node, std::string_view frame) override;
   void OnUnreachable(const Address& node) override;
@@ -56,6 +60,7 @@ class Dispatcher : private ClientTransport::Handler {
   EventLoop& loop_;
   const Duration timeout_;
   ClientStatistics& statistics_;
+  ShardId* completion_shard_ = nullptr;
   std::unique_ptr<ClientTransport> transport_;
   CallPool calls_;
   CallTimer timer_;

@@ -160,6 +160,24 @@ def test_two_machines_share_a_run(cluster: LocalCluster, tmp_path: Path) -> None
     assert (report["wrong_answers"], report["figures"]["checkpoint_files"]) == (0, 500)
     partial = run_program("ridgeway-bench", "merge", result_paths[0], expected_status=1)
     assert "2 generators" in partial.stderr
+    without_shards = run_program("ridgeway-bench", "merge", *result_paths, "--affected-nodes", 1,
+                                 expected_status=1)
+    assert "--shard-latencies" in without_shards.stderr
+
+
+def test_merge_groups_shards_by_affected_nodes(cluster: LocalCluster, tmp_path: Path) -> None:
+    result_path = tmp_path / "result.json"
+    report = run_clean_workload(cluster, "lookup", "--shard-latencies", "--output", result_path)
+
+    def count_lookups(node_ids: str) -> dict[str, int]:
+        merged = run_bench(cluster, "merge", result_path, "--affected-nodes", node_ids)
+        groups = merged["windows"][0]["shard_groups"]
+        return {name: group["lookup"]["count"] for name, group in groups.items()}
+
+    lookup_count = report["lookup"]["count"]
+    all_node_ids = ",".join(str(node["id"]) for node in cluster.run_json("status")["nodes"])
+    assert count_lookups(all_node_ids) == {"unaffected": 0, "follower": 0, "leader": lookup_count}
+    assert count_lookups("999") == {"unaffected": lookup_count, "follower": 0, "leader": 0}
 
 
 def test_clients_beyond_the_file_limit_use_more_processes(cluster: LocalCluster) -> None:

@@ -57,6 +57,21 @@ TEST(HistogramTest, PercentilesAreCloseUpperBounds) {
   EXPECT_EQ(Histogram().GetPercentile(0.5), 0s);
 }
 
+TEST(HistogramTest, DataRestoresTheHistogramAndMustEndAtItsMaximum) {
+  CoarseHistogram histogram;
+  histogram.Record(3ms, 99);
+  histogram.Record(2s);
+  HistogramData data = histogram.ToData();
+  const CoarseHistogram restored = CoarseHistogram::FromData(data).value();
+  EXPECT_EQ(restored.count(), 100);
+  EXPECT_GE(restored.GetPercentile(0.99), 3ms);
+  EXPECT_LE(restored.GetPercentile(0.99), 3ms * 1.125);
+  EXPECT_EQ(restored.GetPercentile(1), 2s);
+  EXPECT_NEAR(ToSeconds(restored.EstimateSum()), 2.297, 0.04);
+  data.first_bucket = UINT64_MAX;
+  EXPECT_FALSE(CoarseHistogram::FromData(data).has_value());
+}
+
 TEST(SloTest, AppliesBothPercentileLimits) {
   EXPECT_TRUE(MeetsBackgroundSlo(MakeSeries(10, 19ms), RequestKind::kLookup));
   EXPECT_FALSE(MeetsBackgroundSlo(MakeSeries(11, 2100us), RequestKind::kLookup));
@@ -101,6 +116,36 @@ TEST(RunResultTest, MergedReportJudgesEachWindow) {
   EXPECT_EQ(report["windows"][1]["slo_met"], false);
   EXPECT_EQ(report["slo_met"], false);
   EXPECT_NE(FormatTextReport(merged).find("SLO MISSED"), std::string::npos);
+}
+
+// Node 7 leads shard 1 until 5 s, and loses its replica of shard 2 then. Shard 3 is elsewhere.
+TEST(RunResultTest, WindowsGroupShardsByTheRoleOfTheAffectedNodes) {
+  RunResult result = MakeResult(0, 1ms);
+  ShardLatencies latencies(4);
+  latencies[1].lookup.Record(300ms);
+  latencies[2].lookup.Record(20ms);
+  latencies[3].write.Record(4ms);
+  result.measurements.shard_windows = {latencies, latencies};
+  result.cluster.placements = {{0s, 1, 7, {7, 8}},
+                               {0s, 2, 8, {7, 8}},
+                               {0s, 3, 8, {8, 9}},
+                               {5s, 1, 8, {7, 8}},
+                               {5s, 2, 8, {8, 9}}};
+  RunResult merged = *DecodeRunResult(EncodeRunResult(result));
+  merged.measurements.Merge(result.measurements);
+
+  const Json windows = BuildReport(merged, {7})["windows"];
+  const Json& during = windows[0]["shard_groups"];
+  EXPECT_EQ(during["leader"]["lookup"]["max_ms"], 300);
+  EXPECT_EQ(during["follower"]["lookup"]["max_ms"], 20);
+  EXPECT_EQ(during["unaffected"]["lookup"]["count"], 0);
+  EXPECT_EQ(during["unaffected"]["write"]["count"], 2);
+  const Json& after = windows[1]["shard_groups"];
+  EXPECT_EQ(after["leader"]["shards"], 0);
+  EXPECT_EQ(after["follower"]["lookup"]["max_ms"], 300);
+  EXPECT_EQ(after["unaffected"]["shards"], 2);
+  EXPECT_NE(FormatTextReport(merged, {7}).find("unaffected"), std::string::npos);
+  EXPECT_FALSE(BuildReport(merged)["windows"][0].contains("shard_groups"));
 }
 
 TEST(RunResultTest, RefusesAnotherRunARepeatedGeneratorAndOtherText) {
