@@ -122,3 +122,11 @@ A generator spends half of its CPU in user space, mostly on cache misses, as a r
 | Before | 29.1, 28.0, 28.6 | |
 | Prefetching whole objects, inline vectors, flushing one lane | 27.4, 28.3, 27.8 | Yes |
 | Also huge pages | 26.1, 26.1, 26.4 | No: their faults raised the p99.9 from 2 to 9 ms |
+
+## A saturated real-time loop stalls every node's disk
+
+With real-time priority, one overloaded shard raised the write p99 of all shards from 5 to 772 ms, and a checkpoint's start took 1.7 to
+3.5 s. A loop that never sleeps starves the kernel workers of its core, and any node's sync may need them. Such a loop now sleeps for 50 µs
+after each busy millisecond: the same test gave 12 ms.
+
+The other task of the periodic stalls is probably not `kdamond` but the VM's supervisor, which runs at nice -10.

@@ -15,6 +15,7 @@
 #include "base/descriptor.h"
 #include "runtime/linux/background_thread.h"
 #include "runtime/linux/batch_pacer.h"
+#include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/timer_queue.h"
 
 namespace ridgeway {
@@ -24,6 +25,10 @@ constexpr size_t kMaxEventsPerIteration = 256;
 constexpr size_t kMaxPostponedIterationCount = 64;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinBatchingSleep = 30us;
+// A real-time thread that never sleeps starves its core's kernel workers, on which the disk syncs
+// of all processes depend.
+constexpr Duration kMaxRealTimeBusyPeriod = 1ms;
+constexpr Duration kRealTimeSleep = 50us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -198,6 +203,7 @@ class EpollEventLoop final : public LinuxEventLoop {
 
   // The batching sleep is outside epoll, so that no sender has to wake this thread.
   int PollEvents(Duration max_wait) {
+    const TimePoint start_time = is_real_time_ ? SleepIfMonopolizingCore() : TimePoint();
     Duration timeout = GetSleepTime(max_wait);
     if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
       const Duration delay = pacer_.GetNextPollTime() - Now();
@@ -208,8 +214,17 @@ class EpollEventLoop final : public LinuxEventLoop {
     }
     const int event_count = WaitForEvents(timeout);
     has_backlog_ = event_count == kMaxEventsPerIteration;
-    pacer_.RecordPoll(Now());
+    const TimePoint now = Now();
+    pacer_.RecordPoll(now);
+    if (now - start_time >= kMinBatchingSleep) busy_since_ = now;
     return event_count;
+  }
+
+  // Returns the time before the sleep.
+  TimePoint SleepIfMonopolizingCore() {
+    const TimePoint now = Now();
+    if (now - busy_since_ >= kMaxRealTimeBusyPeriod) std::this_thread::sleep_for(kRealTimeSleep);
+    return now;
   }
 
   int WaitForEvents(Duration timeout) {
@@ -246,6 +261,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   Descriptor epoll_;
   Descriptor wakeup_;
   Descriptor signals_;
+  const bool is_real_time_ = IsRealTimeThread();
+  TimePoint busy_since_;
   bool has_precise_wait_ = true;
   size_t postponed_iteration_count_ = 0;
   std::array<epoll_event, kMaxEventsPerIteration> events_{};

@@ -84,6 +84,11 @@ void PreemptEventLoops() {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+bool IsRealTimeThread() {
+  SchedulingAttributes attributes;
+  return ReadScheduling(attributes) && IsRealTime(attributes);
+}
+
 void PinToCore(size_t core_index) {
   const cpu_set_t& process_cores = GetProcessCores();
   core_index %= std::max(CPU_COUNT(&process_cores), 1);

@@ -21,6 +21,8 @@ void PreferThroughput(CpuShare share = CpuShare::kTenth);
 // otherwise wait until a loop sleeps. Does nothing under another policy.
 void PreemptEventLoops();
 
+bool IsRealTimeThread();
+
 // Binds the thread to the core at `core_index` among those that the process may use, modulo their
 // count. Threads from StartThread do not inherit this.
 void PinToCore(size_t core_index);
