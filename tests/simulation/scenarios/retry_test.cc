@@ -115,6 +115,58 @@ TEST(RetryScenarioTest, FenceDoesNotHideAnEarlierExecution) {
   EXPECT_EQ(SendToRoot(test, create).entry, first.entry);
 }
 
+// Sends `write` to the leader of `shard` until the reply is final.
+Disposition SendUntilFinal(Scenario& test, ShardId shard, const Request& write) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const auto reply = test.cluster().Send(test.GetLeaderIndex(shard), shard, write, 100ms);
+    if (reply.ok() && reply->disposition != Disposition::kNotLeader) return reply->disposition;
+    test.simulator().RunFor(20ms);
+  }
+  ADD_FAILURE() << "shard " << shard << " gave no final reply in 100 attempts";
+  return Disposition::kExpired;
+}
+
+// The rename starts `delay` after a migration of `moved_path`, and its leader then loses power.
+Disposition RenameDuringMigration(const std::string& moved_path, Duration delay, uint64_t seed) {
+  SCOPED_TRACE(fmt::format("migration of {}, seed {}", moved_path, seed));
+  Scenario test(seed);
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.Create("/a/file");
+  test.simulator().RunFor(3s);  // The fences of the setup end.
+  Request rename = MakeWrite(test, Operation::kRename, "/a/file", 1);
+  rename.destination = "/b/file";
+  rename.replace = true;
+  rename.write_id.obeys_fences = true;
+
+  const Future migration = test.StartMigrate(moved_path, 4);
+  test.simulator().RunFor(delay);
+  std::ignore = test.cluster().Send(test.GetLeaderIndex(2), 2, rename, (1 + seed % 8) * 500us);
+  test.GetLeaderMachine(2).LosePower();
+  const Disposition disposition = SendUntilFinal(test, 2, rename);
+  test.Wait(migration);
+
+  // A second execution would move the new file, and a late first one the old file.
+  const bool is_renamed = disposition == Disposition::kAnswered;
+  if (is_renamed) test.Create("/a/file");
+  EXPECT_EQ(test.Wait(test.StartMigrate("/a", 2)), kOk);
+  EXPECT_EQ(SendUntilFinal(test, 2, rename), disposition);
+  EXPECT_EQ(test.Lookup("/a/file"), kOk);
+  EXPECT_EQ(test.Lookup("/b/file"), is_renamed ? kOk : kNotFound);
+  return disposition;
+}
+
+TEST(RetryScenarioTest, RenameKeepsItsOutcomeAcrossMigrationFailoverAndFence) {
+  std::set<Disposition> dispositions;
+  for (const char* moved_path : {"/a", "/b"}) {
+    for (uint64_t seed = 0; seed < 48; ++seed) {
+      dispositions.insert(RenameDuringMigration(moved_path, seed * 400us, seed));
+    }
+  }
+  EXPECT_TRUE(dispositions.contains(Disposition::kAnswered));
+  EXPECT_TRUE(dispositions.contains(Disposition::kNotOwner));
+}
+
 // Any reply brings the new route, so the shard that shed the partition sees none of its requests.
 TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
   Scenario test;
