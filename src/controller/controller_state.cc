@@ -1,5 +1,7 @@
 #include "controller/controller_state.h"
 
+#include <fmt/format.h>
+
 namespace ridgeway {
 namespace {
 
@@ -39,10 +41,13 @@ class Loader final : public raft::SnapshotLoader {
 
   Status AddBlock(std::string_view block) override {
     pb::ControllerCommand command;
-    if (!command.ParseFromArray(block.data(), block.size()) ||
-        command.format_version() != kControllerFormatVersion) {
-      return Status(ErrorCode::kCorruption,
-                    "controller snapshot block is malformed or has an unknown format version");
+    if (!command.ParseFromArray(block.data(), block.size())) {
+      return Status(ErrorCode::kCorruption, "a block of the controller's snapshot is malformed");
+    }
+    if (command.format_version() != kControllerFormatVersion) {
+      return Status(ErrorCode::kVersionMismatch,
+                    fmt::format("the controller's snapshot has format version {}, expected {}",
+                                command.format_version(), kControllerFormatVersion));
     }
     state_.Apply(command);
     return {};

@@ -27,7 +27,8 @@ class SnapshotLoader {
  public:
   virtual ~SnapshotLoader() = default;
 
-  // Runs on any one thread at a time. Fails with corruption on a malformed block.
+  // Runs on any one thread at a time. Fails with corruption on a malformed block, which makes the
+  // replica replace its snapshot, and with version_mismatch on a block of a later release.
   virtual Status AddBlock(std::string_view block) = 0;
 
   // Runs on the event loop and replaces the live state.

@@ -95,7 +95,8 @@ class EntryTreeLoader {
   EntryTreeLoader();
   ~EntryTreeLoader();
 
-  // Fails with corruption on any malformed input.
+  // Fails with version_mismatch on a page of another format version, and with corruption on any
+  // other malformed input.
   Status AddBlock(std::string_view block);
 
   EntryTree Finish();
@@ -126,7 +127,8 @@ class EntryBatchBuilder {
   std::string batch_;
 };
 
-// Visits the entries of `batch` in the order of Add. Fails with corruption on malformed input.
+// Visits the entries of `batch` in the order of Add. Fails as EntryTreeLoader::AddBlock does, but
+// accepts keys in any order.
 Status VisitEntryBatch(std::string_view batch, EntryVisitor visitor);
 
 }  // namespace ridgeway

@@ -1,5 +1,7 @@
 #include "shard/state/snapshot.h"
 
+#include <fmt/format.h>
+
 #include "shard/state/shard_image.h"
 
 namespace ridgeway {
@@ -42,11 +44,17 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 class ShardSnapshotLoader final : public raft::SnapshotLoader {
  public:
   ShardSnapshotLoader(ShardState& state, std::function<void()> on_installed)
-      : state_(state), on_installed_(std::move(on_installed)) {}
+      : state_(state), shard_(state.shard()), on_installed_(std::move(on_installed)) {}
 
   Status AddBlock(std::string_view block) override {
     ByteReader reader(block);
-    switch (reader.ReadFixed<BlockKind>()) {
+    const auto kind = reader.ReadFixed<BlockKind>();
+    if (kind > BlockKind::kEntries) {
+      return Status(ErrorCode::kVersionMismatch,
+                    fmt::format("the snapshot of shard {} has block kind {} of a later release",
+                                shard_, static_cast<int>(kind)));
+    }
+    switch (kind) {
       case BlockKind::kMetadata:
         if (metadata_.ParseFromArray(block.data() + 1, static_cast<int>(block.size() - 1))) {
           return {};
@@ -87,6 +95,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
 
  private:
   ShardState& state_;
+  const ShardId shard_;  // AddBlock runs on another thread, so it must not read `state_`.
   std::function<void()> on_installed_;
   pb::ShardMetadata metadata_;
   RetryTable retries_;

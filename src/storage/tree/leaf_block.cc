@@ -41,19 +41,25 @@ bool HasValidSlots(const Leaf& leaf) {
   return location_count <= kMaxLeafLocationCount;
 }
 
-// Returns the defect of the next leaf of `reader`, or an empty string.
-std::string ParseLeaf(ByteReader& reader, LeafBuffer& buffer) {
+// Parses the next leaf of `reader`, which is not empty.
+Status ParseLeaf(ByteReader& reader, LeafBuffer& buffer) {
   const auto version = reader.ReadFixed<uint8_t>();
-  if (version != kFormatVersion) return fmt::format("unsupported format version {}", version);
+  if (version != kFormatVersion) {
+    return Status(ErrorCode::kVersionMismatch,
+                  fmt::format("format version is {}, expected {}", version, kFormatVersion));
+  }
   Leaf& leaf = buffer.leaf;
   leaf.slot_count = reader.ReadFixed<uint8_t>();
   const std::string_view body = reader.ReadBytes();
-  if (!reader.ok()) return "truncated";
-  if (sizeof(Page) + body.size() > kMaxLeafBytes) return fmt::format("size of {}", body.size());
+  if (!reader.ok()) return Status(ErrorCode::kCorruption, "truncated page");
+  if (sizeof(Page) + body.size() > kMaxLeafBytes) {
+    return Status(ErrorCode::kCorruption, fmt::format("{} bytes exceed the limit of {}",
+                                                      body.size(), kMaxLeafBytes - sizeof(Page)));
+  }
   leaf.size_bytes = sizeof(Page) + body.size();
   std::ranges::copy(body, reinterpret_cast<char*>(&buffer) + sizeof(Page));
-  if (!HasValidIndex(leaf)) return "malformed slot index";
-  if (!HasValidSlots(leaf)) return "malformed slot";
+  if (!HasValidIndex(leaf)) return Status(ErrorCode::kCorruption, "malformed slot index");
+  if (!HasValidSlots(leaf)) return Status(ErrorCode::kCorruption, "malformed slot");
   return {};
 }
 
@@ -70,9 +76,9 @@ Status VisitLeaves(std::string_view block, absl::FunctionRef<bool(const Leaf&)> 
   LeafBuffer buffer;
   for (ByteReader reader(block); !reader.empty();) {
     const size_t offset = block.size() - reader.remaining().size();
-    if (const std::string defect = ParseLeaf(reader, buffer); !defect.empty()) {
-      return Status(ErrorCode::kCorruption,
-                    fmt::format("invalid entry page at offset {}: {}", offset, defect));
+    if (const Status status = ParseLeaf(reader, buffer); !status.ok()) {
+      return Status(status.code(),
+                    fmt::format("entry page at offset {}: {}", offset, status.message()));
     }
     if (!visitor(buffer.leaf)) break;
   }

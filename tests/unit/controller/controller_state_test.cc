@@ -72,6 +72,11 @@ TEST(ControllerStateTest, SnapshotOfSeveralBlocksRestoresTheState) {
               state.map().CreateSnapshot().SerializeAsString());
   EXPECT_EQ(restored.events().back().sequence(), 1000);
   EXPECT_EQ(restored.CreateLoader()->AddBlock("\xff\xff").code(), ErrorCode::kCorruption);
+
+  pb::ControllerCommand later_block;
+  later_block.set_format_version(kControllerFormatVersion + 1);
+  EXPECT_EQ(restored.CreateLoader()->AddBlock(later_block.SerializeAsString()).code(),
+            ErrorCode::kVersionMismatch);
 }
 
 }  // namespace

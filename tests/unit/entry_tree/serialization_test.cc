@@ -92,11 +92,18 @@ TEST(EntryTreeLoaderTest, RejectsEveryTruncationOfALeaf) {
   }
 }
 
-TEST(EntryTreeLoaderTest, NamesAnUnsupportedVersion) {
+// A replica discards a snapshot that fails with corruption.
+TEST(EntryTreeLoaderTest, UnknownPageVersionIsAVersionMismatch) {
   std::string block = SerializeRandomTree(4, {}, 1).front();
   block[0] = 9;
-  EXPECT_EQ(EntryTreeLoader().AddBlock(block).message(),
-            "invalid entry page at offset 0: unsupported format version 9");
+  const Status status = EntryTreeLoader().AddBlock(block);
+  EXPECT_EQ(status.code(), ErrorCode::kVersionMismatch);
+  EXPECT_EQ(status.message(), "entry page at offset 0: format version is 9, expected 1");
+}
+
+// A mutation may hit the format version of a page.
+bool IsRejection(const Status& status) {
+  return status.code() == ErrorCode::kCorruption || status.code() == ErrorCode::kVersionMismatch;
 }
 
 // Blocks have no checksum of their own, so a mutation may yield other valid entries. The tree must
@@ -112,10 +119,10 @@ TEST(EntryTreeLoaderTest, MutatedBlocksAreRejectedOrLoadAConsistentTree) {
       for (uint64_t count = 1 + random.DrawBelow(3); count > 0; --count) MutateBytes(random, block);
       EntryList entries;
       const Status batch_status = DecodeBatch(block, entries);
-      ASSERT_TRUE(batch_status.ok() || batch_status.code() == ErrorCode::kCorruption);
+      ASSERT_TRUE(batch_status.ok() || IsRejection(batch_status));
       EntryTreeLoader loader;
       if (const Status status = loader.AddBlock(block); !status.ok()) {
-        ASSERT_EQ(status.code(), ErrorCode::kCorruption);
+        ASSERT_TRUE(IsRejection(status)) << status.ToString();
         ++rejected_count;
         continue;
       }

@@ -113,6 +113,12 @@ TEST_F(ShardStateTest, SnapshotHoldsTheStateAtItsPin) {
   EXPECT_TRUE(Write(Operation::kCreate, "/f").conflict);
 }
 
+TEST_F(ShardStateTest, UnknownSnapshotBlockKindIsAVersionMismatch) {
+  const auto loader = CreateShardLoader(state_, [] {});
+  EXPECT_EQ(loader->AddBlock("\x7f").code(), ErrorCode::kVersionMismatch);
+  EXPECT_EQ(loader->AddBlock("").code(), ErrorCode::kCorruption);
+}
+
 // The write was in the log, or parked, before its leader knew of the fence.
 TEST_F(ShardStateTest, FenceSurvivesASnapshotAndRefusesOnlyTheWritesThatItCovers) {
   Write(Operation::kMkdir, "/a");
