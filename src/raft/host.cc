@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "raft/hosting/replica_directory.h"
+#include "storage/atomic_file.h"
 
 namespace ridgeway::raft {
 namespace {

@@ -30,11 +30,11 @@ Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_
   AppendFixed(ComputeChecksum(format_version, contents), bytes);
   bytes.append(contents);
 
-  const std::string temporary_name = name + kTemporaryFileSuffix;
-  auto file = file_system.Open(temporary_name, FileSystem::OpenMode::kCreateOrTruncate);
+  auto file =
+      file_system.Open(name + kTemporaryFileSuffix, FileSystem::OpenMode::kCreateOrTruncate);
   if (!file.ok()) return file.status();
   RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, bytes));
-  return PublishFile(file_system, **file, temporary_name, name);
+  return PublishFile(file_system, **file, name);
 }
 
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
@@ -59,11 +59,19 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
   return std::string(reader.remaining());
 }
 
-Status PublishFile(FileSystem& file_system, File& file, const std::string& temporary_name,
-                   const std::string& name) {
+Status PublishFile(FileSystem& file_system, File& file, const std::string& name) {
   RIDGEWAY_RETURN_IF_ERROR(file.Sync());
-  RIDGEWAY_RETURN_IF_ERROR(file_system.Rename(temporary_name, name));
+  RIDGEWAY_RETURN_IF_ERROR(file_system.Rename(name + kTemporaryFileSuffix, name));
   return file_system.SyncDirectory();
+}
+
+Status RemoveTemporaryFiles(FileSystem& file_system) {
+  const auto names = file_system.ListFiles();
+  if (!names.ok()) return names.status();
+  for (const std::string& name : *names) {
+    if (name.ends_with(kTemporaryFileSuffix)) RIDGEWAY_RETURN_IF_ERROR(file_system.Remove(name));
+  }
+  return {};
 }
 
 Status CheckFormatVersion(const std::string& name, uint32_t stored_version,

@@ -23,9 +23,11 @@ Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
                                    uint32_t format_version);
 
-// Syncs `file`, renames it from `temporary_name` to `name`, and syncs the directory.
-Status PublishFile(FileSystem& file_system, File& file, const std::string& temporary_name,
-                   const std::string& name);
+// Syncs `file`, renames it from `name` + ".tmp" to `name`, and syncs the directory.
+Status PublishFile(FileSystem& file_system, File& file, const std::string& name);
+
+// Removes the temporary files that a crash left behind. For start-up.
+Status RemoveTemporaryFiles(FileSystem& file_system);
 
 // Fails with version_mismatch, naming the file `name`, unless the versions are equal.
 Status CheckFormatVersion(const std::string& name, uint32_t stored_version,

@@ -99,7 +99,7 @@ class SegmentedLog final : public SharedLog {
                    ReadCallback callback) override {
     auto result = std::make_shared<Result<std::vector<LogEntry>>>(Status(
         ErrorCode::kNotFound, fmt::format("group {} has no durable entry {}", group, first_index)));
-    // Segments are recycled on the same lane, and therefore only after this read.
+    // Segments are recycled on kBulk, whose order kRecovery shares, so only after this read.
     loop_.RunInBackground(
         BackgroundLane::kRecovery,
         [result, &file_system = file_system_, manifest = manifest_, group, max_bytes,
@@ -144,7 +144,7 @@ class SegmentedLog final : public SharedLog {
   // On a loaded loop, starts a timer for the next commit and returns true.
   bool DelayCommit() {
     const Duration interval = kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
-    const Duration delay = commit_time_ + interval - loop_.Now();
+    const Duration delay = commit_start_time_ + interval - loop_.Now();
     if (delay <= 0ns || payload_bytes_ >= kFullCommitBytes) return false;
     RIDGEWAY_COVER("log.commit_delayed");
     is_committing_ = true;
@@ -154,7 +154,7 @@ class SegmentedLog final : public SharedLog {
 
   void StartCommit() {
     is_committing_ = true;
-    commit_time_ = loop_.Now();
+    commit_start_time_ = loop_.Now();
     std::string& batch = commit_->batch;
     batch.assign(wal::kBatchHeaderBytes, '\0');
     buffer_.StartCommit(batch);
@@ -170,7 +170,6 @@ class SegmentedLog final : public SharedLog {
     commit_->header = {synced_position_ + 1,
                        index_.GetOldestGeneration(commit_->location.generation)};
     commit_->is_encoded = false;
-    commit_start_time_ = loop_.Now();
     SubmitCommit();
   }
 
@@ -256,12 +255,11 @@ class SegmentedLog final : public SharedLog {
 
   bool is_committing_ = false;  // Stays true after a failure.
   std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
-  size_t payload_bytes_ = 0;
+  size_t payload_bytes_ = 0;  // Of the current commit, or else of the last one.
   TimePoint commit_start_time_;
   LatencyHistogram commit_latency_;
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 
-  TimePoint commit_time_;
   Timer commit_timer_{loop_};
   Timer seal_timer_{loop_};
   Timer retry_timer_{loop_};

@@ -61,9 +61,9 @@ Status SnapshotWriter::AppendBlock(std::string_view block) {
   return file_->Sync();
 }
 
-Status SnapshotWriter::PublishAs(const std::string& final_name) {
+Status SnapshotWriter::Publish() {
   RIDGEWAY_RETURN_IF_ERROR(WriteFrame(kEndMarker, ""));
-  return PublishFile(file_system_, *file_, name_ + kTemporaryFileSuffix, final_name);
+  return PublishFile(file_system_, *file_, name_);
 }
 
 Status SnapshotWriter::Abandon() {
@@ -144,15 +144,6 @@ Status SnapshotReader::ReadPreamble() {
 
 Status SnapshotReader::MakeCorruptionError(std::string_view cause) const {
   return Status(ErrorCode::kCorruption, fmt::format("{}: {} at offset {}", name_, cause, offset_));
-}
-
-Status RemoveTemporaryFiles(FileSystem& file_system) {
-  const auto names = file_system.ListFiles();
-  if (!names.ok()) return names.status();
-  for (const std::string& name : *names) {
-    if (name.ends_with(kTemporaryFileSuffix)) RIDGEWAY_RETURN_IF_ERROR(file_system.Remove(name));
-  }
-  return {};
 }
 
 }  // namespace ridgeway

@@ -26,10 +26,8 @@ class SnapshotWriter {
   // failure, only Abandon is valid.
   Status AppendBlock(std::string_view block);
 
-  // Durably and atomically replaces the file `name` that was given to Create, or the file
-  // `final_name`.
-  Status Publish() { return PublishAs(name_); }
-  Status PublishAs(const std::string& final_name);
+  // Durably and atomically replaces the file `name` that was given to Create.
+  Status Publish();
 
   // Removes the temporary file.
   Status Abandon();
@@ -76,8 +74,5 @@ class SnapshotReader {
   uint64_t offset_ = 0;
   uint64_t previous_checksum_ = 0;
 };
-
-// Removes the temporary files that a crash left behind. For start-up.
-Status RemoveTemporaryFiles(FileSystem& file_system);
 
 }  // namespace ridgeway

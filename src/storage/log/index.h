@@ -21,6 +21,10 @@ struct Extent {
 };
 
 struct GroupIndex {
+  LogIndex GetLastIndex() const {
+    return extents.empty() ? base_index : extents.back().GetEndIndex() - 1;
+  }
+
   LogHardState hard_state;
   std::string metadata;
   LogIndex base_index = 0;

@@ -30,8 +30,9 @@ Status ReadExtent(const Manifest& manifest, File& file, GroupId group, const Ext
   const auto payload = GetBatchPayload(*fields, *batch);
   if (!payload) return MakeCorruptionError(extent.location, "payload checksum mismatch");
   CopyEntries(*payload, [&](const Record& record) {
-    const uint64_t slot = record.index - extent.first_index;
-    return record.group == group && slot < entries.size() ? &entries[slot] : nullptr;
+    const uint64_t entry_offset = record.index - extent.first_index;
+    return record.group == group && entry_offset < entries.size() ? &entries[entry_offset]
+                                                                  : nullptr;
   });
   return {};
 }
@@ -65,10 +66,11 @@ Result<std::optional<BatchHeader>> ReadBatchHeader(const Manifest& manifest, Fil
   return DecodeBatchHeader(manifest, location, *block);
 }
 
-void CopyEntries(std::string_view payload, absl::FunctionRef<LogEntry*(const Record&)> get_slot) {
+void CopyEntries(std::string_view payload,
+                 absl::FunctionRef<LogEntry*(const Record&)> find_output) {
   Record record;
   for (ByteReader reader(payload); DecodeRecord(reader, record);) {
-    LogEntry* entry = record.kind == RecordKind::kEntry ? get_slot(record) : nullptr;
+    LogEntry* entry = record.kind == RecordKind::kEntry ? find_output(record) : nullptr;
     if (entry == nullptr) continue;
     *entry = {record.index, record.term, static_cast<uint8_t>(record.tag),
               std::string(record.data)};

@@ -22,9 +22,10 @@ Result<uint64_t> ScanSegment(const Manifest& manifest, const Segment& segment, B
 Result<std::optional<BatchHeader>> ReadBatchHeader(const Manifest& manifest, File& file,
                                                    BatchLocation location);
 
-// Calls `get_slot` for each entry record in `payload`, and copies the entry unless it returns null.
-// The last record with a live index is the live entry, so later copies overwrite earlier ones.
-void CopyEntries(std::string_view payload, absl::FunctionRef<LogEntry*(const Record&)> get_slot);
+// Calls `find_output` for each entry record in `payload`, and copies the entry unless it returns
+// null. The last record with a live index is the live entry, so later copies overwrite earlier
+// ones.
+void CopyEntries(std::string_view payload, absl::FunctionRef<LogEntry*(const Record&)> find_output);
 
 // Reads the entries in `extents`, which is not empty, until their data reaches `max_bytes`.
 Result<std::vector<LogEntry>> ReadExtents(FileSystem& file_system, const Manifest& manifest,

@@ -168,7 +168,7 @@ class Recovery {
             group.extents.front().location,
             fmt::format("entry {} of group {} is missing", group.base_index + 1, id));
       }
-      output.entries.resize(group.extents.back().GetEndIndex() - group.base_index - 1);
+      output.entries.resize(group.GetLastIndex() - group.base_index);
     }
     const auto copy_entries = [&](BatchLocation, const BatchHeader&, std::string_view payload) {
       CopyEntries(payload, [&](const Record& record) { return FindEntry(record); });
@@ -184,8 +184,8 @@ class Recovery {
     const auto found = recovered_.groups.find(record.group);
     if (found == recovered_.groups.end()) return nullptr;
     RecoveredGroup& group = found->second;
-    const uint64_t slot = record.index - group.base_index - 1;
-    return slot < group.entries.size() ? &group.entries[slot] : nullptr;
+    const uint64_t entry_offset = record.index - group.base_index - 1;
+    return entry_offset < group.entries.size() ? &group.entries[entry_offset] : nullptr;
   }
 
   // Overwrites the header of a torn batch, if there is one, so that batch can never reappear.

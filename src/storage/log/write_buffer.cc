@@ -11,8 +11,7 @@ WriteBuffer::WriteBuffer(const Index& index, size_t max_chunk_bytes)
   for (const auto& [id, group] : index.GetGroups()) {
     GroupQueue& queue = queues_[id];
     queue.base_index = group.base_index;
-    queue.last_index =
-        group.extents.empty() ? group.base_index : group.extents.back().GetEndIndex() - 1;
+    queue.last_index = group.GetLastIndex();
   }
 }
 

@@ -1,5 +1,7 @@
 #include "storage/tree/leaf_builder.h"
 
+#include <cstring>
+
 #include "base/check.h"
 
 namespace ridgeway::tree {
