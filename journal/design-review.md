@@ -4,7 +4,7 @@
 manual stood in for checks. The review read `base`, `cli`, the daemon, the dashboard, the Python package, the scripts and
 `bench` (without the generator and the workloads), and then `client`, `routing`, `namespace`, `raft/core`, most of `shard`,
 and `controller` and `node` without the balancer. A [second pass](#second-pass) read `runtime`, `raft/hosting`, the generator
-and the workloads. Nobody reviewed `storage`.
+and the workloads. A [third pass](#third-pass) read `storage` and the late changes of the protocols.
 
 A textual search for duplicates found 91 pairs, all of them lists of constants or fields. Every real duplicate below was
 found by reading: each is shorter than six lines, or is written in another way.
@@ -102,3 +102,50 @@ Kept on purpose:
   decides when to poll ([batching](batching.md)).
 - The generator opens its `ClientNetwork` itself, as `ClientContext` does, because it puts a filter beneath each client.
 - A workload's name selects its phases, its cost and its traffic in three functions. A table would need a closure in each cell.
+
+## Third pass
+
+### The late changes of the protocols
+
+They were read for a lost write, a second execution, a stale answer and a crash. None was found.
+
+| Change | Counterexample that was tried | Why it fails |
+| --- | --- | --- |
+| Fences | A stale follower redirects a write that was executed | Only writes before the fence execute, and the follower has applied those. A freed record leaves the write expired, which `IsUnseen` excludes |
+| Fences | A duplicate arrives after its fence is removed | The same log entry raises the watermark above its issue time |
+| Rename without a begin entry | A status query aborts the intent, and the entry then commits | The transaction is open until that entry is applied. Another leader answers only after a read round of its own term |
+| Rename without a begin entry | A cut sees the file on both shards, or on neither | The cut waits for the destination's intent, and its lock on the source stops the deciding entry |
+| Two read rounds | A reply confirms a later read, or extends a lease too far | A read waits for a round that starts after it. A replaced sequence keeps the earlier send time |
+| Batched walks | A write uses a parent that an earlier write of its group has moved | All results after a rename or a directory's removal are dropped, and a failed walk is never reused |
+| Compaction | A page moves under a pinned copy | A copy holds the heap until it has released its pages, and compaction needs the only reference |
+| Majority watermark | A stale vote expires a write early | A vote only lowers the leader's own value |
+
+No test combined them. `RenameKeepsItsOutcomeAcrossMigrationFailoverAndFence` now starts a rename at 48 points of a migration of
+either side, cuts the leader's power, moves the source's partition back if it left, and sends a duplicate. It fails if the fence or
+`ApplyWrite` ignores the retry table. 6,000 simulation seeds passed.
+
+Found by reading and left, because they affect no answer:
+
+- A client takes any final reply to a write as proof of the leader, but a follower can now send one. Its next write that is not fenced
+  then costs one more round trip. Its fenced writes go to that follower, which relieves the leader, so a change needs a new
+  measurement of `checkpoint`.
+- A fence takes its end from the leader's clock alone. If that is far ahead, the fence stays until then, and a partition that comes
+  back costs each write one more round trip.
+- A replica votes only after five minutes of uptime. While no majority is that old, the retry table is not pruned.
+
+### Storage
+
+**Bug.** An unknown version of an entry page, of a shard's snapshot block or of the controller's was reported as `corruption`. A node
+that was downgraded would take its snapshot for damaged, keep running, and ask for one that it cannot load either. All three are now
+`version_mismatch`, which ends a node that starts. A node that receives such a snapshot only logs a warning.
+
+| Finding | Change |
+| --- | --- |
+| `snapshot_file` removed the temporary files that `atomic_file` names | `RemoveTemporaryFiles` moved, and `PublishFile` derives the temporary name |
+| `SnapshotWriter::PublishAs` had no caller with another name | Removed |
+| The log kept a commit's start time twice, and computed a group's last index in two places | One of each |
+| The page parser returned its error as a string | `Status` |
+| A comment said that reads and recycling use one lane, which was no longer true | It names the order that the two lanes share |
+
+Kept on purpose: the page heap and the B+tree are written here, because the tree needs pages of variable size, copy-on-write and
+relocation ([the entry tree](entry-tree.md)). The arena pool is global, but no behaviour depends on it.
