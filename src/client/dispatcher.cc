@@ -215,7 +215,10 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   channel.GetLane(call.GetLane()).window.OnAnswer();
   channel.GetLane(call.GetLane()).pacer.OnAnswer(reply.busy);
   channel.retry_budget.OnAnswer(call.binding.needs_token, now);
-  if (call.IsInDoubt()) channel.replicas.OnWriteAnswered(node);
+  // A follower too redirects a fenced write.
+  if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner) {
+    channel.replicas.OnWriteAnswered(node);
+  }
 
   if (reply.disposition == Disposition::kAnswered) return CompleteCall(call, reply);
   if (reply.disposition == Disposition::kExpired) {
