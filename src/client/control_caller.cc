@@ -10,6 +10,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxNodeCount = 4096;
+constexpr size_t kTicketSourceCount = 3;
 
 constexpr Duration kResponderLifetime = 10ms;
 
@@ -104,9 +105,13 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
   if (is_route_query) ++statistics_.route_query_count;
   if (is_route_query && request.attempt_count == 0 && responder_expiry_ == TimePoint()) {
-    const size_t stride = std::max<size_t>(nodes_.size() / 3, 1);
-    transport_.SetTicketSources({nodes_[(request.node_index + stride) % nodes_.size()],
-                                 nodes_[(request.node_index + 2 * stride) % nodes_.size()]});
+    // At random: the replicas of a shard, which may all be paused, lie at a fixed stride.
+    std::vector<Address> sources{nodes_[request.node_index]};
+    while (sources.size() < std::min(kTicketSourceCount, nodes_.size())) {
+      const Address& node = nodes_[loop_.DrawRandom() % nodes_.size()];
+      if (std::ranges::count(sources, node) == 0) sources.push_back(node);
+    }
+    transport_.SetTicketSources(sources);
   }
   transport_.Send(
       nodes_[request.node_index], kNodeService, frame,

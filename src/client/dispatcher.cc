@@ -26,6 +26,9 @@ constexpr Duration kMinLongSilence = 500ms;
 // A write that was sent must return to the same shard, even after a split has ended the overload.
 constexpr Duration kMaxWritePacingInterval = 500ms;
 
+// Three timeouts at the leader, and a follower's report after each: more than a checkpoint's start.
+constexpr uint32_t kMinPacedFailureCount = 6;
+
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
 }
@@ -247,7 +250,10 @@ void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
   if (binding.failure_count > replicas.replicas().size()) router_.RecheckRoute(call);
   if (leader_delay > Duration::zero() && binding.attempt_count > 1) {
     RIDGEWAY_COVER("client.waits_for_slow_leader");
-    binding.channel->GetLane(Lane::kWrite).pacer.OnLoss(leader_delay / 2, kMaxWritePacingInterval);
+    if (binding.failure_count >= kMinPacedFailureCount) {
+      binding.channel->GetLane(Lane::kWrite)
+          .pacer.OnLoss(leader_delay / 2, kMaxWritePacingInterval);
+    }
     return RetryCall(call, leader_delay);
   }
   // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one

@@ -37,7 +37,7 @@ class ClientTransport {
 
   virtual void SetHandler(Handler* handler) = 0;
 
-  // Names a few nodes besides the next frame's. The first ticket comes from the most responsive.
+  // The first ticket comes from the most responsive of `nodes` and the next frame's node.
   virtual void SetTicketSources(const std::vector<Address>& /*nodes*/) {}
 
   // Never calls the handler.
