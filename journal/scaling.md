@@ -129,6 +129,7 @@ Each row had its own hosts, and those of the last were slower. Ridgeway itself w
 | The ordinary histogram for each shard and window | 24 KB each, and thousands of them in each process |
 | A histogram with 8 buckets an octave for each shard and window; `merge` groups them | Chosen. One more bucket increment for each request. A machine's result was 370 KB compressed, for 128 shards and 30 windows |
 
+The generator's CPU for a lookup, in three alternating pairs on a busy host, was 14.3, 15.4 and 16.7 µs without the option, and 14.1, 15.7 and 17.4 µs with it.
 The client stores the shard's id through a pointer while a completion runs, so no callback changed its signature.
 
 ### Why single writes take seconds
@@ -142,7 +143,7 @@ A temporary patch printed the attempts of the slowest writes. It showed two caus
 
 Either could be the earlier write of 4.1 s, which has no trace. Not tried: seeding a shard's estimate from the client's, and a coordinator's timeout above TCP's.
 
-A checkpoint's start no longer times out at 2.4M/s, though 4 writes did at 3.2M/s. Each new directory was split within 0.2 s, as a hot sibling; the first one on that cluster
+A checkpoint's start no longer times out at 2.4M/s, though 4 writes did at 3.2M/s. Each new directory was split within 0.21 s, as a hot sibling; the first one on that cluster
 started at 1.6M/s. The traces of its slowest writes end in a redirect from the source shard, after two or three timeouts there.
 
 ### The shard that did not recover
@@ -151,6 +152,9 @@ Its leader and one follower were on the cut-off side, so its term never changed.
 almost no lookup, while each client sent each write about ten times in its 10 s. The few replies from the leader were `overloaded`, which for a single create means
 1 MiB of unapplied log. Migrations to the shard timed out, and the balancer kept choosing it, once a second, because it looked idle. The host
 went from 62% to 85% busy, and its echo from 11 to 40 ms. It ended with the load. Whether the commit or the apply was slow is not known: those metrics were not recorded.
+
+It did not reproduce on loopback: 3 nodes, one on a seventh of a core, 10,000 clients at 6,000 creates/s, and the other two paused for 6 s. The
+backlog was gone within 6 s. So it may need the tunnel's delay, or its competition for the host's CPU.
 
 Not fixed. Candidates: a leader hands over when its unapplied log is seconds old, as it does for a stalled disk; a client paces a shard whose
 leader is silent even though its followers reply (their `not_leader` resets the silence, so the timeout stayed near 150 ms); the balancer skips a destination that
