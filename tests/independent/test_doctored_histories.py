@@ -59,6 +59,7 @@ TREE_WRITES = [
 MIGRATION = [make_operation("fault", "repartition", 0, 5000),
              make_operation("migrate", "/flat/0", 5, 100)]
 SLOW_WRITE = make_operation("create", PATH, 10, 501, workload="rename")
+INCOMPLETE_SCAN = make_scan("scan_with_root_change", details={"missing_count": 1})
 EMPTY: list[Operation] = []
 CACHED = {"max_staleness": 0.05}
 
@@ -134,6 +135,12 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     ("restore", [make_scan("final_walk", (PATH, FILE))],
      make_scan("restored_walk", (PATH, FILE._replace(id=9))),
      make_scan("restored_walk", (PATH, FILE._replace(mtime_ns=9)))),
+    ("scan with a changed root", EMPTY, replace(INCOMPLETE_SCAN, result="not_found"),
+     INCOMPLETE_SCAN),
+    ("paths over 4,096 bytes", [make_operation("long_path", PATH, 0)],
+     make_scan("restored_walk", (PATH, FILE)), make_scan("restored_walk")),
+    ("P4 retry across migrations", [make_operation("migrate_back", "/flat/0", 0)],
+     make_probe("retry", "ok", "ok"), make_probe("retry", "ok", "exists")),
     ("service with one faulty node", [make_operation("fault", "kill_node", 0, 1000)],
      replace(CREATE, details={"timeout_s": 10.0}),
      replace(UNKNOWN_CREATE, details={"timeout_s": 10.0})),
@@ -144,6 +151,9 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
           ("P2 deposed leader", "deposed", "ok", "not_found"),
           ("grants", "grants", "permission_denied", "ok"),
           ("revocation", "revocation", "permission_denied", "ok"),
+          ("ticket key rotation", "rotation", "ok", "unavailable"),
+          ("new client with a paused seed", "seed", "ok", "unavailable"),
+          ("fsspec without a majority", "fsspec", "unavailable", "not_found"),
           ("service without the controller", "majority", "ok", "unavailable"),
           ("recovery from damaged disks", "disk", "ok", "failed"),
           ("recovery and admin check", "recovery", "ok", "failed"))],

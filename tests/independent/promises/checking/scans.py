@@ -124,3 +124,20 @@ def check_restore(history: list[Operation]) -> Verdict:
     return Verdict(len(expected), "entries", [
         f"{path}: expected {expected.get(path)}, restored {actual.get(path)}"
         for path in expected.keys() | actual.keys() if expected.get(path) != actual.get(path)])
+
+
+def check_root_changes(history: list[Operation]) -> Verdict:
+    """A scan whose root changed is complete, or fails. Only an incomplete one is evidence."""
+    scans = [each for each in history if each.kind == "scan_with_root_change"]
+    incomplete_scans = [each for each in scans if each.details["missing_count"]]
+    return Verdict(len(incomplete_scans), f"incomplete scans of {len(scans)}", [
+        f"unexpected result of {each}" for each in incomplete_scans
+        if each.result not in ("not_found", "not_a_directory")])
+
+
+def check_long_paths(history: list[Operation]) -> Verdict:
+    paths = [each.path for each in history if each.kind == "long_path"]
+    walks = [each for each in history if each.kind in ("final_walk", "restored_walk")]
+    return Verdict(len(paths) * len(walks), "walks", [
+        f"the path of {len(path)} bytes is missing from {walk}"
+        for path in paths for walk in walks if path not in dict(walk.entries)])

@@ -22,3 +22,11 @@ def check_availability(history: list[Operation]) -> Verdict:
                         for fault in faults)]
     return Verdict(len(requests), "requests", [
         f"timeout of {each}" for each in requests if each.result in TIMEOUT_RESULTS])
+
+
+def check_retried_writes(history: list[Operation]) -> Verdict:
+    """Only a write that was outstanding throughout a migration back is evidence."""
+    migrations = [each for each in history if each.kind == "migrate_back" and each.result == "ok"]
+    write_count = sum(migration.is_within(each) for each in history if each.workload == "retry"
+                      for migration in migrations)
+    return Verdict(write_count, "writes", check_expected_results(history, "retry").violations)

@@ -57,6 +57,12 @@ class Cluster:
     def run_command(self, *arguments: object) -> Any:
         return run_command("--config", self.config, *arguments)
 
+    def write_config(self, name: str, setting: str) -> Path:
+        """Returns a copy of the client configuration with the additional line `setting`."""
+        path = self.config.with_stem(name)
+        path.write_text(f"{setting}\n{self.config.read_text()}")
+        return path
+
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}" / "data"
 

@@ -47,6 +47,9 @@ class PrivateNetwork:
     def drop_datagrams(self, percent: int) -> None:
         self._replace_rules([f"meta l4proto udp numgen random mod 100 < {percent} drop"])
 
+    def drop_reply_datagrams(self) -> None:
+        self._replace_rules(["meta l4proto udp meta mark != 0 drop"])
+
     def remove_rules(self) -> None:
         self._replace_rules([])
 

@@ -14,8 +14,12 @@ from .faults import DISK_FAULTS, FAULTS, FaultInjector
 from .flat_workloads import BATCH_DIRECTORY, FLAT_DIRECTORIES
 from .grants import GRANT_DIRECTORIES, issue_credentials, record_revocation
 from .isolation import IsolationExperiment
+from .long_paths import create_long_path
 from .network import PrivateNetwork
 from .probes import get_probe_directory
+from .retries import RetryExperiment
+from .root_changes import record_root_changes
+from .sessions import record_fsspec_without_majority, record_key_rotation, record_paused_seeds
 from .tree_workload import create_trees
 from .workers import run_workers
 
@@ -65,6 +69,15 @@ def record_final_state(context: Context) -> None:
     cluster.run_command("backup", context.directory / "final.backup")
 
 
+def record_client_experiments(context: Context, network: PrivateNetwork) -> None:
+    context.cluster.wait_until_settled()
+    record_root_changes(context)
+    RetryExperiment(context, network).record_rounds()
+    record_key_rotation(context)
+    record_paused_seeds(context)
+    record_fsspec_without_majority(context)
+
+
 def record_restore(context: Context) -> None:
     with Cluster(context.directory / "restored-cluster", 3) as cluster:
         cluster.wait_until_settled()
@@ -80,9 +93,11 @@ def record_history(directory: Path, duration_s: float, seed: int) -> None:
         try:
             with context.cluster:
                 record_fault_rounds(context, FaultInjector(context, network, seed), duration_s)
+                create_long_path(context)
                 record_revocation(context)  # Also kills all nodes, so the walk reads the disks.
                 record_final_state(context)
                 IsolationExperiment(context).record_windows()
+                record_client_experiments(context, network)
             record_restore(context)
         except (ClusterError, CommandError, OSError) as error:
             traceback.print_exc()
