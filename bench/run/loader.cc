@@ -50,10 +50,7 @@ Status CreateFiles(Client& client, IndexRange indexes, const MakeFile& make_file
     std::vector<uint64_t> failed;
     for (size_t offset = 0; offset < remaining.size(); ++offset) {
       if (IsCreated(results[offset].code())) continue;
-      if (!ShouldRetry(results[offset].code(), attempt)) {
-        return AddContext("create " + QuoteText(make_file(remaining[offset]).path),
-                          results[offset].status());
-      }
+      if (!ShouldRetry(results[offset].code(), attempt)) return results[offset].status();
       failed.push_back(remaining[offset]);
     }
     remaining = std::move(failed);
@@ -158,9 +155,7 @@ class Loader {
           if (ShouldRetry(result.code(), attempt)) {
             return CreateDirectory(generator, path, attempt + 1, error);
           }
-          if (!IsCreated(result.code()) && error.ok()) {
-            error = AddContext("mkdir " + QuoteText(path), result.status());
-          }
+          if (!IsCreated(result.code()) && error.ok()) error = result.status();
           ++created_count_;
           generator.EndTask();
         });
