@@ -6,6 +6,10 @@ The leader keeps a FIFO of the clients that wait, with no map by write id: every
 applies is its own, in proposal order. A retransmission is therefore logged again and answered from the
 table. The cost is log space during a stall; the gain is no hash lookup or allocation for each write.
 
+That cost turned out to be a feedback loop: [one slow shard](scaling.md#the-shard-that-did-not-recover) held seconds of log, and each
+write was sent about ten times. Now the leader remembers the writes that join a log queue of 20 ms or more, drops their retransmissions,
+and includes that queue in the delay that followers report. A healthy shard still pays nothing.
+
 ## Snapshots
 
 Serializing 25,000 clients on the event loop would stall it for milliseconds. The table has 64

@@ -156,7 +156,8 @@ went from 62% to 85% busy, and its echo from 11 to 40 ms. It ended with the load
 It did not reproduce on loopback: 3 nodes, one on a seventh of a core, 10,000 clients at 6,000 creates/s, and the other two paused for 6 s. The
 backlog was gone within 6 s. So it may need the tunnel's delay, or its competition for the host's CPU.
 
-Not fixed. Candidates: a leader hands over when its unapplied log is seconds old, as it does for a stalled disk; a client paces a shard whose
+One cause is fixed since: [retransmissions were logged again](retry-table.md#matching-replies-to-clients), and followers did not report a
+queue in the log. A simulated test shows that fix; the large run was not repeated. Other candidates: a leader hands over when its unapplied log is seconds old, as it does for a stalled disk; a client paces a shard whose
 leader is silent even though its followers reply (their `not_leader` resets the silence, so the timeout stayed near 150 ms); the balancer skips a destination that
 has just timed out.
 

@@ -14,6 +14,9 @@ constexpr size_t kMaxUnappliedBytes = 1 << 20;
 // The client of an older write has asked a follower, which redirects a fenced write too. Dropping
 // it here costs a fifth of a reply, and so shortens the queue for the writes that this shard owns.
 constexpr Duration kMaxFencedWriteDelay = 50ms;
+// Behind a longer queue in the log, clients time out. Logging their retransmissions too would
+// multiply the queue, and so sustain it.
+constexpr Duration kMinBacklogDelay = 20ms;
 constexpr size_t kMaxTransactionCount = 1024;
 constexpr Duration kMaxParkTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
@@ -25,6 +28,11 @@ bool MayNeedTransaction(Operation operation) {
 }
 
 }  // namespace
+
+// The age of the oldest unapplied write, when the newest batch began.
+Duration WriteService::GetLogDelay() const {
+  return proposed_.empty() ? Duration::zero() : batch_time_ - proposed_.front().proposed_at;
+}
 
 bool WriteService::IsOverloaded(const Request& request) const {
   return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes ||
@@ -42,10 +50,15 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     encoded.remove_suffix(reader.remaining().size());
     const bool is_sampled =
         ++context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
-    const Waiter waiter{origin, request_.request_id, is_sampled ? arrival : TimePoint()};
+    const Waiter waiter{origin,
+                        {request_.write_id.client, request_.write_id.sequence},
+                        request_.request_id,
+                        is_sampled ? arrival : TimePoint()};
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
     if (request_.write_id.issued_at_us > max_issued_at_us) {
       Answer(waiter, {Disposition::kExpired});
+    } else if (backlog_keys_.contains(waiter.key)) {
+      RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
     } else if (context_.state.IsFenced(request_)) {
       RIDGEWAY_COVER("shard.write_fenced_on_leader");
       // A frame of one request came in a datagram, whose timeout is short.
@@ -65,7 +78,7 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
 void WriteService::StartRename(const Waiter& waiter, std::string_view encoded) {
   if (conflicts_.IsBarred(request_.path)) return Park(waiter, encoded, std::nullopt, request_.path);
   if (!renames_.IsEligible(request_)) return Propose(waiter, encoded, /*refuse_on_conflict=*/false);
-  const std::pair key(request_.write_id.client, request_.write_id.sequence);
+  const WriteKey key = waiter.key;
   // A retransmission replaces the first attempt, with whose intent its own prepare would conflict.
   if (!preparing_.insert_or_assign(key, Attempt{waiter, std::string(encoded)}).second) return;
   renames_.Prepare(request_, [this, key](const PreparedDestination& destination) {
@@ -83,16 +96,20 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
     FlushBatch();
   }
   if (batch_.empty()) {
-    batch_header_ = {{context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
-                     refuse_on_conflict,
-                     static_cast<uint32_t>(queue_delay_ / 1ms),
-                     has_destination};
+    batch_time_ = context_.loop.Now();
+    batch_header_ = {
+        {context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
+        refuse_on_conflict,
+        static_cast<uint32_t>(
+            (queue_delay_ + (GetLogDelay() < kMinBacklogDelay ? 0ns : GetLogDelay())) / 1ms),
+        has_destination};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
   }
   batch_.append(encoded);
   if (has_destination) destination.AppendTo(batch_);
-  proposed_.push_back(waiter);
+  proposed_.emplace_back(waiter).proposed_at = batch_time_;
+  if (GetLogDelay() >= kMinBacklogDelay) backlog_keys_.insert(waiter.key);
   if (std::exchange(is_flush_scheduled_, true)) return;
   context_.loop.Defer(guard_.Wrap([this] {
     is_flush_scheduled_ = false;
@@ -110,6 +127,7 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
                                   const AppliedWrite& applied) {
   RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().request_id == request.request_id);
   const Waiter& waiter = proposed_.front();
+  backlog_keys_.erase(waiter.key);
   if (applied.result != nullptr) {
     const WriteResult& result = *applied.result;
     RecordLatency(waiter);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <list>
 #include <map>
@@ -35,11 +37,15 @@ class WriteService {
   void RejectAll();
 
  private:
+  using WriteKey = std::pair<ClientId, uint64_t>;  // The client and the sequence.
+
   struct Waiter {
     ClientOrigin origin;
+    WriteKey key;
     uint64_t request_id = 0;
     TimePoint sampled_arrival;  // Set if the write is a latency sample.
     TimePoint park_deadline;    // Set when the write is first parked.
+    TimePoint proposed_at;
   };
 
   struct Attempt {
@@ -47,6 +53,7 @@ class WriteService {
     std::string encoded;
   };
 
+  Duration GetLogDelay() const;
   bool IsOverloaded(const Request& request) const;
   void StartRename(const Waiter& waiter, std::string_view encoded);
   void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
@@ -66,10 +73,12 @@ class WriteService {
   std::string batch_;
   WriteBatchHeader batch_header_;
   bool is_flush_scheduled_ = false;
+  TimePoint batch_time_;
   std::deque<Waiter> proposed_;
+  absl::btree_set<WriteKey> backlog_keys_;  // The part of `proposed_` that joined a long queue.
   std::list<Waiter> parked_;
   std::map<uint64_t, Waiter> in_transaction_;
-  std::map<std::pair<ClientId, uint64_t>, Attempt> preparing_;  // By client and sequence.
+  std::map<WriteKey, Attempt> preparing_;
   CallbackGuard guard_;
 };
 

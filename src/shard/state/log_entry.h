@@ -17,8 +17,8 @@ struct WriteBatchHeader {
 
   WriteEnvironment environment;
   bool refuse_on_conflict = false;  // The writes have waited too long.
-  uint32_t queue_delay_ms = 0;    // Of the leader's queue of writes. It does not affect the state.
-  bool has_destinations = false;  // A PreparedDestination follows each request.
+  uint32_t queue_delay_ms = 0;      // Of the leader's socket and log. It does not affect the state.
+  bool has_destinations = false;    // A PreparedDestination follows each request.
 
   void AppendTo(std::string& entry) const {
     AppendFixed(environment.wall_time_ns, entry);

@@ -167,6 +167,34 @@ TEST(RetryScenarioTest, RenameKeepsItsOutcomeAcrossMigrationFailoverAndFence) {
   EXPECT_TRUE(dispositions.contains(Disposition::kNotOwner));
 }
 
+// Each write has its own client, whose short timeout makes it send the write again.
+TEST(RetryScenarioTest, SlowLogDoesNotFillWithRetransmissions) {
+  constexpr size_t kWriteCount = 100;
+  Scenario test;
+  test.Create("/first");
+  std::vector<AsyncClient*> clients;
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    EXPECT_EQ(test.Lookup("/first"), kOk);
+    clients.push_back(test.ReplaceClient());
+  }
+  for (size_t index = 0; index < test.cluster().GetAddresses().size(); ++index) {
+    DiskConditions& disk = test.cluster().GetMachine(index).GetDisk().GetConditions();
+    disk.min_latency = disk.max_latency = 100ms;
+  }
+  const ReplicaMetrics& metrics =
+      test.cluster().FindMember(test.GetLeaderIndex(1))->replicas().FindReplica(1)->metrics();
+  std::vector<Future> creates;
+  for (AsyncClient* client : clients) {
+    test.UseClient(client);
+    creates.push_back(test.StartCreate(fmt::format("/file-{}", creates.size())));
+    test.simulator().RunFor(10ms);
+  }
+  for (const Future& create : creates) EXPECT_EQ(test.Wait(create), kOk);
+  test.simulator().RunFor(1s);
+  EXPECT_GT(metrics.write_count, kWriteCount * 3 / 2);
+  EXPECT_LT(metrics.applied_write_count, kWriteCount * 5 / 4);
+}
+
 // Any reply brings the new route, so the shard that shed the partition sees none of its requests.
 TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
   Scenario test;
