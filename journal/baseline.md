@@ -54,3 +54,19 @@ Latencies are p50 / p99 / p99.9 in ms. CPU is µs an operation. Steal is in vCPU
 By the medians, tuning cut server CPU by 17% on `peak` and 22% on `lookup`, and `peak`'s lookup p99 from 4.65 to 2.00 ms.
 It raised the lookup p50 by 24% on `peak` and 68% on `lookup`. `create` did not change: at 6,250 requests/s for each
 node it is below the rate at which batching starts.
+
+## The baseline against 0.1.0
+
+`peak` at 130,000/s for 20 s, 4M entries and 10,000 clients, on 6 pinned nodes with 7 pinned real-time generators; each version with its own
+generator. The second version is `6287b40`. Other checks ran on the remaining cores. Runs are in their order, and none had a wrong answer.
+
+| Version | Lookup | Write | Server CPU | Generator CPU | Bytes | Redirects | Windows in the SLO, of 2 | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 0.39 / 2.18 / 11.3 | 1.36 / 114 / 170 | 41.2 | 36.0 | 91 | 38,545 | 0 | 0.3 |
+| 0.1.0 | 0.56 / 1.23 / 2.3 | 1.85 / 19.9 / 33.8 | 33.7 | 28.7 | 82 | 1,751 | 0 | 0.3 |
+| `baseline` | 0.47 / 2.49 / 10.1 | 1.42 / 11.0 / 21.2 | 42.0 | 37.3 | 90 | 47,014 | 0 | 0.4 |
+| 0.1.0 | 0.61 / 1.83 / 3.8 | 1.86 / 5.4 / 8.6 | 34.1 | 28.7 | 82 | 2,619 | 1 | 3.7 |
+| `baseline` | 0.74 / 6.91 / 45.1 | 2.65 / 12.6 / 46.9 | 41.2 | 38.8 | 92 | 13,388 | 0 | 23 |
+| 0.1.0 | 0.86 / 6.19 / 25.2 | 3.26 / 11.3 / 25.6 | 36.0 | 31.8 | 82 | 753 | 0 | 37 |
+
+By the medians, server CPU fell by 17%, the generators' by 23% and the lookup p99 from 2.5 to 1.8 ms. The lookup p50 rose by 30%, from batching.

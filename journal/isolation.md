@@ -67,3 +67,7 @@ After a pause of 4 s, the leader's first batch recorded a queue delay of 4 s. Fo
 
 Timeouts at a paused leader that had recently been busy also started the client's pacer, which then delayed the write to the new leader.
 With pacing only on a follower's word, the slowest write after a pause fell from 699 ms to 436, 486 and 319 ms.
+
+The two other seeds were first taken at a stride of a third of the list. That is also how replicas are placed, so with one shard's
+replicas paused, the first lookup's p99 was 177 to 196 ms on 16 nodes. Drawn at random, it was 10 ms against a quiet 8. One more run, of the
+root's shard with 16 nodes on 9 cores and 20 vCPU-seconds of steal, had 4 times the quiet p99 in every class, unaffected shards included.

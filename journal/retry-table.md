@@ -72,3 +72,6 @@ An unlogged refusal is safe only if no later state can execute the write, since 
 | The same, unless the write was redirected before | Chosen. A partition that comes back costs one more round trip for 2 s |
 
 A fence is kept until the watermark passes its end, after which its writes are expired anyway.
+
+Not kept: a wait of 1 to 1.25 times the leader's delay, instead of 1 to 2 times plus 50 ms. Its four runs (527, 822, 1,551 and 898 ms) all had
+24 to 49 vCPU-seconds of steal, so they decide nothing.
