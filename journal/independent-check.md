@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 `tests/independent/run [--duration SECONDS] [--seed N]` records what clients send and receive while a real cluster
-fails, and prints a verdict for each promise. It needs root and `scripts/build`, takes about 3 minutes on 6 cores, and
+fails, and prints a verdict for each promise. It needs root, fsspec and `scripts/build`, takes about 3.5 minutes on 6 cores, and
 exits with 1 on a violation. `--check DIRECTORY` judges a kept history again.
 
 This review was made by a model that did not write the system. It worked from the requirements, `README.md` and
@@ -34,16 +34,22 @@ An emptied or old disk starts together with a lagging replica while the only cur
 | P4: a migration delays a write by at most 500 ms | guarantees | Latency in the rounds without node faults |
 | A write is applied at most once, also after `outcome_unknown` | guarantees, clients | A token has one id and version; no uncontended write fails; the searches |
 | `unavailable` and namespace errors mean never applied | guarantees | Nobody observes such a write's token |
+| A write that is retried while its partition migrates away and back takes effect once | guarantees, architecture | Replies are dropped across both migrations, with current and stale routes. Each write must succeed, and a deleted file must not return |
 | P5: a paused or overloaded shard at most doubles others' p99 | guarantees | Alternating windows |
 | A scan has each stable entry once, and only entries that existed; `server` filters | guarantees, clients | Each scan against each path's lifetime |
+| A scan that misses entries because its root changed fails | guarantees, clients | `list` and `walk` of 12,000 files, split or not. After 100 entries the root or its parent is renamed, or the root is removed or replaced |
 | `max_staleness` bounds the age and reflects own writes | clients | The search, with an earlier invocation and an order constraint |
 | A batch's items are independent operations, with results in order | clients | A search for each item |
 | Ids are stable and unique | Implied by `id` and `restore` | Ids and creation tokens are a bijection |
 | `if_version` has one winner | clients, operations | Directly, and in the search |
 | A backup is one moment | operations | One instant explains all flat files; an atomic read in each tree's search |
 | `restore` keeps names and attributes | operations | A walk of a new 3-node cluster equals the final walk |
+| `walk`, `backup` and `restore` reach paths of up to 16 KiB | operations | A path of 15 KB, made by renames, is in the final and the restored walk |
+| fsspec never takes an unavailable shard for a missing path | clients | Ten methods, while the shard's majority is paused |
 | A forked child may use its parent's client | clients | A parent and two children write at once |
 | Grants and revocation apply | security | Forbidden reads, writes and renames under all faults; revocation across a restart |
+| A rotation of the ticket keys fails no request | operations, security | A busy, an idle and new clients, over four routine rotations (one with a node down) and one with `--retire-previous` |
+| A new client is served while a seed is paused | clients, guarantees | Five new clients write to and read from every shard, for each paused node. Their latency is not limited |
 | Service and failover go on without the controller | operations | New clients, with its leader and a follower killed |
 | One faulty node, or SIGTERM, fails no request | operations | No request with the default timeout fails |
 | Damaged disks recover; no node exits; `admin check` is clean | configuration, replication | After each round, and at the end |
@@ -52,8 +58,9 @@ A time limit is inconclusive if its control stalls too: for P4, a sleep with a s
 echo between two processes has a p99 over 0.5 ms, or doubles along with the lookups. A check without evidence is
 inconclusive too. `test_doctored_histories.py` shows that each check can fail.
 
-Not checked: power loss (a kill keeps the page cache), `no_space`, five replicas, drain, key rotation, import, the C++ and
-fsspec clients, TCP-only clients, scans of a directory that is being renamed, and the stall targets.
+Not checked: power loss (a kill keeps the page cache), `no_space`, five replicas, drain, import, the C++ client,
+TCP-only clients under faults, wrong clocks, seeds whose host names change, rotation of the CA, the refusal of retired tickets,
+the automatic rotation after 24 hours, P5 for writes, new clients and shards that share an overloaded node, and the stall targets.
 
 ## Results
 
@@ -108,3 +115,36 @@ removes none.
 ## Run at `4d482af`
 
 24 of the 26 checks passed and none was violated. Both checks of P5 were inconclusive, since the machine was also building and testing.
+
+## Check before release 0.1.0
+
+A second model, which read neither `src/` nor `bench/verify/`, updated the list from the present documents and added six checks,
+for 32 in all. Their experiments run after the P5 windows, except that the long path is created before the final walk. No earlier
+limit, timing or workload changed. These are all of the complete runs, on 6 cores of the 32-core VM, beside other work. Steal time is
+the sum over all cores, from `/proc/stat`.
+
+| Commit | Last change of `src/` | Seed | Operations | Fault rounds | Steal time | Longest write for P4 | Checks other than P5 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `2ea26eb`, before a rebase over documents | `6287b40` | 0 | 310,981 | 24 | 47 s (0.7%) | 31 ms | 30 passed |
+| `2ea26eb` | `6287b40` | 1 | 276,075 | 24 | 169 s (2.6%) | 54 ms | 30 passed |
+| `7b40df4` | `7b40df4` | 2 | 279,000 | 22 | 120 s (1.9%) | 31 ms | 30 passed |
+| `e916895` | `7b40df4` | 0 | 290,879 | 23 | 25 s (0.4%) | 18 ms | 30 passed |
+
+No run had a violation. P5, as the p99 in us without and with the fault:
+
+| Run | Paused | Its control | Overloaded | Its control |
+| --- | --- | --- | --- | --- |
+| 1 | **Passed:** 766 to 761 | 289 to 231 | **Passed:** 657 to 906 | 234 to 402 |
+| 2 | Inconclusive: 3,014 to 3,140 | 2,542 to 1,685 | Inconclusive: 3,391 to 4,216 | 2,769 to 2,185 |
+| 3 | Inconclusive: 3,907 to 4,761 | 2,936 to 2,891 | Inconclusive: 3,768 to 3,883 | 2,500 to 2,425 |
+| 4 | Inconclusive: 1,300 to 1,895 | 1,506 to 1,299 | Inconclusive: 655 to 1,314 | 202 to 736 |
+
+P5 has one conclusive pass, and it predates `7b40df4`: the host's noise prevented one on the last commit. During the P5 windows,
+steal time was 4.6% in run 3. In run 4 it was only 0.25%, but half of the VM's cores were busy. That run's overload ratio of 2.01
+is just over the limit, while its control rose 3.6 times, so it shows neither a violation nor isolation.
+
+The new experiments also ran alone, twice. They passed on the release build. With the injected bug `client_new_sequence`, the retry check had 21
+findings. The other five new checks have been seen to fail only on doctored histories.
+
+The guarantees now also exclude from P4's 500 ms an overloaded shard or network, and from P5 the shards that share saturated
+nodes, for which [overload](../docs/overload.md#isolation) reports 2.9 times. The requirements have neither exclusion.
