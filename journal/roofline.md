@@ -83,3 +83,27 @@ had been deleted on the same disk, and its background writes were slow too, but 
 migrations and at a load average of 69, had 3 failed requests. The 300 s run had one change of leader that no fault explains, 181 migrations
 (30 for each checkpoint), and a longest stall of 1.8 s. Quiet lookups at 200M entries had a p50 of 0.76 ms, in a 3 s run that began while
 the nodes were still busy with the preceding `create` run.
+
+## 200M entries with 0.1.0
+
+A fresh VM with steady CPU, just before `7b40df4`. The load took 672 s, and the nodes were restarted before each group of runs. The runs of
+300 s are in `docs/performance.md`. The runs of 20 s, with real-time priority, all missed both windows:
+
+| Offered /s | Lookup p50 / p99 | Generator lateness p99, ms | Steal |
+| --- | --- | --- | --- |
+| 100,000 | 0.52 / 3.0 | 0.8 | 24 |
+| 200,000 | 0.87 / 81 | 44 | 44 |
+| 300,000 | 0.98 / 146 | 120 | 30 |
+| 400,000 | 1.03 / 215 | 197 | 2 |
+| 450,000 | 1.08 / 265 | 250 | 0 |
+| 500,000 | 1.25 / 279 | 265 | 1 |
+
+The p99 is the generators' lateness. On another VM the same namespace had 879 partitions, which fit one route scope, and 300,000/s had a
+lateness of 0.3 ms. So the guess is that this load left more than 1,024, and that the clients load scopes during the run; the count was not
+recorded. The run of 300 s at 250,000/s had a p99.9 of 325 ms with only 4,056 timeouts, which also points at the generators, in 18 windows.
+Those runs had 2 to 10 changes of leader, probably placement evening out after the restart. With a node killed at 280,000/s, the slowest
+request took 655 ms, in a run whose generators were 447 ms late at p99.
+
+With 20M entries, on that kind of VM, and before saturated real-time loops learnt to sleep, runs of 30 s at 400,000, 450,000 and 500,000/s
+had lookup p99s of 3.8, 3.1 and 2.6 ms and write p99s of 15, 60 and 40 ms, with 131 s of steal in all. At 550,000/s the generators
+collapsed: 500,000/s were answered, and 377,000 requests failed.
