@@ -107,3 +107,11 @@ request took 655 ms, in a run whose generators were 447 ms late at p99.
 With 20M entries, on that kind of VM, and before saturated real-time loops learnt to sleep, runs of 30 s at 400,000, 450,000 and 500,000/s
 had lookup p99s of 3.8, 3.1 and 2.6 ms and write p99s of 15, 60 and 40 ms, with 131 s of steal in all. At 550,000/s the generators
 collapsed: 500,000/s were answered, and 377,000 requests failed.
+
+The count is over 1,024, but the restart causes that, and not the load. In a further run of 300 s at 250,000/s, the cluster had 797 partitions
+before its restart and 1,550 after the run, of which only 10 splits fell in the run. Its first window was late in the same way, with 47,755 route
+queries. The run without lateness was the only one without a restart. Why the balancer splits after a restart is not diagnosed; a size cap
+computed before all shards have reported would explain it.
+
+After the first window no lookup took over
+26 ms in a missed window; 22 windows missed, 22 of them by a write p99 of 10 to 39 ms and 4 by a lookup p99 of 2.0 to 2.7 ms.
