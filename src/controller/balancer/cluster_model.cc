@@ -13,6 +13,8 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kPartitionHistoryLifetime = 30s;
+// Covers the loading of snapshots after a restart of the cluster.
+constexpr Duration kFirstReportTimeout = 60s;
 constexpr double kDefaultBytesPerEntry = 64;
 // What a busy node uses beside its entries, for logs, buffers and connections.
 constexpr double kOtherMemoryBytes = 160 << 20;
@@ -33,6 +35,27 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   }
   if (entry_count < kMinEntryCountForDensity || memory_bytes == 0) return kDefaultBytesPerEntry;
   return static_cast<double>(memory_bytes) / entry_count;
+}
+
+// A piece of the balancer's own split starts with the size that the split planned for it.
+bool HasKnownSize(const Partition& partition) {
+  return partition.history->is_measured || partition.history->origin != PartitionOrigin::kForeign;
+}
+
+// Divides the entries of `shard` that no known size accounts for among its other partitions.
+void DistributeUnmeasuredEntries(const ClusterModel::Shard& shard) {
+  auto entry_count = static_cast<double>(shard.summary->entry_count());
+  std::vector<PartitionHistory*> unmeasured;
+  for (const Partition* partition : shard.partitions) {
+    if (HasKnownSize(*partition)) {
+      entry_count -= partition->footprint().entry_count;
+    } else {
+      unmeasured.push_back(partition->history);
+    }
+  }
+  for (PartitionHistory* history : unmeasured) {
+    history->footprint.entry_count = std::max(entry_count, 0.0) / unmeasured.size();
+  }
 }
 
 // Updates the `entry_counts` of the partitions at or below `path`.
@@ -208,7 +231,25 @@ void ClusterModel::ObserveFollowerReads(double weight, BalancerHistory& history)
   }
 }
 
+void ClusterModel::EstimateUnknownSizes() {
+  double reported_entry_count = 0;
+  size_t reported_partition_count = 0;
+  for (const Shard& shard : shards_) {
+    if (shard.summary == nullptr) continue;
+    DistributeUnmeasuredEntries(shard);
+    reported_entry_count += shard.summary->entry_count();
+    reported_partition_count += shard.partitions.size();
+  }
+  for (const Partition& partition : partitions_) {
+    if (partition.shard->summary != nullptr || HasKnownSize(partition)) continue;
+    partition.history->footprint.entry_count =
+        reported_entry_count / std::max<size_t>(reported_partition_count, 1);
+    awaits_shard_sizes_ |= input_.now - partition.history->first_seen < kFirstReportTimeout;
+  }
+}
+
 void ClusterModel::SumFootprints() {
+  EstimateUnknownSizes();
   for (const Partition& partition : partitions_) {
     AddFootprint(*partition.shard, partition.footprint());
   }

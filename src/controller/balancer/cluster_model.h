@@ -81,7 +81,8 @@ class ClusterModel {
   ClusterModel(const ClusterModel&) = delete;
   ClusterModel& operator=(const ClusterModel&) = delete;
 
-  // Adds the partitions' footprints to their shards and nodes. Call it once, before ApplyMove.
+  // Adds the partitions' footprints to their shards and nodes, with an estimated entry count for
+  // each partition that is not measured yet. Call it once, before ApplyMove.
   void SumFootprints();
 
   std::map<NodeId, Node>& nodes() { return nodes_; }  // Those that are up.
@@ -92,6 +93,9 @@ class ClusterModel {
   double mean_node_cpu() const { return mean_node_cpu_; }
   double mean_shard_entry_count() const { return mean_shard_entry_count_; }
   double size_cap() const { return size_cap_; }
+
+  // True while the two values above are extrapolated to a shard whose first report may yet arrive.
+  bool awaits_shard_sizes() const { return awaits_shard_sizes_; }
 
   // One for each node or each shard, whichever are fewer, within
   // BalancerOptions::max_fragment_count.
@@ -117,6 +121,7 @@ class ClusterModel {
   // `weight` is that of the reports in the moving averages.
   void ObserveReports(double weight);
   void ObserveFollowerReads(double weight, BalancerHistory& history);
+  void EstimateUnknownSizes();
   void AddFootprint(Shard& shard, const Footprint& footprint);
   const std::vector<double>& GetEntryCountsBelow(std::string_view path);
 
@@ -130,6 +135,7 @@ class ClusterModel {
   double mean_node_cpu_ = 0;
   double mean_shard_entry_count_ = 0;
   double size_cap_ = 0;
+  bool awaits_shard_sizes_ = false;
   size_t max_fragment_count_ = 0;
 };
 

@@ -34,8 +34,8 @@ enum class PartitionOrigin : uint8_t {
 };
 
 struct PartitionHistory {
-  Footprint footprint;  // The load is smoothed.
-  bool is_measured = false;
+  Footprint footprint;       // The load is smoothed.
+  bool is_measured = false;  // Otherwise `footprint.entry_count` is an estimate.
   PartitionOrigin origin = PartitionOrigin::kForeign;
   double peak_entry_count = 0;
   TimePoint last_seen;

@@ -94,8 +94,10 @@ class FragmentPlacer {
 bool SplitWide(PlanningRound& round, const std::string& path, double cpu, size_t fragment_count,
                const std::string& reason) {
   ClusterModel& model = round.model();
-
-  if (fragment_count < 2 || round.history().wide_splits.contains(path)) return false;
+  if (fragment_count < 2 || round.history().wide_splits.contains(path) ||
+      round.WasChangedManually(path, round.options().manual_change_cooldown)) {
+    return false;
+  }
   FragmentPlacer placer(round);
   const auto split = [&](Partition& source, HashRange range, const Footprint& footprint) {
     const auto place_piece = [&](const pb::SplitPiece& piece, const Footprint&) -> Shard& {

@@ -27,7 +27,9 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   MergeColdPartitions(round);
   StartQueuedMoves(round);
 
-  hints_.set_max_partition_entry_count(round.model().size_cap());
+  if (!round.model().awaits_shard_sizes()) {
+    hints_.set_max_partition_entry_count(round.model().size_cap());
+  }
   hints_.clear_watched_patterns();
   for (const auto& [pattern, watch] : history_.watched_patterns) {
     hints_.add_watched_patterns(pattern);

@@ -18,7 +18,6 @@ constexpr size_t kMaxSplitsPerRound = 256;
 constexpr size_t kMaxPairsPerRound = 128;
 constexpr size_t kMaxCandidateCount = 16;
 constexpr size_t kMaxQueuedMovesPerShard = 16;
-constexpr Duration kMaxMeasurementWait = 10s;
 // A piece below this part of the size cap is not worth a move.
 constexpr double kMinMovedSize = 0.1;
 // Staying costs nothing, so a move must lower the concentration by this part of an even share.
@@ -174,6 +173,7 @@ void ShedMemory(PlanningRound& round, const Node& node) {
 
 void SplitLargePartitions(PlanningRound& round) {
   ClusterModel& model = round.model();
+  if (model.awaits_shard_sizes()) return;
   size_t split_count = 0;
   for (Partition& partition : model.partitions()) {
     const Footprint footprint = partition.footprint();
@@ -209,14 +209,7 @@ void RelieveMemory(PlanningRound& round) {
 
 void BalanceSizes(PlanningRound& round) {
   ClusterModel& model = round.model();
-  // A shard whose partitions are not measured yet would look empty.
-  if (std::ranges::any_of(model.partitions(), [&](const Partition& partition) {
-        return !partition.history->is_measured &&
-               partition.history->origin == PartitionOrigin::kForeign &&
-               round.now() - partition.history->first_seen < kMaxMeasurementWait;
-      })) {
-    return;
-  }
+  if (model.awaits_shard_sizes()) return;
   const double mean_count = model.mean_shard_entry_count();
   std::vector<Shard*> sources = SortShardsBySize(model);
   std::vector<Shard*> destinations = sources;

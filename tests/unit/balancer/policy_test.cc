@@ -110,6 +110,25 @@ TEST_P(PolicyTest, NewLeaderLeavesABalancedClusterAlone) {
   EXPECT_EQ(CountActions(cluster_.Replay(trace, 30s)), 0);
 }
 
+TEST_P(PolicyTest, RestartChangesNothingWhileSizesArriveGradually) {
+  for (const Duration election_interval : {0s, 2s}) {
+    cluster_.Restart(election_interval, /*measurement_interval=*/1s);
+    EXPECT_EQ(CountActions(cluster_.Replay(KeepUnchanged, 70s)), 0);
+  }
+}
+
+TEST_P(PolicyTest, ShardsThatNeverReportNeitherLowerTheSizeCapNorStopSplits) {
+  cluster_.Replay(MakeImportTrace(30e6, 10s), 30s);  // Raises the cap well above min_size_cap.
+  cluster_.Restart(/*election_interval=*/kForever, /*measurement_interval=*/0s);
+  const size_t partition_count = cluster_.partitions().size();
+  cluster_.Replay(KeepUnchanged, 70s);
+  EXPECT_EQ(cluster_.partitions().size(), partition_count);
+  const Trace growth = [](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) cell.entry_count = (cell.dataset < 3 ? 6 : 1) * 30e6 / cells.size();
+  };
+  EXPECT_GT(cluster_.Replay(growth, 5s).split_count, 0);
+}
+
 TEST_P(PolicyTest, NewNodeReceivesItsShareOfTheEntries) {
   cluster_.AddNode();
   const ReplayResult result = cluster_.Replay(KeepUnchanged, 30s);
@@ -174,6 +193,17 @@ TEST_P(PolicyTest, SiblingGetsTheFragmentsThatItsPredecessorNeededAndMoreIfItIsH
 
   cluster_.Replay(MakeDirectoryTrace(100'000, 100'000), 2s);
   EXPECT_EQ(cluster_.CountFragments("/data/3/step-2"), kNodeCount);
+}
+
+TEST_P(PolicyTest, WriteHotDirectoryKeepsAManualLayoutUntilTheCooldownEnds) {
+  const std::string path = "/data/3/step-1";
+  cluster_.AddCells(MakeDirectoryCells(path));
+  cluster_.SplitManually(path, /*by_rename=*/false);
+  const Trace writes = MakeDirectoryTrace(1000, 10'000);
+  cluster_.Replay(writes, BalancerOptions().manual_change_cooldown - 1s);
+  EXPECT_EQ(cluster_.CountFragments(path), 1);
+  cluster_.Replay(writes, 2s);
+  EXPECT_EQ(cluster_.CountFragments(path), kNodeCount);
 }
 
 // A split fails if its parent has just migrated.

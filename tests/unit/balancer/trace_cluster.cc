@@ -52,6 +52,17 @@ void TraceCluster::ReplacePolicy(const BalancerOptions& options) {
   policy_ = std::make_unique<BalancerPolicy>(options);
 }
 
+void TraceCluster::Restart(Duration election_interval, Duration measurement_interval) {
+  ReplacePolicy(BalancerOptions());
+  for (const auto& [shard, leader] : leaders_) {
+    election_times_[shard] = now_ + (shard - kFirstShard) * election_interval;
+  }
+  std::map<ShardId, TimePoint> measurement_times = election_times_;
+  for (auto& [key, partition] : partitions_) {
+    partition.measurement_time = measurement_times[partition.route.shard()] += measurement_interval;
+  }
+}
+
 void TraceCluster::AnnounceDirectory(const std::string& path) { new_directory_ = path; }
 
 void TraceCluster::AddCells(const std::vector<Cell>& cells) {
@@ -264,7 +275,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   load.set_directory_id(route.directory_id());
   load.set_first_hash(route.first_hash());
   load.set_version(route.version());
-  load.set_entry_count(std::llround(footprint.entry_count));
+  if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(footprint.entry_count));
   load.set_created_by_rename(partition.created_by_rename);
   const double noise =
       std::normal_distribution()(random_) * std::sqrt(footprint.cpu * kCpuPerSample);
@@ -313,6 +324,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     directory.set_sibling_pattern(GetSiblingPattern(new_directory_));
     directory.set_key(std::exchange(new_directory_, {}));
   }
+  const std::vector<double> entry_counts = SumByShard(&Cell::entry_count);
   std::map<NodeId, pb::NodeReport> node_reports;
   for (const auto& [shard, leader] : leaders_) {
     routes[shard].mutable_routes()->set_shard(shard);
@@ -328,6 +340,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
 
     node_reports[shard].set_node(shard);
     node_reports[shard].mutable_load()->set_memory_limit_bytes(memory_limits_[shard]);
+    if (now_ < election_times_[shard]) continue;
     pb::GroupReport& group = *node_reports[leader].add_groups();
     group.set_group(shard);
     group.mutable_observation()->set_leader(leader);
@@ -336,9 +349,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     }
     pb::ShardSummary& summary = *group.mutable_summary();
     summary.set_can_import(std::ranges::count(migrations_, shard, &Migration::destination) == 0);
-    for (const pb::PartitionLoad& load : loads[shard].partitions()) {
-      summary.set_entry_count(summary.entry_count() + load.entry_count());
-    }
+    summary.set_entry_count(std::llround(entry_counts[shard - kFirstShard]));
     summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
     loads[shard].set_shard(shard);
     if (const auto share = follower_shares_.find(shard); share != follower_shares_.end()) {

@@ -31,6 +31,7 @@ class TraceCluster {
     std::vector<size_t> cell_indexes;
     bool created_by_rename = false;
     std::map<ShardId, TimePoint> departures;
+    TimePoint measurement_time;  // Earlier reports have no entry count for it.
   };
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;
   using PlanFunction = std::function<std::vector<BalancerAction>(const BalancerInput&)>;
@@ -46,6 +47,10 @@ class TraceCluster {
   // Both start with no history, as a new leader of the controller does.
   void ReplacePolicy(const BalancerOptions& options);
   void ReplacePolicy(PlanFunction plan) { plan_ = std::move(plan); }
+
+  // Replaces the policy. The shards then report again one after another, `election_interval` apart,
+  // and each measures one partition per `measurement_interval`.
+  void Restart(Duration election_interval, Duration measurement_interval);
 
   void AddCells(const std::vector<Cell>& cells);
   void AnnounceDirectory(const std::string& path);  // The next report has it as new.
@@ -96,6 +101,7 @@ class TraceCluster {
   Partitions partitions_;
   std::map<std::string, EntryId> directory_ids_;
   std::map<ShardId, NodeId> leaders_;
+  std::map<ShardId, TimePoint> election_times_;
   std::map<NodeId, uint64_t> memory_limits_;
   std::map<ShardId, double> follower_shares_;
   std::vector<Migration> migrations_;
