@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "node/call_messages.h"
+#include "node/local_replicas.h"
 #include "node/peer_messenger.h"
 #include "node/relay_router.h"
-#include "node/replica_set.h"
 
 namespace ridgeway {
 
@@ -16,7 +16,7 @@ namespace ridgeway {
 // acknowledged and not passed on.
 class CallServer {
  public:
-  CallServer(PeerMessenger& messenger, RelayRouter& router, ReplicaSet& replicas)
+  CallServer(PeerMessenger& messenger, RelayRouter& router, LocalReplicas& replicas)
       : messenger_(messenger), router_(router), replicas_(replicas) {}
 
   void HandleRequest(NodeId sender, std::string_view message);
@@ -31,7 +31,7 @@ class CallServer {
 
   PeerMessenger& messenger_;
   RelayRouter& router_;
-  ReplicaSet& replicas_;
+  LocalReplicas& replicas_;
   // Shared, because a handler may drop its callback after this object is gone.
   std::shared_ptr<CallSet> active_calls_ = std::make_shared<CallSet>();
   CallbackGuard guard_;

@@ -81,7 +81,7 @@ ControllerContext ClusterMember::CreateControllerContext() {
           .balancer = options_.balancer};
 }
 
-ReplicaSet::Dependencies ClusterMember::CreateReplicaDependencies() {
+LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
   return {.options = options_,
           .map = copy_.map(),
           .controller_context = controller_context_,

@@ -5,12 +5,12 @@
 #include "node/cluster_snapshot.h"
 #include "node/control_service.h"
 #include "node/load_monitor.h"
+#include "node/local_replicas.h"
 #include "node/map_copy.h"
 #include "node/map_relay.h"
 #include "node/map_writer.h"
 #include "node/node_metrics.h"
 #include "node/peer_messenger.h"
-#include "node/replica_set.h"
 #include "node/report_collector.h"
 #include "node/reporter.h"
 
@@ -39,7 +39,7 @@ class ClusterMember final : private PeerMessenger::Handler {
 
   NodeId id() const { return identity_.node(); }
   const MapCopy& map_copy() const { return copy_; }
-  ReplicaSet& replicas() { return replicas_; }
+  LocalReplicas& replicas() { return replicas_; }
   raft::GroupCaller& caller() { return caller_; }
   NodeMetrics GetMetrics() const;
 
@@ -55,7 +55,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   void RelayJoinRequest(const Address& joiner, const pb::JoinRequest& request);
 
   ControllerContext CreateControllerContext();
-  ReplicaSet::Dependencies CreateReplicaDependencies();
+  LocalReplicas::Dependencies CreateReplicaDependencies();
   void AdoptRecords(const pb::MapDelta& change);
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
@@ -72,7 +72,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   CallClient caller_;
   PartitionExecutor executor_;
   const ControllerContext controller_context_;
-  ReplicaSet replicas_;
+  LocalReplicas replicas_;
   CallServer call_server_;
   LoadMonitor monitor_;
   ReportRelay report_relay_;

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "controller/partition_executor.h"
+#include "node/local_replicas.h"
 #include "node/map_copy.h"
-#include "node/replica_set.h"
 #include "node/report_collector.h"
 #include "protocol/control.pb.h"
 #include "runtime/client_port.h"
@@ -26,7 +26,7 @@ class ControlService {
     raft::GroupCaller& caller;
     PartitionExecutor& executor;
     ReportCollector& collector;
-    const ReplicaSet& replicas;
+    const LocalReplicas& replicas;
     uint64_t cluster_id = 0;
   };
 

@@ -14,7 +14,7 @@ constexpr Duration kDiskMeasurementInterval = 5s;
 }  // namespace
 
 LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
-                         const ReplicaSet& replicas, std::function<void()> on_space_changed)
+                         const LocalReplicas& replicas, std::function<void()> on_space_changed)
     : runtime_(runtime),
       options_(options),
       replicas_(replicas),

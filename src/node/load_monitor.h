@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "node/local_replicas.h"
 #include "node/node_options.h"
-#include "node/replica_set.h"
 #include "node/space_guard.h"
 #include "protocol/control.pb.h"
 
@@ -13,7 +13,7 @@ namespace ridgeway {
 class LoadMonitor {
  public:
   // `on_space_changed` is called when load().space_exhausted() has changed.
-  LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, const ReplicaSet& replicas,
+  LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, const LocalReplicas& replicas,
               std::function<void()> on_space_changed);
 
   // Requires that `replicas` is open.
@@ -28,7 +28,7 @@ class LoadMonitor {
 
   const NodeRuntime runtime_;
   const NodeOptions& options_;
-  const ReplicaSet& replicas_;
+  const LocalReplicas& replicas_;
   const std::function<void()> on_space_changed_;
   SpaceGuard space_guard_;
   pb::NodeLoad load_;

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "node/load_monitor.h"
+#include "node/local_replicas.h"
 #include "node/map_relay.h"
-#include "node/replica_set.h"
 #include "node/report_relay.h"
 
 namespace ridgeway {
@@ -20,7 +20,7 @@ class Reporter {
     const NodeOptions& options;
     const ClusterMap& map;
     ReportRelay& report_relay;
-    ReplicaSet& replicas;
+    LocalReplicas& replicas;
     const LoadMonitor& monitor;
     MapRelay& map_relay;
   };

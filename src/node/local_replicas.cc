@@ -1,4 +1,4 @@
-#include "node/replica_set.h"
+#include "node/local_replicas.h"
 
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
@@ -27,18 +27,19 @@ void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies)
+LocalReplicas::LocalReplicas(const NodeRuntime& runtime, NodeId local_node,
+                             Dependencies dependencies)
     : runtime_(runtime),
       local_node_(local_node),
       dependencies_(std::move(dependencies)),
       reconciliation_timer_(runtime.loop) {}
 
-ReplicaSet::~ReplicaSet() {
+LocalReplicas::~LocalReplicas() {
   // Moved out first, so that a destructor that calls back finds no half-destroyed member.
   const auto members = std::exchange(members_, {});
 }
 
-Status ReplicaSet::Open(raft::Transport& transport) {
+Status LocalReplicas::Open(raft::Transport& transport) {
   const NodeOptions& options = dependencies_.options;
   auto host = raft::Host::Open(runtime_.loop, runtime_.file_system, transport, *this,
                                {.node = local_node_, .raft = options.raft, .log = options.log});
@@ -48,30 +49,30 @@ Status ReplicaSet::Open(raft::Transport& transport) {
   return {};
 }
 
-const ReplicaSet::Member* ReplicaSet::FindMember(GroupId group) const {
+const LocalReplicas::Member* LocalReplicas::FindMember(GroupId group) const {
   const auto found = members_.find(group);
   return found == members_.end() ? nullptr : found->second.get();
 }
 
-Replica* ReplicaSet::FindReplica(ShardId shard) const {
+Replica* LocalReplicas::FindReplica(ShardId shard) const {
   const Member* member = FindMember(shard);
   return member == nullptr ? nullptr : member->replica.get();
 }
 
-std::optional<NodeId> ReplicaSet::FindLeader(GroupId group) const {
+std::optional<NodeId> LocalReplicas::FindLeader(GroupId group) const {
   const Member* member = FindMember(group);
   if (member == nullptr) return std::nullopt;
   return member->group->GetLeader();
 }
 
-raft::CallHandler* ReplicaSet::FindLeaderHandler(GroupId group) const {
+raft::CallHandler* LocalReplicas::FindLeaderHandler(GroupId group) const {
   const Member* member = FindMember(group);
   if (member == nullptr || !member->group->IsLeader()) return nullptr;
   if (group == kControllerGroup) return member->controller.get();
   return member->replica.get();
 }
 
-ReplicaMetrics ReplicaSet::GetTotalMetrics() const {
+ReplicaMetrics LocalReplicas::GetTotalMetrics() const {
   ReplicaMetrics total = removed_metrics_;
   for (const auto& [id, member] : members_) {
     if (member->replica != nullptr) AddMetrics(member->replica->metrics(), total);
@@ -79,7 +80,7 @@ ReplicaMetrics ReplicaSet::GetTotalMetrics() const {
   return total;
 }
 
-void ReplicaSet::OnMapChanged(const pb::MapDelta& change) {
+void LocalReplicas::OnMapChanged(const pb::MapDelta& change) {
   for (const pb::MapChange& record : change.changes()) {
     if (trusts_map_ && record.has_group()) {
       BootstrapIfNew(*dependencies_.map.FindGroup(record.group().id()));
@@ -88,19 +89,19 @@ void ReplicaSet::OnMapChanged(const pb::MapDelta& change) {
   ScheduleReconciliation();
 }
 
-void ReplicaSet::TrustMap() {
+void LocalReplicas::TrustMap() {
   if (std::exchange(trusts_map_, true)) return;
   for (const auto& [id, record] : dependencies_.map.groups()) BootstrapIfNew(record);
   ScheduleReconciliation();
 }
 
-void ReplicaSet::TransferLeadership(GroupId group, NodeId target) {
+void LocalReplicas::TransferLeadership(GroupId group, NodeId target) {
   if (FindLeaderHandler(group) != nullptr && target != local_node_) {
     FindMember(group)->group->TransferLeadership(target);
   }
 }
 
-void ReplicaSet::BootstrapIfNew(const pb::GroupRecord& record) {
+void LocalReplicas::BootstrapIfNew(const pb::GroupRecord& record) {
   if (record.id() == kControllerGroup || record.has_observed() ||
       !absl::c_linear_search(record.target_voters(), local_node_)) {
     return;
@@ -110,7 +111,7 @@ void ReplicaSet::BootstrapIfNew(const pb::GroupRecord& record) {
   host_->BootstrapGroup(record.id(), voters);
 }
 
-raft::StateMachine& ReplicaSet::CreateStateMachine(GroupId id, raft::Group& group) {
+raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& group) {
   spdlog::info("event=replica_started node={} group={}", local_node_, id);
   auto member = std::make_unique<Member>(Member{.group = &group});
   if (id == kControllerGroup) {
@@ -126,7 +127,7 @@ raft::StateMachine& ReplicaSet::CreateStateMachine(GroupId id, raft::Group& grou
   return *(members_[id] = std::move(member))->replica;
 }
 
-void ReplicaSet::OnReplicaRemoved(GroupId id) {
+void LocalReplicas::OnReplicaRemoved(GroupId id) {
   spdlog::info("event=replica_removed node={} group={}", local_node_, id);
   const std::unique_ptr<Member> member = std::move(members_.extract(id).mapped());
   if (member->replica != nullptr) {
@@ -135,7 +136,7 @@ void ReplicaSet::OnReplicaRemoved(GroupId id) {
   }
 }
 
-void ReplicaSet::OnGroupChanged(GroupId id) {
+void LocalReplicas::OnGroupChanged(GroupId id) {
   Member& member = *members_.at(id);
   if (const NodeId leader = member.group->GetLeader();
       std::exchange(member.leader, leader) != leader) {
@@ -146,11 +147,11 @@ void ReplicaSet::OnGroupChanged(GroupId id) {
   ScheduleReconciliation();
 }
 
-void ReplicaSet::ScheduleReconciliation() {
+void LocalReplicas::ScheduleReconciliation() {
   reconciliation_timer_.Start({}, [this] { Reconcile(); });
 }
 
-void ReplicaSet::Reconcile() {
+void LocalReplicas::Reconcile() {
   const ClusterMap& map = dependencies_.map;
   Duration poll_interval = Duration::max();
   for (const auto& [id, member] : members_) {
@@ -169,7 +170,7 @@ void ReplicaSet::Reconcile() {
   }
 }
 
-Duration ReplicaSet::ReconcileMembership(raft::Group& group, const pb::GroupRecord& record) {
+Duration LocalReplicas::ReconcileMembership(raft::Group& group, const pb::GroupRecord& record) {
   if (group.GetLeader() == local_node_) {
     const std::vector<NodeId> target(record.target_voters().begin(), record.target_voters().end());
     if (group.GetMembership() == raft::Membership{.voters = target}) return Duration::max();

@@ -15,7 +15,7 @@ namespace ridgeway {
 
 // The node's Raft host and the state machines on it. It creates the new groups that the cluster map
 // assigns to the node, and takes the groups that the node leads to their target membership.
-class ReplicaSet final : private raft::Host::Handler {
+class LocalReplicas final : private raft::Host::Handler {
  public:
   struct Member {
     raft::Group* group = nullptr;
@@ -34,8 +34,8 @@ class ReplicaSet final : private raft::Host::Handler {
     std::function<void(GroupId)> on_group_changed;  // Its leader or its membership.
   };
 
-  ReplicaSet(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies);
-  ~ReplicaSet() override;
+  LocalReplicas(const NodeRuntime& runtime, NodeId local_node, Dependencies dependencies);
+  ~LocalReplicas() override;
 
   // Opens the log, as raft::Host::Open does, and starts the replicas. The other methods need this.
   Status Open(raft::Transport& transport);
