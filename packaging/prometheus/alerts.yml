@@ -9,6 +9,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its paths are unavailable."
+      - alert: RidgewayShardHasNoReplica
+        expr: >-
+          max(ridgeway_shards)
+          - (count(count by (shard) (ridgeway_raft_is_leader{shard!="0"})) or vector(0)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica of {{ $value }} shards answers scrapes, so sums over shards are partial."
       - alert: RidgewayControllerUnreachable
         expr: max(ridgeway_controller_reachable) == 0
         for: 2m

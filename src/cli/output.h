@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -28,6 +30,12 @@ std::string FormatByteCount(uint64_t byte_count);
 
 // Such as "2030-01-31T12:00:00Z".
 std::string FormatUtcTime(int64_t unix_time_s);
+
+// A table cell: `value`, or "-" unless `is_known`.
+template <typename Value>
+std::string FormatCell(bool is_known, const Value& value) {
+  return is_known ? fmt::to_string(value) : "-";
+}
 
 // Aligns the columns. The first row is the header.
 std::string FormatTable(const std::vector<std::vector<std::string>>& rows);

@@ -289,6 +289,7 @@ NodeMetrics ClusterMember::GetMetrics() const {
                       .is_controller_reachable = reporter_.IsControllerReachable(),
                       .load = monitor_.load(),
                       .map_version = copy_.map().version(),
+                      .shard_count = copy_.map().GetShardCount(),
                       .route_count = copy_.route_table().GetRouteCount(),
                       .route_query_count = control_service_.route_query_count(),
                       .misdirected_frame_count = misdirected_frame_count_,

@@ -45,6 +45,7 @@ class StatusBuilder {
     }
     status_.set_balancer_enabled(map_.settings().balancer_enabled());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
+    status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty());
     status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
                         down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
@@ -134,6 +135,11 @@ class StatusBuilder {
       status_.add_warnings("some groups have more than one replica in a failure domain");
     }
     AddListWarning("shards without a leader", leaderless_shards_);
+    if (status_.partial_counters()) {
+      status_.add_warnings(
+          fmt::format("the totals are partial: they omit {} of {} shards, which have no leader",
+                      leaderless_shards_.size(), status_.shards_size()));
+    }
     AddListWarning("nodes that are down", down_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
     if (active_node_count_ < replica_count) {

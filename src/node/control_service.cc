@@ -124,10 +124,11 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
 void ControlService::GetTop(Duration timeout, DoneCallback done) {
   dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,
                                   [this, done = std::move(done)](const auto& reports) mutable {
+                                    const ClusterMap& map = dependencies_.copy.map();
                                     pb::ControlReply reply;
-                                    *reply.mutable_top() = BuildTopReply(reports);
-                                    AddTopPartitions(dependencies_.copy.map(), reports,
-                                                     *reply.mutable_top());
+                                    *reply.mutable_top() =
+                                        BuildTopReply(BuildClusterStatus(map, reports), reports);
+                                    AddTopPartitions(map, reports, *reply.mutable_top());
                                     done(std::move(reply));
                                   });
 }

@@ -23,6 +23,7 @@ struct NodeMetrics {
   bool is_controller_reachable = false;
   pb::NodeLoad load;
   uint64_t map_version = 0;
+  uint32_t shard_count = 0;
   uint64_t route_count = 0;
   uint64_t route_query_count = 0;
   uint64_t misdirected_frame_count = 0;

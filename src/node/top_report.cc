@@ -31,7 +31,8 @@ void AppendHottest(const std::map<Key, Row>& totals, GetCpu get_cpu,
 
 }  // namespace
 
-pb::TopReply BuildTopReply(const std::vector<pb::NodeReport>& reports) {
+pb::TopReply BuildTopReply(const pb::StatusReply& status,
+                           const std::vector<pb::NodeReport>& reports) {
   KeyTotals directories;
   KeyTotals clients;
   std::map<ShardId, pb::TopShard> shards;
@@ -42,16 +43,18 @@ pb::TopReply BuildTopReply(const std::vector<pb::NodeReport>& reports) {
       shards[load.shard()].set_shard(load.shard());
       AddRates(load.total(), *shards[load.shard()].mutable_load());
     }
-    for (const pb::GroupReport& group : report.groups()) {
-      if (group.group() == kControllerGroup) continue;
-      pb::TopShard& shard = shards[group.group()];
-      shard.set_shard(group.group());
-      shard.set_leader(report.node());
-      shard.set_entry_count(group.summary().entry_count());
-      shard.set_partition_count(group.summary().partition_count());
-    }
+  }
+  for (const pb::GroupStatus& group : status.shards()) {
+    pb::TopShard& shard = shards[group.id()];
+    shard.set_shard(group.id());
+    if (!group.has_summary()) continue;
+    shard.set_leader(group.leader());
+    shard.set_entry_count(group.summary().entry_count());
+    shard.set_partition_count(group.summary().partition_count());
   }
   pb::TopReply reply;
+  reply.set_down_node_count(
+      std::ranges::count(status.nodes(), pb::NODE_STATE_DOWN, &pb::NodeStatus::state));
   AppendHottest(directories, &pb::HotKey::cpu, *reply.mutable_directories());
   AppendHottest(clients, &pb::HotKey::cpu, *reply.mutable_clients());
   AppendHottest(

@@ -8,7 +8,9 @@
 namespace ridgeway {
 
 // Sums the load that the replicas report, and lists the hottest directories, shards and clients.
-pb::TopReply BuildTopReply(const std::vector<pb::NodeReport>& reports);
+// `status` is the result of BuildClusterStatus for `reports`.
+pb::TopReply BuildTopReply(const pb::StatusReply& status,
+                           const std::vector<pb::NodeReport>& reports);
 
 // Adds the hottest of the partitions in `map` to `reply`.
 void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& reports,

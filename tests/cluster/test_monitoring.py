@@ -189,3 +189,27 @@ def test_browser_shows_hostile_names_as_text(create_cluster: Any, tmp_path: Path
     assert page.tags.count("script") == 1
     assert not {"img", "svg"} & set(page.tags)
     assert "onerror" not in fetch_page(cluster, "/metrics")[1]
+
+
+def test_totals_are_marked_partial_without_leaders(create_cluster: Any, tmp_path: Path) -> None:
+    cluster = create_cluster()
+    assert not cluster.get_status()["counters"]["partial"]
+    assert not cluster.run_json("top")["partial"]
+    cluster.stop_nodes(2, 3)
+    wait_until(lambda: not any(shard["leader"] for shard in
+                               fetch_dashboard_data(cluster)["shards"]), "loss of every leader")
+
+    status, top, data = cluster.get_status(), cluster.run_json("top"), fetch_dashboard_data(cluster)
+    assert status["counters"]["partial"] and top["partial"] and data["partial_counters"]
+    for document in (status, top, data):
+        assert [shard["entry_count"] for shard in document["shards"]] == [None] * 3
+    for document in (top, data):
+        assert [partition["entry_count"] for partition in document["partitions"]] == [None]
+    for document in (status, data):
+        assert [node["resident_bytes"] is None for node in document["nodes"]] == [False, True, True]
+    assert "partial totals: at least 0 splits" in cluster.run("status").stdout
+    assert "omit 2 nodes" in cluster.run("top").stdout
+    assert "\nridgeway_shards 3\n" in fetch_page(cluster, "/metrics")[1]
+    totals = render_dashboard(cluster, tmp_path).texts_by_id["totals"]
+    for name in ("Lookups/s", "Entries", "Migrations"):
+        assert totals[totals.index(name) + 1] == "≥ 0"

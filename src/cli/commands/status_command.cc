@@ -30,25 +30,33 @@ double GetMaxWritePauseMs(const pb::ShardCounters& counters) {
   return static_cast<double>(counters.max_write_pause_us()) / 1e3;
 }
 
+// Adds the fields of `measurements` to `object`, with null values unless `is_known`.
+void AddMeasurements(bool is_known, const Json& measurements, Json& object) {
+  for (const auto& [key, value] : measurements.items()) object[key] = is_known ? value : Json();
+}
+
 Json ConvertNode(const pb::NodeStatus& node) {
   const pb::NodeLoad& load = node.load();
-  return {{"id", node.id()},
-          {"state", GetStateName(node.state())},
-          {"address", node.address()},
-          {"failure_domain", node.failure_domain()},
-          {"pid", node.process().pid()},
-          {"data_directory", node.process().data_directory()},
-          {"metrics_url", node.process().metrics_url()},
-          {"dashboard_url", node.process().dashboard_url()},
-          {"replica_count", node.replica_count()},
-          {"leader_count", node.leader_count()},
-          {"cpu_utilization", load.cpu_utilization()},
-          {"lookups_per_second", load.lookups_per_second()},
-          {"writes_per_second", load.writes_per_second()},
-          {"resident_bytes", load.resident_bytes()},
-          {"memory_limit_bytes", load.memory_limit_bytes()},
-          {"free_disk_bytes", load.free_disk_bytes()},
-          {"space_exhausted", load.space_exhausted()}};
+  Json result = {{"id", node.id()},
+                 {"state", GetStateName(node.state())},
+                 {"address", node.address()},
+                 {"failure_domain", node.failure_domain()},
+                 {"pid", node.process().pid()},
+                 {"data_directory", node.process().data_directory()},
+                 {"metrics_url", node.process().metrics_url()},
+                 {"dashboard_url", node.process().dashboard_url()},
+                 {"replica_count", node.replica_count()},
+                 {"leader_count", node.leader_count()}};
+  AddMeasurements(node.has_load(),
+                  {{"cpu_utilization", load.cpu_utilization()},
+                   {"lookups_per_second", load.lookups_per_second()},
+                   {"writes_per_second", load.writes_per_second()},
+                   {"resident_bytes", load.resident_bytes()},
+                   {"memory_limit_bytes", load.memory_limit_bytes()},
+                   {"free_disk_bytes", load.free_disk_bytes()},
+                   {"space_exhausted", load.space_exhausted()}},
+                  result);
+  return result;
 }
 
 Json ConvertGroup(const pb::GroupStatus& group) {
@@ -60,11 +68,14 @@ Json ConvertGroup(const pb::GroupStatus& group) {
 
 Json ConvertShard(const pb::GroupStatus& shard) {
   Json result = ConvertGroup(shard);
-  result["entry_count"] = shard.summary().entry_count();
-  result["partition_count"] = shard.summary().partition_count();
-  result["memory_bytes"] = shard.summary().memory_bytes();
-  result["intent_count"] = shard.summary().intent_count();
-  result["transaction_count"] = shard.summary().transaction_count();
+  const pb::ShardSummary& summary = shard.summary();
+  AddMeasurements(shard.has_summary(),
+                  {{"entry_count", summary.entry_count()},
+                   {"partition_count", summary.partition_count()},
+                   {"memory_bytes", summary.memory_bytes()},
+                   {"intent_count", summary.intent_count()},
+                   {"transaction_count", summary.transaction_count()}},
+                  result);
   return result;
 }
 
@@ -79,7 +90,8 @@ std::string FormatStatusJson(const pb::StatusReply& status) {
       {"shards", Json::array()},
       {"controller", ConvertGroup(status.controller())},
       {"counters",
-       {{"splits", counters.splits()},
+       {{"partial", status.partial_counters()},
+        {"splits", counters.splits()},
         {"merges", counters.merges()},
         {"migrations", counters.migrations()},
         {"aborted_migrations", counters.aborted_migrations()},
@@ -108,13 +120,15 @@ std::string FormatNodeTable(const pb::StatusReply& status) {
                                                  "MEMORY", "DIRECTORY"}};
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeLoad& load = node.load();
-    rows.push_back({fmt::to_string(node.id()), GetStateName(node.state()),
-                    QuoteIfNeeded(node.address()), QuoteIfNeeded(node.failure_domain()),
-                    fmt::to_string(node.replica_count()), fmt::to_string(node.leader_count()),
-                    fmt::format("{:.0f}%", 100 * load.cpu_utilization()),
-                    fmt::format("{:.0f}", load.lookups_per_second()),
-                    fmt::format("{:.0f}", load.writes_per_second()),
-                    FormatByteCount(load.resident_bytes()), FormatDataDirectory(node)});
+    rows.push_back(
+        {fmt::to_string(node.id()), GetStateName(node.state()), QuoteIfNeeded(node.address()),
+         QuoteIfNeeded(node.failure_domain()), fmt::to_string(node.replica_count()),
+         fmt::to_string(node.leader_count()),
+         FormatCell(node.has_load(), fmt::format("{:.0f}%", 100 * load.cpu_utilization())),
+         FormatCell(node.has_load(), fmt::format("{:.0f}", load.lookups_per_second())),
+         FormatCell(node.has_load(), fmt::format("{:.0f}", load.writes_per_second())),
+         FormatCell(node.has_load(), FormatByteCount(load.resident_bytes())),
+         FormatDataDirectory(node)});
   }
   return FormatTable(rows);
 }
@@ -135,9 +149,9 @@ std::string FormatShardTable(const pb::StatusReply& status) {
   for (const pb::GroupStatus& shard : status.shards()) {
     const pb::ShardSummary& summary = shard.summary();
     rows.push_back({fmt::to_string(shard.id()), FormatLeader(shard), FormatReplicas(shard),
-                    fmt::to_string(summary.entry_count()),
-                    fmt::to_string(summary.partition_count()),
-                    FormatByteCount(summary.memory_bytes())});
+                    FormatCell(shard.has_summary(), summary.entry_count()),
+                    FormatCell(shard.has_summary(), summary.partition_count()),
+                    FormatCell(shard.has_summary(), FormatByteCount(summary.memory_bytes()))});
   }
   return FormatTable(rows);
 }
@@ -146,10 +160,11 @@ std::string FormatStatusText(const pb::StatusReply& status) {
   const pb::ShardCounters& counters = status.counters();
   std::string text = fmt::format(
       "cluster {:016x}: {}, {}; balancer {}\ncontroller: leader {}, replicas {}\n"
-      "{} splits, {} migrations, {} merges; longest write pause {:.1f} ms\n\n{}\n{}",
+      "{}{} splits, {} migrations, {} merges; longest write pause {:.1f} ms\n\n{}\n{}",
       status.cluster_id(), status.serving() ? "serving" : "NOT SERVING",
       status.settled() ? "settled" : "not settled", status.balancer_enabled() ? "on" : "off",
-      FormatLeader(status.controller()), FormatReplicas(status.controller()), counters.splits(),
+      FormatLeader(status.controller()), FormatReplicas(status.controller()),
+      status.partial_counters() ? "partial totals: at least " : "", counters.splits(),
       counters.migrations(), counters.merges(), GetMaxWritePauseMs(counters),
       FormatNodeTable(status), FormatShardTable(status));
   const auto node = std::ranges::find(status.nodes(), pb::NODE_STATE_UP, &pb::NodeStatus::state);

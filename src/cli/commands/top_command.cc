@@ -46,7 +46,7 @@ std::string FormatPartitionTable(const pb::TopReply& top) {
   std::vector<Row> rows = {{"CORES", "SHARD", "ENTRIES", "HASHES", "PARTITION"}};
   for (const pb::TopPartition& row : top.partitions()) {
     rows.push_back({fmt::format("{:.3f}", row.load().cpu()), fmt::to_string(row.shard()),
-                    fmt::to_string(row.entry_count()),
+                    FormatCell(row.has_entry_count(), row.entry_count()),
                     fmt::format("{:08x}-{:08x}", row.first_hash(), row.last_hash()),
                     QuoteIfNeeded(row.load().key())});
   }
@@ -59,12 +59,22 @@ std::string FormatTopText(const pb::TopReply& top) {
   for (const pb::TopShard& shard : top.shards()) {
     rows.push_back(
         MakeRow(shard.load(),
-                {fmt::to_string(shard.shard()), fmt::to_string(shard.leader()),
-                 fmt::to_string(shard.entry_count()), fmt::to_string(shard.partition_count())}));
+                {fmt::to_string(shard.shard()), FormatCell(shard.has_leader(), shard.leader()),
+                 FormatCell(shard.has_entry_count(), shard.entry_count()),
+                 FormatCell(shard.has_partition_count(), shard.partition_count())}));
   }
-  return fmt::format("{}\n{}\n{}\n{}", FormatKeyTable(top.directories(), "DIRECTORY"),
+  const std::string warning =
+      top.down_node_count() == 0
+          ? ""
+          : fmt::format("warning: the rates are partial: they omit {} nodes, which are down\n",
+                        top.down_node_count());
+  return fmt::format("{}{}\n{}\n{}\n{}", warning, FormatKeyTable(top.directories(), "DIRECTORY"),
                      FormatPartitionTable(top), FormatTable(rows),
                      FormatKeyTable(top.clients(), "CLIENT"));
+}
+
+std::string FormatCountJson(bool is_known, uint64_t count) {
+  return is_known ? fmt::to_string(count) : "null";
 }
 
 std::string FormatRatesJson(const pb::HotKey& rates) {
@@ -88,7 +98,7 @@ std::string FormatPartitionsJson(const pb::TopReply& top) {
         R"({{"path": {}, "first_hash": {}, "last_hash": {}, "shard": {}, "entry_count": {}, )"
         R"("cores": {:.4f}}})",
         FormatJsonString(row.load().key()), row.first_hash(), row.last_hash(), row.shard(),
-        row.entry_count(), row.load().cpu()));
+        FormatCountJson(row.has_entry_count(), row.entry_count()), row.load().cpu()));
   }
   return fmt::to_string(fmt::join(items, ", "));
 }
@@ -98,13 +108,17 @@ std::string FormatTopJson(const pb::TopReply& top) {
   for (const pb::TopShard& shard : top.shards()) {
     shards.push_back(
         fmt::format(R"({{"id": {}, "leader": {}, "entry_count": {}, "partition_count": {}, {}}})",
-                    shard.shard(), shard.leader(), shard.entry_count(), shard.partition_count(),
+                    shard.shard(), FormatCountJson(shard.has_leader(), shard.leader()),
+                    FormatCountJson(shard.has_entry_count(), shard.entry_count()),
+                    FormatCountJson(shard.has_partition_count(), shard.partition_count()),
                     FormatRatesJson(shard.load())));
   }
   return fmt::format(
-      R"({{"directories": [{}], "shards": [{}], "clients": [{}], "partitions": [{}]}})",
+      R"({{"directories": [{}], "shards": [{}], "clients": [{}], "partitions": [{}], )"
+      R"("partial": {}}})",
       FormatKeysJson(top.directories(), "path"), fmt::join(shards, ", "),
-      FormatKeysJson(top.clients(), "client"), FormatPartitionsJson(top));
+      FormatKeysJson(top.clients(), "client"), FormatPartitionsJson(top),
+      top.down_node_count() > 0);
 }
 
 Status RunTop(Session& session, const TopArguments& arguments) {

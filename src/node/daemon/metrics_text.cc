@@ -79,6 +79,7 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
   list.AddHistogram("write_latency_seconds", node.requests.write_latency,
                     "Time from arrival to reply, for a sample of the writes.");
   list.Add("map_version", node.map_version, "The version of the node's cluster map.");
+  list.Add("shards", node.shard_count, "Shards in the node's cluster map.");
   list.Add("routes", node.route_count, "Routes in the node's route table.");
   list.Add("route_queries_total", node.route_query_count, "Route queries answered.");
   list.Add("misdirected_frames_total", node.misdirected_frame_count,

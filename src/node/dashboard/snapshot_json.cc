@@ -60,6 +60,11 @@ uint64_t EstimateUnmeasuredEntryCount(const pb::GroupStatus& shard,
   return remaining_count / std::max<uint64_t>(unmeasured_count, 1);
 }
 
+// Null for a shard without a leader, whose entry counts are unknown.
+Json ConvertEntryCount(const pb::GroupStatus& shard, uint64_t entry_count) {
+  return shard.has_summary() ? Json(entry_count) : Json();
+}
+
 Json ListPartitions(const ClusterSnapshot& snapshot) {
   std::map<ShardId, ShardPartitions> shards = JoinRoutesAndLoads(snapshot);
   Json list = Json::array();
@@ -71,7 +76,7 @@ Json ListPartitions(const ClusterSnapshot& snapshot) {
                       {"first_hash", row.route->first_hash()},
                       {"last_hash", row.route->last_hash()},
                       {"shard", shard.id()},
-                      {"entry_count", row.entry_count.value_or(estimate)},
+                      {"entry_count", ConvertEntryCount(shard, row.entry_count.value_or(estimate))},
                       {"is_measured", row.entry_count.has_value()},
                       {"cpu", row.cpu}});
     }
@@ -83,17 +88,18 @@ Json ListNodes(const pb::StatusReply& status) {
   Json list = Json::array();
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeLoad& load = node.load();
+    const auto convert_load = [&](auto value) { return node.has_load() ? Json(value) : Json(); };
     list.push_back({{"id", node.id()},
                     {"state", pb::NodeState_Name(node.state())},
                     {"address", node.address()},
                     {"replica_count", node.replica_count()},
                     {"leader_count", node.leader_count()},
-                    {"cpu", load.cpu_utilization()},
-                    {"lookups_per_second", load.lookups_per_second()},
-                    {"writes_per_second", load.writes_per_second()},
-                    {"lookup_p99_ms", load.lookup_p99_ms()},
-                    {"write_p99_ms", load.write_p99_ms()},
-                    {"resident_bytes", load.resident_bytes()}});
+                    {"cpu", convert_load(load.cpu_utilization())},
+                    {"lookups_per_second", convert_load(load.lookups_per_second())},
+                    {"writes_per_second", convert_load(load.writes_per_second())},
+                    {"lookup_p99_ms", convert_load(load.lookup_p99_ms())},
+                    {"write_p99_ms", convert_load(load.write_p99_ms())},
+                    {"resident_bytes", convert_load(load.resident_bytes())}});
   }
   return list;
 }
@@ -103,13 +109,13 @@ Json ListShards(const pb::StatusReply& status) {
   for (const pb::GroupStatus& shard : status.shards()) {
     list.push_back({{"id", shard.id()},
                     {"leader", shard.leader()},
-                    {"entry_count", shard.summary().entry_count()}});
+                    {"entry_count", ConvertEntryCount(shard, shard.summary().entry_count())}});
   }
   return list;
 }
 
-Json ListHotDirectories(const std::vector<pb::NodeReport>& reports) {
-  const pb::TopReply top = BuildTopReply(reports);
+Json ListHotDirectories(const ClusterSnapshot& snapshot) {
+  const pb::TopReply top = BuildTopReply(snapshot.status, snapshot.reports);
   Json list = Json::array();
   for (const pb::HotKey& directory : top.directories()) {
     if (list.size() == kMaxHotDirectoryCount) break;
@@ -141,6 +147,7 @@ std::string FormatSnapshotJson(const ClusterSnapshot& snapshot) {
       {"serving", status.serving()},
       {"balancer_enabled", status.balancer_enabled()},
       {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},
+      {"partial_counters", status.partial_counters()},
       {"splits", status.counters().splits()},
       {"merges", status.counters().merges()},
       {"migrations", status.counters().migrations()},
@@ -148,7 +155,7 @@ std::string FormatSnapshotJson(const ClusterSnapshot& snapshot) {
       {"nodes", ListNodes(status)},
       {"shards", ListShards(status)},
       {"partitions", ListPartitions(snapshot)},
-      {"hot_directories", ListHotDirectories(snapshot.reports)},
+      {"hot_directories", ListHotDirectories(snapshot)},
       {"events", ListEvents(snapshot.events)}};
   return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }

@@ -25,10 +25,11 @@ let snapshot = null;
 let zoomNames = [];
 
 const getElement = (id) => document.getElementById(id);
-const sumField = (rows, key) => rows.reduce((sum, row) => sum + row[key], 0);
-const formatCount = (count) => compactFormat.format(Math.round(count));
+const formatCount = (count) => count === null ? "–" : compactFormat.format(Math.round(count));
+const markPartial = (text, isPartial) => isPartial ? `≥ ${text}` : text;
 const formatPercent = (fraction) => `${(100 * fraction).toFixed(fraction < 0.1 ? 1 : 0)}%`;
-const formatLatency = (ms) => ms > 0 ? `${ms.toFixed(ms < 10 ? 1 : 0)} ms` : "–";
+const formatMilliseconds = (ms) => `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
+const formatLatency = (ms) => ms > 0 ? formatMilliseconds(ms) : "–";
 const formatTime = (us) => new Date(us / 1000).toLocaleTimeString([], {hourCycle: "h23"});
 
 function createElement(tag, className, ...children) {
@@ -82,6 +83,12 @@ function renderState(text, isGood) {
   getElement("state").className = `badge ${isGood ? "good" : "bad"}`;
 }
 
+// A null value is unknown, which makes the sum a lower bound.
+function formatSum(rows, key) {
+  const sum = rows.reduce((total, row) => total + (row[key] ?? 0), 0);
+  return markPartial(formatCount(sum), rows.some((row) => row[key] === null));
+}
+
 function renderSummary() {
   const {nodes, shards} = snapshot;
   renderState(snapshot.serving ? "serving" : "not serving all shards", snapshot.serving);
@@ -90,21 +97,23 @@ function renderSummary() {
   getElement("warnings").replaceChildren(
     ...snapshot.warnings.map((warning) => createElement("li", "", warning)));
   const upCount = nodes.filter((node) => node.state !== "NODE_STATE_DOWN").length;
+  const markCounter = (text) => markPartial(text, snapshot.partial_counters);
   getElement("totals").replaceChildren(...Object.entries({
-    "Lookups/s": formatCount(sumField(nodes, "lookups_per_second")),
-    "Writes/s": formatCount(sumField(nodes, "writes_per_second")),
-    "Entries": formatCount(sumField(shards, "entry_count")),
+    "Lookups/s": formatSum(nodes, "lookups_per_second"),
+    "Writes/s": formatSum(nodes, "writes_per_second"),
+    "Entries": formatSum(shards, "entry_count"),
     "Nodes up": `${upCount} / ${nodes.length}`,
     "Shards": shards.length,
     "Partitions": snapshot.partitions.length,
-    "Splits / merges": `${formatCount(snapshot.splits)} / ${formatCount(snapshot.merges)}`,
-    "Migrations": formatCount(snapshot.migrations),
-    "Max write pause": formatLatency(snapshot.max_write_pause_us / 1000),
+    "Splits / merges":
+      markCounter(`${formatCount(snapshot.splits)} / ${formatCount(snapshot.merges)}`),
+    "Migrations": markCounter(formatCount(snapshot.migrations)),
+    "Max write pause": markCounter(formatMilliseconds(snapshot.max_write_pause_us / 1000)),
   }).map(([name, value]) =>
     createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
 }
 
-function describeTreeNode({names, partition, entryCount, cpu, partitionCount}) {
+function describeTreeNode({names, partition, entryCount, cpu, partitionCount, leaderlessCount}) {
   const lines = [joinPath(names)];
   if (partition) {
     const share = (partition.last_hash - partition.first_hash + 1) / HASH_COUNT;
@@ -113,8 +122,11 @@ function describeTreeNode({names, partition, entryCount, cpu, partitionCount}) {
   } else {
     lines.push(`${partitionCount} partitions`);
   }
-  const note = partition?.is_measured === false ? " (not measured: a share of the shard)" : "";
-  lines.push(`${formatCount(entryCount)} entries${note}`, `${formatPercent(cpu)} of a core`);
+  const isPartial = leaderlessCount > 0;
+  const note = isPartial ? " (a shard has no leader)" :
+    partition?.is_measured === false ? " (not measured: a share of the shard)" : "";
+  lines.push(`${markPartial(formatCount(entryCount), isPartial)} entries${note}`,
+             `${formatPercent(cpu)} of a core`);
   return lines.join("\n");
 }
 
@@ -181,7 +193,7 @@ function renderLoad() {
   const createState = ({state}) =>
     createElement("span", state === "NODE_STATE_DOWN" ? "bad" : "good",
                   state.replace("NODE_STATE_", "").toLowerCase());
-  const createCpuMeter = ({cpu}) => [
+  const createCpuMeter = ({cpu}) => cpu === null ? "–" : [
     Object.assign(createElement("meter", ""), {value: cpu, low: 0.6, high: 0.85, optimum: 0}),
     formatPercent(cpu)];
   renderTable("nodes", [

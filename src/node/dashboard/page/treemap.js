@@ -23,9 +23,11 @@ function createNode(names, label, partition = null) {
 // Sums the subtree, sorts it by weight, and replaces a directory with one child by that child.
 function summarize(node, minWeight) {
   if (node.partition) {
-    const {entry_count: entryCount, cpu} = node.partition;
+    const {cpu} = node.partition;
+    const entryCount = node.partition.entry_count ?? 0;
+    const leaderlessCount = node.partition.entry_count === null ? 1 : 0;
     const weight = Math.max(entryCount, minWeight);
-    return Object.assign(node, {entryCount, cpu, weight, partitionCount: 1});
+    return Object.assign(node, {entryCount, cpu, weight, partitionCount: 1, leaderlessCount});
   }
   node.children = node.children.map((child) => summarize(child, minWeight));
   node.children.sort((left, right) => right.weight - left.weight);
@@ -34,7 +36,7 @@ function summarize(node, minWeight) {
     child.label = [node.label, child.label].filter(Boolean).join("/");
     return child;
   }
-  for (const key of ["entryCount", "cpu", "weight", "partitionCount"]) {
+  for (const key of ["entryCount", "cpu", "weight", "partitionCount", "leaderlessCount"]) {
     node[key] = node.children.reduce((sum, child) => sum + child[key], 0);
   }
   return node;
@@ -57,7 +59,7 @@ export function buildTree(partitions, rootNames) {
       directory = directory.subdirectories.get(name);
     }
     directory.children.push(createNode(names, "", partition));
-    entryCount += partition.entry_count;
+    entryCount += partition.entry_count ?? 0;
     ++partitionCount;
   }
   if (partitionCount === 0) return null;
