@@ -62,11 +62,15 @@ struct NamedEntry {
 
 using EntryPage = std::vector<NamedEntry>;
 
+// A sum of file sizes. Each has up to 64 bits, so two of them can overflow a uint64_t.
+using ByteTotal = __uint128_t;
+
 // Counts everything below a directory, without the directory itself.
 struct DiskUsage {
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
-  uint64_t size_bytes = 0;
+  uint64_t size_bytes = 0;  // UINT64_MAX if `exact_size_bytes` is that or more.
+  ByteTotal exact_size_bytes = 0;
 
   bool operator==(const DiskUsage&) const = default;
 };

@@ -1,6 +1,7 @@
 // The module ridgeway._native. Each operation is bound once, for both backends; the public classes
 // with their defaults and documentation are written in Python.
 
+#include <fmt/format.h>
 #include <pybind11/stl.h>
 
 #include "client/batch.h"
@@ -31,7 +32,8 @@ py::object ConvertResult(const Status& status, const Path& path) {
 py::object ConvertResult(const Result<DiskUsage>& result, const Path& path) {
   const DiskUsage usage = GetValueOrRaise(result, &path);
   return py::module_::import("ridgeway._types")
-      .attr("DiskUsage")(usage.file_count, usage.directory_count, usage.size_bytes);
+      .attr("DiskUsage")(usage.file_count, usage.directory_count,
+                         py::int_(py::str(fmt::to_string(usage.exact_size_bytes))));
 }
 
 py::list ConvertLookups(BatchResults results) {

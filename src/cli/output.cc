@@ -45,11 +45,11 @@ std::string FormatName(std::string_view name) {
   return kIsTerminal ? QuoteIfNeeded(name) : std::string(name);
 }
 
-std::string FormatByteCount(uint64_t byte_count) {
-  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+std::string FormatByteCount(ByteTotal byte_count) {
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB", "ZiB", "YiB"};
   auto value = static_cast<double>(byte_count);
   size_t unit_index = 0;
-  for (; value >= 1024; value /= 1024) ++unit_index;
+  for (; value >= 1024 && unit_index + 1 < kUnits.size(); value /= 1024) ++unit_index;
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits[unit_index]);
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ridgeway/operations.h"
 #include "ridgeway/status.h"
 
 namespace ridgeway {
@@ -26,7 +27,7 @@ std::string QuoteIfNeeded(std::string_view text);
 std::string FormatName(std::string_view name);
 
 // Such as "1.5 GiB".
-std::string FormatByteCount(uint64_t byte_count);
+std::string FormatByteCount(ByteTotal byte_count);
 
 // Such as "2030-01-31T12:00:00Z".
 std::string FormatUtcTime(int64_t unix_time_s);

@@ -158,7 +158,8 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
         case PageItem::Kind::kTotals:
           usage_.file_count += item.totals.file_count;
           usage_.directory_count += item.totals.directory_count;
-          usage_.size_bytes += item.totals.size_bytes;
+          usage_.exact_size_bytes += item.totals.size_bytes;
+          usage_.size_bytes = std::min<ByteTotal>(usage_.exact_size_bytes, UINT64_MAX);
           break;
         case PageItem::Kind::kWalkRoot:
           root_id_ = item.cursor.directory_id;

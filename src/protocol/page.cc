@@ -26,7 +26,8 @@ void AppendPageTotals(const WalkTotals& totals, std::string& page) {
   AppendFixed(PageItem::Kind::kTotals, page);
   AppendVarint(totals.file_count, page);
   AppendVarint(totals.directory_count, page);
-  AppendVarint(totals.size_bytes, page);
+  AppendVarint(static_cast<uint64_t>(totals.size_bytes), page);
+  AppendVarint(static_cast<uint64_t>(totals.size_bytes >> 64), page);
 }
 
 void AppendPageWalkRoot(EntryId directory_id, std::string& page) {
@@ -49,6 +50,7 @@ bool DecodePageItem(ByteReader& reader, PageItem& item) {
       return reader.ok();
     case PageItem::Kind::kTotals:
       item.totals = {reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()};
+      item.totals.size_bytes |= ByteTotal{reader.ReadVarint()} << 64;
       return reader.ok();
     case PageItem::Kind::kWalkRoot:
       item.cursor = {.directory_id = reader.ReadVarint()};

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "protocol/frame.h"
+#include "ridgeway/operations.h"
 
 // The payload of a kList or kWalk reply: a sequence of items. The page covers the request's cursor
 // range except for its continuations, each of which is the subject of a further request. A list
@@ -14,7 +15,7 @@ namespace ridgeway {
 struct WalkTotals {
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
-  uint64_t size_bytes = 0;
+  ByteTotal size_bytes = 0;
 };
 
 struct PageItem {

@@ -152,3 +152,12 @@ def test_clients_entries_and_errors_pickle(client, directory):
     with pytest.raises(ridgeway.VersionMismatchError) as caught:
         client.update(f"{directory}/f", if_version=99)
     assert isinstance(pickle.loads(pickle.dumps(caught.value)), ridgeway.VersionMismatchError)
+
+
+def test_size_totals_are_exact_beyond_64_bits(cluster, client, directory):
+    cluster.run("admin", "split", directory, "--fragments", 3)
+    file_count, size = 100, 2**64 - 1
+    client.create_many((f"{directory}/{index}", size) for index in range(file_count))
+    assert client.get_disk_usage(directory).size_bytes == file_count * size
+    assert cluster.run_json("du", directory)["size_bytes"] == file_count * size
+    assert cluster.run("du", directory).stdout.startswith(f"{file_count * size} bytes (1.6 ZiB)")

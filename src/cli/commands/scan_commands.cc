@@ -106,14 +106,15 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
 Status RunDiskUsage(Session& session, const ScanArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(entry, client->Lookup(arguments.path));
-  RIDGEWAY_ASSIGN_OR_RETURN(usage, entry.is_directory()
-                                       ? client->GetDiskUsage(arguments.path)
-                                       : DiskUsage({.file_count = 1, .size_bytes = entry.size}));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      usage, entry.is_directory() ? client->GetDiskUsage(arguments.path)
+                                  : DiskUsage({.file_count = 1, .exact_size_bytes = entry.size}));
   return session.PrintResult(
       fmt::format(R"({{"size_bytes": {}, "file_count": {}, "directory_count": {}}})",
-                  usage.size_bytes, usage.file_count, usage.directory_count),
-      fmt::format("{} bytes ({}) in {} files and {} directories\n", usage.size_bytes,
-                  FormatByteCount(usage.size_bytes), usage.file_count, usage.directory_count));
+                  usage.exact_size_bytes, usage.file_count, usage.directory_count),
+      fmt::format("{} bytes ({}) in {} files and {} directories\n", usage.exact_size_bytes,
+                  FormatByteCount(usage.exact_size_bytes), usage.file_count,
+                  usage.directory_count));
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ TEST(OutputTest, FormatsByteCounts) {
   EXPECT_EQ(FormatByteCount(1023), "1023 B");
   EXPECT_EQ(FormatByteCount(1536), "1.5 KiB");
   EXPECT_EQ(FormatByteCount(UINT64_MAX), "16.0 EiB");
+  EXPECT_EQ(FormatByteCount(ByteTotal{1} << 100), "1048576.0 YiB");
 }
 
 TEST(OutputTest, AlignsTableColumns) {

@@ -98,7 +98,7 @@ TEST_F(ClientScanTest, WalkSkipsADirectoryThatWasRemoved) {
 
 TEST_F(ClientScanTest, DiskUsageSumsAllPages) {
   EXPECT_EQ(*Await<Result<DiskUsage>>([&](auto done) { client_->GetDiskUsage("/d", done); }),
-            (DiskUsage{kFileCount + 1, 1, 2 * kFileCount + 5}));
+            (DiskUsage{kFileCount + 1, 1, 2 * kFileCount + 5, 2 * kFileCount + 5}));
 }
 
 }  // namespace

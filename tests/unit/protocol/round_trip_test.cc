@@ -94,7 +94,8 @@ TEST(RoundTripTest, PageItems) {
   AppendPageDirectory("a", page);
   AppendPageEntry("name", entry, page);
   AppendPageContinuation("b", {6, 7, "last"}, page);
-  AppendPageTotals({8, 9, 10}, page);
+  const ByteTotal size_bytes = (ByteTotal{11} << 64) + 10;
+  AppendPageTotals({8, 9, size_bytes}, page);
   ByteReader reader(page);
   std::vector<PageItem> items(4);
   for (PageItem& item : items) ASSERT_TRUE(DecodePageItem(reader, item));
@@ -104,7 +105,7 @@ TEST(RoundTripTest, PageItems) {
   EXPECT_EQ(items[1].entry, entry);
   EXPECT_EQ(items[2].kind, PageItem::Kind::kContinuation);
   EXPECT_EQ(items[2].cursor.name, "last");
-  EXPECT_EQ(items[3].totals.size_bytes, 10);
+  EXPECT_EQ(items[3].totals.size_bytes, size_bytes);
 }
 
 }  // namespace
