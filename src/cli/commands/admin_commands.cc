@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -118,14 +119,23 @@ Status RunBalancer(Session& session, const AdminArguments& arguments) {
   return session.RunRequest(request);
 }
 
+// Unlike NodeStatus::replica_count, includes learners and the controller's replica.
+uint32_t CountAllReplicas(const pb::StatusReply& status, NodeId node) {
+  const auto has_node = [node](const pb::GroupStatus& group) {
+    return std::ranges::count(group.replicas(), node) + std::ranges::count(group.learners(), node) >
+           0;
+  };
+  return std::ranges::count_if(status.shards(), has_node) + has_node(status.controller());
+}
+
 Status WaitUntilDrained(Session& session, NodeId node_id) {
   const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kDrainTimeout);
   uint32_t reported_count = 0;
   while (std::chrono::steady_clock::now() < deadline) {
     RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-    const auto node = std::ranges::find(status.nodes(), node_id, &pb::NodeStatus::id);
-    if (node == status.nodes().end() || node->replica_count() == 0) return Status();
-    if (std::exchange(reported_count, node->replica_count()) != node->replica_count()) {
+    const uint32_t replica_count = CountAllReplicas(status, node_id);
+    if (replica_count == 0) return Status();
+    if (std::exchange(reported_count, replica_count) != replica_count) {
       PrintMessage(fmt::format("node {} has {} replicas left", node_id, reported_count));
     }
     std::this_thread::sleep_for(200ms);
@@ -136,7 +146,19 @@ Status WaitUntilDrained(Session& session, NodeId node_id) {
                             node_id, reported_count));
 }
 
+// Runs before the first change, so that a command with one wrong id changes nothing.
+Status CheckNodesExist(Session& session, const std::vector<NodeId>& nodes) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  for (const NodeId node : nodes) {
+    if (std::ranges::count(status.nodes(), node, &pb::NodeStatus::id) > 0) continue;
+    return Status(ErrorCode::kNotFound,
+                  fmt::format("the cluster has no node {}: it never joined, or was removed", node));
+  }
+  return Status();
+}
+
 Status RunDrain(Session& session, const AdminArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(CheckNodesExist(session, arguments.nodes));
   // All are marked first, so that no replica moves from one of them to another.
   for (const NodeId node : arguments.nodes) {
     pb::ControlRequest request;
@@ -167,12 +189,18 @@ Status RunEvents(Session& session, const AdminArguments& arguments) {
     return kinds.empty() || std::ranges::count(kinds, event.kind()) > 0;
   };
   std::vector<pb::Event> events;
+  std::set<std::string> seen_kinds;
   while (events.size() < arguments.limit) {
     RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
     const auto& page = reply.events().events();
+    for (const pb::Event& event : page) seen_kinds.insert(event.kind());
     std::ranges::copy_if(page, std::inserter(events, events.begin()), is_selected);
     if (!reply.events().has_older_events() || page.empty()) break;
     request.mutable_events()->set_before_sequence(page[0].sequence());
+  }
+  if (events.empty() && !seen_kinds.empty()) {
+    PrintMessage(fmt::format("no event matches --kind; the events have these kinds: {}",
+                             fmt::join(seen_kinds, ", ")));
   }
   if (events.size() > arguments.limit) events.erase(events.begin(), events.end() - arguments.limit);
 

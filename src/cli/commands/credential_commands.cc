@@ -138,11 +138,27 @@ pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
   return request;
 }
 
+// Credentials are issued offline, so the cluster cannot tell whether any has `serial`.
+Status RevokeSerial(Session& session, SerialNumber serial) {
+  if (!IsPossibleSerial(serial)) {
+    return Status(ErrorCode::kNotFound,
+                  fmt::format("no credentials have --serial {}; pass the exact decimal number that "
+                              "'credentials issue' or 'credentials show' printed",
+                              serial));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(session.RunRequest(MakeRevocation(serial)));
+  PrintMessage(
+      fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "
+                  "credentials and cannot confirm that any has this serial",
+                  serial));
+  return Status();
+}
+
 Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   if (arguments.credentials_path.empty() != arguments.serial.has_value()) {
     return session.ReportUsageError("pass either a credentials file or --serial");
   }
-  if (arguments.serial) return session.RunRequest(MakeRevocation(*arguments.serial));
+  if (arguments.serial) return RevokeSerial(session, *arguments.serial);
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
   RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
   RIDGEWAY_RETURN_IF_ERROR(
@@ -159,6 +175,13 @@ Status RunRotateTicketKeys(Session& session, const CredentialArguments& argument
 Status RunRotateAuthority(Session& session, const CredentialArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(authority, CertificateAuthority::Load(arguments.authority_path));
   if (arguments.retire_previous) {
+    if (!authority.HasPreviousKeys()) {
+      return Status(
+          ErrorCode::kNotFound,
+          fmt::format(
+              "{} has no previous key to retire; first run rotate-ca without --retire-previous",
+              QuoteText(arguments.authority_path)));
+    }
     authority.RetirePreviousKeys();
   } else {
     RIDGEWAY_RETURN_IF_ERROR(authority.Rotate());

@@ -47,8 +47,10 @@ Status RunStop(Session& session, const StopArguments& arguments) {
                               arguments.node_number.value_or(1)));
   }
   RIDGEWAY_ASSIGN_OR_RETURN(count, NodeSet::StopNodes(nodes, session.GetTimeout(kStopTimeout)));
-  return session.PrintResult(fmt::format(R"({{"stopped_node_count": {}}})", count),
-                             fmt::format("Stopped {} nodes.\n", count));
+  for (const NodeDirectory& node : nodes) RIDGEWAY_RETURN_IF_ERROR(node.CheckStopped());
+  return session.PrintResult(
+      fmt::format(R"({{"stopped_node_count": {}}})", count),
+      count == 0 ? "No node was running.\n" : fmt::format("Stopped {} nodes.\n", count));
 }
 
 Status RunHostConfigure(Session& session, const HostOptions& options) {

@@ -1,13 +1,19 @@
 #include "cli/deployment/node_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
 #include <csignal>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/deployment/port_probe.h"
 #include "cli/deployment/process.h"
 #include "cli/deployment/text_file.h"
+#include "cli/errors.h"
 #include "cli/parsing.h"
 #include "cli/wait.h"
 
@@ -52,9 +58,7 @@ std::optional<pid_t> NodeDirectory::FindProcess() const {
 }
 
 Status NodeDirectory::CheckPorts() const {
-  if (const std::optional<pid_t> pid = ReadRecordedPid()) {
-    WaitUntil([&] { return HasProcessExited(*pid) || !ReadProcessArguments(*pid).empty(); }, 30s);
-  }
+  WaitForKilledProcess();
   for (const std::string_view key : {"listen_address", "metrics_address"}) {
     RIDGEWAY_ASSIGN_OR_RETURN(address, ReadConfigString(GetConfigPath(), key));
     if (address.empty() || address.ends_with(":0")) continue;
@@ -62,6 +66,22 @@ Status NodeDirectory::CheckPorts() const {
         AddContext(fmt::format("node-{}, {}", number_, key), CheckAddressIsFree(address)));
   }
   return Status();
+}
+
+Status NodeDirectory::CheckStopped() const {
+  WaitForKilledProcess();
+  const Result<std::string> configured_path = ReadConfigString(GetConfigPath(), "data_directory");
+  const fs::path data_path = configured_path.ok() ? path_ / *configured_path : GetDataPath();
+  const Descriptor directory(open(data_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsOpen()) {
+    return errno == ENOENT ? Status() : MakeFileError("open", data_path.native(), errno);
+  }
+  if (flock(directory.get(), LOCK_SH | LOCK_NB) == 0) return Status();
+  if (errno != EWOULDBLOCK) return MakeFileError("lock", data_path.native(), errno);
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("node-{} is still running, and {} does not identify its process; stop "
+                            "it with its service manager, such as systemctl, or with SIGTERM",
+                            number_, QuoteText(GetPidPath().native())));
 }
 
 Result<pid_t> NodeDirectory::Spawn() const {
@@ -84,6 +104,12 @@ Status NodeDirectory::DescribeFailure(std::string_view cause) const {
 std::optional<pid_t> NodeDirectory::ReadRecordedPid() const {
   const Result<uint32_t> pid = ParseInteger<uint32_t>("pid", ReadFileTail(GetPidPath()));
   return pid.ok() ? std::optional<pid_t>(*pid) : std::nullopt;
+}
+
+void NodeDirectory::WaitForKilledProcess() const {
+  if (const std::optional<pid_t> pid = ReadRecordedPid()) {
+    WaitUntil([&] { return HasProcessExited(*pid) || !ReadProcessArguments(*pid).empty(); }, 30s);
+  }
 }
 
 Result<pid_t> NodeDirectory::SpawnServer(const std::vector<std::string>& extra_arguments) const {

@@ -47,6 +47,9 @@ class NodeDirectory {
   // Waits for a killed process to release its ports, and then fails if any of them is in use.
   Status CheckPorts() const;
 
+  // Waits for a killed process to exit, and then fails if a process has the data directory locked.
+  Status CheckStopped() const;
+
   Result<pid_t> Spawn() const;
 
   // Adds the end of the log to `cause`, which completes the sentence "node-N ...".
@@ -55,6 +58,7 @@ class NodeDirectory {
  private:
   std::filesystem::path GetPidPath() const { return path_ / "ridgewayd.pid"; }
   std::optional<pid_t> ReadRecordedPid() const;
+  void WaitForKilledProcess() const;
   Result<pid_t> SpawnServer(const std::vector<std::string>& extra_arguments) const;
 
   std::filesystem::path path_;

@@ -39,8 +39,8 @@ Result<Signer> DecodeSigner(std::string_view certificate_pem, std::string_view p
 
 SerialNumber GenerateSerial() {
   SerialNumber serial = 0;
-  FillRandom(&serial, sizeof(serial));
-  return serial >> 1 | 1;
+  while (!IsPossibleSerial(serial)) FillRandom(&serial, sizeof(serial));
+  return serial;
 }
 
 // P-256, because a handshake verifies twice as often as it signs, and OpenSSL verifies P-256 in
@@ -120,6 +120,10 @@ Result<Identity> CreateIdentity(const Principal& principal, std::chrono::seconds
 }
 
 }  // namespace
+
+bool IsPossibleSerial(SerialNumber serial) {
+  return serial % 2 == 1 && serial > UINT32_MAX && serial <= INT64_MAX;
+}
 
 Result<CertificateAuthority> CertificateAuthority::Create() {
   const ForkGuard fork_guard;

@@ -11,6 +11,10 @@ namespace ridgeway {
 
 inline constexpr std::chrono::seconds kDefaultCredentialLifetime = std::chrono::days(3650);
 
+// False for a number that no authority issues. Serial numbers are odd and have 33 to 63 bits, so
+// this detects one that was rounded to a double, and a small number such as a node id.
+bool IsPossibleSerial(SerialNumber serial);
+
 // A cluster's certificate authority. Only the issuer of credentials needs it; nodes do not.
 // Revocation is by serial number: see NodeEndpoint::SetRevokedSerials.
 class CertificateAuthority {
@@ -33,6 +37,8 @@ class CertificateAuthority {
   // Credentials issued after this call reject those issued before the last Rotate. They contain a
   // new initial ticket key, so set the cluster's ticket keys explicitly before nodes use them.
   void RetirePreviousKeys();
+
+  bool HasPreviousKeys() const { return !previous_certificates_pem_.empty(); }
 
  private:
   CertificateAuthority() = default;
