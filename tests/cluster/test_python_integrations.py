@@ -55,21 +55,49 @@ def test_fsspec_walk(file_system, directory):
     assert list(file_system.walk(f"{directory}/missing")) == []
 
 
+def test_fsspec_walk_prunes_and_reports_errors(file_system, directory):
+    levels = file_system.walk(directory)
+    next(levels)[1].remove("train")
+    assert list(levels) == []
+    with pytest.raises(FileNotFoundError):
+        list(file_system.walk(f"{directory}/missing", on_error="raise"))
+    errors = []
+    assert list(file_system.walk(f"{directory}/README/child", on_error=errors.append)) == []
+    assert [error.errno for error in errors] == [errno.ENOTDIR]
+
+
+@pytest.mark.parametrize("options", [{}, {"total": False}, {"maxdepth": 2}, {"withdirs": True}])
+def test_fsspec_du_sends_no_request_for_each_file(file_system, directory, options):
+    client = file_system.client
+    client.create_many(f"{directory}/{index}" for index in range(2000))
+    initial_count = client.get_statistics().request_count
+    file_system.du(directory, **options)
+    assert client.get_statistics().request_count - initial_count < 100
+
+
 def test_fsspec_does_not_take_an_unavailable_shard_for_an_empty_directory(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("import", "-", stdin=b"path\n/train/0.tar\n")
     cluster.stop()
     file_system = fsspec.filesystem("ridgeway", config=str(cluster.config_path), timeout=0.2)
     for method in (file_system.exists, file_system.isdir, file_system.isfile, file_system.find,
+                   file_system.du, file_system.glob, lambda path: file_system.glob(f"{path}/*"),
                    lambda path: list(file_system.walk(path))):
         with pytest.raises(ridgeway.UnavailableError):
             method("/train")
 
 
 def test_fsspec_is_read_only(file_system, directory):
-    with pytest.raises(OSError) as caught:
-        file_system.rm(f"{directory}/README")
-    assert caught.value.errno == errno.EROFS
+    readme, new_path = f"{directory}/README", f"{directory}/new"
+    expected_paths = file_system.find(directory, withdirs=True)
+    for write in (lambda: file_system.rm(readme), lambda: file_system.delete(directory, True),
+                  lambda: file_system.mv(path1=readme, path2=new_path),
+                  lambda: file_system.copy(readme, new_path), lambda: file_system.touch(new_path),
+                  lambda: file_system.mkdir(new_path), lambda: file_system.mkdirs(new_path)):
+        with pytest.raises(OSError) as caught:
+            write()
+        assert caught.value.errno == errno.EROFS
+    assert file_system.find(directory, withdirs=True) == expected_paths
     with pytest.raises(OSError, match="not file data"):
         file_system.open(f"{directory}/README")
 
