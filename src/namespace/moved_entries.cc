@@ -13,22 +13,28 @@ constexpr size_t kMaxCarriedLocationCount = 4096;
 
 }  // namespace
 
-bool CanCarryDirectory(const Namespace& space, const EntrySlot& slot) {
-  if (slot.parent.partition->HasBoundaryBelow(slot.path)) return false;
+void ReadCarriedChunk(SubtreeReader& reader,
+                      absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor) {
   size_t entry_count = 0;
   size_t location_count = 0;
-  SubtreeReader reader(space.tree(), {slot.entry.children_key});
-  reader.Read([&](const EntryKey&, const StoredEntry& entry) {
+  reader.Read([&](const EntryKey& key, const StoredEntry& entry) {
+    visitor(key, entry);
     location_count += entry.attributes.locations.size();
     return ++entry_count <= kMaxCarriedEntryCount && location_count <= kMaxCarriedLocationCount;
   });
+}
+
+bool CanCarryDirectory(const Namespace& space, const EntrySlot& slot) {
+  if (slot.parent.partition->HasBoundaryBelow(slot.path)) return false;
+  SubtreeReader reader(space.tree(), {slot.entry.children_key});
+  ReadCarriedChunk(reader, [](const EntryKey&, const StoredEntry&) {});
   return reader.done();
 }
 
 std::string PackMovedEntries(const Namespace& space, const EntrySlot& slot) {
   EntryBatchBuilder batch;
   batch.Add(slot.key, slot.entry);
-  if (slot.is_directory() && !slot.is_delegated()) {
+  if (slot.is_directory() && !slot.is_delegated() && CanCarryDirectory(space, slot)) {
     SubtreeReader(space.tree(), {slot.entry.children_key})
         .Read([&](const EntryKey& key, const StoredEntry& entry) {
           batch.Add(key, entry);

@@ -1,6 +1,7 @@
 #include "namespace/namespace.h"
 
 #include "namespace/effects.h"
+#include "namespace/subtree_reader.h"
 
 namespace ridgeway {
 
@@ -52,10 +53,10 @@ void Namespace::RemoveForwarding(EntryId directory_id, HashRange range, uint64_t
   if (found->second.fragments().empty()) forwardings_.erase(found);
 }
 
-std::string* Namespace::CountEffect(Partition& partition) {
+std::string* Namespace::CountEffect(Partition& partition, bool may_start_chunk) {
   if (partition.outgoing.transaction == 0) return nullptr;
   ++partition.outgoing.effect_count;
-  return effect_sink_ ? effect_sink_(partition.outgoing.transaction) : nullptr;
+  return effect_sink_ ? effect_sink_(partition.outgoing.transaction, may_start_chunk) : nullptr;
 }
 
 void Namespace::PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry) {
@@ -73,6 +74,16 @@ void Namespace::EraseEntry(const EntrySlot& slot) {
 void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory) {
   store_.AddGarbage(GarbageKind::kRemoved, {directory});
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
+}
+
+void Namespace::AdoptChildren(Partition& partition, DirectoryKey directory) {
+  if (partition.outgoing.transaction == 0) return;
+  SubtreeReader(tree(), {directory}).Read([&](const EntryKey& key, const StoredEntry& entry) {
+    if (std::string* effects = CountEffect(partition, /*may_start_chunk=*/true)) {
+      AppendPutEffect(key, entry, *effects);
+    }
+    return true;
+  });
 }
 
 Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_version) {

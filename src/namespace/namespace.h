@@ -45,8 +45,9 @@ struct EntrySlot : EntryLookup {
 // checks them before it resolves a path, since a locked partition's prefix may be out of date.
 class Namespace {
  public:
-  // Returns the buffer for the effects of an export's transaction, or null to drop them.
-  using EffectSink = std::function<std::string*(uint64_t transaction)>;
+  // Returns the buffer for the effects of an export's transaction, or null to drop them. If
+  // `may_start_chunk`, the effects so far leave no entry unreachable.
+  using EffectSink = std::function<std::string*(uint64_t transaction, bool may_start_chunk)>;
 
   // The initial state: shard kFirstShard owns the root, and any other shard owns nothing.
   Namespace(ShardId shard, uint64_t hash_seed);
@@ -91,10 +92,16 @@ class Namespace {
   // Also removes the boundary of a delegated entry. A directory's children stay in the store.
   void EraseEntry(const EntrySlot& slot);
   void DiscardChildren(Partition& partition, DirectoryKey directory);
+  // Adds the staged descendants of `directory`, whose entry was just put, to `partition`.
+  void AdoptChildren(Partition& partition, DirectoryKey directory);
 
   void SetEffectSink(EffectSink sink) { effect_sink_ = std::move(sink); }
 
   EntryId AllocateId() { return MakeEntryId(shard_, ++id_counter_); }
+  // Returns the first of `count` ids with consecutive counters.
+  EntryId AllocateIds(uint32_t count) {
+    return MakeEntryId(shard_, std::exchange(id_counter_, id_counter_ + count) + 1);
+  }
 
   // A Lamport clock over route versions. It advances with each change of the set of routes, and
   // follows directories between shards, so the versions of a directory never decrease.
@@ -106,7 +113,7 @@ class Namespace {
   Partition ExtractPartition(Partition& partition);
 
  private:
-  std::string* CountEffect(Partition& partition);
+  std::string* CountEffect(Partition& partition, bool may_start_chunk = false);
 
   ShardId shard_;
   uint64_t hash_seed_;

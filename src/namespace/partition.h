@@ -36,7 +36,7 @@ struct Partition {
   HashRange range;
   uint64_t version = 0;
   BoundaryMap boundaries;
-  bool created_by_rename = false;  // Not chosen by the balancer, so it may merge at once.
+  bool created_by_rename = false;  // Nobody chose this boundary, so the shard removes it again.
   Export outgoing;
 
   static Partition FromProto(const pb::Partition& message);

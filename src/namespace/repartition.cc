@@ -5,6 +5,18 @@
 
 namespace ridgeway {
 
+Partition* FindRenamedPartition(const Namespace& space, EntryId directory_id) {
+  Partition* partition = space.partitions().FindByDirectory(directory_id, 0);
+  return partition != nullptr && partition->created_by_rename ? partition : nullptr;
+}
+
+void KeepBoundary(Namespace& space, EntryId directory_id) {
+  if (Partition* partition = FindRenamedPartition(space, directory_id)) {
+    partition->created_by_rename = false;
+    partition->outgoing = {};
+  }
+}
+
 Partition& DelegateDirectory(Namespace& space, EntrySlot& slot) {
   Partition& parent = *slot.parent.partition;
   parent.outgoing = {};

@@ -11,6 +11,15 @@ namespace ridgeway {
 // Bounds the route table, and the state that a snapshot copies on the event loop.
 inline constexpr size_t kMaxPartitionsPerShard = 4096;
 
+// Only renames and removals may exceed that limit, by this count. So splits cannot block them.
+inline constexpr size_t kReservedPartitionCount = 256;
+
+// Returns the partition of `directory_id` if it is created_by_rename, or null.
+Partition* FindRenamedPartition(const Namespace& space, EntryId directory_id);
+
+// Makes such a partition permanent, and cancels its migration to its parent.
+void KeepBoundary(Namespace& space, EntryId directory_id);
+
 // Makes the directory in `slot`, which is not delegated, a boundary. Updates `slot.entry`.
 Partition& DelegateDirectory(Namespace& space, EntrySlot& slot);
 

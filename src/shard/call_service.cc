@@ -84,7 +84,9 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
 
 void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond) {
   const pb::ShardCommand& command = request.command();
-  if (command.prepare().has_staged() && context_.node.is_space_exhausted()) {
+  const bool stages_entries =
+      command.prepare().has_staged() || command.prepare().destination().has_stream();
+  if (stages_entries && context_.node.is_space_exhausted()) {
     return respond(
         CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
             .reply);
@@ -122,6 +124,7 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
     *command.mutable_merge() = request.merge();
   } else if (IsCanonicalPath(request.split().path())) {
     *command.mutable_split() = request.split();
+    command.mutable_split()->set_keeps_boundary(true);
   } else {
     return respond(MakeAdminError(
         ErrorCode::kInvalidArgument,
@@ -139,6 +142,7 @@ void CallService::Migrate(const pb::MigrateRequest& request, ShardReplyCallback 
   }
   pb::ShardCommand command;
   *command.mutable_begin_export() = request;
+  command.mutable_begin_export()->set_purpose(pb::MigrateRequest::PLACEMENT);
   commands_.Run(command, [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {
     if (begun.id() == 0) return respond(ToAdminReply(begun));
     coordinator_.JoinMigration(begun.id(), ToAdminCallback(std::move(respond)));

@@ -11,6 +11,7 @@
 #include "shard/serving/read_service.h"
 #include "shard/state/snapshot.h"
 #include "shard/state/write_batch_reader.h"
+#include "shard/transaction/boundary_merger.h"
 
 namespace ridgeway {
 namespace {
@@ -24,6 +25,7 @@ struct Leader {
         renames(context, [this] { coordinator.FlushCommits(); }),
         writes(context, responder, conflicts, renames),
         coordinator(context, commands, writes),
+        boundary_merger(context, commands, coordinator),
         calls(context, read_barrier, commands, conflicts, coordinator, renames, watermark_clock),
         maintenance(context, commands, resolver, watermark_clock) {}
 
@@ -32,6 +34,7 @@ struct Leader {
   OptimisticRenames renames;
   WriteService writes;
   Coordinator coordinator;
+  BoundaryMerger boundary_merger;
   CallService calls;
   Maintenance maintenance;
 };
@@ -229,6 +232,7 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
   }
   if (parts.leader) {
     parts.leader->coordinator.AdvanceMigrations();
+    parts.leader->boundary_merger.Schedule();
     parts.leader->maintenance.Schedule();
   }
   if (parts.state.space.version_clock() != version_clock) {
@@ -251,9 +255,8 @@ void Replica::OnLeadershipStarted() {
   Components& parts = *components_;
   parts.leader = std::make_unique<Leader>(parts.context, parts.responder, parts.read_barrier,
                                           parts.resolver, parts.watermark_clock);
-  parts.state.space.SetEffectSink([&coordinator = parts.leader->coordinator](uint64_t number) {
-    return coordinator.GetEffectBuffer(number);
-  });
+  parts.state.space.SetEffectSink(
+      std::bind_front(&Coordinator::GetEffectBuffer, &parts.leader->coordinator));
 }
 
 void Replica::OnLeadershipEnded() {

@@ -9,7 +9,7 @@ WriteOutcome WriteExecutor::Delete() {
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }
 
-WriteOutcome WriteExecutor::RemoveDirectory(bool recursive) {
+WriteOutcome WriteExecutor::RemoveDirectory(bool recursive, const WriteEnvironment& environment) {
   if (!source_.exists) return Finish(ErrorCode::kNotFound);
   if (!source_.is_directory()) return Finish(ErrorCode::kNotDirectory);
   if (source_.is_delegated()) return StartTransaction(/*delegate_source=*/false);
@@ -18,7 +18,9 @@ WriteOutcome WriteExecutor::RemoveDirectory(bool recursive) {
   const DirectoryKey children = source_.entry.children_key;
   if (!space_.store().IsEmpty({children})) {
     if (!recursive) return Finish(ErrorCode::kNotEmpty);
-    if (partition.HasBoundaryBelow(source_.path)) return StartTransaction(/*delegate_source=*/true);
+    if (partition.HasBoundaryBelow(source_.path)) {
+      return StartTransaction(/*delegate_source=*/!environment.defers_delegation);
+    }
     space_.DiscardChildren(partition, children);
   }
   space_.EraseEntry(source_);

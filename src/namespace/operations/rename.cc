@@ -25,7 +25,7 @@ ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
   return ErrorCode::kOk;
 }
 
-WriteOutcome WriteExecutor::Rename(const Request& request) {
+WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironment& environment) {
   if (IsRootPath(request.destination)) return Finish(ErrorCode::kInvalidArgument);
   space_.FindEntry(request.destination, destination_);
   const bool has_local_children = source_.is_directory() && !source_.is_delegated();
@@ -49,7 +49,8 @@ WriteOutcome WriteExecutor::Rename(const Request& request) {
       return RenameLocally();
     }
   }
-  return StartTransaction(has_local_children && !CanCarryDirectory(space_, source_));
+  return StartTransaction(!environment.defers_delegation && has_local_children &&
+                          !CanCarryDirectory(space_, source_));
 }
 
 WriteOutcome WriteExecutor::RenameLocally() {

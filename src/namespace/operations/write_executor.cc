@@ -1,6 +1,5 @@
 #include "namespace/operations/write_executor.h"
 
-#include "base/coverage.h"
 #include "base/path.h"
 #include "namespace/repartition.h"
 
@@ -40,9 +39,9 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
     case Operation::kDelete:
       return Delete();
     case Operation::kRename:
-      return Rename(request);
+      return Rename(request, environment);
     default:
-      return RemoveDirectory(request.operation == Operation::kRemoveTree);
+      return RemoveDirectory(request.operation == Operation::kRemoveTree, environment);
   }
 }
 
@@ -71,7 +70,6 @@ WriteOutcome WriteExecutor::StartTransaction(bool delegate_source) {
     if (space_.partitions().size() >= kMaxPartitionsPerShard) {
       return {.result = {Disposition::kRefused}};
     }
-    RIDGEWAY_COVER("namespace.delegated_by_transaction");
     DelegateDirectory(space_, source_).created_by_rename = true;
   }
   return {.kind = WriteOutcome::Kind::kNeedsTransaction};

@@ -18,14 +18,15 @@ struct WriteResult {
 struct WriteEnvironment {
   int64_t wall_time_ns = 0;
   bool space_exhausted = false;
+  // False only in the logs of 0.1.0, where the write itself made its source a boundary.
+  bool defers_delegation = true;
 };
 
 struct WriteOutcome {
   enum class Kind : uint8_t {
     kFinished,          // `result` is final.
     kHeld,              // Nothing changed: a migration holds `partition`.
-    kNeedsTransaction,  // Other partitions take part. The source is missing, a file, a delegated
-                        // directory, or a directory that CanCarryDirectory.
+    kNeedsTransaction,  // Other partitions take part.
   };
 
   Kind kind = Kind::kFinished;
@@ -53,8 +54,8 @@ class WriteExecutor {
   WriteOutcome Create(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Update(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Delete();
-  WriteOutcome RemoveDirectory(bool recursive);
-  WriteOutcome Rename(const Request& request);
+  WriteOutcome RemoveDirectory(bool recursive, const WriteEnvironment& environment);
+  WriteOutcome Rename(const Request& request, const WriteEnvironment& environment);
   WriteOutcome RenameLocally();
 
   WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr) const;

@@ -9,6 +9,11 @@ void DescribeRename(const Namespace& space, const Request& request, const EntryS
   intent.set_path(std::string(request.destination));
   intent.set_source_path(std::string(request.path));
   intent.set_replace(request.replace);
+  DescribeSource(space, source, intent);
+}
+
+void DescribeSource(const Namespace& space, const EntrySlot& source,
+                    pb::DestinationIntent& intent) {
   if (source.exists) intent.set_entries(PackMovedEntries(space, source));
   if (source.is_directory()) intent.set_version_clock(space.version_clock());
 }

@@ -13,6 +13,9 @@ inline constexpr Duration kPrepareTimeout = 200ms;
 void DescribeRename(const Namespace& space, const Request& request, const EntrySlot& source,
                     pb::DestinationIntent& intent);
 
+// The part of DescribeRename that changes when `source` is delegated.
+void DescribeSource(const Namespace& space, const EntrySlot& source, pb::DestinationIntent& intent);
+
 // The first phase of one transaction on its coordinator's leader. It lives until the decision is
 // applied. It is not replicated: a new leader aborts each undecided transaction.
 class Preparation {

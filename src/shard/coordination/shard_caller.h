@@ -26,10 +26,12 @@ class ShardCaller {
   void CallOwner(std::string path, pb::ShardRequest request, Duration timeout,
                  OwnerReplyCallback done);
 
+  // The route with which CallOwner starts.
+  pb::Route FindFirstHop(const RouteKey& key) const;
+
  private:
   struct RoutedCall;
 
-  pb::Route FindFirstHop(const RouteKey& key) const;
   void CallNextHop(std::unique_ptr<RoutedCall> call);
 
   const ShardContext& context_;

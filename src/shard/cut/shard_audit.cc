@@ -117,7 +117,8 @@ pb::ShardAudit AuditShard(const ShardImage& image) {
   for (const pb::GarbageRange& root : space.migrated_garbage()) auditor.CountUnreachable(root);
   for (const pb::Intent& intent : image.metadata.intents()) {
     *audit.add_intents() = intent.transaction();
-    if (intent.staged().chunk_count() > 0) auditor.CountUnreachable(intent.staged().root());
+    const pb::ImportIntent& staged = GetStaging(intent);
+    if (staged.chunk_count() > 0) auditor.CountUnreachable(staged.root());
   }
   for (const pb::Transaction& record : image.metadata.transactions()) {
     *audit.add_transactions() = record.id();

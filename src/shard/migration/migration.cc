@@ -7,14 +7,9 @@
 namespace ridgeway {
 namespace {
 
-// Applying a chunk takes each destination replica about 200 us, which leaves more than half of its
-// time to clients.
 constexpr size_t kChunkEntryCount = 256;
 constexpr size_t kChunkBytes = 16 << 10;
-constexpr Duration kChunkInterval = 400us;
-constexpr size_t kMaxUnacknowledgedCount = 8;
 constexpr size_t kMaxEffectChunkCount = 4096;
-constexpr Duration kResendDelay = 2ms;
 constexpr Duration kProgressTimeout = 1s;
 // Covers the drain of the partition's transactions and one commit on the destination, also when the
 // source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
@@ -30,12 +25,12 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
       commands_(commands),
       destination_(record.migration().shard()),
       pacing_timer_(context.loop),
-      progress_timer_(context.loop),
       hold_timer_(context.loop) {
   const Partition& partition = *context.state.FindExportedPartition(id_.number());
   pb::ShardRequest request = MakePrepareRequest();
-  pb::GarbageRange& root =
-      *request.mutable_command()->mutable_prepare()->mutable_staged()->mutable_root();
+  pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
+  staged.set_merges_into_parent(partition.created_by_rename);
+  pb::GarbageRange& root = *staged.mutable_root();
   root.set_directory_key(partition.directory_key);
   root.set_first_hash(partition.range.first);
   root.set_last_hash(partition.range.last);
@@ -50,8 +45,9 @@ void Migration::OnImportOpened(const pb::ShardReply& reply) {
     return Fail(is_final ? static_cast<ErrorCode>(reply.error()) : ErrorCode::kUnavailable,
                 reply.message());
   }
-  intent_id_ = reply.id();
-  GetIntentIds(destination_).push_back(intent_id_);
+  GetIntentIds(destination_).push_back(reply.id());
+  sender_ = std::make_unique<ChunkSender>(context_, destination_, reply.id(), kProgressTimeout,
+                                          std::bind_front(&Migration::OnChunkProgress, this));
   pb::ShardCommand command;
   command.set_start_copy(id_.number());
   commands_.Run(command, guard_.Wrap([this](const pb::ShardReply&) { StartCopy(); }));
@@ -65,6 +61,15 @@ void Migration::StartCopy() {
   Advance();
 }
 
+std::string* Migration::GetEffectBuffer(bool may_start_chunk) {
+  if (may_start_chunk) QueueFullEffectChunk();
+  return reader_ ? &effects_ : nullptr;
+}
+
+void Migration::QueueFullEffectChunk() {
+  if (effects_.size() >= kChunkBytes) effect_chunks_.push_back(std::exchange(effects_, {}));
+}
+
 void Migration::Advance() {
   if (is_decided()) return;
   const Partition* partition = context_.state.FindExportedPartition(id_.number());
@@ -73,18 +78,18 @@ void Migration::Advance() {
     return Fail(ErrorCode::kUnavailable, "a directory operation changed the partition");
   }
   if (!reader_ || handover_) return;
-  if (effects_.size() >= kChunkBytes) effect_chunks_.push_back(std::exchange(effects_, {}));
+  QueueFullEffectChunk();
   if (effect_chunks_.size() > kMaxEffectChunkCount) {
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
   }
   StreamChunks();
   if (!reader_->done() || !effect_chunks_.empty()) return;
-  if (!is_hold_requested_ && unacknowledged_count_ <= 1) RequestHold();
+  if (!is_hold_requested_ && sender_->GetUnacknowledgedCount() <= 1) RequestHold();
   if (held_at_ && !context_.state.HasIntentOn(*partition)) SendLastChunk(*partition);
 }
 
 void Migration::StreamChunks() {
-  while (reader_ && unacknowledged_count_ < kMaxUnacknowledgedCount) {
+  while (reader_ && !sender_->IsWindowFull()) {
     pb::ImportChunk chunk;
     if (!reader_->done()) {
       if (pacing_timer_.IsRunning()) return;
@@ -102,7 +107,7 @@ void Migration::StreamChunks() {
     } else {
       return;
     }
-    SendChunk(std::move(chunk));
+    sender_->Send(std::move(chunk));
   }
 }
 
@@ -123,50 +128,23 @@ void Migration::RequestHold() {
 void Migration::SendLastChunk(const Partition& partition) {
   handover_.emplace();
   handover_->set_partition_version(partition.version);
-  handover_->set_fence_end_time_us((Duration(context_.loop.GetWallTimeNs()) + kFenceDuration) /
-                                   1us);
+  // Few clients know the route of a boundary that a rename made, and the fence table is limited.
+  if (!partition.created_by_rename) {
+    handover_->set_fence_end_time_us((Duration(context_.loop.GetWallTimeNs()) + kFenceDuration) /
+                                     1us);
+  }
   handover_->set_effect_count(partition.outgoing.effect_count);
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));
   *chunk.mutable_prepare() = partition.ToProto(destination_);
   chunk.set_version_clock(context_.state.space.version_clock());
-  SendChunk(std::move(chunk));
+  sender_->Send(std::move(chunk));
 }
 
-void Migration::SendChunk(pb::ImportChunk chunk) {
-  chunk.set_intent_id(intent_id_);
-  chunk.set_sequence(chunk_count_++);
-  ++unacknowledged_count_;
-  pb::ShardRequest request;
-  *request.mutable_command()->mutable_import_chunk() = std::move(chunk);
-  CallWithChunk(std::move(request));
-}
-
-void Migration::CallWithChunk(pb::ShardRequest request) {
-  if (is_decided()) return;
-  if (!progress_timer_.IsRunning()) {
-    progress_timer_.Start(kProgressTimeout, [this] {
-      Fail(ErrorCode::kUnavailable, "the destination stopped accepting entries");
-    });
-  }
-  auto owned = std::make_unique<pb::ShardRequest>(std::move(request));
-  const pb::ShardRequest& sent = *owned;
-  auto on_reply = [this, owned = std::move(owned)](const pb::ShardReply& reply) mutable {
-    if (reply.outcome() == pb::ShardReply::FAILED) {
-      return Fail(static_cast<ErrorCode>(reply.error()), reply.message());
-    }
-    if (reply.outcome() != pb::ShardReply::OK) {
-      context_.loop.StartTimer(kResendDelay, guard_.Wrap([this, owned = std::move(owned)] {
-        CallWithChunk(std::move(*owned));
-      }));
-      return;
-    }
-    --unacknowledged_count_;
-    progress_timer_.Cancel();
-    if (handover_ && owned->command().import_chunk().has_prepare()) return Commit(*handover_);
-    Advance();
-  };
-  caller_.Call(destination_, sent, kProgressTimeout, std::move(on_reply), PeerLane::kBulk);
+void Migration::OnChunkProgress(const Status& status) {
+  if (!status.ok()) return Fail(status.code(), status.message());
+  if (handover_ && sender_->GetUnacknowledgedCount() == 0) return Commit(*handover_);
+  Advance();
 }
 
 void Migration::Fail(ErrorCode code, std::string_view cause) {

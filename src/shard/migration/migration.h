@@ -5,6 +5,7 @@
 #include <string>
 
 #include "namespace/subtree_reader.h"
+#include "shard/coordination/chunk_sender.h"
 #include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
 
@@ -22,7 +23,7 @@ class Migration final : public Preparation {
             DecideCallback decide);
 
   // The buffer for the effects of the write that is being applied, or null before step 2.
-  std::string* GetEffectBuffer() { return reader_ ? &effects_ : nullptr; }
+  std::string* GetEffectBuffer(bool may_start_chunk);
 
   // Takes the next steps. Must be called between log entries, so that no chunk splits a rename.
   void Advance();
@@ -33,26 +34,23 @@ class Migration final : public Preparation {
  private:
   void OnImportOpened(const pb::ShardReply& reply);
   void StartCopy();
+  void QueueFullEffectChunk();
   void StreamChunks();
   void RequestHold();
   void SendLastChunk(const Partition& partition);
-  void SendChunk(pb::ImportChunk chunk);
-  void CallWithChunk(pb::ShardRequest request);
+  void OnChunkProgress(const Status& status);
   void Fail(ErrorCode code, std::string_view cause);
 
   CommandRunner& commands_;
   const ShardId destination_;
-  uint64_t intent_id_ = 0;
+  std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
   std::string effects_;
   std::deque<std::string> effect_chunks_;
-  uint64_t chunk_count_ = 0;
-  size_t unacknowledged_count_ = 0;
   bool is_hold_requested_ = false;
   std::optional<TimePoint> held_at_;
   std::optional<pb::Decide> handover_;  // Set once the last chunk is sent.
   Timer pacing_timer_;
-  Timer progress_timer_;
   Timer hold_timer_;
   CallbackGuard guard_;
 };

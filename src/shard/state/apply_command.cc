@@ -69,6 +69,10 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       return ApplySplit(state, command.split());
     case pb::ShardCommand::kMerge:
       return ApplyMerge(state, command.merge());
+    case pb::ShardCommand::kDelegateSource:
+      return ApplyDelegateSource(state, command.delegate_source());
+    case pb::ShardCommand::kMergeRenamedDirectory:
+      return ApplyMergeRenamedDirectory(state, command.merge_renamed_directory());
     case pb::ShardCommand::kUpdateHints:
       return ApplyUpdateHints(state, command.update_hints());
     case pb::ShardCommand::kDropForwarding: {

@@ -37,6 +37,8 @@ WriteResult GetWriteResult(const pb::Decide& decide);
 // partition_commands.cc
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
 CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request);
+CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& request);
+CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id);
 CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update);
 
 }  // namespace ridgeway

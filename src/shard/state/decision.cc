@@ -46,7 +46,7 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
   state.space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
   state.space.forwardings()[moved.directory_id].Assign(
       {moved.range, migration.shard(), moved.version + 1});
-  AddFence(state, moved, decide.fence_end_time_us());
+  if (decide.fence_end_time_us() != 0) AddFence(state, moved, decide.fence_end_time_us());
   state.counters.set_migrations(state.counters.migrations() + 1);
   return true;
 }
@@ -78,6 +78,11 @@ CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& requ
         fmt::format("shard {} has no partition of directory {} with hashes {} to {}", state.shard(),
                     request.directory_id(), request.first_hash(), request.last_hash()));
   }
+  if (request.purpose() == pb::MigrateRequest::MERGE && !partition->created_by_rename) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
+  if (request.purpose() == pb::MigrateRequest::PLACEMENT)
+    KeepBoundary(state.space, request.directory_id());
   CommandResult result;
   *result.reply.add_routes() = partition->GetRoute(request.destination());
   if (request.destination() == state.shard()) return result;

@@ -47,6 +47,14 @@ const pb::Intent& IntentTable::Add(pb::Intent intent) {
   return added;
 }
 
+pb::ImportIntent* IntentTable::FindStaging(uint64_t id) {
+  const auto found = intents_.find(id);
+  if (found == intents_.end()) return nullptr;
+  pb::Intent& intent = found->second;
+  if (intent.destination().has_staged()) return intent.mutable_destination()->mutable_staged();
+  return intent.has_staged() ? intent.mutable_staged() : nullptr;
+}
+
 pb::Intent IntentTable::Remove(uint64_t id) {
   auto node = intents_.extract(id);
   RIDGEWAY_CHECK(!node.empty());

@@ -29,6 +29,11 @@ inline bool IsSameTransaction(const pb::TransactionId& left, const pb::Transacti
 // The total order of wait-die.
 bool IsOlder(const pb::TransactionId& left, const pb::TransactionId& right);
 
+// The entries that an import or a rename's stream has staged. Empty for any other intent.
+inline const pb::ImportIntent& GetStaging(const pb::Intent& intent) {
+  return intent.has_destination() ? intent.destination().staged() : intent.staged();
+}
+
 // The unresolved intents of one shard, and the path locks that they hold.
 class IntentTable {
  public:
@@ -36,8 +41,11 @@ class IntentTable {
   bool has_locks() const { return !locks_.empty(); }
   bool Contains(uint64_t id) const { return intents_.contains(id); }
 
-  // The only import. Its chunks modify it in place; it holds no lock.
-  pb::Intent* import() const { return import_; }
+  // The only import. It holds no lock.
+  const pb::Intent* import() const { return import_; }
+
+  // Returns GetStaging of the intent `id`, for its chunks to modify, or null if it has none.
+  pb::ImportIntent* FindStaging(uint64_t id);
 
   const pb::Intent& Add(pb::Intent intent);
   pb::Intent Remove(uint64_t id);

@@ -13,7 +13,7 @@ namespace ridgeway {
 enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
 
 struct WriteBatchHeader {
-  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2 };
+  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2, kDefersDelegation = 4 };
 
   WriteEnvironment environment;
   bool refuse_on_conflict = false;  // The writes have waited too long.
@@ -23,15 +23,17 @@ struct WriteBatchHeader {
   void AppendTo(std::string& entry) const {
     AppendFixed(environment.wall_time_ns, entry);
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
-    AppendVarint(
-        (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0),
-        entry);
+    AppendVarint((refuse_on_conflict ? kRefuseOnConflict : 0) |
+                     (has_destinations ? kHasDestinations : 0) |
+                     (environment.defers_delegation ? kDefersDelegation : 0),
+                 entry);
     AppendVarint(queue_delay_ms, entry);
   }
 
   static WriteBatchHeader Decode(ByteReader& reader) {
-    const WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
+    WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
     const uint64_t flags = reader.ReadVarint();
+    environment.defers_delegation = (flags & kDefersDelegation) != 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0};
   }

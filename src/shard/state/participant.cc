@@ -10,14 +10,37 @@
 namespace ridgeway {
 namespace {
 
+// Of all open streams to one shard. They then finish well within a migration's hold.
+constexpr uint32_t kMaxIncomingChunkCount = 4 * kMaxStreamChunkCount;
+
+// A transaction whose stream was declined prepares again, and a duplicate of its first prepare may
+// have succeeded in between.
 const pb::Intent* FindSameIntent(const ShardState& state, const pb::Intent& intent) {
   for (const pb::Intent* existing : state.intents.FindByTransaction(intent.transaction())) {
     if (existing->kind_case() == intent.kind_case() &&
+        existing->destination().has_stream() == intent.destination().has_stream() &&
         existing->subtree().action() == intent.subtree().action()) {
       return existing;
     }
   }
   return nullptr;
+}
+
+bool CanAcceptStream(const ShardState& state, const pb::StreamSize& stream) {
+  uint32_t chunk_count = stream.chunk_count();
+  for (const auto& [id, intent] : state.intents.intents()) {
+    chunk_count += intent.destination().stream().chunk_count();
+  }
+  return chunk_count <= kMaxIncomingChunkCount;
+}
+
+pb::Intent ReserveStreamKeys(Namespace& space, pb::Intent intent) {
+  if (intent.destination().has_stream()) {
+    pb::GarbageRange& root = *intent.mutable_destination()->mutable_staged()->mutable_root();
+    root.set_directory_key(space.AllocateIds(intent.destination().stream().directory_count()));
+    root.set_last_hash(kMaxNameHash);
+  }
+  return intent;
 }
 
 CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent, bool is_new) {
@@ -42,6 +65,9 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   const ErrorCode error =
       CheckRename(state.space, destination.source_path(), source_type, slot, destination.replace());
   if (error != ErrorCode::kOk) return CommandResult::FromError(error);
+  if (is_new && destination.has_stream() && !CanAcceptStream(state, destination.stream())) {
+    return CommandResult::FromError(ErrorCode::kUnavailable);
+  }
 
   CommandResult result;
   if (slot.exists) AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry());
@@ -100,8 +126,8 @@ void CancelHandovers(const Namespace& space, std::string_view prefix) {
   }
 }
 
-CommandResult CheckImport(const ShardState& state, bool is_new) {
-  if (!is_new || state.CanImport()) return {};
+CommandResult CheckImport(const ShardState& state, const pb::Intent& intent, bool is_new) {
+  if (!is_new || state.CanImport(intent.staged().merges_into_parent())) return {};
   return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
                                     "the destination is busy with another migration");
 }
@@ -133,20 +159,23 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
   const bool is_new = existing == nullptr;
   CommandResult result = intent.has_destination() ? CheckDestination(state, intent, is_new)
                          : intent.has_subtree()   ? CheckSubtree(state, intent, is_new)
-                                                  : CheckImport(state, is_new);
+                                                  : CheckImport(state, intent, is_new);
   if (result.reply.outcome() != pb::ShardReply::OK) return result;
   if (is_new && intent.has_subtree()) CancelHandovers(state.space, intent.subtree().prefix());
-  result.reply.set_id(is_new ? state.AddIntent(intent).id() : existing->id());
+  const pb::Intent& stored =
+      is_new ? state.AddIntent(ReserveStreamKeys(state.space, intent)) : *existing;
+  result.reply.set_id(stored.id());
+  result.reply.set_first_directory_key(stored.destination().staged().root().directory_key());
   return result;
 }
 
 CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) {
-  pb::Intent* import = state.intents.import();
-  if (import == nullptr || import->id() != chunk.intent_id()) {
+  pb::ImportIntent* staging = state.intents.FindStaging(chunk.intent_id());
+  if (staging == nullptr) {
     RIDGEWAY_COVER("shard.chunk_of_aborted_import");
     return CommandResult::FromError(ErrorCode::kUnavailable, "the import was aborted");
   }
-  pb::ImportIntent& staged = *import->mutable_staged();
+  pb::ImportIntent& staged = *staging;
   if (chunk.sequence() < staged.chunk_count()) return {};
   if (chunk.sequence() > staged.chunk_count()) {
     RIDGEWAY_COVER("shard.chunk_out_of_order");

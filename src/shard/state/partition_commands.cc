@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/coverage.h"
 #include "base/path.h"
 #include "shard/state/apply_command.h"
@@ -87,6 +88,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
   if (split.reply.outcome() != pb::ShardReply::OK) return split;
 
   const EntryId directory_id = split.reply.id();
+  if (request.keeps_boundary()) KeepBoundary(state.space, directory_id);
   bool was_cut = false;
   for (const NameHash hash : request.cut_hashes()) {
     Partition* partition = partitions.FindByDirectory(directory_id, hash);
@@ -125,6 +127,35 @@ CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {
   }
   return request.into_parent() ? RemoveBoundary(state, *current)
                                : DescribeFragments(state, request.directory_id());
+}
+
+CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& request) {
+  if (!state.intents.Contains(request.intent_id()) ||
+      state.space.partitions().size() >= request.max_partition_count()) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
+  EntrySlot slot;
+  state.space.FindEntry(state.intents.intents().at(request.intent_id()).source().path(), slot);
+  RIDGEWAY_CHECK(slot.is_directory() && !slot.is_delegated());
+  RIDGEWAY_COVER("shard.delegated_by_transaction");
+  DelegateDirectory(state.space, slot).created_by_rename = true;
+  return {};
+}
+
+CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id) {
+  Partition* partition = FindRenamedPartition(state.space, directory_id);
+  if (partition == nullptr) return {};
+  if (auto conflict = FindConflict(state, partition->prefix, {partition})) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  // A merge cancels the parent's migration, so a series of renames would starve that.
+  const Resolution parent =
+      state.space.Resolve(GetEntryRouteKey(state.space.hash_seed(), partition->prefix));
+  if (parent.found() && parent.partition->outgoing.transaction != 0) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
+  RIDGEWAY_COVER("shard.rename_boundary_merged");
+  return RemoveBoundary(state, *partition);
 }
 
 CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update) {

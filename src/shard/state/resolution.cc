@@ -30,10 +30,18 @@ void CommitDestination(Namespace& space, const pb::DestinationIntent& destinatio
   RIDGEWAY_CHECK(slot.parent.found());
   if (slot.exists) space.EraseEntry(slot);
   space.ObserveVersion(destination.version_clock());
-  InsertMovedEntries(space, slot, destination.entries(), FragmentMap(destination.hints()));
+  if (!destination.has_stream()) {
+    return InsertMovedEntries(space, slot, destination.entries(), FragmentMap(destination.hints()));
+  }
+  RIDGEWAY_COVER("shard.directory_streamed");
+  StoredEntry directory = GetMovedEntry(destination.entries());
+  directory.children_key = destination.staged().root().directory_key();
+  space.PutEntry(*slot.parent.partition, slot.key, directory);
+  space.AdoptChildren(*slot.parent.partition, directory.children_key);
 }
 
-void CommitImport(Namespace& space, const pb::ImportIntent& staged) {
+void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
+  Namespace& space = state.space;
   RIDGEWAY_CHECK(staged.has_prepared());
   Partition partition = Partition::FromProto(staged.prepared());
   partition.outgoing = {};
@@ -41,12 +49,17 @@ void CommitImport(Namespace& space, const pb::ImportIntent& staged) {
   space.ObserveVersion(staged.version_clock());
   const uint64_t version = partition.version + 1;
   space.InsertPartition(std::move(partition), version);
+  // After a conflict, BoundaryMerger tries again.
+  if (staged.merges_into_parent()) {
+    ApplyMergeRenamedDirectory(state, staged.prepared().route().directory_id());
+  }
 }
 
-void CommitIntent(Namespace& space, const pb::Intent& intent) {
+void CommitIntent(ShardState& state, const pb::Intent& intent) {
+  Namespace& space = state.space;
   if (intent.has_source()) return CommitSource(space, intent.source());
   if (intent.has_destination()) return CommitDestination(space, intent.destination());
-  if (intent.has_staged()) return CommitImport(space, intent.staged());
+  if (intent.has_staged()) return CommitImport(state, intent.staged());
   if (DestroysPartitions(&intent)) return DestroyPartitions(space, intent.subtree().prefix());
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
     RenamePartitions(space, intent.subtree().prefix(), intent.subtree().new_prefix());
@@ -54,11 +67,12 @@ void CommitIntent(Namespace& space, const pb::Intent& intent) {
 }
 
 void AbortIntent(Namespace& space, const pb::Intent& intent) {
+  const pb::ImportIntent& staged = GetStaging(intent);
   // An import that a delayed duplicate opened gets no chunk, and its root may be live here.
-  if (intent.staged().chunk_count() == 0) return;
+  if (staged.chunk_count() == 0) return;
   RIDGEWAY_COVER("shard.staged_entries_discarded");
-  const pb::GarbageRange& root = intent.staged().root();
-  space.store().AddGarbage(GarbageKind::kMigrated,
+  const pb::GarbageRange& root = staged.root();
+  space.store().AddGarbage(intent.has_staged() ? GarbageKind::kMigrated : GarbageKind::kRemoved,
                            {root.directory_key(), {root.first_hash(), root.last_hash()}});
 }
 
@@ -72,7 +86,7 @@ void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
     const pb::Intent intent = state.intents.Remove(stored->id());
     const auto& committed_ids = resolve.committed_intent_ids();
     if (std::find(committed_ids.begin(), committed_ids.end(), intent.id()) != committed_ids.end()) {
-      CommitIntent(state.space, intent);
+      CommitIntent(state, intent);
     } else {
       AbortIntent(state.space, intent);
     }

@@ -21,10 +21,11 @@ struct ShardState {
 
   ShardId shard() const { return space.shard(); }
 
-  // An import must not meet stale entries under the directory keys that it brings.
-  bool CanImport() const {
+  // An import must not meet stale entries under the directory keys that it brings. One that
+  // `merges_into_parent` adds no partition, and two full shards may each need it from the other.
+  bool CanImport(bool merges_into_parent = false) const {
     return intents.import() == nullptr && !space.store().HasMigratedGarbage() &&
-           space.partitions().size() < kMaxPartitionsPerShard;
+           (merges_into_parent || space.partitions().size() < kMaxPartitionsPerShard);
   }
 
   pb::Transaction& BeginTransaction(int64_t issued_at_us);

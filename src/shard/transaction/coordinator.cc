@@ -44,7 +44,7 @@ void Coordinator::StartWrite(uint64_t number, const Request& request) {
   const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(context_, source_intent, request,
-                                                                  MakeDecideCallback())};
+                                                                  commands_, MakeDecideCallback())};
 }
 
 void Coordinator::CompleteCommitted(uint64_t number, bool expects_more) {
@@ -73,7 +73,7 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   transaction.id = context_.state.transactions.at(number).id();
   transaction.waiters.push_back(std::move(done));
   transaction.preparation = std::make_unique<NamespacePreparation>(
-      context_, transaction.id, request, [this, &transaction](const pb::Decide& decide) {
+      context_, transaction.id, request, commands_, [this, &transaction](const pb::Decide& decide) {
         for (const pb::Participant& participant : decide.participants()) {
           transaction.reply.add_cut_ids(participant.intent_ids(0));
         }
@@ -81,9 +81,9 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
       });
 }
 
-std::string* Coordinator::GetEffectBuffer(uint64_t number) {
+std::string* Coordinator::GetEffectBuffer(uint64_t number, bool may_start_chunk) {
   const auto found = migrations_.find(number);
-  return found == migrations_.end() ? nullptr : found->second->GetEffectBuffer();
+  return found == migrations_.end() ? nullptr : found->second->GetEffectBuffer(may_start_chunk);
 }
 
 void Coordinator::AdvanceMigrations() {

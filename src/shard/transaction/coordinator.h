@@ -30,7 +30,7 @@ class Coordinator {
   void CompleteCommitted(uint64_t number, bool expects_more);
   void FlushCommits() { commits_.Flush(); }
 
-  std::string* GetEffectBuffer(uint64_t number);
+  std::string* GetEffectBuffer(uint64_t number, bool may_start_chunk);
 
   // Called after each log entry.
   void AdvanceMigrations();

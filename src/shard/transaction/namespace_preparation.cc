@@ -1,6 +1,7 @@
 #include "shard/transaction/namespace_preparation.h"
 
 #include "base/coverage.h"
+#include "namespace/moved_entries.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
@@ -9,6 +10,12 @@ namespace {
 // With more shards than this, each must answer a probe before any is locked. A paused participant
 // then cannot keep the others' writes waiting.
 constexpr size_t kMaxUnprobedShardCount = 2;
+
+// A rename whose destination is busy makes a boundary only while the shard has fewer partitions
+// than the first limit. That absorbs a burst, and leaves room for splits and for the renames that
+// have no alternative. Beyond its limit a write is refused, and its client retries.
+constexpr size_t kOptionalBoundaryLimit = kMaxPartitionsPerShard / 4;
+constexpr size_t kRequiredBoundaryLimit = kMaxPartitionsPerShard + kReservedPartitionCount;
 
 pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::string_view prefix,
                                     std::string_view new_prefix = {}) {
@@ -19,35 +26,42 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
   return intent;
 }
 
+pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request) {
+  if (request.operation == Operation::kRename) {
+    return MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, request.destination);
+  }
+  const bool is_rmdir = request.operation == Operation::kRmdir;
+  return MakeSubtreeIntent(
+      is_rmdir ? pb::SubtreeIntent::DESTROY_IF_EMPTY : pb::SubtreeIntent::DESTROY, request.path);
+}
+
 }  // namespace
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context,
                                            const pb::Intent& source_intent, const Request& request,
-                                           DecideCallback decide)
-    : Preparation(context, source_intent.transaction(), std::move(decide)) {
-  GetIntentIds(context.state.shard()).push_back(source_intent.id());
+                                           CommandRunner& commands, DecideCallback decide)
+    : Preparation(context, source_intent.transaction(), std::move(decide)),
+      commands_(commands),
+      source_intent_id_(source_intent.id()),
+      source_subtree_(MakeSourceSubtreeIntent(request)) {
+  GetIntentIds(context.state.shard()).push_back(source_intent_id_);
+  const Namespace& space = context.state.space;
   EntrySlot source;
-  context.state.space.FindEntry(request.path, source);
-  RouteList hints;
-  if (source.is_delegated()) {
-    AppendDirectoryRoutes(source.entry.attributes.id,
-                          source.parent.partition->GetBoundary(request.path).hints, hints);
-  }
-  if (request.operation == Operation::kRename) {
-    PrepareDestination(request, source, hints);
+  space.FindEntry(request.path, source);
+  if (request.operation == Operation::kRename) DescribeRename(space, request, source, destination_);
+  if (!source.is_directory() || source.is_delegated() || CanCarryDirectory(space, source)) {
+    PrepareParticipants(source);
+  } else if (source.parent.partition->HasBoundaryBelow(source.path)) {
+    DelegateSource(kRequiredBoundaryLimit);
   } else {
-    const bool is_rmdir = request.operation == Operation::kRmdir;
-    StartSubtree(MakeSubtreeIntent(
-                     is_rmdir ? pb::SubtreeIntent::DESTROY_IF_EMPTY : pb::SubtreeIntent::DESTROY,
-                     request.path),
-                 hints);
+    MeasureStream(source.entry.children_key);
   }
 }
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                                            const pb::BeginCutRequest& request,
-                                           DecideCallback decide)
-    : Preparation(context, id, std::move(decide)) {
+                                           CommandRunner& commands, DecideCallback decide)
+    : Preparation(context, id, std::move(decide)), commands_(commands) {
   RouteList hints;
   for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
     pb::Route& hint = *hints.Add();
@@ -57,36 +71,70 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/"), hints);
 }
 
-void NamespacePreparation::PrepareDestination(const Request& request, const EntrySlot& source,
-                                              const RouteList& hints) {
-  const std::string path(request.destination);
-  pb::ShardRequest prepare = MakePrepareRequest();
-  pb::DestinationIntent& intent =
-      *prepare.mutable_command()->mutable_prepare()->mutable_destination();
-  DescribeRename(context_.state.space, request, source, intent);
-  *intent.mutable_hints() = hints;
-  if (source.is_delegated()) {
-    renamed_subtree_.emplace(MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, path),
-                             hints);
-  }
-  ++open_step_count_;
-  caller_.CallOwner(path, std::move(prepare), kPrepareTimeout,
-                    [this, path](ShardId shard, const pb::ShardReply& reply) {
-                      OnDestinationReply(path, shard, reply);
-                    });
+void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
+  stream_ = std::make_unique<DirectoryStream>(context_, children_key);
+  stream_->Measure([this](bool fits) {
+    if (!fits) return DelegateSource(kRequiredBoundaryLimit);
+    *destination_.mutable_stream() = stream_->size();
+    PrepareDestination();
+  });
 }
 
-void NamespacePreparation::OnDestinationReply(const std::string& path, ShardId shard,
-                                              const pb::ShardReply& reply) {
+void NamespacePreparation::DelegateSource(size_t max_partition_count) {
+  pb::ShardCommand command;
+  command.mutable_delegate_source()->set_intent_id(source_intent_id_);
+  command.mutable_delegate_source()->set_max_partition_count(max_partition_count);
+  commands_.Run(command, guard_.Wrap([this](const pb::ShardReply& reply) {
+    if (!AcceptVote(reply)) return;
+    EntrySlot source;
+    context_.state.space.FindEntry(source_subtree_.prefix(), source);
+    destination_.clear_stream();
+    DescribeSource(context_.state.space, source, destination_);
+    PrepareParticipants(source);
+  }));
+}
+
+void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
+  RouteList hints;
+  if (source.is_delegated()) {
+    AppendDirectoryRoutes(source.entry.attributes.id,
+                          source.parent.partition->GetBoundary(source.path).hints, hints);
+  }
+  if (source_subtree_.action() != pb::SubtreeIntent::RENAME) {
+    return StartSubtree(source_subtree_, hints);
+  }
+  *destination_.mutable_hints() = std::move(hints);
+  PrepareDestination();
+}
+
+void NamespacePreparation::PrepareDestination() {
+  pb::ShardRequest prepare = MakePrepareRequest();
+  *prepare.mutable_command()->mutable_prepare()->mutable_destination() = destination_;
+  caller_.CallOwner(destination_.path(), std::move(prepare), kPrepareTimeout,
+                    std::bind_front(&NamespacePreparation::OnDestinationReply, this));
+}
+
+void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardReply& reply) {
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
+  if (destination_.has_stream()) {
+    const auto error = static_cast<ErrorCode>(reply.error());
+    if (error == ErrorCode::kUnavailable) return DelegateSource(kOptionalBoundaryLimit);
+    if (error == ErrorCode::kNoSpace) return DelegateSource(kRequiredBoundaryLimit);
+  }
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());
   replaced_entry_ = reply.replaced_entry();
+  // Subtrees are locked after the destination, which is the participant most likely to vote no.
+  ++open_step_count_;
   if (!reply.boundary_hints().empty()) {
-    StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::DESTROY_IF_EMPTY, path),
+    StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::DESTROY_IF_EMPTY, destination_.path()),
                  reply.boundary_hints());
   }
-  if (renamed_subtree_) StartSubtree(renamed_subtree_->first, renamed_subtree_->second);
+  if (!destination_.hints().empty()) StartSubtree(source_subtree_, destination_.hints());
+  if (destination_.has_stream()) {
+    ++open_step_count_;
+    stream_->Send(shard, reply, [this](bool succeeded) { succeeded ? FinishStep() : Refuse(); });
+  }
   FinishStep();
 }
 

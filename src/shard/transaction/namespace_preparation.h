@@ -3,7 +3,9 @@
 #include <list>
 #include <string>
 
+#include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
+#include "shard/transaction/directory_stream.h"
 #include "shard/transaction/subtree_discovery.h"
 
 namespace ridgeway {
@@ -13,12 +15,14 @@ class NamespacePreparation final : public Preparation {
  public:
   // A client's rename, rmdir or remove_tree, whose source intent is already applied. Prepares the
   // destination, and each partition below a delegated source or a replaced delegated directory.
+  // A source directory that can be neither carried nor streamed is delegated first.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
-                       const Request& request, DecideCallback decide);
+                       const Request& request, CommandRunner& commands, DecideCallback decide);
 
   // A cut: locks the root on each shard.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
-                       const pb::BeginCutRequest& request, DecideCallback decide);
+                       const pb::BeginCutRequest& request, CommandRunner& commands,
+                       DecideCallback decide);
 
  private:
   struct Subtree {
@@ -28,8 +32,11 @@ class NamespacePreparation final : public Preparation {
     bool is_probing = false;
   };
 
-  void PrepareDestination(const Request& request, const EntrySlot& source, const RouteList& hints);
-  void OnDestinationReply(const std::string& path, ShardId shard, const pb::ShardReply& reply);
+  void MeasureStream(DirectoryKey children_key);
+  void DelegateSource(size_t max_partition_count);
+  void PrepareParticipants(const EntrySlot& source);
+  void PrepareDestination();
+  void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);
 
   void StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints);
   void CallNewShards(Subtree& subtree);
@@ -40,11 +47,15 @@ class NamespacePreparation final : public Preparation {
   void Refuse();
   void FinishStep();
 
+  CommandRunner& commands_;
+  uint64_t source_intent_id_ = 0;
+  pb::SubtreeIntent source_subtree_;  // Prepared only if the source is delegated.
+  pb::DestinationIntent destination_;
+  std::unique_ptr<DirectoryStream> stream_;
   std::list<Subtree> subtrees_;
-  // Subtrees are locked after the destination, which is the participant most likely to vote no.
-  std::optional<std::pair<pb::SubtreeIntent, RouteList>> renamed_subtree_;
   size_t open_step_count_ = 0;
   std::string replaced_entry_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

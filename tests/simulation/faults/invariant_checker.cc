@@ -18,6 +18,9 @@ std::string DescribeWork(const ShardState& state) {
     return state.intents.intents().begin()->second.ShortDebugString();
   }
   if (state.space.store().HasGarbage()) return "garbage";
+  if (std::ranges::any_of(state.space.partitions().FindBelow("/"), &Partition::created_by_rename)) {
+    return "a boundary that a rename made";
+  }
   return forwardings.size() > forwardings.count(kRootId) ? "a forwarding record" : "";
 }
 

@@ -70,8 +70,11 @@ Future Scenario::StartLookup(const std::string& path) {
   return StartOnLoop([=](auto& client, auto done) { client.Lookup(path, {}, ReportCode(done)); });
 }
 
-Future Scenario::StartCreate(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) { client.Create(path, {}, ReportCode(done)); });
+Future Scenario::StartCreate(const std::string& path, size_t location_count) {
+  CreateOptions options;
+  options.locations.resize(location_count);
+  return StartOnLoop(
+      [=](auto& client, auto done) { client.Create(path, options, ReportCode(done)); });
 }
 
 Future Scenario::StartDelete(const std::string& path) {
@@ -110,11 +113,11 @@ void Scenario::Create(const std::string& path) {
   EXPECT_EQ(Wait(StartCreate(path)), ErrorCode::kOk) << path;
 }
 
-void Scenario::CreateFiles(const std::string& directory, size_t file_count) {
+void Scenario::CreateFiles(const std::string& directory, size_t file_count, size_t location_count) {
   std::vector<Future> futures;
   futures.reserve(file_count);
   for (size_t index = 0; index < file_count; ++index) {
-    futures.push_back(StartCreate(fmt::format("{}/file-{}", directory, index)));
+    futures.push_back(StartCreate(fmt::format("{}/file-{}", directory, index), location_count));
   }
   for (const Future& future : futures) EXPECT_EQ(Wait(future), ErrorCode::kOk);
 }

@@ -34,7 +34,7 @@ class Scenario {
   void UseClient(AsyncClient* client) { client_ = client; }
 
   Future StartLookup(const std::string& path);
-  Future StartCreate(const std::string& path);
+  Future StartCreate(const std::string& path, size_t location_count = 0);
   Future StartDelete(const std::string& path);
   Future StartRename(const std::string& source, const std::string& destination,
                      bool replace = false);
@@ -46,7 +46,7 @@ class Scenario {
 
   ErrorCode Lookup(const std::string& path) { return Wait(StartLookup(path)); }
   void Create(const std::string& path);
-  void CreateFiles(const std::string& directory, size_t file_count);
+  void CreateFiles(const std::string& directory, size_t file_count, size_t location_count = 0);
   void Mkdir(const std::string& path);
   void MkdirOnShard(const std::string& path, ShardId shard);
   void Split(const std::string& path, uint32_t fragment_count);

@@ -175,7 +175,7 @@ TEST_F(NamespaceTest, ExhaustedSpaceRefusesOnlyGrowth) {
 
 TEST_F(NamespaceTest, ReplayedEffectsReproduceTheEntries) {
   std::string effects;
-  space_.SetEffectSink([&](uint64_t) { return &effects; });
+  space_.SetEffectSink([&](uint64_t, bool) { return &effects; });
   space_.partitions().FindByKey({"/"})->outgoing.transaction = 1;
   for (const char* path : {"/a", "/a/b", "/c"}) Add(Operation::kMkdir, path);
   Add(Operation::kCreate, "/a/b/file");

@@ -93,6 +93,40 @@ TEST_F(ShardStateTest, HandoverFailsIfTheDestinationMissedAnEffect) {
   EXPECT_EQ(Write(Operation::kCreate, "/g").result->error, ErrorCode::kOk);
 }
 
+// The first prepare was declined, but a duplicate of it was not.
+TEST_F(ShardStateTest, PrepareWithoutAStreamDoesNotReuseTheIntentOfAStream) {
+  pb::Intent streamed = MakeDestinationIntent("/d");
+  streamed.mutable_destination()->mutable_stream()->set_directory_count(1);
+  const uint64_t streamed_id = ApplyPrepare(state_, streamed).reply.id();
+  EXPECT_GT(ApplyPrepare(state_, MakeDestinationIntent("/d")).reply.id(), streamed_id);
+  EXPECT_EQ(ApplyPrepare(state_, streamed).reply.id(), streamed_id);
+}
+
+TEST_F(ShardStateTest, ShardAtThePartitionLimitImportsOnlyForAMerge) {
+  for (EntryId id = 2; state_.space.partitions().size() < kMaxPartitionsPerShard; ++id) {
+    state_.space.InsertPartition({.prefix = "/" + std::to_string(id), .directory_id = id});
+  }
+  pb::Intent intent;
+  intent.mutable_staged();
+  EXPECT_EQ(ApplyPrepare(state_, intent).reply.outcome(), pb::ShardReply::CONFLICT);
+  intent.mutable_staged()->set_merges_into_parent(true);
+  EXPECT_EQ(ApplyPrepare(state_, intent).reply.outcome(), pb::ShardReply::OK);
+}
+
+TEST_F(ShardStateTest, OnlyAWriteThatTheFirstReleaseLoggedDelegatesItsSource) {
+  for (const bool defers_delegation : {false, true}) {
+    const std::string path = defers_delegation ? "/new" : "/old";
+    pb::SplitRequest split;
+    split.set_path(path + "/child");
+    Write(Operation::kMkdir, path);
+    Write(Operation::kMkdir, split.path());
+    ApplySplit(state_, split);
+    state_.executor.Execute({.operation = Operation::kRemoveTree, .path = path},
+                            {.defers_delegation = defers_delegation});
+    EXPECT_EQ(state_.space.partitions().FindBelow(path).size(), defers_delegation ? 1 : 2);
+  }
+}
+
 TEST_F(ShardStateTest, SnapshotHoldsTheStateAtItsPin) {
   Write(Operation::kMkdir, "/a");
   pb::SplitRequest split;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "shard/coordination/shard_caller.h"
+
+namespace ridgeway {
+
+// Applying a chunk of entries takes each destination replica about 200 us. This pause between two
+// of them leaves more than half of its time to clients.
+inline constexpr Duration kChunkInterval = 400us;
+
+// Delivers chunks, in order, to an intent that stages entries on another shard.
+class ChunkSender {
+ public:
+  // Gets an OK status after each acknowledgement. After an error, no chunk is sent again.
+  using ProgressCallback = absl::AnyInvocable<void(const Status&)>;
+
+  // Fails if `destination` acknowledges no chunk within `progress_timeout`.
+  ChunkSender(const ShardContext& context, ShardId destination, uint64_t intent_id,
+              Duration progress_timeout, ProgressCallback on_progress);
+
+  uint64_t GetUnacknowledgedCount() const { return sent_count_ - acknowledged_count_; }
+  bool IsWindowFull() const { return GetUnacknowledgedCount() >= kWindowSize; }
+
+  void Send(pb::ImportChunk chunk);
+
+ private:
+  static constexpr uint64_t kWindowSize = 8;
+
+  void CallDestination(std::unique_ptr<pb::ShardRequest> request);
+  void OnReply(std::unique_ptr<pb::ShardRequest> request, const pb::ShardReply& reply);
+  void StartProgressTimer();
+  void Fail(const Status& error);
+
+  EventLoop& loop_;
+  ShardCaller caller_;
+  const ShardId destination_;
+  const uint64_t intent_id_;
+  const Duration progress_timeout_;
+  ProgressCallback on_progress_;
+  uint64_t sent_count_ = 0;
+  uint64_t acknowledged_count_ = 0;
+  bool has_failed_ = false;
+  Timer progress_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
