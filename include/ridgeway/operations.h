@@ -29,11 +29,12 @@ struct MkdirOptions {
   std::optional<int64_t> mtime_ns;  // Not applied to ancestors.
 };
 
-// An absent size or absent locations keep their value.
+// An absent size or absent locations keep their value. An absent `mtime_ns` becomes the cluster's
+// wall time, except that an update of the locations alone keeps it.
 struct UpdateOptions {
   std::optional<uint64_t> size;
   std::optional<std::vector<Location>> locations;
-  std::optional<int64_t> mtime_ns;     // Default: the cluster's wall time.
+  std::optional<int64_t> mtime_ns;
   std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
 };
 

@@ -6,13 +6,19 @@
 
 #include "ridgeway/status.h"
 
-// A canonical path is "/" or a sequence of "/name". Every function but NormalizePath and
-// IsCanonicalPath requires canonical arguments.
+// A canonical path is "/" or a sequence of "/name". Every function but NormalizePath,
+// HasDirectorySuffix and IsCanonicalPath requires canonical arguments.
 namespace ridgeway {
 
 // Removes repeated and trailing slashes and "." components. Fails with invalid_argument (relative
 // path, "..", NUL) or name_too_long.
 Result<std::string> NormalizePath(std::string_view path);
+
+// Returns true if `path` ends in "/" or "/.", so that it can only name a directory. The canonical
+// form loses this, so pass a user's path to the client as it was given.
+inline bool HasDirectorySuffix(std::string_view path) {
+  return path.ends_with('/') || path.ends_with("/.");
+}
 
 // Checks the form of `path` and the length of each name, but not the total length.
 bool IsCanonicalPath(std::string_view path);

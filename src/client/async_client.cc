@@ -22,6 +22,12 @@ Result<Entry> GetEntryResult(const Call& call, const Reply& reply) {
   return DecodeReplyEntry(call, reply);
 }
 
+// The type is part of the one entry that was read, so the check is atomic with the lookup.
+Result<Entry> CheckLookupType(const Call& call, Result<Entry> entry) {
+  if (!call.request.requires_directory || !entry.ok() || entry->is_directory()) return entry;
+  return MakeCallError(call, {.error = ErrorCode::kNotDirectory});
+}
+
 Result<Call*> CreateCallWithLocations(ClientCore& core, Operation operation, std::string_view path,
                                       std::optional<std::vector<Location>> locations) {
   if (locations && locations->size() > kMaxLocationCount) {
@@ -79,9 +85,13 @@ void StartCachedLookup(ClientCore& core, std::string_view path, Duration max_sta
       canonical_path.ok() ? cache.FindLease(*canonical_path, max_staleness) : nullptr;
   if (lease != nullptr) {
     ++core.statistics().cache_hit_count;
-    if (lease->entry) return core.DeliverLater(std::move(done), *lease->entry);
-    return core.DeliverLater(
-        std::move(done), MakeCallError({.path = *canonical_path}, {.error = ErrorCode::kNotFound}));
+    const bool requires_directory = HasDirectorySuffix(path);
+    if (lease->entry && (!requires_directory || lease->entry->is_directory())) {
+      return core.DeliverLater(std::move(done), *lease->entry);
+    }
+    const Call call{.request = {.requires_directory = requires_directory}, .path = *canonical_path};
+    const ErrorCode error = lease->entry ? ErrorCode::kNotDirectory : ErrorCode::kNotFound;
+    return core.DeliverLater(std::move(done), MakeCallError(call, {.error = error}));
   }
   const Result<Call*> call = core.CreateCall(Operation::kLookup, path);
   if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
@@ -92,7 +102,7 @@ void StartCachedLookup(ClientCore& core, std::string_view path, Duration max_sta
       cache.InsertLease(call.path, entry.ok() ? std::optional(*entry) : std::nullopt,
                         call.progress.started_at, generation);
     }
-    call.entry_callback(std::move(entry));
+    call.entry_callback(CheckLookupType(call, std::move(entry)));
   };
   core.dispatcher().StartCall(**call);
 }
@@ -143,7 +153,7 @@ void AsyncClient::Lookup(std::string_view path, const LookupOptions& options,
   if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
   (*call)->entry_callback = std::move(done);
   (*call)->done = [](Call& call, const Reply& reply) {
-    call.entry_callback(GetEntryResult(call, reply));
+    call.entry_callback(CheckLookupType(call, GetEntryResult(call, reply)));
   };
   core_->dispatcher().StartCall(**call);
 }
@@ -168,6 +178,8 @@ void AsyncClient::Update(std::string_view path, UpdateOptions options, ResultCal
   if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
   (*call)->request.size = options.size;
   (*call)->request.mtime_ns = options.mtime_ns;
+  // Moving a file's data does not modify the file.
+  (*call)->request.keeps_mtime = (*call)->request.has_locations && !options.size;
   (*call)->request.if_version = options.if_version;
   StartEntryWrite(*core_, **call, std::move(done));
 }
@@ -182,6 +194,7 @@ void AsyncClient::Rename(std::string_view source, std::string_view destination,
   if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
   (*call)->argument = *std::move(canonical_destination);
   (*call)->request.destination = (*call)->argument;
+  (*call)->request.requires_directory |= HasDirectorySuffix(destination);
   (*call)->request.replace = options.replace;
   StartWrite(*core_, **call, [done = std::move(done)](Call& call, const Reply& reply) {
     if (reply.error == ErrorCode::kOk && reply.entry.empty()) return done(std::optional<Entry>());

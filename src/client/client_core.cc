@@ -38,16 +38,18 @@ std::string_view GetOperationName(Operation operation) {
 }
 
 // For a reply that has no message of its own.
-std::string_view DescribeError(ErrorCode code) {
+std::string_view DescribeError(const Request& request, ErrorCode code) {
   switch (code) {
     case ErrorCode::kNotFound:
       return "no such file or directory";
     case ErrorCode::kExists:
       return "the name exists";
     case ErrorCode::kNotDirectory:
-      return "not a directory";
+      return request.requires_directory ? "not a directory, which a trailing slash requires"
+                                        : "not a directory";
     case ErrorCode::kIsDirectory:
-      return "is a directory";
+      return request.requires_directory ? "a path with a trailing slash is a directory"
+                                        : "is a directory";
     case ErrorCode::kNotEmpty:
       return "the directory is not empty";
     case ErrorCode::kInvalidArgument:
@@ -80,7 +82,9 @@ Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path)
   }
   const Result<std::string> canonical_path = NormalizePath(path);
   if (!canonical_path.ok()) return AddOperationName(operation, canonical_path.status());
-  return CreateUncheckedCall(operation, *canonical_path);
+  Result<Call*> call = CreateUncheckedCall(operation, *canonical_path);
+  if (call.ok()) (*call)->request.requires_directory = HasDirectorySuffix(path);
+  return call;
 }
 
 Result<Call*> ClientCore::CreateUncheckedCall(Operation operation, std::string_view path) {
@@ -102,9 +106,10 @@ Status MakeCallError(const Call& call, const Reply& reply) {
   const Operation operation = call.request.operation;
   return Status(
       reply.error,
-      fmt::format("{} {}{}: {}", GetOperationName(operation), QuoteText(call.path),
-                  operation == Operation::kRename ? " to " + QuoteText(call.argument) : "",
-                  reply.payload.empty() ? DescribeError(reply.error) : reply.payload));
+      fmt::format(
+          "{} {}{}: {}", GetOperationName(operation), QuoteText(call.path),
+          operation == Operation::kRename ? " to " + QuoteText(call.argument) : "",
+          reply.payload.empty() ? DescribeError(call.request, reply.error) : reply.payload));
 }
 
 Status MakeMalformedReplyError(const Call& call) {

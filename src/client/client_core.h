@@ -22,7 +22,8 @@ class ClientCore {
   LookupCache& lookup_cache() { return lookup_cache_; }
   ClientStatistics& statistics() { return statistics_; }
 
-  // Returns a call with its operation and its canonical path set. Pass it to StartCall.
+  // Returns a call with its operation, its canonical path and `requires_directory` set. Pass it to
+  // StartCall.
   Result<Call*> CreateCall(Operation operation, std::string_view path);
 
   // For a path that is canonical already, and that may exceed kMaxPathBytes.

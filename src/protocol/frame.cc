@@ -6,7 +6,14 @@
 namespace ridgeway {
 namespace {
 
-enum AttributeFlag : uint8_t { kHasSize = 1, kHasMtime = 2, kHasIfVersion = 4, kHasLocations = 8 };
+enum AttributeFlag : uint8_t {
+  kHasSize = 1,
+  kHasMtime = 2,
+  kHasIfVersion = 4,
+  kHasLocations = 8,
+  kKeepsMtime = 16,
+};
+enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2 };
 enum ReplyFlag : uint8_t {
   kBusy = 1,
   kHasRetryAfter = 2,
@@ -45,7 +52,8 @@ void DecodeLocations(ByteReader& reader, std::vector<Location>& locations) {
 void AppendAttributes(const Request& request, std::string& frame) {
   frame.push_back(static_cast<char>(
       (request.size ? kHasSize : 0) | (request.mtime_ns ? kHasMtime : 0) |
-      (request.if_version ? kHasIfVersion : 0) | (request.has_locations ? kHasLocations : 0)));
+      (request.if_version ? kHasIfVersion : 0) | (request.has_locations ? kHasLocations : 0) |
+      (request.keeps_mtime ? kKeepsMtime : 0)));
   if (request.size) AppendVarint(*request.size, frame);
   if (request.mtime_ns) AppendFixed(*request.mtime_ns, frame);
   if (request.if_version) AppendVarint(*request.if_version, frame);
@@ -61,25 +69,32 @@ void DecodeAttributes(ByteReader& reader, Request& request) {
   request.mtime_ns =
       (flags & kHasMtime) ? std::optional(reader.ReadFixed<int64_t>()) : std::nullopt;
   request.if_version = (flags & kHasIfVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
+  request.keeps_mtime = (flags & kKeepsMtime) != 0;
   request.has_locations = (flags & kHasLocations) != 0;
   request.locations.clear();
   if (request.has_locations) DecodeLocations(reader, request.locations);
 }
 
-void AppendWriteId(const WriteId& id, std::string& frame) {
+void AppendWriteHeader(const Request& request, std::string& frame) {
+  const WriteId& id = request.write_id;
   AppendFixed(id.client, frame);
   AppendVarint(id.sequence, frame);
   AppendVarint(id.sequence - id.lowest_sequence, frame);
   AppendFixed(id.issued_at_us, frame);
-  AppendVarint(id.obeys_fences ? 1 : 0, frame);
+  AppendVarint(
+      (id.obeys_fences ? kObeysFences : 0) | (request.requires_directory ? kRequiresDirectory : 0),
+      frame);
 }
 
-void DecodeWriteId(ByteReader& reader, WriteId& id) {
+void DecodeWriteHeader(ByteReader& reader, Request& request) {
+  WriteId& id = request.write_id;
   id.client = {reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
-  id.obeys_fences = reader.ReadBoundedVarint(1) != 0;
+  const uint64_t flags = reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory);
+  id.obeys_fences = (flags & kObeysFences) != 0;
+  request.requires_directory = (flags & kRequiresDirectory) != 0;
 }
 
 uint32_t ReadVarint32(ByteReader& reader) {
@@ -97,7 +112,7 @@ void AppendRequest(const Request& request, std::string& frame) {
     return EncodeVarint(request.feed_position, output + sizeof(NameHash));
   });
   AppendBytes(request.path, frame);
-  if (IsWrite(request.operation)) AppendWriteId(request.write_id, frame);
+  if (IsWrite(request.operation)) AppendWriteHeader(request, frame);
   switch (request.operation) {
     case Operation::kCreate:
     case Operation::kMkdir:
@@ -128,7 +143,7 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
   request.route.hash = reader.ReadFixed<NameHash>();
   request.feed_position = reader.ReadVarint();
   request.path = reader.ReadBytes();
-  if (IsWrite(request.operation)) DecodeWriteId(reader, request.write_id);
+  if (IsWrite(request.operation)) DecodeWriteHeader(reader, request);
   switch (request.operation) {
     case Operation::kLookup:
     case Operation::kDelete:

@@ -98,13 +98,18 @@ struct Request {
   uint64_t feed_position = 0;  // The first change of the RouteFeed that the client lacks, or 0.
   std::string_view path;       // Canonical.
 
+  // The caller's `path` or `destination` had a trailing slash, so the operation fails on a file.
+  // Encoded only for writes: the client checks the entry that a lookup returns.
+  bool requires_directory = false;
+
   WriteId write_id;
 
   // kCreate and kUpdate; kMkdir takes only `mtime_ns`. An update keeps an absent size or absent
-  // locations. An absent `mtime_ns` is the leader's wall time.
+  // locations. An absent `mtime_ns` is the leader's wall time, unless an update has `keeps_mtime`.
   std::optional<uint64_t> size;
   std::optional<int64_t> mtime_ns;
   std::optional<uint64_t> if_version;
+  bool keeps_mtime = false;
   bool has_locations = false;
   std::vector<Location> locations;
 

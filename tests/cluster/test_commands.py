@@ -21,7 +21,7 @@ def test_file_life_cycle(cluster, directory):
     created = cluster.run_json("create", "--location", "17:991", "--location", "3:8", path,
                                "--size", 5)
     assert created["locations"] == [{"server": 17, "object": 991}, {"server": 3, "object": 8}]
-    assert cluster.run_json("lookup", f"{directory}//./file/") == created
+    assert cluster.run_json("lookup", f"{directory}//./file") == created
     assert "17:991 3:8" in cluster.run("lookup", path).stdout
 
     updated = cluster.run_json("update", path, "--size", "010", "--if-version", created["version"])
@@ -168,3 +168,11 @@ def test_route_follows_migrate_split_and_merge(cluster, directory):
     assert "999" in cluster.run("admin", "migrate", directory, "--to", 999,
                                 expected_status=1).stderr
     cluster.run("admin", "balancer", "on")
+
+
+def test_update_of_locations_alone_keeps_mtime(cluster, directory):
+    path = f"{directory}/file"
+    cluster.run("create", path, "--mtime-ns", 5)
+    assert cluster.run_json("update", path, "--location", "1:2")["mtime_ns"] == 5
+    assert cluster.run_json("update", path, "--location", "", "--mtime-ns", 6)["mtime_ns"] == 6
+    assert cluster.run_json("update", path, "--location", "3:4", "--size", 1)["mtime_ns"] > 6

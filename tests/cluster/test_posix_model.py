@@ -84,7 +84,8 @@ class LocalNamespace:
                                   RENAME_NOREPLACE) != 0:
                     raise OSError(ctypes.get_errno(), "renameat2")
             case "rename_replace":
-                replaces = path != destination and os.path.exists(destination)
+                replaces = (path.rstrip("/") != destination.rstrip("/")
+                            and os.path.exists(destination))
                 replaced = self.describe_path(destination) if replaces else None
                 os.rename(path, destination)
                 return replaced
@@ -124,6 +125,14 @@ def choose_path(generator, entries):
     return path
 
 
+def choose_path_pair(generator, entries):
+    source, destination = choose_path(generator, entries), choose_path(generator, entries)
+    # For a rename of "file/" to an ancestor, Linux versions differ: ENOTDIR or ENOTEMPTY.
+    if source.startswith(destination + "/"):
+        return source, destination
+    return [path + ("/" if generator.random() < 0.15 else "") for path in (source, destination)]
+
+
 def change_partitions(cluster, generator, root, entries):
     path = root + generator.choice(["", *(path for path, (entry_type, _) in entries
                                           if entry_type == "directory")])
@@ -146,8 +155,7 @@ def test_cluster_agrees_with_a_local_directory(cluster, directory, tmp_path, see
             change_partitions(cluster, generator, directory, entries)
             assert actual.walk() == entries, f"before step {step_number}"
         operation, = generator.choices(list(OPERATION_WEIGHTS), list(OPERATION_WEIGHTS.values()))
-        step = (operation, choose_path(generator, entries), choose_path(generator, entries),
-                step_number)
+        step = (operation, *choose_path_pair(generator, entries), step_number)
         expected_outcome = get_outcome(expected, *step)
         assert get_outcome(actual, *step) == expected_outcome, step
         outcome_counts[expected_outcome[0]] += 1

@@ -44,7 +44,7 @@ Status PrintWriteResult(const Session& session, std::string_view path, const Res
 Status RunLookup(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
-  RIDGEWAY_ASSIGN_OR_RETURN(entry, client->Lookup(path));
+  RIDGEWAY_ASSIGN_OR_RETURN(entry, client->Lookup(arguments.path));
   return session.PrintResult(FormatEntryJson(path, entry), FormatEntryText(path, entry));
 }
 
@@ -73,8 +73,8 @@ Status RunMkdir(Session& session, const EntryArguments& arguments) {
 Status RunRename(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(destination, NormalizePath(arguments.destination));
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      replaced, client->Rename(arguments.path, destination, {.replace = arguments.replace}));
+  RIDGEWAY_ASSIGN_OR_RETURN(replaced, client->Rename(arguments.path, arguments.destination,
+                                                     {.replace = arguments.replace}));
   return session.PrintResult(fmt::format(
       R"({{"replaced": {}}})", replaced ? FormatEntryJson(destination, *replaced) : "null"));
 }
@@ -103,7 +103,8 @@ Command& AddAttributeOptions(Command& command, UpdateOptions& attributes) {
   return command.AddInteger<uint64_t>("--size", attributes.size, "The size in bytes")
       .AddParsed("--location,--locations", "SERVER:OBJECT,...", parse_locations,
                  "The locations, in order (repeatable); '' for none")
-      .AddInteger<int64_t>("--mtime-ns", attributes.mtime_ns, "Default: the current time");
+      .AddInteger<int64_t>("--mtime-ns", attributes.mtime_ns,
+                           "Default: the current time; an update of the locations alone keeps it");
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth 
                     EntryFormatter format_entry) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
-  RIDGEWAY_ASSIGN_OR_RETURN(top_entry, client->Lookup(path));
+  RIDGEWAY_ASSIGN_OR_RETURN(top_entry, client->Lookup(arguments.path));
   std::string output;
   if (!top_entry.is_directory()) {
     if (MatchesServer(top_entry, arguments.walk.server)) format_entry(path, top_entry, output);

@@ -4,6 +4,7 @@ namespace ridgeway {
 
 WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironment& environment) {
   const bool is_mkdir = request.operation == Operation::kMkdir;
+  if (request.requires_directory && !is_mkdir) return Finish(ErrorCode::kIsDirectory);
   Entry& attributes = source_.entry.attributes;
   if (source_.exists) return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);

@@ -2,9 +2,10 @@
 
 namespace ridgeway {
 
-WriteOutcome WriteExecutor::Delete() {
-  if (!source_.exists) return Finish(ErrorCode::kNotFound);
-  if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+WriteOutcome WriteExecutor::Delete(const Request& request) {
+  if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk) {
+    return Finish(error);
+  }
   space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }

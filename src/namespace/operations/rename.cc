@@ -7,10 +7,11 @@ namespace ridgeway {
 // The checks come in the order of Linux's renameat2.
 ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
                       std::optional<EntryType> source_type, const EntrySlot& destination,
-                      bool replace) {
+                      bool replace, bool requires_directory) {
   if (!destination.parent.found()) return destination.parent.error;
   if (!source_type) return ErrorCode::kNotFound;
   if (destination.exists && !replace) return ErrorCode::kExists;
+  if (requires_directory && source_type != EntryType::kDirectory) return ErrorCode::kNotDirectory;
   if (source_path == destination.path) return ErrorCode::kOk;
   if (HasPathPrefix(destination.path, source_path)) return ErrorCode::kInvalidArgument;
   if (HasPathPrefix(source_path, destination.path)) return ErrorCode::kNotEmpty;
@@ -33,8 +34,8 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
   if (destination_.parent.owned()) {
     const auto source_type =
         source_.exists ? std::optional(source_.entry.attributes.type) : std::nullopt;
-    const ErrorCode error =
-        CheckRename(space_, request.path, source_type, destination_, request.replace);
+    const ErrorCode error = CheckRename(space_, request.path, source_type, destination_,
+                                        request.replace, request.requires_directory);
     if (error != ErrorCode::kOk || request.path == request.destination) return Finish(error);
 
     const Partition* from = source_.parent.partition;

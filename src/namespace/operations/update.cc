@@ -3,8 +3,9 @@
 namespace ridgeway {
 
 WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironment& environment) {
-  if (!source_.exists) return Finish(ErrorCode::kNotFound);
-  if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+  if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk) {
+    return Finish(error);
+  }
   Entry& attributes = source_.entry.attributes;
   if (request.if_version && *request.if_version != attributes.version) {
     return Finish(ErrorCode::kVersionMismatch);
@@ -14,7 +15,8 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
   }
 
   attributes.size = request.size.value_or(attributes.size);
-  attributes.mtime_ns = request.mtime_ns.value_or(environment.wall_time_ns);
+  attributes.mtime_ns = request.mtime_ns.value_or(request.keeps_mtime ? attributes.mtime_ns
+                                                                      : environment.wall_time_ns);
   ++attributes.version;
   if (request.has_locations) attributes.locations = request.locations;
   space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);

@@ -37,7 +37,7 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
     case Operation::kUpdate:
       return Update(request, environment);
     case Operation::kDelete:
-      return Delete();
+      return Delete(request);
     case Operation::kRename:
       return Rename(request, environment);
     default:
@@ -57,6 +57,12 @@ WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
     default:
       return {.result = {.error = ErrorCode::kInvalidArgument}};
   }
+}
+
+ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {
+  if (!source_.exists) return ErrorCode::kNotFound;
+  if (source_.is_directory()) return ErrorCode::kIsDirectory;
+  return request.requires_directory ? ErrorCode::kNotDirectory : ErrorCode::kOk;
 }
 
 WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) const {

@@ -53,10 +53,13 @@ class WriteExecutor {
   // Each starts with the path in `source_`, whose parent is found and not held.
   WriteOutcome Create(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Update(const Request& request, const WriteEnvironment& environment);
-  WriteOutcome Delete();
+  WriteOutcome Delete(const Request& request);
   WriteOutcome RemoveDirectory(bool recursive, const WriteEnvironment& environment);
   WriteOutcome Rename(const Request& request, const WriteEnvironment& environment);
   WriteOutcome RenameLocally();
+
+  // The error of an operation that needs `source_` to be a file.
+  ErrorCode CheckSourceFile(const Request& request) const;
 
   WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr) const;
   WriteOutcome StartTransaction(bool delegate_source);
@@ -71,6 +74,6 @@ class WriteExecutor {
 // decide.
 ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
                       std::optional<EntryType> source_type, const EntrySlot& destination,
-                      bool replace);
+                      bool replace, bool requires_directory);
 
 }  // namespace ridgeway

@@ -9,6 +9,7 @@ void DescribeRename(const Namespace& space, const Request& request, const EntryS
   intent.set_path(std::string(request.destination));
   intent.set_source_path(std::string(request.path));
   intent.set_replace(request.replace);
+  intent.set_requires_directory(request.requires_directory);
   DescribeSource(space, source, intent);
 }
 

@@ -62,8 +62,8 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   if (!destination.entries().empty()) {
     source_type = GetMovedEntry(destination.entries()).attributes.type;
   }
-  const ErrorCode error =
-      CheckRename(state.space, destination.source_path(), source_type, slot, destination.replace());
+  const ErrorCode error = CheckRename(state.space, destination.source_path(), source_type, slot,
+                                      destination.replace(), destination.requires_directory());
   if (error != ErrorCode::kOk) return CommandResult::FromError(error);
   if (is_new && destination.has_stream() && !CanAcceptStream(state, destination.stream())) {
     return CommandResult::FromError(ErrorCode::kUnavailable);

@@ -19,7 +19,7 @@ TEST_F(ClientOperationsTest, InvalidArgumentsFailWithoutARequest) {
 
 TEST_F(ClientOperationsTest, CreateNormalizesThePathAndReturnsTheLocations) {
   const CreateOptions options{.locations = std::vector<Location>(kMaxLocationCount, {7, 9})};
-  EXPECT_EQ(Await([&](auto done) { client_->Create("//./f/", options, done); })->locations,
+  EXPECT_EQ(Await([&](auto done) { client_->Create("//./f", options, done); })->locations,
             options.locations);
   EXPECT_EQ(Create("/f").status().ToString(), "exists: create \"/f\": the name exists");
 }

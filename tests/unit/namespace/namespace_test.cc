@@ -173,6 +173,17 @@ TEST_F(NamespaceTest, ExhaustedSpaceRefusesOnlyGrowth) {
   EXPECT_EQ(Write({.operation = Operation::kDelete, .path = "/file"}, full), ErrorCode::kOk);
 }
 
+// The log entries of release 0.1.0 have no `keeps_mtime`, and must replay to the same state.
+TEST_F(NamespaceTest, UpdateKeepsMtimeOnlyIfTheRequestSaysSo) {
+  Add(Operation::kCreate, "/file");
+  Request update{.operation = Operation::kUpdate, .path = "/file", .has_locations = true};
+  Write(update, {.wall_time_ns = 10});
+  EXPECT_EQ(Find("/file").entry.attributes.mtime_ns, 10);
+  update.keeps_mtime = true;
+  Write(update, {.wall_time_ns = 20});
+  EXPECT_EQ(Find("/file").entry.attributes.mtime_ns, 10);
+}
+
 TEST_F(NamespaceTest, ReplayedEffectsReproduceTheEntries) {
   std::string effects;
   space_.SetEffectSink([&](uint64_t, bool) { return &effects; });
