@@ -25,6 +25,8 @@ class EntryChecker {
     return Status();
   }
 
+  const VersionMap& versions() const { return versions_; }
+
  private:
   static Status MakeViolation(std::string message) {
     return Status(ErrorCode::kCorruption, std::move(message));
@@ -45,11 +47,27 @@ class EntryChecker {
       return MakeViolation(fmt::format("{} has the id of the entry that was created with value {}",
                                        FormatEntry(entry), other));
     }
+    return CheckVersion(entry);
+  }
+
+  Status CheckVersion(const Entry& entry) {
+    const auto value = static_cast<uint64_t>(entry.mtime_ns);
+    if (const uint64_t version = versions_.emplace(value, entry.version).first->second;
+        version != entry.version) {
+      return MakeViolation(fmt::format("{} also had version {}", FormatEntry(entry), version));
+    }
+    if (const uint64_t other = values_by_version_.emplace(entry.version, value).first->second;
+        other != value) {
+      return MakeViolation(
+          fmt::format("{} has the version of the write with value {}", FormatEntry(entry), other));
+    }
     return Status();
   }
 
   absl::flat_hash_map<uint64_t, uint64_t> ids_by_value_;
   absl::flat_hash_map<uint64_t, uint64_t> values_by_id_;
+  VersionMap versions_;
+  absl::flat_hash_map<uint64_t, uint64_t> values_by_version_;
 };
 
 }  // namespace
@@ -64,7 +82,8 @@ CheckResult CheckHistory(const History& history, uint64_t max_state_count) {
   }
   CheckResult result;
   for (const std::vector<Step>& steps : SplitHistory(history)) {
-    CheckResult group_result = SearchLinearization(history.roots, steps, max_state_count);
+    CheckResult group_result = SearchLinearization(Model(history.roots, &entry_checker.versions()),
+                                                   steps, max_state_count);
     result.state_count += group_result.state_count;
     if (group_result.verdict <= result.verdict) continue;
     result.verdict = group_result.verdict;

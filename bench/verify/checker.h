@@ -26,7 +26,8 @@ inline constexpr uint64_t kDefaultMaxStateCount = 5'000'000;
 //   still in flight, takes effect at most once, at any time after its invocation;
 // - a listing returns no name twice, each of its entries was there at some time during the listing,
 //   and each name that it omits was absent at some time during the listing;
-// - each entry has one id, each id has one entry, and the locations are those that were written.
+// - each entry has one id, each id has one entry, and the locations are those that were written;
+// - each write produced one version, and no two writes produced the same.
 //
 // The verdict is kUndecided if the search of one independent group of operations visits more than
 // `max_state_count` states. Deterministic, and free of I/O.

@@ -78,14 +78,24 @@ ErrorSet Model::GetRenameErrors(const OperationRecord& rename) const {
   return errors;
 }
 
+uint64_t Model::GetObservedVersion(const OperationRecord& write) const {
+  if (write.entry) return write.entry->version;
+  if (versions_ == nullptr) return kUnobservedVersion;
+  const auto found = versions_->find(write.value);
+  return found == versions_->end() ? kUnobservedVersion : found->second;
+}
+
 std::optional<ModelEntry> Model::GetResult(const OperationRecord& operation) const {
   switch (operation.kind) {
     case kCreate:
     case kMkdir:
-      return ModelEntry{operation.kind == kMkdir, operation.value, operation.value};
+      return ModelEntry{operation.kind == kMkdir, operation.value, operation.value,
+                        GetObservedVersion(operation)};
     case kUpdate: {
       const ModelEntry& entry = entries_.at(operation.path);
-      return ModelEntry{false, entry.creation_value, operation.value, entry.version + 1};
+      const uint64_t version =
+          entry.version == kUnobservedVersion ? GetObservedVersion(operation) : entry.version + 1;
+      return ModelEntry{false, entry.creation_value, operation.value, version};
     }
     case kLookup:
     case kDelete:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -12,12 +14,18 @@
 
 namespace ridgeway::verify {
 
+// The cluster chooses an entry's first version, so the model knows it only if a client observed it.
+inline constexpr uint64_t kUnobservedVersion = 0;
+
+// The observed versions, by the value of the write that produced each.
+using VersionMap = absl::flat_hash_map<uint64_t, uint64_t>;
+
 // An entry in terms of the values of the writes that produced it.
 struct ModelEntry {
   bool is_directory = false;
   uint64_t creation_value = 0;
   uint64_t written_value = 0;
-  uint64_t version = 1;
+  uint64_t version = kUnobservedVersion;
 
   static ModelEntry FromEntry(const Entry& entry) {
     return {entry.is_directory(), GetCreationValue(entry), static_cast<uint64_t>(entry.mtime_ns),
@@ -49,8 +57,10 @@ class Model {
  public:
   using EntryMap = std::map<std::string, ModelEntry, std::less<>>;
 
-  // `roots` must outlive the model.
-  explicit Model(const PathSet& roots) : roots_(&roots) {}
+  // `roots` and `versions` must outlive the model. `versions` serves the writes that have no
+  // result.
+  explicit Model(const PathSet& roots, const VersionMap* versions = nullptr)
+      : roots_(&roots), versions_(versions) {}
 
   const ModelEntry* FindEntry(std::string_view path) const;
 
@@ -82,6 +92,7 @@ class Model {
  private:
   using Subtree = std::vector<std::pair<std::string, ModelEntry>>;
 
+  uint64_t GetObservedVersion(const OperationRecord& write) const;
   bool HasChildren(std::string_view path) const;
   ErrorSet GetRenameErrors(const OperationRecord& rename) const;
   Subtree ExtractSubtree(const std::string& path);
@@ -90,6 +101,7 @@ class Model {
                                           const std::optional<ModelEntry>& entry);
 
   const PathSet* roots_;
+  const VersionMap* versions_;
   EntryMap entries_;
   uint64_t hash_ = 0;
   std::vector<std::pair<std::string, std::optional<ModelEntry>>> undo_log_;

@@ -13,8 +13,8 @@ namespace {
 
 class Search {
  public:
-  Search(const PathSet& roots, std::span<const Step> steps)
-      : steps_(steps), model_(roots), links_(steps.size() + 1) {
+  Search(const Model& initial_model, std::span<const Step> steps)
+      : steps_(steps), model_(initial_model), links_(steps.size() + 1) {
     for (size_t index = 0; index < links_.size(); ++index) {
       links_[index] = {(index + steps.size()) % links_.size(), (index + 1) % links_.size()};
     }
@@ -121,14 +121,14 @@ class Search {
 
 }  // namespace
 
-CheckResult SearchLinearization(const PathSet& roots, std::span<const Step> steps,
+CheckResult SearchLinearization(const Model& initial_model, std::span<const Step> steps,
                                 uint64_t max_state_count) {
-  Search search(roots, steps);
+  Search search(initial_model, steps);
   CheckResult result{.verdict = search.Run(max_state_count, 0)};
   result.state_count = search.state_count();
   if (result.passed()) return result;
   // Repeating the search up to its best state saves a copy of each best state on the way.
-  Search repetition(roots, steps);
+  Search repetition(initial_model, steps);
   repetition.Run(max_state_count, search.min_remaining_count());
   result.explanation =
       (result.verdict == Verdict::kViolated

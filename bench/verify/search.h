@@ -9,7 +9,7 @@ namespace ridgeway::verify {
 
 // Searches for an order of `steps`, one group from SplitHistory, that respects real time and in
 // which each step is enabled: Wing and Gong's depth-first search, with Lowe's memoization.
-CheckResult SearchLinearization(const PathSet& roots, std::span<const Step> steps,
+CheckResult SearchLinearization(const Model& initial_model, std::span<const Step> steps,
                                 uint64_t max_state_count);
 
 }  // namespace ridgeway::verify

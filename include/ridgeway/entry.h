@@ -27,7 +27,8 @@ struct Entry {
   EntryType type = EntryType::kFile;
   uint64_t size = 0;
   int64_t mtime_ns = 0;
-  uint64_t version = 1;  // Raised by each update.
+  // Starts at a value that is particular to the entry, and is raised by each update. Below 2^53.
+  uint64_t version = 1;
   std::vector<Location> locations;
 
   bool is_directory() const { return type == EntryType::kDirectory; }

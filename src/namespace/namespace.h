@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "namespace/entry_store.h"
+#include "namespace/entry_version.h"
 #include "namespace/partition_table.h"
 
 namespace ridgeway {
@@ -67,6 +68,9 @@ class Namespace {
   std::map<EntryId, FragmentMap>& forwardings() { return forwardings_; }
   const std::map<EntryId, FragmentMap>& forwardings() const { return forwardings_; }
   void RemoveForwarding(EntryId directory_id, HashRange range, uint64_t max_version);
+
+  // The key is the cluster's random hash seed: equal on all shards, and new in a restored cluster.
+  uint64_t GetVersionBase(EntryId id) const { return ComputeVersionBase(hash_seed_, id); }
 
   Resolution Resolve(const RouteKey& key) const;
 

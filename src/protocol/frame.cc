@@ -208,13 +208,13 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
          reply.error <= ErrorCode::kCorruption;
 }
 
-void AppendEntry(const Entry& entry, std::string& output) {
+void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base) {
   const size_t max_bytes = 5 * kMaxVarintBytes + entry.locations.size() * kMaxLocationBytes;
   AppendEncoded(max_bytes, output, [&](char* end) {
     *end++ = static_cast<char>(entry.type);
     std::memcpy(end, &entry.mtime_ns, sizeof(entry.mtime_ns));
     end = EncodeVarint(entry.id, end + sizeof(entry.mtime_ns));
-    end = EncodeVarint(entry.version, EncodeVarint(entry.size, end));
+    end = EncodeVarint(version_base + entry.version, EncodeVarint(entry.size, end));
     return EncodeLocations(entry.locations, end);
   });
 }

@@ -163,7 +163,8 @@ struct Reply {
 // A request and an entry are stored too: in log entries, the retry table and migration effects.
 void AppendRequest(const Request& request, std::string& frame);
 void AppendReply(const Reply& reply, std::string& frame);
-void AppendEntry(const Entry& entry, std::string& output);
+// Encodes `entry.version` plus `version_base`, which a reply needs (namespace/entry_version.h).
+void AppendEntry(const Entry& entry, std::string& output, uint64_t version_base = 0);
 
 // Each overwrites the fields that its input has, reuses the capacity of its output, and returns
 // false on malformed input. DecodeRequest does not validate paths.

@@ -4,10 +4,11 @@
 
 namespace ridgeway {
 
-void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page) {
+void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page,
+                     uint64_t version_base) {
   page.push_back(static_cast<char>(PageItem::Kind::kEntry));
   AppendBytes(name, page);
-  AppendEntry(entry, page);
+  AppendEntry(entry, page, version_base);
 }
 
 void AppendPageDirectory(std::string_view relative_path, std::string& page) {

@@ -35,7 +35,8 @@ struct PageItem {
   WalkTotals totals;
 };
 
-void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page);
+void AppendPageEntry(std::string_view name, const Entry& entry, std::string& page,
+                     uint64_t version_base = 0);
 void AppendPageDirectory(std::string_view relative_path, std::string& page);
 void AppendPageContinuation(std::string_view relative_path, const ScanCursor& cursor,
                             std::string& page);

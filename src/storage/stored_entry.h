@@ -25,7 +25,7 @@ struct EntryKey {
 };
 
 struct StoredEntry {
-  Entry attributes;
+  Entry attributes;  // Its `version` is the counter that namespace/entry_version.h describes.
   DirectoryKey children_key = 0;  // Directories only.
   bool delegated = false;         // Directories only: the children belong to other partitions.
 

@@ -100,7 +100,8 @@ def replace_nodes(cluster: LocalCluster) -> range:
 def write_log_tail(cluster: LocalCluster, client: ridgeway.Client) -> None:
     """Logs each kind of write and of transaction after the snapshots."""
     client.create("/split/tail", size=1, locations=[(7, 8)])
-    client.update("/plain/part-00001", size=2, if_version=1)
+    client.update("/plain/part-00001", size=2,
+                  if_version=client.lookup("/plain/part-00001").version)
     client.delete("/plain/part-00002")
     client.rename("/plain/part-00003", "/plain/part-00004", replace=True)
     client.rename("/plain/part-00005", "/migrated/across-shards")

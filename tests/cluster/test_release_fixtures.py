@@ -1,6 +1,7 @@
 """The data directories and the backup of every release open in this build."""
 
 import pytest
+import ridgeway
 
 from local_cluster import VERSION
 from release_fixture import (BACKUP_NAME, FIXTURES_DIRECTORY, NODE_COUNT, describe_cluster,
@@ -8,6 +9,18 @@ from release_fixture import (BACKUP_NAME, FIXTURES_DIRECTORY, NODE_COUNT, descri
 
 for_each_release = pytest.mark.parametrize(
     "fixture_directory", sorted(FIXTURES_DIRECTORY.glob("*/")), ids=lambda path: path.name)
+
+
+def omit_fields(items, *names):
+    return [{name: value for name, value in item.items() if name not in names} for item in items]
+
+
+def assert_no_version_matches(cluster, entries):
+    with ridgeway.Client(cluster.config_path) as client:
+        for entry in entries:
+            if entry["type"] == "file":
+                with pytest.raises(ridgeway.VersionMismatchError):
+                    client.update(entry["path"], size=0, if_version=entry["version"])
 
 
 def test_this_version_has_a_fixture():
@@ -21,7 +34,12 @@ def test_data_directories_open(create_cluster, fixture_directory):
     replace_data(cluster, fixture_directory)
     cluster.start()
     summary, *entries = read_expected_description(fixture_directory)
-    assert describe_cluster(cluster) == [summary, *entries]
+    changed_fields = []
+    if fixture_directory.name == "0.1.0":  # Its versions are counters, which many files share.
+        assert_no_version_matches(cluster, entries)
+        changed_fields = ["version"]
+    assert (omit_fields(describe_cluster(cluster), *changed_fields)
+            == omit_fields([summary, *entries], *changed_fields))
 
     # No replica may have been rebuilt from the others.
     assert list(cluster.directory.glob("node-*/data/discarded-*")) == []
@@ -38,6 +56,6 @@ def test_backup_restores(create_cluster, fixture_directory):
     cluster = create_cluster(node_count=1)
     cluster.run("restore", fixture_directory / BACKUP_NAME)
     restored_entries = sorted(cluster.run_json("find", "/"), key=lambda entry: entry["path"])
-    unrestored_fields = {"id": None, "version": None}
-    assert [entry | unrestored_fields for entry in restored_entries] == [
-        entry | unrestored_fields for entry in read_expected_description(fixture_directory)[1:]]
+    entries = read_expected_description(fixture_directory)[1:]
+    assert omit_fields(restored_entries, "id", "version") == omit_fields(entries, "id", "version")
+    assert_no_version_matches(cluster, entries)

@@ -10,9 +10,9 @@ from promises.history import MILLISECOND_NS, Entry, Operation
 
 TOKEN = 71
 FILE = Entry(1, "file", TOKEN, TOKEN, 1, [[1, TOKEN]])
-OTHER_FILE = Entry(2, "file", 72, 72, 1, [[2, 72]])
+OTHER_FILE = Entry(2, "file", 72, 72, 201, [[2, 72]])
 UPDATED_FILE = Entry(1, "file", TOKEN, 73, 2, [[1, 73]])
-DIRECTORY = Entry(3, "directory", 0, 74, 1, [])
+DIRECTORY = Entry(3, "directory", 0, 74, 301, [])
 PATH, RENAMED_PATH, OTHER_PATH = "/flat/0/f", "/flat/1/f-renamed", "/flat/1/g"
 TREE = "/trees/0"
 
@@ -80,6 +80,8 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     ("P2 linearizability", [UNKNOWN_CREATE, make_lookup(PATH, 20, None),
                             make_lookup(PATH, 30, FILE)],
      make_lookup(PATH, 40, FILE), make_lookup(PATH, 40, None)),
+    ("P2 linearizability", [UNKNOWN_CREATE, make_lookup(PATH, 20, FILE)],
+     UPDATE, replace(UPDATE, details={"if_version": OTHER_FILE.version})),
     ("P2 linearizability", [UNKNOWN_CREATE, DELETE],
      make_lookup(PATH, 40, None), make_lookup(PATH, 40, FILE)),
     ("P2 linearizability", [*TREE_WRITES, make_lookup(f"{TREE}/b", 40, DIRECTORY, TREE)],
@@ -126,6 +128,8 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
      replace(OTHER_CREATE, entry=OTHER_FILE._replace(id=FILE.id))),
     ("if_version", [CREATE, UPDATE], replace(UPDATE, result="version_mismatch", entry=None),
      replace(UPDATE, token=75)),
+    ("if_version", [CREATE, UPDATE], OTHER_CREATE,
+     replace(OTHER_CREATE, entry=OTHER_FILE._replace(version=FILE.version))),
     ("backup is a cut across shards", [CREATE, OTHER_CREATE],
      make_scan("backup", (PATH, FILE), invoked_ms=0, duration_ms=100),
      make_scan("backup", (OTHER_PATH, OTHER_FILE), invoked_ms=0, duration_ms=100)),

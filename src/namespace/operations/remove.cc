@@ -20,7 +20,7 @@ WriteOutcome WriteExecutor::RemoveDirectory(bool recursive, const WriteEnvironme
   if (!space_.store().IsEmpty({children})) {
     if (!recursive) return Finish(ErrorCode::kNotEmpty);
     if (partition.HasBoundaryBelow(source_.path)) {
-      return StartTransaction(/*delegate_source=*/!environment.defers_delegation);
+      return StartTransaction(/*delegate_source=*/environment.is_legacy);
     }
     space_.DiscardChildren(partition, children);
   }

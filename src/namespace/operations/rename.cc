@@ -50,7 +50,7 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
       return RenameLocally();
     }
   }
-  return StartTransaction(!environment.defers_delegation && has_local_children &&
+  return StartTransaction(environment.is_legacy && has_local_children &&
                           !CanCarryDirectory(space_, source_));
 }
 

@@ -18,8 +18,8 @@ constexpr size_t kDirectoryCost = 4;
 
 class PageScanner {
  public:
-  PageScanner(const EntryTree& tree, const Request& request, std::string& page)
-      : tree_(tree),
+  PageScanner(const Namespace& name_space, const Request& request, std::string& page)
+      : name_space_(name_space),
         request_(request),
         page_(page),
         remaining_entry_count_(request.max_entry_count == 0 ? SIZE_MAX : request.max_entry_count) {}
@@ -30,7 +30,7 @@ class PageScanner {
     const size_t continuation_bytes = path_.size() + kContinuationOverheadBytes;
     reserved_bytes_ += continuation_bytes;
     bool finished = true;
-    tree_.Scan(
+    name_space_.tree().Scan(
         {directory, cursor.hash, cursor.name}, last_hash,
         [&](const EntryKey& key, const StoredEntry& entry) {
           VisitEntry(key.name, entry);
@@ -76,7 +76,7 @@ class PageScanner {
     if (IsSelected(attributes)) {
       if (!is_path_current_) AppendPageDirectory(path_, page_);
       is_path_current_ = true;
-      AppendPageEntry(name, attributes, page_);
+      AppendPageEntry(name, attributes, page_, name_space_.GetVersionBase(attributes.id));
       --remaining_entry_count_;
     }
     if (attributes.is_directory() && request_.operation == Operation::kWalk) {
@@ -99,7 +99,7 @@ class PageScanner {
     path_.resize(parent_size);
   }
 
-  const EntryTree& tree_;
+  const Namespace& name_space_;
   const Request& request_;
   std::string& page_;
   std::string path_;  // Relative to the request's path.
@@ -112,12 +112,12 @@ class PageScanner {
 
 }  // namespace
 
-size_t ScanPage(const EntryTree& tree, const EntryRange& directory, EntryId directory_id,
+size_t ScanPage(const Namespace& name_space, const EntryRange& directory, EntryId directory_id,
                 const Request& request, std::string& page) {
   ScanCursor cursor = request.cursor;
   cursor.directory_id = directory_id;
   const NameHash last_hash = std::min(cursor.last_hash, directory.range.last);
-  PageScanner scanner(tree, request, page);
+  PageScanner scanner(name_space, request, page);
   if (scanner.ScanDirectory(directory.directory, cursor, last_hash) &&
       last_hash < cursor.last_hash) {
     AppendPageContinuation("", {directory_id, last_hash + 1, "", cursor.last_hash}, page);

@@ -10,7 +10,7 @@ namespace ridgeway {
 // Appends one page (protocol/page.h) for the kList or kWalk `request`, and returns the number of
 // entries that it visited. `directory` is the range of the directory `directory_id` that the
 // serving partition holds; it contains the hash of the request's cursor.
-size_t ScanPage(const EntryTree& tree, const EntryRange& directory, EntryId directory_id,
+size_t ScanPage(const Namespace& name_space, const EntryRange& directory, EntryId directory_id,
                 const Request& request, std::string& page);
 
 // The range of the directory that `resolution` found for `path`, within its partition.

@@ -7,7 +7,8 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
     return Finish(error);
   }
   Entry& attributes = source_.entry.attributes;
-  if (request.if_version && *request.if_version != attributes.version) {
+  if (request.if_version &&
+      *request.if_version != GetVersionBase(attributes.id) + attributes.version) {
     return Finish(ErrorCode::kVersionMismatch);
   }
   if (environment.space_exhausted && request.locations.size() > attributes.locations.size()) {

@@ -7,11 +7,13 @@ namespace ridgeway {
 
 WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironment& environment,
                                     const EntrySlot* resolved) {
+  is_legacy_ = environment.is_legacy;
   if (request.operation == Operation::kMkdir) {
     const Partition* own = space_.partitions().FindByKey({request.path, 0});
     if (own != nullptr && own->prefix == request.path) {
       WriteOutcome outcome{.result = {.error = ErrorCode::kExists}, .partition = own};
-      AppendEntry(own->GetDirectoryAttributes(), outcome.result.entry);
+      AppendEntry(own->GetDirectoryAttributes(), outcome.result.entry,
+                  GetVersionBase(own->directory_id));
       return outcome;
     }
   }
@@ -67,7 +69,7 @@ ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {
 
 WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) const {
   WriteOutcome outcome{.result = {.error = error}, .partition = source_.parent.partition};
-  if (entry != nullptr) AppendEntry(*entry, outcome.result.entry);
+  if (entry != nullptr) AppendEntry(*entry, outcome.result.entry, GetVersionBase(entry->id));
   return outcome;
 }
 

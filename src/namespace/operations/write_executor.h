@@ -18,8 +18,7 @@ struct WriteResult {
 struct WriteEnvironment {
   int64_t wall_time_ns = 0;
   bool space_exhausted = false;
-  // False only in the logs of 0.1.0, where the write itself made its source a boundary.
-  bool defers_delegation = true;
+  bool is_legacy = false;  // Release 0.1.0 logged the write, so the rules of that release apply.
 };
 
 struct WriteOutcome {
@@ -61,12 +60,17 @@ class WriteExecutor {
   // The error of an operation that needs `source_` to be a file.
   ErrorCode CheckSourceFile(const Request& request) const;
 
+  // A legacy write compares and returns the stored counter.
+  uint64_t GetVersionBase(EntryId id) const { return is_legacy_ ? 0 : space_.GetVersionBase(id); }
+
   WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr) const;
+  // Only a legacy write makes its source a boundary by itself.
   WriteOutcome StartTransaction(bool delegate_source);
 
   Namespace& space_;
   EntrySlot source_;
   EntrySlot destination_;
+  bool is_legacy_ = false;  // Of the current write.
 };
 
 // The POSIX result of a rename, given the source's type (nothing if it is missing) and the owned

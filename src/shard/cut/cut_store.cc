@@ -28,7 +28,7 @@ Result<pb::CutReply> Walk(const Namespace& space, std::string_view encoded) {
                                                     space.shard(), QuoteText(request.path)));
   }
   pb::CutReply reply;
-  ScanPage(space.tree(), GetOwnedRange(resolution), resolution.directory_id, request,
+  ScanPage(space, GetOwnedRange(resolution), resolution.directory_id, request,
            *reply.mutable_page());
   return reply;
 }

@@ -153,7 +153,8 @@ void ReadService::ServeLookup(const Read& read) {
   const EntrySlot& slot = read.slot;
   if (!slot.exists) return Answer(read, slot.parent, {.error = slot.GetMissingError()});
   payload_.clear();
-  AppendEntry(slot.entry.attributes, payload_);
+  const Entry& entry = slot.entry.attributes;
+  AppendEntry(entry, payload_, context_.state.space.GetVersionBase(entry.id));
   Answer(read, slot.parent, {.entry = payload_});
 }
 
@@ -170,7 +171,7 @@ size_t ReadService::ServeScan(const Read& read) {
                .payload = "the directory was replaced while it was listed"};
     } else {
       payload_.clear();
-      visited_count = ScanPage(space.tree(), GetOwnedRange(resolution), resolution.directory_id,
+      visited_count = ScanPage(space, GetOwnedRange(resolution), resolution.directory_id,
                                read.request, payload_);
       reply.payload = payload_;
     }

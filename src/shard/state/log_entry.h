@@ -13,7 +13,7 @@ namespace ridgeway {
 enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
 
 struct WriteBatchHeader {
-  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2, kDefersDelegation = 4 };
+  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2, kIsNotLegacy = 4 };
 
   WriteEnvironment environment;
   bool refuse_on_conflict = false;  // The writes have waited too long.
@@ -25,7 +25,7 @@ struct WriteBatchHeader {
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
     AppendVarint((refuse_on_conflict ? kRefuseOnConflict : 0) |
                      (has_destinations ? kHasDestinations : 0) |
-                     (environment.defers_delegation ? kDefersDelegation : 0),
+                     (environment.is_legacy ? 0 : kIsNotLegacy),
                  entry);
     AppendVarint(queue_delay_ms, entry);
   }
@@ -33,7 +33,7 @@ struct WriteBatchHeader {
   static WriteBatchHeader Decode(ByteReader& reader) {
     WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
     const uint64_t flags = reader.ReadVarint();
-    environment.defers_delegation = (flags & kDefersDelegation) != 0;
+    environment.is_legacy = (flags & kIsNotLegacy) == 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0};
   }

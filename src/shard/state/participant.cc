@@ -70,7 +70,10 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   }
 
   CommandResult result;
-  if (slot.exists) AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry());
+  if (slot.exists) {
+    AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry(),
+                state.space.GetVersionBase(slot.entry.attributes.id));
+  }
   if (slot.is_delegated()) {
     RIDGEWAY_COVER("shard.rename_replaces_delegated_directory");
     AppendDirectoryRoutes(slot.entry.attributes.id,

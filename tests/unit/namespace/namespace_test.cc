@@ -42,7 +42,7 @@ class NamespaceTest : public testing::Test {
     const Resolution resolution = space_.Resolve({path, cursor.hash});
     ASSERT_TRUE(resolution.found()) << path;
     std::string page;
-    ScanPage(space_.tree(), GetOwnedRange(resolution), resolution.directory_id,
+    ScanPage(space_, GetOwnedRange(resolution), resolution.directory_id,
              {.operation = Operation::kWalk, .cursor = cursor}, page);
     EXPECT_LT(page.size(), kMaxReplyFrameBytes * 3 / 4);
     std::string directory = path;

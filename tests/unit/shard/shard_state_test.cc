@@ -114,16 +114,16 @@ TEST_F(ShardStateTest, ShardAtThePartitionLimitImportsOnlyForAMerge) {
 }
 
 TEST_F(ShardStateTest, OnlyAWriteThatTheFirstReleaseLoggedDelegatesItsSource) {
-  for (const bool defers_delegation : {false, true}) {
-    const std::string path = defers_delegation ? "/new" : "/old";
+  for (const bool is_legacy : {false, true}) {
+    const std::string path = is_legacy ? "/old" : "/new";
     pb::SplitRequest split;
     split.set_path(path + "/child");
     Write(Operation::kMkdir, path);
     Write(Operation::kMkdir, split.path());
     ApplySplit(state_, split);
     state_.executor.Execute({.operation = Operation::kRemoveTree, .path = path},
-                            {.defers_delegation = defers_delegation});
-    EXPECT_EQ(state_.space.partitions().FindBelow(path).size(), defers_delegation ? 1 : 2);
+                            {.is_legacy = is_legacy});
+    EXPECT_EQ(state_.space.partitions().FindBelow(path).size(), is_legacy ? 2 : 1);
   }
 }
 

@@ -118,10 +118,54 @@ TEST_F(CheckerTest, RejectsEntryThatSurvivesRemoveTree) {
 
 TEST_F(CheckerTest, RejectsTwoUpdatesOfOneVersion) {
   AddCreate("/r/a", 1);
-  Add({.kind = kUpdate, .path = "/r/a", .value = 2, .if_version = 1, .entry = MakeFile(1, 2, 2)});
-  Add({.kind = kUpdate, .path = "/r/a", .value = 3, .if_version = 1}, kVersionMismatch);
+  Add({.kind = kUpdate,
+       .path = "/r/a",
+       .value = 2,
+       .if_version = MakeVersion(1),
+       .entry = MakeFile(1, 2, 2)});
+  Add({.kind = kUpdate, .path = "/r/a", .value = 3, .if_version = MakeVersion(1)},
+      kVersionMismatch);
   EXPECT_EQ(GetVerdict(), kPassed);
-  Add({.kind = kUpdate, .path = "/r/a", .value = 4, .if_version = 1, .entry = MakeFile(1, 4, 3)});
+  Add({.kind = kUpdate,
+       .path = "/r/a",
+       .value = 4,
+       .if_version = MakeVersion(1),
+       .entry = MakeFile(1, 4, 3)});
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
+TEST_F(CheckerTest, RejectsOneVersionForTwoFiles) {
+  AddCreate("/r/a", 1);
+  Add({.kind = kDelete, .path = "/r/a", .entry = MakeFile(1)});
+  Entry successor = MakeFile(2);
+  successor.version = MakeVersion(1);
+  AddCreate("/r/a", 2).entry = successor;
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
+TEST_F(CheckerTest, RejectsUpdateWithTheVersionOfADeletedFile) {
+  AddCreate("/r/a", 1);
+  Add({.kind = kDelete, .path = "/r/a", .entry = MakeFile(1)});
+  AddCreate("/r/a", 2, kOutcomeUnknown);
+  Add({.kind = kUpdate,
+       .path = "/r/a",
+       .value = 3,
+       .if_version = MakeVersion(1),
+       .entry = MakeFile(2, 3, 2)});
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
+TEST_F(CheckerTest, CountsUpdatesFromTheFirstObservedVersion) {
+  AddCreate("/r/a", 1, kOutcomeUnknown);
+  Add({.kind = kUpdate, .path = "/r/a", .value = 2}, kOutcomeUnknown);
+  AddLookup("/r/a", MakeFile(1, 2, 2));
+  Add({.kind = kUpdate,
+       .path = "/r/a",
+       .value = 3,
+       .if_version = MakeVersion(1, 2),
+       .entry = MakeFile(1, 3, 3)});
+  EXPECT_EQ(GetVerdict(), kPassed);
+  Add({.kind = kUpdate, .path = "/r/a", .value = 4, .entry = MakeFile(1, 4, 5)});
   EXPECT_EQ(GetVerdict(), kViolated);
 }
 

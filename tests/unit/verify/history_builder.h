@@ -6,18 +6,26 @@
 
 namespace ridgeway::verify {
 
-inline Entry MakeFile(uint64_t creation_value, uint64_t written_value = 0, uint64_t version = 1) {
+// The version of the entry that was created with `creation_value`, after `write_count` writes.
+inline uint64_t MakeVersion(uint64_t creation_value, uint64_t write_count = 1) {
+  return 1000 * creation_value + write_count;
+}
+
+inline Entry MakeFile(uint64_t creation_value, uint64_t written_value = 0,
+                      uint64_t write_count = 1) {
   if (written_value == 0) written_value = creation_value;
   return {.id = 100 + creation_value,
           .size = creation_value,
           .mtime_ns = static_cast<int64_t>(written_value),
-          .version = version,
+          .version = MakeVersion(creation_value, write_count),
           .locations = MakeLocations(written_value)};
 }
 
 inline Entry MakeDirectory(uint64_t value) {
-  return {
-      .id = 100 + value, .type = EntryType::kDirectory, .mtime_ns = static_cast<int64_t>(value)};
+  return {.id = 100 + value,
+          .type = EntryType::kDirectory,
+          .mtime_ns = static_cast<int64_t>(value),
+          .version = MakeVersion(value)};
 }
 
 // Builds a history below the root "/r". Operations are sequential unless the test changes their

@@ -24,9 +24,9 @@ void ExecuteOperation(OperationRecord& operation, Model& model) {
   }
   operation.error = ErrorCode::kOk;
   if (const std::optional<ModelEntry> entry = model.GetResult(operation)) {
-    operation.entry = entry->is_directory
-                          ? MakeDirectory(entry->creation_value)
-                          : MakeFile(entry->creation_value, entry->written_value, entry->version);
+    operation.entry = entry->is_directory ? MakeDirectory(entry->creation_value)
+                                          : MakeFile(entry->creation_value, entry->written_value);
+    if (entry->version != kUnobservedVersion) operation.entry->version = entry->version;
   }
   model.Apply(operation);
 }

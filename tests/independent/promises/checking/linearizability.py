@@ -5,6 +5,7 @@ from typing import Iterator, NamedTuple, Optional
 
 from ..history import WRITE_KINDS, Operation
 from .model import State, compute_next_state, is_at_or_below
+from .writes import generate_observations
 
 MAX_CONFIGURATION_COUNT = 300_000
 
@@ -33,7 +34,11 @@ def extend_by_staleness(operation: Operation) -> Operation:
 
 class Search:
     def __init__(self, operations: list[Operation]) -> None:
-        self._unknown = [each for each in operations if each.result == "outcome_unknown"]
+        # The cluster chooses an entry's first version. Only other calls show it for these writes.
+        entries = {entry.write_token: entry for _, entry in generate_observations(operations)
+                   if entry.version}
+        self._unknown = [replace(each, entry=entries.get(each.token)) for each in operations
+                         if each.result == "outcome_unknown"]
         self._known = sorted((extend_by_staleness(each) for each in operations
                               if each.result not in ("outcome_unknown", "unavailable")),
                              key=lambda each: each.invoked_ns)

@@ -13,7 +13,7 @@ class Inode(NamedTuple):
     type: str
     creation_token: int
     write_token: int
-    version: int
+    version: int  # 0 if no client observed this version or an earlier one of the entry.
 
 
 State = dict[str, Inode]
@@ -29,6 +29,10 @@ class Outcome(NamedTuple):
 
 def convert_entry(entry: Entry) -> Inode:
     return Inode(entry.type, entry.creation_token, entry.write_token, entry.version)
+
+
+def get_observed_version(write: Operation) -> int:
+    return write.entry.version if write.entry else 0
 
 
 def is_at_or_below(path: str, ancestor: str) -> bool:
@@ -59,7 +63,7 @@ def remove_subtree(state: State, root: str) -> State:
 def apply_create(state: State, operation: Operation) -> Outcome:
     errors = {"exists"} if operation.path in state else find_parent_errors(state, operation.path)
     entry_type = "file" if operation.kind == "create" else "directory"
-    inode = Inode(entry_type, operation.token, operation.token, 1)
+    inode = Inode(entry_type, operation.token, operation.token, get_observed_version(operation))
     return Outcome(errors, inode, {**state, operation.path: inode})
 
 
@@ -68,7 +72,8 @@ def apply_update(state: State, operation: Operation) -> Outcome:
     errors = set() if inode.type == "file" else {"is_a_directory"}
     if operation.details.get("if_version") not in (None, inode.version):
         errors.add("version_mismatch")
-    inode = inode._replace(write_token=operation.token, version=inode.version + 1)
+    version = inode.version + 1 if inode.version else get_observed_version(operation)
+    inode = inode._replace(write_token=operation.token, version=version)
     return Outcome(errors, inode, {**state, operation.path: inode})
 
 

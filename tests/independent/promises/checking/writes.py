@@ -62,4 +62,9 @@ def check_if_version(history: list[Operation]) -> Verdict:
         if update.entry and (update.entry.version != version + 1 or
                              winners.setdefault((update.entry.id, version), update) is not update):
             verdict.violations.append(f"version {version} was not current for {update}")
+    ids: dict[int, int] = {}
+    for observer, entry in generate_observations(history):
+        if entry.version and ids.setdefault(entry.version, entry.id) != entry.id:
+            verdict.violations.append(f"id {ids[entry.version]} and id {entry.id} share version "
+                                      f"{entry.version} in {observer}")
     return verdict

@@ -37,7 +37,7 @@ class RetryExperiment:
         """Each write has its own client, which has cached the route of `directory`."""
         cases: list[tuple[str, str, dict[str, Any]]] = [
             ("created", "create", {}), ("recreated", "create", {}), ("directory", "mkdir", {}),
-            ("updated", "update", {"if_version": 1}), ("deleted", "delete", {}),
+            ("updated", "update", {}), ("deleted", "delete", {}),
             ("renamed", "rename", {"destination": f"{directory}/destination"}),
             ("moved", "rename", {"destination": f"{directory}-destination"})]
         writes: list[Callable[[], object]] = []
@@ -45,7 +45,10 @@ class RetryExperiment:
             client = self._context.open_client("retry")
             path = f"{directory}/{name}"
             is_new = kind in ("create", "mkdir")
-            client.call("create", f"{path}-route" if is_new else path, allowed_results=["ok"])
+            entry = client.call("create", f"{path}-route" if is_new else path,
+                                allowed_results=["ok"]).entry
+            if kind == "update" and entry:
+                arguments = {"if_version": entry.version}
             writes.append(partial(client.call, kind, path, allowed_results=["ok"], **arguments))
         return writes
 
