@@ -4,11 +4,19 @@
 #include <absl/container/btree_set.h>
 #include <fmt/format.h>
 
+#include "ridgeway/entry.h"
+
 namespace ridgeway {
 namespace {
 
 std::pair<EntryId, NameHash> GetPartitionKey(const pb::Route& route) {
   return {route.directory_id(), route.first_hash()};
+}
+
+// Requires equal partition keys.
+bool IsSameRoute(const pb::Route& left, const pb::Route& right) {
+  return left.version() == right.version() && left.last_hash() == right.last_hash() &&
+         left.prefix() == right.prefix();
 }
 
 template <typename Records>
@@ -25,29 +33,42 @@ const pb::GroupRecord* ClusterMap::FindGroup(GroupId group) const {
   return FindRecord(groups_, group);
 }
 
-uint64_t ClusterMap::GetRouteVersion(ShardId shard) const {
+const ClusterMap::ShardRoutes& ClusterMap::GetShardRoutes(ShardId shard) const {
+  static const ShardRoutes kNoRoutes;
   const ShardRoutes* known = FindRecord(routes_, shard);
-  return known == nullptr ? 0 : known->version;
+  return known == nullptr ? kNoRoutes : *known;
+}
+
+uint64_t ClusterMap::GetRouteVersion(ShardId shard) const { return GetShardRoutes(shard).version; }
+
+bool ClusterMap::CanApplyRoutes(const pb::RouteDelta& delta) const {
+  const ShardRoutes& known = GetShardRoutes(delta.shard());
+  const std::pair base(delta.base_version(), delta.base_part_count());
+  return base == std::pair(known.version, known.part_count) &&
+         base < std::pair(delta.version(), delta.part_count());
 }
 
 pb::RouteDelta ClusterMap::DiffRoutes(ShardId shard, uint64_t route_version,
                                       const std::vector<pb::Route>& routes) const {
-  const ShardRoutes no_routes;
-  const ShardRoutes* found = FindRecord(routes_, shard);
-  const ShardRoutes& known = found == nullptr ? no_routes : *found;
-
+  const ShardRoutes& known = GetShardRoutes(shard);
   pb::RouteDelta delta;
   delta.set_shard(shard);
   delta.set_base_version(known.version);
+  delta.set_base_part_count(known.part_count);
   delta.set_version(route_version);
+  size_t added_bytes = 0;
   absl::btree_set<std::pair<EntryId, NameHash>> current_keys;
   for (const pb::Route& route : routes) {
+    if (route.prefix().size() > kMaxPathBytes) continue;
     current_keys.insert(GetPartitionKey(route));
     const auto previous = known.routes.find(GetPartitionKey(route));
-    if (previous == known.routes.end() || previous->second.version() != route.version() ||
-        previous->second.last_hash() != route.last_hash() ||
-        previous->second.prefix() != route.prefix()) {
+    if (previous != known.routes.end() && IsSameRoute(previous->second, route)) continue;
+    if (added_bytes < kRouteDeltaBytes) {
+      added_bytes += route.ByteSizeLong();
       *delta.add_added() = route;
+    } else {
+      delta.set_version(known.version);
+      delta.set_part_count(known.part_count + 1);
     }
   }
   for (const auto& [key, route] : known.routes) {
@@ -75,6 +96,7 @@ void ClusterMap::ApplyChange(const pb::MapChange& change) {
     const pb::RouteDelta& delta = change.routes();
     ShardRoutes& known = routes_[delta.shard()];
     known.version = delta.version();
+    known.part_count = delta.part_count();
     for (const pb::Route& route : delta.removed()) known.routes.erase(GetPartitionKey(route));
     for (const pb::Route& route : delta.added()) known.routes[GetPartitionKey(route)] = route;
   }
@@ -90,6 +112,7 @@ pb::MapDelta ClusterMap::CreateSnapshot() const {
     pb::RouteDelta& delta = *snapshot.add_changes()->mutable_routes();
     delta.set_shard(shard);
     delta.set_version(known.version);
+    delta.set_part_count(known.part_count);
     for (const auto& [key, route] : known.routes) *delta.add_added() = route;
   }
   return snapshot;

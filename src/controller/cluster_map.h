@@ -13,12 +13,16 @@
 
 namespace ridgeway {
 
+// A route delta ends after the added route that reaches this size.
+inline constexpr size_t kRouteDeltaBytes = 256 << 10;
+
 // The nodes, the placement of the groups, the routes and the settings, at one version. Two maps of
 // one cluster with the same version are equal.
 class ClusterMap {
  public:
   struct ShardRoutes {
     uint64_t version = 0;  // See pb::RouteDelta.
+    uint32_t part_count = 0;
     absl::btree_map<std::pair<EntryId, NameHash>, pb::Route> routes;
   };
 
@@ -37,9 +41,14 @@ class ClusterMap {
 
   uint64_t GetRouteVersion(ShardId shard) const;
 
-  // Returns the delta that takes this map's routes of `shard` to `routes`, at `route_version`.
+  // Returns the delta that takes this map's routes of `shard` to `routes`, at `route_version`, or
+  // its next part. Leaves out each route whose prefix exceeds kMaxPathBytes: only a scan reaches
+  // such a partition, and it follows the shards' redirects.
   pb::RouteDelta DiffRoutes(ShardId shard, uint64_t route_version,
                             const std::vector<pb::Route>& routes) const;
+
+  // True if `delta` was computed against the present routes of its shard, and advances them.
+  bool CanApplyRoutes(const pb::RouteDelta& delta) const;
 
   // Applies the changes of `delta`, and adopts its version.
   void ApplyDelta(const pb::MapDelta& delta);
@@ -50,6 +59,8 @@ class ClusterMap {
   pb::MapDelta CreateSnapshot() const;
 
  private:
+  const ShardRoutes& GetShardRoutes(ShardId shard) const;
+
   uint64_t version_ = 0;
   pb::ClusterSettings settings_;
   std::map<NodeId, pb::NodeRecord> nodes_;

@@ -13,7 +13,7 @@ class Source final : public raft::SnapshotSource {
   Source(pb::MapDelta map, std::deque<pb::Event> events)
       : map_(std::move(map)), events_(std::move(events)) {}
 
-  bool ReadBlock(std::string& block) override {
+  Result<bool> ReadBlock(std::string& block) override {
     if (next_change_index_ == map_.changes_size()) return false;
     pb::ControllerCommand command;
     command.set_format_version(kControllerFormatVersion);

@@ -11,6 +11,9 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxBatchBytes = 1 << 20;
+// No correct node sends a larger change or event. With this limit a batch always fits the log.
+constexpr size_t kMaxEditBytes = 4 << 20;
+static_assert(2 * (kMaxBatchBytes + kMaxEditBytes) <= raft::kMaxCommandBytes);
 
 // Every node receives every delta, so a larger cluster waits longer between two of them.
 constexpr Duration kFlushIntervalPerNode = 200us;
@@ -45,7 +48,7 @@ void MapEditor::RecordEvent(std::string kind, std::string description, std::stri
   event.set_kind(std::move(kind));
   event.set_description(std::move(description));
   event.set_reason(std::move(reason));
-  batch_bytes_ += event.ByteSizeLong();
+  if (!AdmitEdit(event.ByteSizeLong())) return batch_.mutable_events()->RemoveLast();
   ScheduleFlush();
 }
 
@@ -65,9 +68,20 @@ pb::MapChange& MapEditor::AddChange() { return *batch_.mutable_delta()->add_chan
 
 void MapEditor::ApplyLastChange() {
   const pb::MapChange& change = *batch_.delta().changes().rbegin();
+  if (!AdmitEdit(change.ByteSizeLong())) {
+    return batch_.mutable_delta()->mutable_changes()->RemoveLast();
+  }
   map_.ApplyChange(change);
-  batch_bytes_ += change.ByteSizeLong();
   ScheduleFlush();
+}
+
+bool MapEditor::AdmitEdit(size_t edit_bytes) {
+  if (edit_bytes > kMaxEditBytes) {
+    spdlog::error("event=map_edit_too_large bytes={} limit_bytes={}", edit_bytes, kMaxEditBytes);
+    return false;
+  }
+  batch_bytes_ += edit_bytes;
+  return true;
 }
 
 void MapEditor::ScheduleFlush() {
@@ -87,7 +101,7 @@ void MapEditor::Flush() {
   batch_.set_format_version(kControllerFormatVersion);
   if (batch_.has_delta()) batch_.mutable_delta()->set_version(++proposed_version_);
   // A refusal means that the term is over, and this editor with it.
-  if (group_.Propose(batch_.SerializeAsString())) {
+  if (group_.Propose(batch_.SerializeAsString()).ok()) {
     proposed_waiters_.push_back(std::move(batch_waiters_));
   }
   batch_waiters_.clear();

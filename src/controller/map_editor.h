@@ -38,6 +38,7 @@ class MapEditor {
  private:
   pb::MapChange& AddChange();
   void ApplyLastChange();
+  bool AdmitEdit(size_t edit_bytes);
   void ScheduleFlush();
   void Flush();
 

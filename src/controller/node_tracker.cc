@@ -134,10 +134,9 @@ void NodeTracker::RetirePredecessors(const pb::NodeRecord& successor) {
 bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   const pb::GroupRecord* known = editor_.map().FindGroup(report.group());
   if (known == nullptr) return false;
-  const pb::RouteDelta& routes = report.routes();
-  if (routes.version() > routes.base_version() &&
-      routes.base_version() == editor_.map().GetRouteVersion(routes.shard())) {
-    editor_.PutRoutes(routes);
+  if (editor_.map().CanApplyRoutes(report.routes())) {
+    if (report.routes().part_count() > 0) RIDGEWAY_COVER("controller.partial_route_delta");
+    editor_.PutRoutes(report.routes());
   }
 
   const pb::GroupObservation& previous = known->observed();

@@ -85,12 +85,10 @@ class PartitionExecutor::Change {
   // Replaces the known fragments of `shard` with those that it has now.
   void ListFragments(ShardId shard, Task next) {
     pb::ShardAdminRequest request;
-    request.mutable_describe();
+    request.mutable_describe()->set_path(path_);
     RunStep(shard, request, [this, shard, next = std::move(next)](const auto& reply) mutable {
       std::erase_if(fragments_, [&](const auto& known) { return known.second.shard() == shard; });
-      for (const pb::Route& route : reply.routes()) {
-        if (route.prefix() == path_) fragments_[route.first_hash()] = route;
-      }
+      for (const pb::Route& route : reply.routes()) fragments_[route.first_hash()] = route;
       next();
     });
   }

@@ -1,9 +1,40 @@
 #include "namespace/partition.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/path.h"
 
 namespace ridgeway {
+
+BoundaryList DiffBoundaries(const BoundaryMap& known, const BoundaryMap& current) {
+  BoundaryList changes;
+  for (const auto& [relative_path, boundary] : known) {
+    if (!current.contains(relative_path)) changes.Add()->set_relative_path(relative_path);
+  }
+  for (const auto& [relative_path, boundary] : current) {
+    const auto previous = known.find(relative_path);
+    if (previous != known.end() && previous->second.directory_id == boundary.directory_id &&
+        std::ranges::equal(previous->second.hints.fragments(), boundary.hints.fragments())) {
+      continue;
+    }
+    pb::Boundary& change = *changes.Add();
+    change.set_relative_path(relative_path);
+    change.set_directory_id(boundary.directory_id);
+    boundary.hints.AppendTo(*change.mutable_hints());
+  }
+  return changes;
+}
+
+void ApplyBoundaryChanges(const BoundaryList& changes, BoundaryMap& boundaries) {
+  for (const pb::Boundary& change : changes) {
+    if (change.directory_id() == 0) {
+      boundaries.erase(change.relative_path());
+    } else {
+      boundaries[change.relative_path()] = {change.directory_id(), FragmentMap(change.hints())};
+    }
+  }
+}
 
 Partition Partition::FromProto(const pb::Partition& message) {
   Partition partition{.prefix = message.route().prefix(),
@@ -15,14 +46,17 @@ Partition Partition::FromProto(const pb::Partition& message) {
                       .created_by_rename = message.created_by_rename(),
                       .outgoing = {message.export_transaction(), message.export_effect_count(),
                                    message.export_held()}};
-  for (const pb::Boundary& boundary : message.boundaries()) {
-    partition.boundaries[boundary.relative_path()] = {boundary.directory_id(),
-                                                      FragmentMap(boundary.hints())};
-  }
+  ApplyBoundaryChanges(message.boundaries(), partition.boundaries);
   return partition;
 }
 
 pb::Partition Partition::ToProto(ShardId shard) const {
+  pb::Partition message = ToProtoWithoutBoundaries(shard);
+  *message.mutable_boundaries() = DiffBoundaries({}, boundaries);
+  return message;
+}
+
+pb::Partition Partition::ToProtoWithoutBoundaries(ShardId shard) const {
   pb::Partition message;
   *message.mutable_route() = GetRoute(shard);
   message.set_directory_key(directory_key);
@@ -31,12 +65,6 @@ pb::Partition Partition::ToProto(ShardId shard) const {
   message.set_export_transaction(outgoing.transaction);
   message.set_export_effect_count(outgoing.effect_count);
   message.set_export_held(outgoing.held);
-  for (const auto& [relative_path, boundary] : boundaries) {
-    pb::Boundary& added = *message.add_boundaries();
-    added.set_relative_path(relative_path);
-    added.set_directory_id(boundary.directory_id);
-    boundary.hints.AppendTo(*added.mutable_hints());
-  }
   return message;
 }
 

@@ -19,6 +19,12 @@ struct Boundary {
 // By path relative to the partition's prefix, so that a rename above changes only the prefix.
 using BoundaryMap = std::map<std::string, Boundary, std::less<>>;
 
+using BoundaryList = google::protobuf::RepeatedPtrField<pb::Boundary>;
+
+// Returns the changes that take `known` to `current`. A change without a directory id is a removal.
+BoundaryList DiffBoundaries(const BoundaryMap& known, const BoundaryMap& current);
+void ApplyBoundaryChanges(const BoundaryList& changes, BoundaryMap& boundaries);
+
 // An outgoing migration. Clearing it cancels the migration, whose commit then fails.
 struct Export {
   uint64_t transaction = 0;  // 0 if there is none.
@@ -41,6 +47,7 @@ struct Partition {
 
   static Partition FromProto(const pb::Partition& message);
   pb::Partition ToProto(ShardId shard) const;
+  pb::Partition ToProtoWithoutBoundaries(ShardId shard) const;
   pb::Route GetRoute(ShardId shard) const;
 
   Entry GetDirectoryAttributes() const {

@@ -180,6 +180,8 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     relay_.HandleUpdate(sender, message.map_update());
   } else if (message.has_map_fetch()) {
     relay_.HandleFetch(sender, message.map_fetch());
+  } else if (message.has_map_snapshot_part()) {
+    relay_.HandleSnapshotPart(sender, message.map_snapshot_part());
   } else if (message.has_report_query()) {
     pb::NodeMessage answer;
     answer.mutable_report_answer()->set_query_id(message.report_query().query_id());

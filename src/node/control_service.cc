@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/path.h"
 #include "node/cluster_status.h"
 #include "node/controller_call.h"
@@ -15,6 +16,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxActiveRequestCount = 1024;
+constexpr size_t kMaxPayloadBytes = kMaxStreamFrameBytes - 64;  // Leaves room for the reply header.
 constexpr Duration kDefaultTimeout = 10s;
 constexpr Duration kEventTimeout = 5s;
 constexpr Duration kQueryInterval = 20ms;
@@ -219,6 +221,11 @@ void ControlService::RecordEvent(std::string kind, std::string description,
 void ControlService::Respond(const ClientOrigin& origin, uint64_t request_id,
                              const Result<pb::ControlReply>& result) {
   const std::string payload = result.ok() ? result->SerializeAsString() : result.status().message();
+  if (payload.size() > kMaxPayloadBytes) {
+    return Respond(origin, request_id,
+                   MakeArgumentError("the reply has {} bytes; the limit is {}", payload.size(),
+                                     kMaxPayloadBytes));
+  }
   SendReply(dependencies_.port, origin,
             {.request_id = request_id, .error = result.code(), .payload = payload});
 }

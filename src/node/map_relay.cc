@@ -9,8 +9,8 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxSearchingNodeCount = 16;
-constexpr size_t kMaxHistoryBytes = 256 << 10;
 constexpr size_t kMaxPushedDeltaCount = 8;
+constexpr size_t kMaxHistoryBytes = 4 * kRouteDeltaBytes;
 constexpr Duration kMinFetchInterval = 20ms;
 
 }  // namespace
@@ -22,6 +22,7 @@ MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, See
       copy_(copy),
       seeds_(seeds),
       on_changed_(std::move(on_changed)),
+      transfer_(loop, messenger, copy.map()),
       expectation_timer_(loop) {}
 
 void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delta) {
@@ -37,7 +38,6 @@ void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delt
 
 void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
   const uint64_t previous_version = GetVersion();
-  if (update.snapshot().version() > previous_version) InstallSnapshot(update.snapshot());
   for (const pb::MapDelta& delta : update.deltas()) {
     if (delta.version() == GetVersion() + 1) ApplyDelta(delta);
   }
@@ -51,11 +51,17 @@ void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
 
 void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
   if (fetch.version() >= GetVersion()) return;
-  pb::NodeMessage message = CreateUpdate(fetch.version(), SIZE_MAX);
-  if (message.map_update().deltas().empty()) {
-    *message.mutable_map_update()->mutable_snapshot() = copy_.map().CreateSnapshot();
-  }
+  const pb::NodeMessage message = CreateUpdate(fetch.version(), SIZE_MAX);
+  if (message.map_update().deltas().empty()) return transfer_.SendPart(sender, fetch);
   messenger_.SendNodeMessage(sender, message);
+}
+
+void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
+  const std::optional<pb::MapDelta> snapshot = transfer_.HandlePart(sender, part);
+  if (!snapshot) return;
+  const uint64_t previous_version = GetVersion();
+  InstallSnapshot(*snapshot);
+  Forward(previous_version, messenger_.local_node());
 }
 
 void MapRelay::ExpectVersion(uint64_t version, NodeId holder) {

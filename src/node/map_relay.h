@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/map_copy.h"
+#include "node/map_transfer.h"
 #include "node/peer_messenger.h"
 #include "node/seed_list.h"
 
@@ -26,6 +27,7 @@ class MapRelay {
 
   void HandleUpdate(NodeId sender, const pb::MapUpdate& update);
   void HandleFetch(NodeId sender, const pb::MapFetch& fetch);
+  void HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part);
 
   // Fetches from `holder` unless `version` arrives by itself shortly.
   void ExpectVersion(uint64_t version, NodeId holder);
@@ -49,6 +51,7 @@ class MapRelay {
   MapCopy& copy_;
   SeedList& seeds_;
   const ChangeCallback on_changed_;
+  MapTransfer transfer_;
   std::deque<pb::MapDelta> history_;  // The latest deltas, up to the current version.
   size_t history_bytes_ = 0;
   TimePoint next_fetch_time_;

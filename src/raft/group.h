@@ -32,10 +32,11 @@ class Group {
   virtual LogIndex GetAppliedIndex() const = 0;
   virtual const Membership& GetMembership() const = 0;
 
-  // Appends `command` to the log. Returns false, and appends nothing, unless IsLeader. An accepted
-  // command is applied in proposal order, unless OnLeadershipEnded comes first. A command that is
-  // proposed during a leader transfer is accepted and may be dropped in that way.
-  virtual bool Propose(std::string_view command) = 0;
+  // Appends `command` to the log. Fails, and appends nothing, with invalid_argument if it exceeds
+  // kMaxCommandBytes, and with unavailable unless IsLeader. An accepted command is applied in
+  // proposal order, unless OnLeadershipEnded comes first. A command that is proposed during a
+  // leader transfer is accepted and may be dropped in that way.
+  virtual Status Propose(std::string_view command) = 0;
 
   // The bytes that were proposed and are not applied yet, for admission control.
   virtual size_t GetUnappliedBytes() const = 0;

@@ -19,7 +19,7 @@ class SnapshotSource {
   virtual ~SnapshotSource() = default;
 
   // Replaces `block` with the next block, of about 1 MiB. Returns false after the last one.
-  virtual bool ReadBlock(std::string& block) = 0;
+  virtual Result<bool> ReadBlock(std::string& block) = 0;
 };
 
 // Builds a state beside the live one, from the blocks of a SnapshotSource in their order.

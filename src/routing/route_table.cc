@@ -1,6 +1,7 @@
 #include "routing/route_table.h"
 
 #include "base/path.h"
+#include "protocol/route_range.h"
 
 namespace ridgeway {
 namespace {
@@ -165,11 +166,14 @@ void RouteTable::AddRoutes(const RouteKey& key, const Principal& principal,
   if (!MayRoute(hash_seed_, key, principal)) return;
   std::optional<pb::Route> owner = FindRoute(key);
   if (!owner) return;
-  if (!principal.Permits(owner->prefix(), Access::kRead)) {
+  const std::string& prefix = owner->prefix();
+  if (!principal.Permits(prefix, Access::kRead) ||
+      !CanListAllFragments(GetFragments(prefix, boundaries_.at(prefix)).items().size(),
+                           prefix.size())) {
     *update.add_table_routes() = *std::move(owner);
     return;
   }
-  for (pb::Route& route : FindFragments(owner->prefix())) {
+  for (pb::Route& route : FindFragments(prefix)) {
     *update.add_table_routes() = std::move(route);
   }
 }

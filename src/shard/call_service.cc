@@ -37,6 +37,15 @@ Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   };
 }
 
+pb::ShardReply AnswerDescribe(const Namespace& space, std::string_view path) {
+  pb::ShardReply reply;
+  RouteList& routes = *reply.mutable_admin()->mutable_routes();
+  for (const Partition* partition : space.partitions().FindBelow(path)) {
+    if (partition->prefix == path) routes.Add(partition->GetRoute(space.shard()));
+  }
+  return reply;
+}
+
 // The path whose entry's owner must apply `command`, or an empty view.
 std::string_view GetRoutedPath(const pb::ShardCommand& command) {
   if (command.has_update_hints()) return command.update_hints().routes(0).prefix();
@@ -77,9 +86,10 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
   const ShardState& state = context_.state;
   if (request.has_status()) return AnswerStatusQuery(state, renames_, request.status());
   if (request.has_locate()) return AnswerLocate(state.space, request.locate());
+  if (request.has_admin()) return AnswerDescribe(state.space, request.admin().describe().path());
   pb::ShardReply reply;
-  DescribeSubtree(state.space, request.has_probe_prefix() ? request.probe_prefix() : "/", reply);
-  return request.has_admin() ? ToAdminReply(reply) : reply;
+  DescribeSubtree(state.space, request.probe_prefix(), reply);
+  return reply;
 }
 
 void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond) {

@@ -10,7 +10,8 @@
 // Small checksummed files that are replaced as a whole. All functions block.
 namespace ridgeway {
 
-inline constexpr size_t kMaxAtomicFileBytes = 64 << 20;
+// The largest Protocol Buffers message, which a cluster map with many long routes can approach.
+inline constexpr size_t kMaxAtomicFileBytes = INT32_MAX;
 inline constexpr const char* kTemporaryFileSuffix = ".tmp";
 
 // Durably replaces the file `name`, through `name` + ".tmp". A crash leaves the old or the new

@@ -22,14 +22,12 @@ struct CheckResult {
 
 Result<CheckResult> AuditNewCut(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
-  pb::CutRequest request;
-  request.set_audit(true);
   std::vector<std::vector<ReplicaAudit>> audits(cut->shards().size());
   for (ClusterCut::Shard& shard : cut->shards()) {
     for (ClusterCut::Replica& replica : shard.replicas) {
       if (!replica.failure.ok()) continue;
-      cut->SendRequest(replica, request, [&](const Result<pb::CutReply>& reply) {
-        if (reply.ok()) audits[shard.id - kFirstShard].push_back({replica.node, reply->audit()});
+      cut->RequestAudit(replica, [&](pb::ShardAudit audit) {
+        audits[shard.id - kFirstShard].push_back({replica.node, std::move(audit)});
       });
     }
   }

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "client/control.h"
+#include "protocol/message_parts.h"
 
 namespace ridgeway {
 namespace {
@@ -141,6 +142,25 @@ Status ClusterCut::MakeUnreadableError(const Shard& shard) {
 
 void ClusterCut::SendRequest(Replica& replica, pb::CutRequest request, ReplyCallback done) {
   SendWithTimeout(replica, std::move(request), kRequestTimeout, std::move(done));
+}
+
+void ClusterCut::RequestAuditPart(Replica& replica, std::string received, AuditCallback done) {
+  pb::CutRequest request;
+  request.set_audit_offset(received.size());
+  auto on_reply = [this, &replica, received = std::move(received),
+                   done = std::move(done)](const Result<pb::CutReply>& reply) mutable {
+    if (!reply.ok()) return;
+    received.append(reply->audit_part().data());
+    if (!IsLastPart(reply->audit_part())) {
+      return RequestAuditPart(replica, std::move(received), std::move(done));
+    }
+    pb::ShardAudit audit;
+    if (audit.ParseFromString(received) && audit.shard() == replica.shard) {
+      return done(std::move(audit));
+    }
+    FailReplica(replica, Status(ErrorCode::kCorruption, "its audit is malformed"));
+  };
+  SendRequest(replica, std::move(request), std::move(on_reply));
 }
 
 void ClusterCut::WaitForReplies() {

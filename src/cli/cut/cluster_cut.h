@@ -31,6 +31,7 @@ class ClusterCut {
   };
 
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
+  using AuditCallback = std::function<void(pb::ShardAudit)>;
 
   // Fails with unavailable unless every shard has a leader and a replica that holds the cut.
   static Result<std::unique_ptr<ClusterCut>> Begin(Session& session);
@@ -48,6 +49,11 @@ class ClusterCut {
   // error, Replica::failure is set.
   void SendRequest(Replica& replica, pb::CutRequest request, ReplyCallback done);
 
+  // Like SendRequest, but reads all parts of the replica's audit. `done` runs only after a success.
+  void RequestAudit(Replica& replica, AuditCallback done) {
+    RequestAuditPart(replica, {}, std::move(done));
+  }
+
   // Returns when no request is pending. Callbacks may send further requests.
   void WaitForReplies();
 
@@ -64,6 +70,7 @@ class ClusterCut {
                 const ClientConfig& config);
   Status Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config);
   Status DescribeShards();
+  void RequestAuditPart(Replica& replica, std::string received, AuditCallback done);
   void SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
                        ReplyCallback done);
   void Transmit(Replica& replica, pb::CutRequest request, Duration timeout,

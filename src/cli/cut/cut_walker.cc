@@ -47,7 +47,8 @@ class CutWalker {
     error_ = StartPartitions(kRootId, "/");
     cut_.WaitForReplies();
     if (!error_.ok() || unstarted_partitions_.empty()) return error_;
-    return MakeDamageError(unstarted_partitions_.begin()->second[0]->prefix(), "is not reachable");
+    return MakeDamageError("/", fmt::format("does not lead to the partition of directory {}",
+                                            unstarted_partitions_.begin()->first));
   }
 
  private:

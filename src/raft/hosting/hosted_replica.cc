@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/check.h"
+#include "base/errors.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -78,13 +78,16 @@ void HostedReplica::Retire() {
   snapshots_.RemoveFile();
 }
 
-bool HostedReplica::Propose(std::string_view command) {
-  RIDGEWAY_CHECK(command.size() <= kMaxCommandBytes);
+Status HostedReplica::Propose(std::string_view command) {
+  if (command.size() > kMaxCommandBytes) {
+    return MakeArgumentError("the log entry has {} bytes; the limit is {}", command.size(),
+                             kMaxCommandBytes);
+  }
   if (Leader* leader = FindStartedLeader()) {
     leader->Propose(command);
     UpdateConsensus();
   }
-  return IsLeader();
+  return IsLeader() ? Status() : Status(ErrorCode::kUnavailable, "not the leader");
 }
 
 size_t HostedReplica::GetUnappliedBytes() const {

@@ -36,7 +36,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   uint64_t GetTerm() const override { return GetState().term; }
   LogIndex GetAppliedIndex() const override { return GetState().conditions.applied_index; }
   const Membership& GetMembership() const override { return committed_membership_; }
-  bool Propose(std::string_view command) override;
+  Status Propose(std::string_view command) override;
   size_t GetUnappliedBytes() const override;
   ReadTicket RequestRead() override;
   void StepTowardVoters(const std::vector<NodeId>& voters) override;

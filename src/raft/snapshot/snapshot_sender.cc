@@ -1,6 +1,7 @@
 #include "raft/snapshot/snapshot_sender.h"
 
 #include "base/coverage.h"
+#include "base/errors.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -38,11 +39,13 @@ void SnapshotSender::ReadNextBlock() {
   ++sequence_;
   steps_.Run(
       [stream = stream_]() -> Result<bool> {
-        stream->is_at_end = !stream->source->ReadBlock(stream->block);
+        RIDGEWAY_ASSIGN_OR_RETURN(has_block, stream->source->ReadBlock(stream->block));
+        stream->is_at_end = !has_block;
         if (stream->is_at_end) stream->block.clear();
         return false;
       },
-      [this](const Status& /*status*/) {
+      [this](const Status& status) {
+        if (!status.ok()) return Finish(0);
         timer_.Start(std::max(next_block_time_ - loop_.Now(), Duration::zero()),
                      [this] { SendBlock(0); });
       });

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/errors.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -24,7 +25,7 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
   steps_->Run(
       [image = image_, source = std::move(source),
        block = std::string()]() mutable -> Result<bool> {
-        const bool has_block = source->ReadBlock(block);
+        RIDGEWAY_ASSIGN_OR_RETURN(has_block, source->ReadBlock(block));
         RIDGEWAY_RETURN_IF_ERROR(has_block ? image->AppendBlock(block) : image->Publish());
         return has_block;
       },

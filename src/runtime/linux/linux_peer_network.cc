@@ -36,6 +36,8 @@ LinuxPeerNetwork::LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handsh
 void LinuxPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view header,
                             std::string_view body) {
   if (header.size() + body.size() > kMaxPeerMessageBytes) {
+    spdlog::error("event=peer_message_too_large peer={} bytes={} limit_bytes={}", peer.ToString(),
+                  header.size() + body.size(), kMaxPeerMessageBytes);
     ++dropped_message_count_;
     return;
   }

@@ -25,7 +25,12 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
 }
 
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {
-  if (context_.group.Propose(entry)) proposed_.push_back(std::move(proposal));
+  const Status status = context_.group.Propose(entry);
+  if (status.ok()) return proposed_.push_back(std::move(proposal));
+  if (status.code() == ErrorCode::kUnavailable || !proposal.done) return;
+  context_.loop.Defer(guard_.Wrap([status, done = std::move(proposal.done)]() mutable {
+    done(CommandResult::FromError(status.code(), status.message()).reply);
+  }));
 }
 
 void CommandRunner::OnCommandApplied(std::string_view entry, CommandResult result) {

@@ -17,7 +17,7 @@ class CommandRunner {
       : context_(context), conflicts_(conflicts) {}
 
   // `done`, which may be null, runs directly after the command is applied. It never runs if the
-  // leadership ends first.
+  // leadership ends first. A command that is too large for the log has the outcome FAILED.
   void Run(const pb::ShardCommand& command, ShardReplyCallback done);
 
   // Called for each applied command, in proposal order.
@@ -35,6 +35,7 @@ class CommandRunner {
   const ShardContext& context_;
   ConflictQueue& conflicts_;
   std::deque<Proposal> proposed_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 
 #include "base/path.h"
 #include "namespace/operations/scan.h"
+#include "protocol/message_parts.h"
 #include "shard/cut/audit.h"
 
 namespace ridgeway {
@@ -30,6 +31,12 @@ Result<pb::CutReply> Walk(const Namespace& space, std::string_view encoded) {
   pb::CutReply reply;
   ScanPage(space, GetOwnedRange(resolution), resolution.directory_id, request,
            *reply.mutable_page());
+  return reply;
+}
+
+pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
+  pb::CutReply reply;
+  *reply.mutable_audit_part() = GetMessagePart(audit, offset);
   return reply;
 }
 
@@ -74,20 +81,26 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   SetExpiry(request.cut_id(), kIdleTimeout);
   if (request.has_keep_alive()) return respond(pb::CutReply());
   if (request.has_walk()) return respond(Walk(cut.space, request.walk()));
-  if (request.has_audit()) return Audit(cut, std::move(respond));
+  if (request.has_audit_offset()) return ReadAudit(cut, request.audit_offset(), std::move(respond));
   pb::CutReply reply;
   for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
-    *reply.add_partitions() = partition.route();
+    pb::Route& route = *reply.add_partitions();
+    route.set_directory_id(partition.route().directory_id());
+    SetFragment(ToFragment(partition.route()), route);
   }
   respond(std::move(reply));
 }
 
-void CutStore::Audit(const Cut& cut, CutCallback respond) {
-  auto reply = std::make_shared<pb::CutReply>();
+void CutStore::ReadAudit(const Cut& cut, uint64_t offset, CutCallback respond) {
+  if (!cut.audit->empty()) return respond(MakeAuditReply(*cut.audit, offset));
+  auto result = std::make_shared<std::string>();
   loop_.RunInBackground(
       BackgroundLane::kScan,
-      [reply, image = cut.image] { *reply->mutable_audit() = AuditShard(*image); },
-      [reply, respond = std::move(respond)]() mutable { respond(std::move(*reply)); });
+      [result, image = cut.image] { *result = AuditShard(*image).SerializeAsString(); },
+      [result, audit = cut.audit, offset, respond = std::move(respond)]() mutable {
+        *audit = std::move(*result);
+        respond(MakeAuditReply(*audit, offset));
+      });
 }
 
 }  // namespace ridgeway

@@ -27,12 +27,14 @@ class CutStore {
 
     std::shared_ptr<const ShardImage> image;  // Shared with a running audit.
     Namespace space;
+    // A serialized pb::ShardAudit. Empty until an audit has ended, which may be after the cut.
+    std::shared_ptr<std::string> audit = std::make_shared<std::string>();
     Timer expiry_timer;
     bool is_used = false;
   };
 
   void SetExpiry(uint64_t cut_id, Duration delay);
-  void Audit(const Cut& cut, CutCallback respond);
+  void ReadAudit(const Cut& cut, uint64_t offset, CutCallback respond);
 
   EventLoop& loop_;
   std::map<uint64_t, Cut> cuts_;

@@ -39,33 +39,23 @@ class ShardAuditor {
 
   void AuditPartition(const Partition& partition) {
     size_t delegated_count = 0;
-    std::vector<std::pair<std::string, EntryRange>> stack = {
-        {"", {partition.directory_key, partition.range}}};
-    while (!stack.empty()) {
-      const std::string directory = std::move(stack.back().first);
-      const EntryRange entries = stack.back().second;
-      stack.pop_back();
-      const auto visit = [&](const EntryKey& key, const StoredEntry& entry) {
-        audit_.set_entry_count(audit_.entry_count() + 1);
-        const bool has_right_hash = key.hash == HashName(image_.hash_seed, key.name);
-        if (has_right_hash && !entry.attributes.is_directory()) return true;
-        std::string path = fmt::format("{}{}{}", directory, directory.empty() ? "" : "/", key.name);
-        const auto boundary = partition.boundaries.find(path);
-        if (!has_right_hash) {
-          Report(partition, path, "is stored under the wrong hash");
-        } else if (!directory_keys_.insert(entry.children_key).second) {
-          Report(partition, path, "is reachable twice");
-        } else if (!entry.delegated) {
-          stack.emplace_back(std::move(path), EntryRange{entry.children_key});
-        } else if (boundary != partition.boundaries.end() &&
-                   boundary->second.directory_id == entry.attributes.id) {
-          ++delegated_count;
-        } else {
-          Report(partition, path, "is delegated but has no boundary record");
-        }
-        return true;
-      };
-      image_.tree.Scan({entries.directory, entries.range.first}, entries.range.last, visit);
+    path_.clear();
+    ScanChildren(partition, {partition.directory_key, partition.range});
+    while (!pending_.empty()) {
+      const Subdirectory directory = std::move(pending_.back());
+      pending_.pop_back();
+      SetPath(directory.parent_path_bytes, directory.name);
+      if (!directory_keys_.insert(directory.children_key).second) {
+        Report(partition, path_, "is reachable twice");
+      } else if (!directory.delegated) {
+        ScanChildren(partition, {directory.children_key});
+      } else if (const auto boundary = partition.boundaries.find(path_);
+                 boundary != partition.boundaries.end() &&
+                 boundary->second.directory_id == directory.id) {
+        ++delegated_count;
+      } else {
+        Report(partition, path_, "is delegated but has no boundary record");
+      }
     }
     if (delegated_count != partition.boundaries.size()) {
       Report(partition, "", "has a boundary record without a delegated entry");
@@ -87,6 +77,37 @@ class ShardAuditor {
   }
 
  private:
+  // Holds no path: a million siblings with paths of 4 KiB would take 4 GB.
+  struct Subdirectory {
+    size_t parent_path_bytes = 0;
+    std::string name;
+    EntryId id = 0;
+    DirectoryKey children_key = 0;
+    bool delegated = false;
+  };
+
+  void SetPath(size_t parent_path_bytes, std::string_view name) {
+    path_.resize(parent_path_bytes);
+    path_.append(path_.empty() ? "" : "/").append(name);
+  }
+
+  // `children` are those of the directory `path_`.
+  void ScanChildren(const Partition& partition, const EntryRange& children) {
+    const auto visit = [&, path_bytes = path_.size()](const EntryKey& key,
+                                                      const StoredEntry& entry) {
+      audit_.set_entry_count(audit_.entry_count() + 1);
+      if (key.hash != HashName(image_.hash_seed, key.name)) {
+        SetPath(path_bytes, key.name);
+        Report(partition, path_, "is stored under the wrong hash");
+      } else if (entry.attributes.is_directory()) {
+        pending_.push_back({path_bytes, std::string(key.name), entry.attributes.id,
+                            entry.children_key, entry.delegated});
+      }
+      return true;
+    };
+    image_.tree.Scan({children.directory, children.range.first}, children.range.last, visit);
+  }
+
   void Report(const Partition& partition, std::string_view path, std::string_view problem) {
     if (audit_.problems_size() >= kMaxProblemCount) return;
     audit_.add_problems(fmt::format("shard {}: {} {}", image_.shard,
@@ -95,6 +116,8 @@ class ShardAuditor {
 
   const ShardImage& image_;
   pb::ShardAudit& audit_;
+  std::string path_;  // Relative to the partition. The walk is depth-first.
+  std::vector<Subdirectory> pending_;
   absl::flat_hash_set<DirectoryKey> directory_keys_;
   uint64_t unreachable_count_ = 0;
 };

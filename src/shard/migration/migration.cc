@@ -57,6 +57,7 @@ void Migration::StartCopy() {
   if (const Partition* partition = context_.state.FindExportedPartition(id_.number())) {
     reader_.emplace(context_.state.space.tree(),
                     EntryRange{partition->directory_key, partition->range});
+    boundaries_.PushChanges(partition->boundaries);
   }
   Advance();
 }
@@ -82,14 +83,23 @@ void Migration::Advance() {
   if (effect_chunks_.size() > kMaxEffectChunkCount) {
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
   }
+  const bool is_drained = held_at_ && !context_.state.HasIntentOn(*partition);
+  if (is_drained && !std::exchange(are_boundaries_final_, true)) {
+    boundaries_.PushChanges(partition->boundaries);
+  }
   StreamChunks();
-  if (!reader_->done() || !effect_chunks_.empty()) return;
+  if (HasFullChunks()) return;
   if (!is_hold_requested_ && sender_->GetUnacknowledgedCount() <= 1) RequestHold();
-  if (held_at_ && !context_.state.HasIntentOn(*partition)) SendLastChunk(*partition);
+  if (is_drained) SendLastChunk(*partition);
+}
+
+// Effects and boundaries that do not fill a chunk wait for the last chunk.
+bool Migration::HasFullChunks() const {
+  return !reader_->done() || boundaries_.size_bytes() >= kChunkBytes || !effect_chunks_.empty();
 }
 
 void Migration::StreamChunks() {
-  while (reader_ && !sender_->IsWindowFull()) {
+  while (HasFullChunks() && !sender_->IsWindowFull()) {
     pb::ImportChunk chunk;
     if (!reader_->done()) {
       if (pacing_timer_.IsRunning()) return;
@@ -101,11 +111,12 @@ void Migration::StreamChunks() {
         return ++entry_count < kChunkEntryCount && batch.GetSizeBytes() < kChunkBytes;
       });
       chunk.set_entries(batch.Finish());
-    } else if (!effect_chunks_.empty()) {
+    } else if (boundaries_.size_bytes() >= kChunkBytes) {
+      RIDGEWAY_COVER("migration.boundary_chunk");
+      *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
+    } else {
       chunk.set_effects(std::move(effect_chunks_.front()));
       effect_chunks_.pop_front();
-    } else {
-      return;
     }
     sender_->Send(std::move(chunk));
   }
@@ -136,7 +147,8 @@ void Migration::SendLastChunk(const Partition& partition) {
   handover_->set_effect_count(partition.outgoing.effect_count);
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));
-  *chunk.mutable_prepare() = partition.ToProto(destination_);
+  *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
+  *chunk.mutable_prepare() = partition.ToProtoWithoutBoundaries(destination_);
   chunk.set_version_clock(context_.state.space.version_clock());
   sender_->Send(std::move(chunk));
 }

@@ -8,6 +8,7 @@
 #include "shard/coordination/chunk_sender.h"
 #include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
+#include "shard/migration/boundary_queue.h"
 
 namespace ridgeway {
 
@@ -15,8 +16,10 @@ namespace ridgeway {
 //  1. The destination opens an import.
 //  2. A log entry proves that the source still owns the partition, and pins the tree. So a deposed
 //     leader, or an attempt that was delayed, never streams entries that the destination owns.
-//  3. The pinned entries stream to the destination, then the effects of later writes.
-//  4. A hold bars mutations. Once the partition's intents have drained, the last chunk prepares it.
+//  3. The pinned entries stream to the destination, then the boundaries, then the effects of later
+//     writes.
+//  4. A hold bars mutations. Once the partition's intents have drained, the boundaries that
+//     have changed follow, and the last chunk prepares the partition.
 class Migration final : public Preparation {
  public:
   Migration(const ShardContext& context, const pb::Transaction& record, CommandRunner& commands,
@@ -36,6 +39,7 @@ class Migration final : public Preparation {
   void StartCopy();
   void QueueFullEffectChunk();
   void StreamChunks();
+  bool HasFullChunks() const;
   void RequestHold();
   void SendLastChunk(const Partition& partition);
   void OnChunkProgress(const Status& status);
@@ -47,6 +51,8 @@ class Migration final : public Preparation {
   std::optional<SubtreeReader> reader_;
   std::string effects_;
   std::deque<std::string> effect_chunks_;
+  BoundaryQueue boundaries_;
+  bool are_boundaries_final_ = false;
   bool is_hold_requested_ = false;
   std::optional<TimePoint> held_at_;
   std::optional<pb::Decide> handover_;  // Set once the last chunk is sent.

@@ -119,7 +119,7 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
 
 void WriteService::FlushBatch() {
   // A refused proposal means that the leadership is ending, and RejectAll follows.
-  if (!batch_.empty()) context_.group.Propose(batch_);
+  if (!batch_.empty()) (void)context_.group.Propose(batch_);
   batch_.clear();
 }
 

@@ -21,7 +21,8 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command);
 // participant.cc
 CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent);
 CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk);
-// Adds the partitions at or below `prefix`, their boundaries, and all forwarding records.
+// Adds the partitions at or below `prefix`, their boundaries, and all forwarding records, each
+// without its prefix.
 void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply);
 void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, RouteList& routes);
 

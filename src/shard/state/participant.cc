@@ -147,7 +147,9 @@ void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, R
 
 void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply) {
   for (const Partition* partition : space.partitions().FindBelow(prefix)) {
-    *reply.add_routes() = partition->GetRoute(space.shard());
+    pb::Route& route = *reply.add_routes();
+    route.set_directory_id(partition->directory_id);
+    SetFragment({partition->range, space.shard(), partition->version}, route);
     for (const auto& [relative_path, boundary] : partition->boundaries) {
       AppendDirectoryRoutes(boundary.directory_id, boundary.hints, *reply.mutable_boundary_hints());
     }
@@ -203,6 +205,7 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
   if (!chunk.has_prepare() || !IsBugInjected("lose_migration_tail")) {
     ReplayEffects(chunk.effects(), store);
   }
+  staged.mutable_boundary_changes()->MergeFrom(chunk.boundary_changes());
   staged.set_chunk_count(staged.chunk_count() + 1);
   return {};
 }

@@ -6,9 +6,7 @@
 namespace ridgeway {
 namespace {
 
-// Above these limits a redirect names only the fragment that the request needs.
-constexpr size_t kMaxRedirectBytes = 12 << 10;
-constexpr size_t kRouteOverheadBytes = 40;
+// Above this limit a redirect names only the fragment that the request needs.
 constexpr size_t kMaxPackedFragmentCount = 512;
 
 struct NextHop {
@@ -55,8 +53,7 @@ void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteH
                        RouteList& routes) {
   const NextHop hop = FindNextHop(space, key, hint);
   const std::span<const Fragment> fragments = hop.fragments.fragments();
-  const bool all_fit =
-      fragments.size() * (hop.prefix.size() + kRouteOverheadBytes) <= kMaxRedirectBytes;
+  const bool all_fit = CanListAllFragments(fragments.size(), hop.prefix.size());
   for (const Fragment& fragment : fragments) {
     if (all_fit || fragment.range.Contains(hop.hash)) hop.AddRoute(fragment, routes);
   }

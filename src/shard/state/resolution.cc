@@ -44,6 +44,7 @@ void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
   Namespace& space = state.space;
   RIDGEWAY_CHECK(staged.has_prepared());
   Partition partition = Partition::FromProto(staged.prepared());
+  ApplyBoundaryChanges(staged.boundary_changes(), partition.boundaries);
   partition.outgoing = {};
   space.RemoveForwarding(partition.directory_id, partition.range, UINT64_MAX);
   space.ObserveVersion(staged.version_clock());

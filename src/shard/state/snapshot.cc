@@ -7,7 +7,8 @@
 namespace ridgeway {
 namespace {
 
-// The first byte of a block. A new encoding takes a new value.
+// The first byte of a block. A new encoding takes a new value. The kMetadata blocks come first, and
+// their concatenation is one pb::ShardMetadata.
 enum class BlockKind : uint8_t { kMetadata = 1, kRetryBuckets = 2, kEntries = 3 };
 
 constexpr size_t kBlockBytes = 1 << 20;
@@ -17,11 +18,19 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
   explicit ShardSnapshotSource(const ShardState& state)
       : image_(state), tree_writer_(image_.tree) {}
 
-  bool ReadBlock(std::string& block) override {
+  Result<bool> ReadBlock(std::string& block) override {
     block.clear();
-    if (!std::exchange(is_metadata_read_, true)) {
+    if (metadata_offset_ == 0 && !image_.metadata.SerializeToString(&encoded_metadata_)) {
+      return Status(
+          ErrorCode::kNoSpace,
+          fmt::format("the partitions and transactions of shard {} exceed the limit of 2 GiB",
+                      image_.shard));
+    }
+    if (metadata_offset_ < encoded_metadata_.size()) {
       AppendFixed(BlockKind::kMetadata, block);
-      return image_.metadata.AppendToString(&block);
+      block.append(encoded_metadata_, metadata_offset_, kBlockBytes);
+      metadata_offset_ += kBlockBytes;
+      return true;
     }
     if (next_bucket_ < RetryTable::kBucketCount) {
       AppendFixed(BlockKind::kRetryBuckets, block);
@@ -37,7 +46,8 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
  private:
   const ShardImage image_;
   EntryTreeWriter tree_writer_;
-  bool is_metadata_read_ = false;
+  std::string encoded_metadata_;
+  size_t metadata_offset_ = 0;
   size_t next_bucket_ = 0;
 };
 
@@ -56,11 +66,13 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     }
     switch (kind) {
       case BlockKind::kMetadata:
-        if (metadata_.ParseFromArray(block.data() + 1, static_cast<int>(block.size() - 1))) {
-          return {};
-        }
-        break;
+        encoded_metadata_.append(reader.remaining());
+        return {};
       case BlockKind::kRetryBuckets:
+        if (!encoded_metadata_.empty() &&
+            !metadata_.ParseFromString(std::exchange(encoded_metadata_, {}))) {
+          break;
+        }
         while (retries_.LoadBucket(reader)) {
           if (reader.empty()) return {};
         }
@@ -97,6 +109,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
   ShardState& state_;
   const ShardId shard_;  // AddBlock runs on another thread, so it must not read `state_`.
   std::function<void()> on_installed_;
+  std::string encoded_metadata_;  // Parsed at the first block of the retry table.
   pb::ShardMetadata metadata_;
   RetryTable retries_;
   EntryTreeLoader tree_loader_;

@@ -63,7 +63,7 @@ TEST(ControllerStateTest, SnapshotOfSeveralBlocksRestoresTheState) {
   const auto source = state.PinSnapshot();
   const auto loader = restored.CreateLoader();
   int block_count = 0;
-  for (std::string block; source->ReadBlock(block); ++block_count) {
+  for (std::string block; *source->ReadBlock(block); ++block_count) {
     ASSERT_TRUE(loader->AddBlock(block).ok());
   }
   ASSERT_TRUE(loader->Install().ok());

@@ -15,7 +15,7 @@ class DiscardingGroup final : public raft::Group {
   uint64_t GetTerm() const override { return 1; }
   LogIndex GetAppliedIndex() const override { return 0; }
   const raft::Membership& GetMembership() const override { return membership_; }
-  bool Propose(std::string_view /*command*/) override { return true; }
+  Status Propose(std::string_view /*command*/) override { return {}; }
   size_t GetUnappliedBytes() const override { return 0; }
   raft::ReadTicket RequestRead() override { return 0; }
   void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}

@@ -12,7 +12,7 @@ class CheckedMachine::Source final : public SnapshotSource {
  public:
   explicit Source(State state) : fields_{state.last_index, state.hash} {}
 
-  bool ReadBlock(std::string& block) override {
+  Result<bool> ReadBlock(std::string& block) override {
     if (fields_.empty()) return false;
     block.clear();
     AppendFixed(fields_.front(), block);
@@ -48,7 +48,7 @@ class CheckedMachine::Loader final : public SnapshotLoader {
 };
 
 bool CheckedMachine::Propose(const std::string& command) {
-  const bool is_accepted = group_.Propose(command);
+  const bool is_accepted = group_.Propose(command).ok();
   Check(is_accepted == is_leading_, "Propose disagrees with the leadership callbacks");
   if (is_accepted) proposals_.push_back(command);
   return is_accepted;

@@ -71,6 +71,14 @@ TEST_F(HostTest, FirstVoterLeadsANewGroupWithoutWaitingForTheTimeout) {
   EXPECT_EQ(cluster.FindLeader(2), 4);
 }
 
+TEST_F(HostTest, OversizedCommandIsRefusedAndTheGroupContinues) {
+  const Status status =
+      cluster.FindGroup(1, kGroup)->Propose(std::string(kMaxCommandBytes + 1, 'x'));
+  EXPECT_EQ(status.code(), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(status.message(), testing::HasSubstr("the limit is 16777216"));
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
 TEST_F(HostTest, KilledLeaderIsReplacedWithoutWaitingForTheTimeout) {
   cluster.GetMachine(1).Kill();
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 50ms));

@@ -100,6 +100,17 @@ TEST(RouteTableTest, IgnoresMalformedRoutes) {
   EXPECT_EQ(table.GetRouteCount(), 0);
 }
 
+TEST(RouteTableTest, CorrectionForManyFragmentsFitsAReply) {
+  RouteTable table(kTestHashSeed);
+  const std::string prefix = "/" + std::string(kMaxNameBytes, 'p');
+  for (NameHash hash = 0; hash < 1024; ++hash)
+    table.PutRoute(MakeRoute(prefix, 10, 2, 1, {hash, hash}));
+  pb::RouteUpdate update;
+  table.AddRoutes({prefix, 700}, {.role = Role::kAdmin}, update);
+  ASSERT_EQ(update.table_routes_size(), 1);
+  EXPECT_EQ(update.table_routes(0).first_hash(), 700);
+}
+
 TEST(RouteTableTest, CorrectionRespectsGrants) {
   RouteTable table(kTestHashSeed);
   table.PutRoute(MakeRoute("/granted", 10, 2, 1, {0, 99}));

@@ -141,10 +141,28 @@ TEST_F(ShardStateTest, SnapshotHoldsTheStateAtItsPin) {
   ASSERT_NE(Audit().digest(), digest);
 
   const auto loader = CreateShardLoader(state_, [] {});
-  for (std::string block; source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
+  for (std::string block; *source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
   ASSERT_TRUE(loader->Install().ok());
   EXPECT_EQ(Audit().digest(), digest);
   EXPECT_TRUE(Write(Operation::kCreate, "/f").conflict);
+}
+
+TEST_F(ShardStateTest, SnapshotOfManyLongPrefixesHasSmallBlocks) {
+  pb::SplitRequest split;
+  while (split.path().size() + kMaxNameBytes < kMaxPathBytes) {
+    Write(Operation::kMkdir, split.mutable_path()->append("/").append(kMaxNameBytes, 'p'));
+  }
+  for (NameHash hash = 1; hash < 1000; ++hash) split.add_cut_hashes(hash);
+  ASSERT_EQ(ApplySplit(state_, split).reply.routes_size(), 1000);
+  const uint64_t digest = Audit().digest();
+  const auto source = PinShardSnapshot(state_);
+  const auto loader = CreateShardLoader(state_, [] {});
+  for (std::string block; *source->ReadBlock(block);) {
+    EXPECT_LT(block.size(), 2 << 20);
+    ASSERT_TRUE(loader->AddBlock(block).ok());
+  }
+  ASSERT_TRUE(loader->Install().ok());
+  EXPECT_EQ(Audit().digest(), digest);
 }
 
 TEST_F(ShardStateTest, UnknownSnapshotBlockKindIsAVersionMismatch) {
@@ -163,7 +181,7 @@ TEST_F(ShardStateTest, FenceSurvivesASnapshotAndRefusesOnlyTheWritesThatItCovers
   state_.fences.Add(fence);
   const auto source = PinShardSnapshot(state_);
   const auto loader = CreateShardLoader(state_, [] {});
-  for (std::string block; source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
+  for (std::string block; *source->ReadBlock(block);) ASSERT_TRUE(loader->AddBlock(block).ok());
   ASSERT_TRUE(loader->Install().ok());
 
   const auto create = [&](std::string_view path, int64_t issued_at_us, bool obeys_fences) {
