@@ -26,6 +26,13 @@ get_job_count() {
   echo "${RIDGEWAY_JOBS:-$((memory_job_count < core_count ? memory_job_count : core_count))}"
 }
 
+# Prints the number of pytest workers: one for two jobs, because each runs a cluster of three or more
+# nodes. A worker takes whole test files, so more than 8 do not shorten the run.
+get_pytest_worker_count() {
+  local worker_count=$((($(get_job_count) + 1) / 2))
+  echo $((worker_count < 8 ? worker_count : 8))
+}
+
 # Usage: build_preset PRESET [TARGET...]
 # Every script configures a preset in the same way, so they can share its directory.
 build_preset() {
@@ -43,7 +50,7 @@ run_ctest() {
 }
 
 # Runs pytest in the python3 on PATH, which the extension module is built for. If that is not Debian's
-# and lacks pytest or fsspec, it borrows Debian's, which are pure Python.
+# and lacks pytest, xdist or fsspec, it borrows Debian's, which are pure Python.
 run_pytest() {
   PYTHONPATH=$PWD/build/release/python${PYTHONPATH:+:$PYTHONPATH} python3 -c '
 import sys
