@@ -64,8 +64,9 @@ class Trees:
                 client.create_many((path, path.stat().st_size) for path in paths)
         self.directories = [f"/{root}"] + [
             f"{root}{suffix}" for suffix in ("", "/", "//a//", "/./a", "/a/.", "/empty")]
-        # A legacy LocalFileSystem fails to list a file.
-        files = [] if _IS_LEGACY_FSSPEC else [f"{root}/file", f"{root}//file/"]
+        # An older LocalFileSystem fails to list a file.
+        lists_files = get_outcome("ls", LOCAL, f"{root}/file", {}) is not NotADirectoryError
+        files = [f"{root}/file", f"{root}//file/"] if lists_files else []
         missing_paths = [f"{root}/{name}"
                          for name in ("missing", "missing/a/", "file/a", "x" * 256)]
         self.paths = [root, *self.directories, *files, *missing_paths]
