@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <charconv>
+#include <cmath>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -16,19 +17,31 @@ namespace {
 // Converts "1.2340e+03" to "1234". Returns nothing unless the text spells every digit of an
 // integer: "1.2E+15" is how spreadsheets write the numbers that they have rounded.
 std::optional<std::string> ExpandExponent(std::string_view text) {
-  const size_t point = text.find('.');
   const size_t marker = text.find_first_of("eE");
   size_t exponent = 0;
-  if (marker == std::string_view::npos || point > marker ||
+  if (marker == std::string_view::npos ||
       !absl::SimpleAtoi(std::string(text.substr(marker + 1)), &exponent)) {
     return std::nullopt;
   }
-  const std::string_view fraction = text.substr(point + 1, marker - point - 1);
+  const std::string_view mantissa = text.substr(0, marker);
+  const size_t point = mantissa.find('.');
+  const std::string_view fraction =
+      point == std::string_view::npos ? "" : mantissa.substr(point + 1);
   if (exponent > fraction.size() ||
       fraction.find_first_not_of('0', exponent) != std::string_view::npos) {
     return std::nullopt;
   }
-  return std::string(text.substr(0, point)).append(fraction.substr(0, exponent));
+  return std::string(mantissa.substr(0, point)).append(fraction.substr(0, exponent));
+}
+
+// `text` is `value` in floating-point notation, so its writer has probably held it in a double.
+template <typename Integer>
+Result<Integer> CheckExactAsDouble(std::string_view field_name, std::string_view text,
+                                   Integer value) {
+  if (std::abs(static_cast<double>(value)) < 0x1p53) return value;
+  return MakeArgumentError(
+      "{} {} is a floating-point number that is too large to be exact; write it as an integer",
+      field_name, QuoteExcerpt(text));
 }
 
 }  // namespace
@@ -45,10 +58,14 @@ Result<Integer> ParseInteger(std::string_view field_name, std::string_view text)
   Integer value = 0;
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
   const std::string_view suffix = digits.substr(end - digits.data());
+  if (error == std::errc() && suffix.empty()) return value;
   // ".000" is refused: it is a thousands group in many locales.
-  if (error == std::errc() && (suffix.empty() || suffix == ".0" || suffix == ".00")) return value;
+  if (error == std::errc() && (suffix == ".0" || suffix == ".00")) {
+    return CheckExactAsDouble(field_name, text, value);
+  }
   if (const std::optional<std::string> expanded = ExpandExponent(digits)) {
-    return ParseInteger<Integer>(field_name, *expanded);
+    RIDGEWAY_ASSIGN_OR_RETURN(expanded_value, ParseInteger<Integer>(field_name, *expanded));
+    return CheckExactAsDouble(field_name, text, expanded_value);
   }
   return MakeArgumentError(
       "{} {} is not an integer from {} to {}, with all its digits and no separator or unit",

@@ -118,3 +118,31 @@ def test_spreadsheet_csv(cluster, directory, tmp_path):
     cluster.run("import", input_path)
     assert cluster.run_json("lookup", f"{directory}/a;b")["size"] == 5
     assert "No such file" in cluster.run("import", tmp_path / "missing", expected_status=1).stderr
+
+
+def test_ambiguous_rows_are_imported_only_with_an_option(cluster, directory):
+    rows = [f"{directory}/{index},{index},Oslo" for index in range(500)]
+    text = "\n".join(["path,size,location", *rows]).encode()
+    options = []
+    for expected_count, option in ((0, ["--ignore-field", "location"]),
+                                   (499, ["--allow-unterminated-row"])):
+        failure = cluster.run("import", *options, "-", stdin=text, expected_status=1)
+        assert option[0] in failure.stderr
+        assert len(cluster.export_entries(directory)) == expected_count
+        options += option
+    assert cluster.run_json("import", *options, "-", stdin=text)["entry_count"] == 500
+
+
+def test_dry_run_continues_only_with_keep_going(cluster):
+    text = b"path,size\n/a,1\n/b,x\n/c,3\n/d\n"
+    for options, paths, line_numbers in (([], ["/a"], [3]),
+                                         (["--keep-going"], ["/a", "/c"], [3, 5])):
+        result = cluster.run("import", "-", "--dry-run", *options, stdin=text, expected_status=1)
+        assert [json.loads(line)["path"] for line in result.stdout.splitlines()] == paths
+        assert [number for number in range(6) if f"line {number}:" in result.stderr] == line_numbers
+
+
+def test_unapplied_directory_time_is_reported(cluster, directory):
+    for mtime_ns, is_reported in ((1, False), (1, False), (2, True)):
+        lines = encode_lines([{"path": f"{directory}/child/", "mtime_ns": mtime_ns}])
+        assert ("not applied" in cluster.run("import", "-", stdin=lines).stderr) == is_reported

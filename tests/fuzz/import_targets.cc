@@ -8,7 +8,7 @@
 namespace ridgeway::fuzz {
 namespace {
 
-void IgnoreField(std::string_view /*name*/) {}
+const ParseOptions kOptions;
 
 std::optional<EntryRecord> ParseRecord(RecordParser& parser, std::string_view line) {
   const std::string padded_line = std::string(line).append(RecordParser::kPaddingBytes, '\0');
@@ -23,7 +23,7 @@ bool RunParser(RecordParser& parser, std::string_view line) {
   if (!record) return false;
   std::string exported_line;
   AppendRecordJson(*record, exported_line);
-  RIDGEWAY_CHECK(ParseRecord(*CreateJsonLinesParser(IgnoreField), exported_line) == record);
+  RIDGEWAY_CHECK(ParseRecord(*CreateJsonLinesParser(kOptions), exported_line) == record);
   return true;
 }
 
@@ -33,7 +33,7 @@ std::string MakeJsonLine() {
 }
 
 bool RunJsonLine(std::string_view input) {
-  return RunParser(*CreateJsonLinesParser(IgnoreField), input);
+  return RunParser(*CreateJsonLinesParser(kOptions), input);
 }
 
 std::string MakeCsv() { return "path;Size;locations\n\"/a/\"\"b\";12;[[1, 2]]"; }
@@ -41,9 +41,9 @@ std::string MakeCsv() { return "path;Size;locations\n\"/a/\"\"b\";12;[[1, 2]]"; 
 // The input is a header and one row.
 bool RunCsv(std::string_view input) {
   const size_t row_offset = input.find('\n') + 1;
-  const std::unique_ptr<RecordParser> parser =
-      CreateCsvParser(input.substr(0, row_offset), IgnoreField);
-  return parser != nullptr && RunParser(*parser, input.substr(row_offset));
+  const Result<std::unique_ptr<RecordParser>> parser =
+      CreateCsvParser(input.substr(0, row_offset), kOptions);
+  return parser.ok() && *parser != nullptr && RunParser(**parser, input.substr(row_offset));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "cli/output.h"
 #include "cli/transfer/entry_json.h"
 #include "cli/transfer/import_source.h"
+#include "cli/transfer/import_tracker.h"
 #include "cli/transfer/importer.h"
 
 namespace ridgeway {
@@ -10,25 +11,27 @@ namespace {
 
 struct ImportArguments {
   std::string file_path;
+  ParseOptions parse_options;
   ImportOptions options;
   bool dry_run = false;
 };
 
-Status PrintRecords(RecordSource& source) {
+Status PrintRecords(RecordSource& source, bool keep_going) {
+  ImportTracker tracker(keep_going);
   std::string line;
-  while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(record, source.ReadRecord());
-    if (!record) return Status();
+  while (const std::optional<EntryRecord> record = tracker.ReadValidRecord(source)) {
     line.clear();
     AppendRecordJson(*record, line);
     line += '\n';
     RIDGEWAY_RETURN_IF_ERROR(WriteOutput(line));
   }
+  return tracker.GetStatus();
 }
 
 Status RunImport(Session& session, const ImportArguments& arguments) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path));
-  if (arguments.dry_run) return PrintRecords(*source);
+  RIDGEWAY_ASSIGN_OR_RETURN(source,
+                            ImportSource::Open(arguments.file_path, arguments.parse_options));
+  if (arguments.dry_run) return PrintRecords(*source, arguments.options.keep_going);
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, arguments.options));
   const uint64_t entry_count =
@@ -57,6 +60,10 @@ void AddImportCommand(Command& root) {
                "Report each failed line and continue")
       .AddFlag("--dry-run", arguments->dry_run,
                "Only parse the input, and print its records as JSON Lines")
+      .AddTextList("--ignore-field", arguments->parse_options.ignored_fields,
+                   "An unknown key or column that holds no attribute (repeatable)")
+      .AddFlag("--allow-unterminated-row", arguments->parse_options.allow_unterminated_row,
+               "The CSV input is complete, although it has no final newline")
       .AddInteger<uint32_t>("--threads", arguments->options.thread_count,
                             "The number of clients that create files", Presence::kOptional,
                             {1, 256});

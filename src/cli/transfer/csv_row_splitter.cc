@@ -22,8 +22,7 @@ Result<std::span<const std::string>> CsvRowSplitter::SplitLine(std::string_view 
     return MakeArgumentError("a quoted field has no closing quote within {} bytes",
                              LineReader::kMaxLineBytes);
   }
-  const bool has_terminator = line.ends_with('\n') || line.ends_with('\r');
-  if (!Feed(line) || (!has_terminator && !Feed("\n"))) {
+  if (!Feed(line) || (!HasLineTerminator(line) && !Feed("\n"))) {
     DiscardRow();
     return MakeArgumentError(
         "a double quote is misplaced; enclose the field in quotes, and double those inside it");

@@ -68,19 +68,24 @@ void DirectoryCreator::CreateConcurrently(const std::vector<Directory>& director
   for (const Directory& directory : directories) {
     client_->Mkdir(directory.path, {.exist_ok = true, .mtime_ns = directory.mtime_ns},
                    [this, &directory, &pending_count](const Result<Entry>& result) {
-                     RecordResult(directory, result.status());
+                     RecordResult(directory, result);
                      if (--pending_count == 0) context_->Stop();
                    });
   }
   context_->Run();
 }
 
-void DirectoryCreator::RecordResult(const Directory& directory, const Status& status) {
+void DirectoryCreator::RecordResult(const Directory& directory, const Result<Entry>& entry) {
   const bool is_declared = directory.path.size() == directory.record->path.size();
-  if (status.ok()) {
-    if (is_declared) ++tracker_.directory_count;
+  if (entry.ok()) {
+    if (!is_declared) return;
+    ++tracker_.directory_count;
+    if (directory.mtime_ns && *directory.mtime_ns != entry->mtime_ns) {
+      tracker_.AddUnappliedDirectoryTime(*directory.record);
+    }
     return;
   }
+  const Status status = entry.status();
   // Each descendant reports these itself. An ancestor may also lie outside the client's grants.
   if (!is_declared &&
       (status.code() == ErrorCode::kPermissionDenied || status.code() == ErrorCode::kExists ||

@@ -39,7 +39,7 @@ class DirectoryCreator {
   DirectoriesByDepth PlanDirectories(const std::vector<EntryRecord>& records);
   std::optional<int64_t> FindDeclaredTime(std::string_view path, const EntryRecord& descendant);
   void CreateConcurrently(const std::vector<Directory>& directories);
-  void RecordResult(const Directory& directory, const Status& status);
+  void RecordResult(const Directory& directory, const Result<Entry>& entry);
 
   const RecordSource& source_;
   ImportTracker& tracker_;

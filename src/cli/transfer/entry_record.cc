@@ -25,13 +25,6 @@ std::string GetLowerCaseLettersAndDigits(std::string_view text) {
   return result;
 }
 
-Result<EntryType> ParseEntryType(std::string_view text) {
-  const std::string name = GetLowerCaseLettersAndDigits(text);
-  if (name == "file" || name == "f") return EntryType::kFile;
-  if (name == "directory" || name == "dir" || name == "d") return EntryType::kDirectory;
-  return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
-}
-
 template <typename Value, typename Target>
 Status AssignResult(const Result<Value>& result, Target& target) {
   if (result.ok()) target = *result;
@@ -52,6 +45,21 @@ RecordField ParseFieldName(std::string_view name) {
     }
   }
   return key == "id" || key == "version" ? RecordField::kAssigned : RecordField::kUnknown;
+}
+
+std::string_view GetFieldName(RecordField field) { return kFieldNames[static_cast<size_t>(field)]; }
+
+bool HasAttribute(EntryType type, RecordField field) {
+  using enum RecordField;
+  return type == EntryType::kFile ||
+         (field != kSize && field != kLocations && field != kServer && field != kObject);
+}
+
+Result<EntryType> ParseEntryType(std::string_view text) {
+  const std::string name = GetLowerCaseLettersAndDigits(text);
+  if (name == "file" || name == "f") return EntryType::kFile;
+  if (name == "directory" || name == "dir" || name == "d") return EntryType::kDirectory;
+  return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
 }
 
 Status AppendLocations(std::string_view text, std::vector<Location>& locations) {
@@ -77,10 +85,12 @@ Status AppendLocations(std::string_view text, std::vector<Location>& locations) 
 }
 
 Status RecordBuilder::SetField(RecordField field, std::string_view text) {
-  if (field >= RecordField::kAssigned || text.empty()) return Status();
-  const std::string_view name = kFieldNames[static_cast<size_t>(field)];
-  if (HasField(field)) return MakeArgumentError("{} is given twice", name);
-  set_fields_ |= 1U << static_cast<int>(field);
+  if (field >= RecordField::kAssigned) return Status();
+  const std::string_view name = GetFieldName(field);
+  if (declared_fields_.Contains(field)) return MakeArgumentError("{} is given twice", name);
+  declared_fields_.Insert(field);
+  if (text.empty()) return Status();
+  set_fields_.Insert(field);
   switch (field) {
     case RecordField::kPath:
       record_.path = text;
@@ -100,7 +110,19 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
   }
 }
 
-Result<EntryRecord> RecordBuilder::Build() && {
+Status RecordBuilder::ApplyDirectorySuffix() {
+  if (!HasDirectorySuffix(record_.path) || record_.type == EntryType::kDirectory) return Status();
+  if (HasField(RecordField::kType) || record_.size != 0 || !record_.locations.empty()) {
+    return MakeArgumentError(
+        "path {} has a trailing slash, which means a directory, but the type, size or locations of "
+        "a file; remove the slash, or set type to \"directory\"",
+        QuoteExcerpt(record_.path));
+  }
+  record_.type = EntryType::kDirectory;
+  return Status();
+}
+
+Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
   if (!HasField(RecordField::kPath)) return MakeArgumentError("path is missing or empty");
   if (HasField(RecordField::kServer) != HasField(RecordField::kObject)) {
     return MakeArgumentError("a location needs both server and object");
@@ -110,15 +132,14 @@ Result<EntryRecord> RecordBuilder::Build() && {
     return MakeArgumentError("there are {} locations; the limit is {}", record_.locations.size(),
                              kMaxLocationCount);
   }
-  if (!HasField(RecordField::kType) && record_.path.ends_with('/') && record_.size == 0 &&
-      record_.locations.empty()) {
-    record_.type = EntryType::kDirectory;
-  }
+  RIDGEWAY_RETURN_IF_ERROR(ApplyDirectorySuffix());
   if (record_.path.size() > kMaxPathBytes || !IsCanonicalPath(record_.path)) {
     RIDGEWAY_RETURN_IF_ERROR(AssignResult(NormalizePath(record_.path), record_.path));
   }
   if (record_.type == EntryType::kDirectory) {
     if (!record_.locations.empty()) return MakeArgumentError("a directory cannot have locations");
+    if (record_.size != 0)
+      options.on_warning("ignoring the size of a directory, which is always 0");
     record_.size = 0;
   }
   return std::move(record_);

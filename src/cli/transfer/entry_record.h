@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/transfer/parse_options.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
 
@@ -36,8 +37,25 @@ enum class RecordField : uint8_t {
   kUnknown,
 };
 
+class FieldSet {
+ public:
+  void Insert(RecordField field) { bits_ |= 1U << static_cast<int>(field); }
+  bool Contains(RecordField field) const { return (bits_ >> static_cast<int>(field)) & 1; }
+
+ private:
+  uint32_t bits_ = 0;
+};
+
 // Identifies a JSON key or a CSV column. Ignores letter case, spaces and punctuation.
 RecordField ParseFieldName(std::string_view name);
+
+// Requires a `field` before kAssigned.
+std::string_view GetFieldName(RecordField field);
+
+// Returns false for the size and the location fields of a directory.
+bool HasAttribute(EntryType type, RecordField field);
+
+Result<EntryType> ParseEntryType(std::string_view text);
 
 // Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.
 Status AppendLocations(std::string_view text, std::vector<Location>& locations);
@@ -45,21 +63,24 @@ Status AppendLocations(std::string_view text, std::vector<Location>& locations);
 // Assembles one record from its fields.
 class RecordBuilder {
  public:
-  // An empty `text` is an absent value. Fails if `field` was set before.
+  // An empty `text` is an absent value. Fails if `field` was declared before, with a value or not.
   Status SetField(RecordField field, std::string_view text);
 
   std::vector<Location>& locations() { return record_.locations; }
+  FieldSet declared_fields() const { return declared_fields_; }
 
-  // Normalizes the path and checks that the fields agree. A path with a trailing slash and no type
-  // is a directory. Drops a directory's size, which file system listings usually have.
-  Result<EntryRecord> Build() &&;
+  // Normalizes the path and checks that the fields agree. A path with a trailing slash is a
+  // directory. Drops a directory's size, which file system listings usually have, with a warning.
+  Result<EntryRecord> Build(const ParseOptions& options) &&;
 
  private:
-  bool HasField(RecordField field) const { return (set_fields_ >> static_cast<int>(field)) & 1; }
+  bool HasField(RecordField field) const { return set_fields_.Contains(field); }
+  Status ApplyDirectorySuffix();
 
   EntryRecord record_;
   Location single_location_;
-  uint32_t set_fields_ = 0;
+  FieldSet declared_fields_;
+  FieldSet set_fields_;  // Those with a value.
 };
 
 }  // namespace ridgeway

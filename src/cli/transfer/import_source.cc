@@ -12,26 +12,25 @@
 namespace ridgeway {
 namespace {
 
-class UnknownFieldReporter {
+class WarningPrinter {
  public:
-  void ReportOnce(std::string_view name) {
-    constexpr size_t kMaxWarningCount = 20;
+  void PrintOnce(std::string_view message) {
+    constexpr size_t kMaxWarningCount = 100;
     const std::lock_guard lock(mutex_);
-    if (names_.size() == kMaxWarningCount || names_.contains(name)) return;
-    names_.emplace(name);
-    PrintMessage(fmt::format(
-        "warning: ignoring the field {}; the fields are path, type, size, mtime_ns, locations",
-        QuoteExcerpt(name)));
+    if (messages_.size() == kMaxWarningCount || messages_.contains(message)) return;
+    messages_.emplace(message);
+    PrintMessage(fmt::format("warning: {}", message));
   }
 
  private:
   std::mutex mutex_;
-  std::set<std::string, std::less<>> names_;
+  std::set<std::string, std::less<>> messages_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path) {
+Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path,
+                                                         ParseOptions options) {
   File file = path == "-" ? File(stdin, [](std::FILE*) { return 0; })
                           : File(std::fopen(path.c_str(), "re"), std::fclose);
   struct stat attributes {};
@@ -39,23 +38,25 @@ Result<std::unique_ptr<ImportSource>> ImportSource::Open(const std::string& path
     return MakeFileError("open", path, errno);
   }
   if (S_ISDIR(attributes.st_mode)) return MakeFileError("read", path, EISDIR);
-  return std::unique_ptr<ImportSource>(
-      new ImportSource(std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0));
+  options.on_warning = [printer = std::make_shared<WarningPrinter>()](std::string_view message) {
+    printer->PrintOnce(message);
+  };
+  return std::unique_ptr<ImportSource>(new ImportSource(
+      std::move(file), S_ISREG(attributes.st_mode) ? attributes.st_size : 0, std::move(options)));
 }
 
-ImportSource::ImportSource(File file, uint64_t size_bytes)
+ImportSource::ImportSource(File file, uint64_t size_bytes, ParseOptions options)
     : file_(std::move(file)),
       size_bytes_(size_bytes),
-      reader_(fileno(file_.get()), [reporter = std::make_shared<UnknownFieldReporter>()](
-                                       std::string_view name) { reporter->ReportOnce(name); }) {}
+      reader_(fileno(file_.get()), std::move(options)) {}
 
 DirectoryTimes ImportSource::ScanDirectoryTimes() const {
   DirectoryTimes times;
   if (size_bytes_ == 0) return times;
   // Opens the same file with an offset of its own.
-  const auto copy = Open(fmt::format("/proc/self/fd/{}", fileno(file_.get())));
+  const auto copy = Open(fmt::format("/proc/self/fd/{}", fileno(file_.get())), {});
   if (!copy.ok()) return times;
-  RecordReader reader(fileno((*copy)->file_.get()), [](std::string_view /*name*/) {});
+  RecordReader reader(fileno((*copy)->file_.get()), reader_.options());
   while (true) {
     Result<std::optional<EntryRecord>> result = reader.ReadRecord();
     if (!result.ok()) continue;  // The main pass reports it.

@@ -14,8 +14,8 @@ namespace ridgeway {
 // The input of an import: a file, or standard input for the path "-".
 class ImportSource final : public RecordSource {
  public:
-  // The source warns once about each key or column that it ignores.
-  static Result<std::unique_ptr<ImportSource>> Open(const std::string& path);
+  // Replaces `options.on_warning`: the source prints each distinct warning once.
+  static Result<std::unique_ptr<ImportSource>> Open(const std::string& path, ParseOptions options);
 
   Result<std::optional<EntryRecord>> ReadRecord() override { return reader_.ReadRecord(); }
   uint64_t record_line_number() const override { return reader_.record_line_number(); }
@@ -30,7 +30,7 @@ class ImportSource final : public RecordSource {
  private:
   using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
-  ImportSource(File file, uint64_t size_bytes);
+  ImportSource(File file, uint64_t size_bytes, ParseOptions options);
 
   File file_;
   uint64_t size_bytes_;

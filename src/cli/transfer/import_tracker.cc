@@ -5,6 +5,15 @@
 
 namespace ridgeway {
 
+std::optional<EntryRecord> ImportTracker::ReadValidRecord(RecordSource& source) {
+  while (!should_stop_) {
+    Result<std::optional<EntryRecord>> result = source.ReadRecord();
+    if (result.ok()) return *std::move(result);
+    AddFailure(source.record_line_number(), result.status());
+  }
+  return std::nullopt;
+}
+
 void ImportTracker::AddFailure(uint64_t line_number, const Status& error) {
   const bool is_cluster_failure = error.code() == ErrorCode::kUnavailable ||
                                   error.code() == ErrorCode::kOutcomeUnknown ||
@@ -25,6 +34,18 @@ void ImportTracker::AddFailure(uint64_t line_number, const Status& error) {
 
 void ImportTracker::AddRecordFailure(const EntryRecord& record, const Status& error) {
   AddFailure(record.line_number, AddContext(fmt::format("line {}", record.line_number), error));
+}
+
+void ImportTracker::AddUnappliedDirectoryTime(const EntryRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (unapplied_time_count_++ == 0) first_unapplied_time_path_ = record.path;
+}
+
+void ImportTracker::PrintWarnings() const {
+  if (unapplied_time_count_ == 0) return;
+  PrintMessage(fmt::format(
+      "warning: mtime_ns was not applied to {} directories that already existed, such as {}",
+      unapplied_time_count_, QuoteExcerpt(first_unapplied_time_path_)));
 }
 
 Status ImportTracker::GetStatus() const {

@@ -3,8 +3,9 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <string>
 
-#include "cli/transfer/entry_record.h"
+#include "cli/transfer/record_source.h"
 #include "ridgeway/status.h"
 
 namespace ridgeway {
@@ -15,33 +16,40 @@ class ImportTracker {
   // With `keep_going`, a failed line is printed at once and does not stop the import.
   explicit ImportTracker(bool keep_going) : keep_going_(keep_going) {}
 
-  // `error` has the line number in its message.
-  void AddFailure(uint64_t line_number, const Status& error);
+  // Returns the next record of `source`, and adds the failures before it. Returns nothing at the
+  // end of the input, or if the import should stop.
+  std::optional<EntryRecord> ReadValidRecord(RecordSource& source);
 
   // `error` is the cluster's answer for `record`.
   void AddRecordFailure(const EntryRecord& record, const Status& error);
 
-  // If true, read no more input. The lines that were read are still imported.
-  bool should_stop() const { return should_stop_; }
+  // The directory of `record` exists with another `mtime_ns`, which cannot be changed.
+  void AddUnappliedDirectoryTime(const EntryRecord& record);
 
   // If true, the cluster accepts no writes: discard the lines that were read.
   bool should_abort() const { return should_abort_; }
 
-  // Call after the threads have ended. The failure with the lowest line number wins.
+  // Call both after the threads have ended. The failure with the lowest line number wins.
   Status GetStatus() const;
+  void PrintWarnings() const;
 
   std::atomic<uint64_t> created_file_count = 0;
   std::atomic<uint64_t> existing_file_count = 0;
   std::atomic<uint64_t> directory_count = 0;  // Directory records, whether they existed or not.
 
  private:
+  // `error` has the line number in its message.
+  void AddFailure(uint64_t line_number, const Status& error);
+
   const bool keep_going_;
-  std::atomic<bool> should_stop_ = false;
+  std::atomic<bool> should_stop_ = false;  // The lines that were read are still imported.
   std::atomic<bool> should_abort_ = false;
   std::mutex mutex_;
   uint64_t skipped_line_count_ = 0;
   uint64_t first_error_line_number_ = 0;
   Status first_error_;
+  uint64_t unapplied_time_count_ = 0;
+  std::string first_unapplied_time_path_;
 };
 
 }  // namespace ridgeway

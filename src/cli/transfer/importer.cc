@@ -92,14 +92,7 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
 void RunParserStage(RecordSource& source, BoundedQueue<Chunk>& chunks, ImportTracker& tracker) {
   Chunk chunk;
   uint64_t start_offset = 0;
-  while (!tracker.should_stop()) {
-    Result<std::optional<EntryRecord>> result = source.ReadRecord();
-    if (!result.ok()) {
-      tracker.AddFailure(source.record_line_number(), result.status());
-      continue;
-    }
-    std::optional<EntryRecord>& record = *result;
-    if (!record) break;
+  while (std::optional<EntryRecord> record = tracker.ReadValidRecord(source)) {
     chunk.records.push_back(std::move(*record));
     chunk.end_offset = source.consumed_bytes();
     if (chunk.records.size() == kMaxChunkRecordCount ||
@@ -169,6 +162,7 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
     }
     RunParserStage(source, chunks, tracker);
   }
+  tracker.PrintWarnings();
   return ImportSummary{.status = tracker.GetStatus(),
                        .created_file_count = tracker.created_file_count,
                        .existing_file_count = tracker.existing_file_count,

@@ -5,6 +5,7 @@
 #include "cli/json_string.h"
 #include "cli/parsing.h"
 #include "cli/transfer/record_parser.h"
+#include "cli/transfer/unknown_field_checker.h"
 
 // simdjson reports malformed input by throwing simdjson_error from any access.
 namespace ridgeway {
@@ -36,6 +37,13 @@ Result<std::string_view> GetScalarText(std::string_view name, json::value value)
   return MakeArgumentError("{} is neither a string nor a number", QuoteExcerpt(name));
 }
 
+// As GetScalarText, but returns the source text of any other value.
+std::string_view GetValueText(json::value value) {
+  const std::string_view text = TrimSpace(simdjson::to_json_string(value));
+  if (text == "null") return {};
+  return text.starts_with('"') ? text.substr(1, text.size() - 2) : text;
+}
+
 Result<Location> ParseLocationFields(json::value value) {
   std::string_view server_text;
   std::string_view object_text;
@@ -54,7 +62,9 @@ Result<Location> ParseLocationFields(json::value value) {
         return MakeArgumentError("a location has the unknown key {}", QuoteExcerpt(key));
       }
       RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, member.value()));
-      (field == RecordField::kServer ? server_text : object_text) = text;
+      std::string_view& target = field == RecordField::kServer ? server_text : object_text;
+      if (!target.empty()) return MakeArgumentError("a location has {} twice", GetFieldName(field));
+      target = text;
     }
   }
   if (server_text.empty() || object_text.empty()) {
@@ -71,6 +81,7 @@ Status AppendLocationArray(json::array array, std::vector<Location>& locations) 
   for (json::value element : array) {
     if (element.is_scalar()) {
       RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element));
+      if (TrimSpace(text).empty()) return MakeArgumentError("a location is null or empty");
       RIDGEWAY_RETURN_IF_ERROR(AppendLocations(text, locations));
     } else {
       RIDGEWAY_ASSIGN_OR_RETURN(location, ParseLocationFields(element));
@@ -87,11 +98,10 @@ Status CheckEndOfDocument(json::document& document) {
 
 class JsonLinesParser : public RecordParser {
  public:
-  explicit JsonLinesParser(UnknownFieldHandler on_unknown_field)
-      : on_unknown_field_(std::move(on_unknown_field)) {}
+  explicit JsonLinesParser(const ParseOptions& options) : options_(options), checker_(options) {}
 
   std::unique_ptr<RecordParser> Clone() const override {
-    return std::make_unique<JsonLinesParser>(on_unknown_field_);
+    return std::make_unique<JsonLinesParser>(options_);
   }
 
   Result<std::optional<EntryRecord>> ParseLine(std::string_view line) override {
@@ -101,11 +111,14 @@ class JsonLinesParser : public RecordParser {
       json::document document =
           parser_.iterate(line.data(), line.size(), line.size() + RecordParser::kPaddingBytes);
       RecordBuilder builder;
+      unknown_fields_.clear();
       for (json::field member : document.get_object()) {
         RIDGEWAY_RETURN_IF_ERROR(ParseMember(member, builder));
       }
       RIDGEWAY_RETURN_IF_ERROR(CheckEndOfDocument(document));
-      RIDGEWAY_ASSIGN_OR_RETURN(record, std::move(builder).Build());
+      const FieldSet declared_fields = builder.declared_fields();
+      RIDGEWAY_ASSIGN_OR_RETURN(record, std::move(builder).Build(options_));
+      RIDGEWAY_RETURN_IF_ERROR(checker_.CheckFields(unknown_fields_, declared_fields, record.type));
       return std::optional(std::move(record));
     } catch (const simdjson::simdjson_error& error) {
       return MakeJsonError(error);
@@ -116,10 +129,11 @@ class JsonLinesParser : public RecordParser {
   Status ParseMember(json::field& member, RecordBuilder& builder) {
     const std::string_view key = member.unescaped_key();
     const RecordField field = ParseFieldName(key);
-    if (field == RecordField::kUnknown) on_unknown_field_(key);
-    if (field >= RecordField::kAssigned) return Status();
     json::value value = member.value();
+    if (field == RecordField::kUnknown) unknown_fields_.push_back({key, GetValueText(value)});
+    if (field >= RecordField::kAssigned) return Status();
     if (field == RecordField::kLocations && value.type() == json::json_type::array) {
+      RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
       return AppendLocationArray(value.get_array(), builder.locations());
     }
     RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value));
@@ -128,14 +142,16 @@ class JsonLinesParser : public RecordParser {
     return builder.SetField(field, bytes);
   }
 
-  UnknownFieldHandler on_unknown_field_;
+  const ParseOptions& options_;
+  UnknownFieldChecker checker_;
+  std::vector<UnknownField> unknown_fields_;  // Of the current line.
   json::parser parser_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordParser> CreateJsonLinesParser(UnknownFieldHandler on_unknown_field) {
-  return std::make_unique<JsonLinesParser>(std::move(on_unknown_field));
+std::unique_ptr<RecordParser> CreateJsonLinesParser(const ParseOptions& options) {
+  return std::make_unique<JsonLinesParser>(options);
 }
 
 Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& locations) {

@@ -8,6 +8,10 @@
 
 namespace ridgeway {
 
+inline bool HasLineTerminator(std::string_view line) {
+  return line.ends_with('\n') || line.ends_with('\r');
+}
+
 // Splits a file or a pipe into lines that end in LF, CRLF or CR, in constant memory.
 class LineReader {
  public:

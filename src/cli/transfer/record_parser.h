@@ -29,17 +29,21 @@ class RecordParser {
 
   // True if the last line ended inside a record.
   virtual bool HasPartialRecord() const { return false; }
+
+  // True if only the line terminator shows that a record is complete.
+  virtual bool NeedsLineTerminator() const { return false; }
+
+  // False after a failure that leaves the meaning of the following lines unknown.
+  virtual bool CanContinue() const { return true; }
 };
 
-// Receives the name of a key or column that is ignored, on any thread.
-using UnknownFieldHandler = std::function<void(std::string_view name)>;
-
-std::unique_ptr<RecordParser> CreateJsonLinesParser(UnknownFieldHandler on_unknown_field);
+// In both functions, `options` must outlive the parser and its clones.
+std::unique_ptr<RecordParser> CreateJsonLinesParser(const ParseOptions& options);
 
 // Returns null unless `line` is a CSV header with a `path` column, separated by commas, semicolons,
-// tabs or vertical bars.
-std::unique_ptr<RecordParser> CreateCsvParser(std::string_view line,
-                                              const UnknownFieldHandler& on_unknown_field);
+// tabs or vertical bars. Fails if the header has a column twice.
+Result<std::unique_ptr<RecordParser>> CreateCsvParser(std::string_view line,
+                                                      const ParseOptions& options);
 
 // Appends the locations of a JSON array: of {"server": S, "object": O}, of [S, O] or of "S:O".
 Status AppendJsonLocations(std::string_view json_text, std::vector<Location>& locations);

@@ -1,5 +1,6 @@
 #include "cli/transfer/record_reader.h"
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "cli/parsing.h"
 
@@ -9,6 +10,10 @@ namespace {
 constexpr size_t kMaxTitleLineCount = 20;
 constexpr size_t kBlockBytes = 1 << 20;
 constexpr size_t kMaxPendingBlockCount = 8;
+
+// A killed writer, a full disk and an interrupted copy leave whole buffers or blocks of at least
+// this size. A smaller input with no final line terminator was typed that way.
+constexpr uint64_t kMinTruncatedInputBytes = 4096;
 
 // A line that looks like data is never skipped as a title.
 bool IsTitleLine(std::string_view text) {
@@ -23,8 +28,8 @@ Status AddLineNumber(uint64_t line_number, const Status& status) {
 
 }  // namespace
 
-RecordReader::RecordReader(int descriptor, UnknownFieldHandler on_unknown_field)
-    : lines_(descriptor), on_unknown_field_(std::move(on_unknown_field)) {}
+RecordReader::RecordReader(int descriptor, ParseOptions options)
+    : lines_(descriptor), options_(std::move(options)) {}
 
 Result<std::optional<EntryRecord>> RecordReader::ReadRecord() {
   while (next_outcome_index_ == outcomes_.size()) {
@@ -38,11 +43,32 @@ Result<std::optional<EntryRecord>> RecordReader::ReadRecord() {
     pending_blocks_.pop_front();
     next_outcome_index_ = 0;
   }
-  auto& [line_number, record] = outcomes_[next_outcome_index_++];
+  auto& [line_number, record, is_unterminated, ends_input] = outcomes_[next_outcome_index_++];
   record_line_number_ = line_number;
+  if (ends_input) DiscardRemainingInput();
   if (!record.ok()) return AddLineNumber(line_number, record.status());
+  if (is_unterminated) RIDGEWAY_RETURN_IF_ERROR(CheckUnterminatedRow());
   record->line_number = line_number;
   return std::optional(*std::move(record));
+}
+
+void RecordReader::DiscardRemainingInput() {
+  at_end_of_input_ = true;
+  input_error_ = Status();
+  pending_blocks_.clear();
+}
+
+Status RecordReader::CheckUnterminatedRow() const {
+  if (options_.allow_unterminated_row) return Status();
+  const std::string message = fmt::format(
+      "line {}: the last row has no line terminator, so the input may be truncated; if it is "
+      "complete, append a newline or pass --allow-unterminated-row",
+      record_line_number_);
+  if (consumed_bytes() >= kMinTruncatedInputBytes) {
+    return Status(ErrorCode::kInvalidArgument, message);
+  }
+  options_.on_warning(message);
+  return Status();
 }
 
 std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
@@ -54,13 +80,19 @@ std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
   uint64_t line_number = 0;
   for (size_t index = 0; index < block.line_sizes.size(); ++index) {
     if (!parser->HasPartialRecord()) line_number = block.first_line_number + index;
-    Result<std::optional<EntryRecord>> result =
-        parser->ParseLine(text.substr(0, block.line_sizes[index]));
-    text.remove_prefix(block.line_sizes[index]);
+    const std::string_view line = text.substr(0, block.line_sizes[index]);
+    text.remove_prefix(line.size());
+    Result<std::optional<EntryRecord>> result = parser->ParseLine(line);
     if (!result.ok()) {
-      outcomes.push_back({line_number, result.status()});
+      outcomes.push_back({.line_number = line_number,
+                          .record = result.status(),
+                          .ends_input = !parser->CanContinue()});
+      if (outcomes.back().ends_input) return outcomes;
     } else if (std::optional<EntryRecord>& record = *result) {
-      outcomes.push_back({line_number, std::move(*record)});
+      outcomes.push_back(
+          {.line_number = line_number,
+           .record = std::move(*record),
+           .is_unterminated = !HasLineTerminator(line) && parser->NeedsLineTerminator()});
     }
   }
   if (parser->HasPartialRecord()) {
@@ -100,13 +132,14 @@ Result<std::string_view> RecordReader::ReadDataLine() {
     if (text.empty() && !line.empty()) continue;
     if (text.starts_with('{')) {
       if (title_line_count > 0) break;
-      parser_ = CreateJsonLinesParser(on_unknown_field_);
+      parser_ = CreateJsonLinesParser(options_);
       return line;
     }
     if (text == "[" || text.starts_with("[{")) {
       return MakeArgumentError("the input is a JSON array; convert it with: jq -c '.[]'");
     }
-    parser_ = CreateCsvParser(line, on_unknown_field_);
+    RIDGEWAY_ASSIGN_OR_RETURN(csv_parser, CreateCsvParser(line, options_));
+    parser_ = std::move(csv_parser);
     if (parser_) continue;
     if (title_line_count++ == 0) first_title_line_number = error_line_number_;
     if (line.empty() || !IsTitleLine(text)) break;

@@ -19,7 +19,9 @@ namespace ridgeway {
 class RecordReader {
  public:
   // Does not own `descriptor`.
-  RecordReader(int descriptor, UnknownFieldHandler on_unknown_field);
+  RecordReader(int descriptor, ParseOptions options);
+  RecordReader(const RecordReader&) = delete;
+  RecordReader& operator=(const RecordReader&) = delete;
 
   // Returns nothing at the end of the input. An error message starts with "line N: ". After an
   // error, the next call continues with the next line, or reports the end if it cannot.
@@ -30,6 +32,8 @@ class RecordReader {
 
   // Includes the bytes that were read ahead.
   uint64_t consumed_bytes() const { return lines_.consumed_bytes(); }
+
+  const ParseOptions& options() const { return options_; }
 
  private:
   // Consecutive lines that hold whole records.
@@ -42,16 +46,20 @@ class RecordReader {
   struct Outcome {
     uint64_t line_number;
     Result<EntryRecord> record;
+    bool is_unterminated = false;  // The record's last field may be truncated.
+    bool ends_input = false;       // The lines after this failure cannot be parsed.
   };
 
   static std::vector<Outcome> ParseBlock(Block block, std::unique_ptr<RecordParser> parser);
   void StartNextBlock();
+  void DiscardRemainingInput();
+  Status CheckUnterminatedRow() const;
 
   // Returns the next line after the title and the header. On failure, sets `error_line_number_`.
   Result<std::string_view> ReadDataLine();
 
   LineReader lines_;
-  UnknownFieldHandler on_unknown_field_;
+  const ParseOptions options_;
   std::unique_ptr<RecordParser> parser_;  // Only finds where records end.
   bool at_end_of_input_ = false;
   Status input_error_;  // Reported after the last block.

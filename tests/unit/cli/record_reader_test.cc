@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <array>
 #include <mutex>
 #include <random>
 
@@ -24,18 +25,19 @@ using testing::StartsWith;
 struct ParsedInput {
   std::vector<EntryRecord> records;
   std::vector<std::string> errors;
-  std::vector<std::string> unknown_fields;
+  std::vector<std::string> warnings;
 };
 
-ParsedInput ParseInput(std::string_view text) {
+ParsedInput ParseInput(std::string_view text, ParseOptions options = {}) {
   const Descriptor file(memfd_create("input", 0));
   RIDGEWAY_CHECK(pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text));
   ParsedInput input;
   std::mutex mutex;
-  RecordReader reader(file.get(), [&](std::string_view name) {
+  options.on_warning = [&](std::string_view message) {
     const std::lock_guard lock(mutex);
-    input.unknown_fields.emplace_back(name);
-  });
+    input.warnings.emplace_back(message);
+  };
+  RecordReader reader(file.get(), std::move(options));
   while (true) {
     const Result<std::optional<EntryRecord>> result = reader.ReadRecord();
     if (!result.ok()) {
@@ -60,7 +62,7 @@ TEST(RecordReaderTest, ReadsEverySpellingOfOneFile) {
   for (const char* text : {
            R"({"path":"/a/b","size":12,"locations":[{"server":17,"object":991},[3,8]]})",
            "\xEF\xBB\xBF\r\n {\"path\":\"/a/b\",\"size\":12,\"locations\":\"17:991 3:8\"} \r\n\r\n",
-           R"({"Locations": ["17:991", "3:8"], "SIZE": "12", "path": "\/a//b/", "id": 7})",
+           R"({"Locations": ["17:991", "3:8"], "SIZE": "12", "path": "\/a//b", "id": 7})",
            R"({"path":"/a/b","size":12.0,"mtime_ns":null,"type":"File","locations":"17:991 3:8"})",
            "path,size,locations\n/a/b,12,17:991 3:8\n",
            "\xEF\xBB\xBFSize;Path;Locations\r\n;;\r\n12;/a/b;\"17:991;3:8\"\r\n\r\n",
@@ -68,7 +70,8 @@ TEST(RecordReaderTest, ReadsEverySpellingOfOneFile) {
            "path\ttype\tsize\tlocations\r/a/b\t\t12\t17:991|3:8\r",
            "path , size , locations\n/a/b , 12 , 17:991 3:8\npath , size , locations\n",
            "\"path\"|\"size\"|\"locations\"\n\"/a/b\"|\"12\"|\"[[17, 991], [3, 8]]\"\n",
-           "path,size,locations,server,object\n/a/b,1.2000e+01,17:991,3,8\n",
+           ",path,size,locations,\n0,/a/b,12,17:991 3:8\n",
+           "path,size,locations,server,object\n/a/b,1.2000e+01,17:991,3E+00,8\n",
        }) {
     EXPECT_THAT(ParseValidInput(text), ElementsAre(expected)) << text;
   }
@@ -76,9 +79,9 @@ TEST(RecordReaderTest, ReadsEverySpellingOfOneFile) {
 
 TEST(RecordReaderTest, ReadsDirectoriesAndTimes) {
   const EntryRecord expected{.path = "/a", .type = EntryType::kDirectory, .mtime_ns = -5};
-  for (const char* text :
-       {R"({"path": "/a", "type": "directory", "mtime_ns": -5})",
-        "path,type,size,Mtime (ns)\n/a,d,4096,-5\n", "path,mtime_ns\n/a/,-5\n"}) {
+  for (const char* text : {R"({"path": "/a", "type": "directory", "mtime_ns": -5})",
+                           "path,type,size,Mtime (ns)\n/a,d,4096,-5\n", "path,mtime_ns\n/a/,-5\n",
+                           "path,mtime_ns,size,locations\n/a/.,-5\n"}) {
     EXPECT_THAT(ParseValidInput(text), ElementsAre(expected)) << text;
   }
 }
@@ -89,10 +92,79 @@ TEST(RecordReaderTest, EmptyInputHasNoRecords) {
   }
 }
 
-TEST(RecordReaderTest, ReportsUnknownFields) {
-  EXPECT_THAT(ParseInput(R"({"path": "/a", "owner": {"x": [1]}})").unknown_fields,
-              ElementsAre("owner"));
-  EXPECT_THAT(ParseInput("path,bytes,id\n/a,1,2\n").unknown_fields, ElementsAre("bytes"));
+TEST(RecordReaderTest, WarnsOfFieldsThatHoldNoAttribute) {
+  for (const auto& [text, warning] : std::vector<std::pair<std::string, std::string>>{
+           {R"({"owner": {"names": ["x"]}, "path": "/a"})", "\"owner\""},
+           {R"({"location": null, "path": "/a"})", "\"location\""},
+           {"path,owner,id\n/a,user7,2\n", "\"owner\""},
+           {"path,size,locations,uid\n/a,,,1000\n", "\"uid\""},
+           {"path,size,size_text\n/a,1024,1 KiB\n", "\"size_text\""},
+           {"path,type,size\n/a,d,4096\n", "size of a directory"}}) {
+    const ParsedInput input = ParseInput(text);
+    EXPECT_EQ(input.records.size(), 1) << text;
+    EXPECT_THAT(input.warnings, ElementsAre(HasSubstr(warning))) << text;
+  }
+}
+
+TEST(RecordReaderTest, RefusesAnAttributeUnderAnotherNameUnlessItIsIgnored) {
+  for (const auto& [name, value, field] :
+       std::vector<std::array<std::string, 3>>{{"location", "17:991", "locations"},
+                                               {"lcoations", "17:991 3:8", "locations"},
+                                               {"chunks", "[[17, 991]]", "locations"},
+                                               {"Server ID", "17", "locations"},
+                                               {"szie", "12", "size"},
+                                               {"Size (MB)", "1.5", "size"},
+                                               {"mtime", "5", "mtime_ns"},
+                                               {"LastModified", "2024-05-01", "mtime_ns"},
+                                               {"kind", "dir", "type"}}) {
+    for (const std::string& text : {fmt::format("path,{}\n/a,\"{}\"\n", name, value),
+                                    fmt::format(R"({{"{}": "{}", "path": "/a"}})", name, value)}) {
+      EXPECT_THAT(ParseInput(text).errors, ElementsAre(HasSubstr("may mean \"" + field))) << text;
+      const ParsedInput input = ParseInput(text, {.ignored_fields = {name}});
+      EXPECT_EQ(input.records.size(), 1) << text;
+      EXPECT_THAT(input.warnings, IsEmpty());
+    }
+  }
+}
+
+TEST(RecordReaderTest, RefusesARecordThatWouldLoseAValue) {
+  for (const char* text :
+       {R"({"path": "/a", "size": 1, "locs": [{"server": 1, "object": 2}]})",
+        R"({"path": "/a", "size": 1, "locations": [], "mtme_ns": 1700000000})",
+        "path,size,srv,obj\n/a,1,2,3\n", "path,server,object,server2,object2\n/a,1,2,3,4\n",
+        "path,locations,\n/a,1:2,3:4\n"}) {
+    const ParsedInput input = ParseInput(text);
+    EXPECT_EQ(input.errors.size(), 1) << text;
+    EXPECT_THAT(input.records, IsEmpty()) << text;
+  }
+}
+
+TEST(RecordReaderTest, RefusesALastRecordThatIsTruncatedAtAnyByte) {
+  for (const auto& [header, line] : std::vector<std::pair<std::string, std::string>>{
+           {"path,size,locations\n", "/data/file,2097152,17:991 18:992"},
+           {"size;path\n", "2097152;/data/file"},
+           {"path,mtime_ns,size\n", "/data/,1700000000,0"},
+           {"locations,path\n", "\"[[17, 991]]\",\"/a\"\"b\nc\""},
+           {"", R"({"path": "/a", "x": {"y": {}}, "locations": [{"server": 1, "object": 2}]})"}}) {
+    std::string text = header;
+    size_t record_count = 0;
+    for (; text.size() < 4096; ++record_count) text += line + "\n";
+    for (size_t length = 1; length < line.size(); ++length) {
+      const ParsedInput input = ParseInput(text + line.substr(0, length));
+      EXPECT_EQ(input.records.size(), record_count) << line.substr(0, length);
+      EXPECT_EQ(input.errors.size(), 1) << line.substr(0, length);
+    }
+  }
+}
+
+TEST(RecordReaderTest, AcceptsAnUnterminatedRowInASmallInputOrOnRequest) {
+  const ParsedInput small_input = ParseInput("path,size\n/a,1");
+  EXPECT_EQ(small_input.records.size(), 1);
+  EXPECT_THAT(small_input.warnings, ElementsAre(StartsWith("line 2: the last row has no line")));
+
+  const std::string text = "path,size" + std::string(4096, '\n') + "/a,1";
+  EXPECT_THAT(ParseInput(text).errors, ElementsAre(HasSubstr("--allow-unterminated-row")));
+  EXPECT_EQ(ParseInput(text, {.allow_unterminated_row = true}).records.size(), 1);
 }
 
 TEST(RecordReaderTest, CountsTheLinesInsideQuotedFields) {
@@ -126,6 +198,11 @@ TEST(RecordReaderTest, NamesTheCauseOfABadJsonLineAndContinues) {
                         {R"({"path": "/a\u0000"})", "NUL"},
                         {"{\"path\": \"/\xe9\"}", "UTF-8"},
                         {R"({"path": "/a", "path": "/b"})", "twice"},
+                        {R"({"path": "/a", "locations": [], "locations": [[1, 2]]})", "twice"},
+                        {R"({"locations": [{"server": 1, "server": 2, "object": 3}]})", "twice"},
+                        {R"({"locations": [{"server": 1, "objet": 2}]})", "unknown key"},
+                        {R"({"path": "/a", "locations": [null]})", "null"},
+                        {R"({"path": "/a/", "type": "file"})", "trailing slash"},
                         {R"({"path": "/a", "size": -1})", "size \"-1\""},
                         {R"({"path": "/a", "size": 1.5})", "size \"1.5\""},
                         {R"({"path": "/a", "size": 18446744073709551616})", "size"},
@@ -145,15 +222,22 @@ TEST(RecordReaderTest, NamesTheCauseOfABadCsvRowAndContinues) {
                        {{"/a,1.000", "size \"1.000\""},
                         {"/a,\"1,000\"", "size \"1,000\""},
                         {"/a,1.2E+15", "all its digits"},
+                        {"/a,1E+15,", "all its digits"},
                         {"/a,1,17", "SERVER:OBJECT"},
                         {"/a,1,[17", "JSON array"},
                         {"/a,1,1:2,3:4", "4 fields"},
+                        {"/a,1,,", "4 fields"},
+                        {"/a,1", "2 fields"},
+                        {"/a,9007199254740992.0,", "exact"},
+                        {"/a,1.700000000123456768e+18,", "exact"},
+                        {"/a/,1,", "trailing slash"},
+                        {"/a/.,,1:2", "trailing slash"},
                         {"/a\"b,1", "quote"},
                         {"/a ,1", "space"},
                         {"/caf\xe9,1", "UTF-8"},
                         {",1", "path is missing"},
                         {"/a,1," + locations, "limit is 1024"}},
-                       "/last");
+                       "/last,,\n");
 }
 
 TEST(RecordReaderTest, StopsAtInputThatCannotBeSplit) {
@@ -161,6 +245,8 @@ TEST(RecordReaderTest, StopsAtInputThatCannotBeSplit) {
            {"/a,1\n/b,2\n", "line 1: expected a JSON object on each line, or a CSV header"},
            {"\nname,size\na,1\n", "line 2: expected"},
            {"[{\"path\": \"/a\"}]\n", "line 1: the input is a JSON array"},
+           {"path,size,Size\n/a,1,\n/b,,2\n", "line 1: size is given twice"},
+           {"path,size,mtime_ns\npath,mtime_ns,size\n/a,1,2\n", "line 2: the header differs"},
            {"path\n\"/a\n/b\n", "line 2: a quote is never closed"},
            {std::string("\xff\xfep\0a\0", 6), "UTF-16"},
            {"path\n/" + std::string(3 * LineReader::kMaxLineBytes, 'x'), "line 2: the line is"}}) {
