@@ -48,6 +48,10 @@ class ClientPort {
   // travels as a train of datagrams, up to kMaxReplyFrameBytes. Over TCP the limit is
   // kMaxStreamFrameBytes.
   virtual void Send(const ClientOrigin& origin, std::string_view frame) = 0;
+
+  // Returns true while the client has not read the earlier replies on the TCP connection of
+  // `origin`. The caller then refuses requests instead of queueing more answers.
+  virtual bool IsCongested(const ClientOrigin& /*origin*/) const { return false; }
 };
 
 }  // namespace ridgeway

@@ -81,7 +81,6 @@ class Daemon {
   explicit Daemon(const NodeConfig& config) : config_(config) {}
 
   Status Run() {
-    RaiseFileLimit();
     StartThread("ridgeway-arena", [] {
       PreferThroughput();
       tree::MaintainArenas();
@@ -128,6 +127,7 @@ class Daemon {
 
   Status OpenEndpoint() {
     NodeEndpointOptions options{.credentials = credentials_, .waits_for_ticket_keys = true};
+    options.FitToResources(GetMemoryLimitBytes(), RaiseFileLimit());
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(
         "listen_address", ResolveFirstAddress(config_.listen_address), options.listen_address));
     if (!config_.advertise_address.empty()) {
@@ -152,11 +152,16 @@ class Daemon {
                      http_server_);
   }
 
+  uint64_t GetMemoryLimitBytes() const {
+    if (config_.memory_limit_mib != 0) return config_.memory_limit_mib << 20;
+    return GetAvailableMemoryBytes() * kDefaultMemoryFraction / config_.nodes_per_host;
+  }
+
   NodeOptions CreateNodeOptions() {
     NodeOptions options{
         .address = endpoint_->GetAddress(),
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
-        .memory_limit_bytes = config_.memory_limit_mib << 20,
+        .memory_limit_bytes = GetMemoryLimitBytes(),
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
         .balancer = {.cost_factor = config_.balancer_cost_factor},
         .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
@@ -172,10 +177,6 @@ class Daemon {
             },
         .measure_usage = &MeasureProcessUsage,
         .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this)};
-    if (options.memory_limit_bytes == 0) {
-      options.memory_limit_bytes =
-          GetAvailableMemoryBytes() * kDefaultMemoryFraction / config_.nodes_per_host;
-    }
     Address metrics_address = http_server_->address();
     if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
     options.process.set_pid(getpid());

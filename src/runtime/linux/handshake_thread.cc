@@ -10,8 +10,6 @@
 namespace ridgeway {
 namespace {
 
-// Further connections wait in the kernel's backlog.
-constexpr size_t kMaxHandshakeCount = 2048;
 constexpr size_t kMaxAcceptsPerIteration = 16;
 constexpr Duration kAcceptPause = 10ms;
 
@@ -25,11 +23,12 @@ bool IsAbandoned(const Descriptor& socket) {
 
 HandshakeThread::HandshakeThread(LinuxEventLoop& node_loop,
                                  std::unique_ptr<LinuxEventLoop> thread_loop, TlsContext context,
-                                 Descriptor listener)
+                                 Descriptor listener, size_t max_handshake_count)
     : node_loop_(node_loop),
       loop_(std::move(thread_loop)),
       context_(std::move(context)),
       listener_(std::move(listener)),
+      max_handshake_count_(max_handshake_count),
       resume_timer_(*loop_) {}
 
 HandshakeThread::~HandshakeThread() {
@@ -57,7 +56,7 @@ void HandshakeThread::DialPeer(const Address& peer, DialOptions options, Callbac
 
 void HandshakeThread::OnReady(uint32_t /*events*/) {
   for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
-    if (handshakes_.size() >= kMaxHandshakeCount) return PauseAccepting();
+    if (handshakes_.size() >= max_handshake_count_) return PauseAccepting();
     Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.IsOpen()) {
       if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.

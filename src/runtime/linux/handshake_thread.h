@@ -21,7 +21,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
       std::function<void(std::unique_ptr<TlsConnection> connection, const ConnectionError& error)>;
 
   HandshakeThread(LinuxEventLoop& node_loop, std::unique_ptr<LinuxEventLoop> thread_loop,
-                  TlsContext context, Descriptor listener);
+                  TlsContext context, Descriptor listener, size_t max_handshake_count);
   ~HandshakeThread() override;
 
   // Starts the thread. `on_accepted` gets only established connections.
@@ -49,6 +49,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   const std::unique_ptr<LinuxEventLoop> loop_;
   const TlsContext context_;
   const Descriptor listener_;
+  const size_t max_handshake_count_;
   Callback on_accepted_;
   absl::flat_hash_map<TlsConnection*, Handshake> handshakes_;
   Timer resume_timer_;

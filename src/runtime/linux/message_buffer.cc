@@ -21,7 +21,7 @@ void OutputMessageBuffer::Consume(size_t byte_count) {
   if (consumed_bytes_ < bytes_.size() - consumed_bytes_) return;
   bytes_.erase(0, consumed_bytes_);
   consumed_bytes_ = 0;
-  if (bytes_.empty() && bytes_.capacity() > kMaxRetainedBytes) bytes_.shrink_to_fit();
+  if (GetCapacity() > kMaxRetainedBytes) FreeIfEmpty();
 }
 
 char* InputMessageBuffer::Reserve(size_t byte_count) {

@@ -25,6 +25,11 @@ class OutputMessageBuffer {
   std::string_view GetBytes() const { return std::string_view(bytes_).substr(consumed_bytes_); }
   void Consume(size_t byte_count);
 
+  size_t GetCapacity() const { return bytes_.capacity(); }
+  void FreeIfEmpty() {
+    if (bytes_.empty()) bytes_.shrink_to_fit();
+  }
+
  private:
   std::string bytes_;
   size_t consumed_bytes_ = 0;
@@ -42,6 +47,13 @@ class InputMessageBuffer {
 
   // Returns nothing if the next message is incomplete.
   std::optional<std::string_view> TakeMessage();
+
+  size_t GetCapacity() const { return capacity_; }
+
+  // Invalidates the messages that were taken.
+  void FreeIfEmpty() {
+    if (begin_ == end_) *this = {};
+  }
 
  private:
   std::unique_ptr<char[]> bytes_;

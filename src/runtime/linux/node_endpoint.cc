@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "runtime/linux/datagram_server.h"
 #include "runtime/linux/handshake_thread.h"
@@ -15,6 +17,9 @@ constexpr int kListenBacklog = 65535;  // The kernel caps it at net.core.somaxco
 
 // A free TCP port may be taken for UDP, so port 0 needs more than one attempt.
 constexpr int kMaxFreePortAttempts = 32;
+
+// An OpenSSL session with its record buffers.
+constexpr uint64_t kTlsSessionBytes = 64 << 10;
 
 // Without SO_REUSEPORT, so a second node on the same port fails here.
 Result<Descriptor> OpenListener(const Address& address) {
@@ -73,6 +78,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     statistics.dropped_peer_message_count = peers_.GetDroppedMessageCount();
     statistics.client_connection_count = streams_.GetConnectionCount();
     statistics.peer_connection_count = peers_.GetConnectionCount();
+    statistics.client_buffer_bytes = streams_.GetBufferBytes();
     return statistics;
   }
 
@@ -87,6 +93,10 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     } else {
       streams_.SendFrame(origin, frame);
     }
+  }
+
+  bool IsCongested(const ClientOrigin& origin) const override {
+    return streams_.IsCongested(origin);
   }
 
   void OnClientFrame(GroupId destination, const ClientOrigin& origin, std::string_view frame,
@@ -147,12 +157,22 @@ Result<std::unique_ptr<NodeEndpoint>> OpenOnce(LinuxEventLoop& loop,
   auto endpoint = std::make_unique<LinuxNodeEndpoint>(
       loop, options, *credentials.ticket_key, address,
       std::make_unique<HandshakeThread>(loop, *std::move(thread_loop), *std::move(context),
-                                        *std::move(listener)));
+                                        *std::move(listener), options.max_handshake_count));
   RIDGEWAY_RETURN_IF_ERROR(endpoint->Start(bound_address));
   return std::unique_ptr<NodeEndpoint>(std::move(endpoint));
 }
 
 }  // namespace
+
+// Sessions and buffers each get an eighth of the memory. Client connections and handshakes together
+// leave half of the descriptors to peers, datagram queues and files.
+void NodeEndpointOptions::FitToResources(uint64_t memory_limit_bytes, uint64_t descriptor_limit) {
+  const uint64_t share_bytes = memory_limit_bytes / 8;
+  max_client_buffer_bytes = std::min(max_client_buffer_bytes, share_bytes);
+  max_client_connection_count =
+      std::min({max_client_connection_count, share_bytes / kTlsSessionBytes, descriptor_limit / 3});
+  max_handshake_count = std::min(max_handshake_count, max_client_connection_count / 2 + 1);
+}
 
 Result<std::unique_ptr<NodeEndpoint>> NodeEndpoint::Open(LinuxEventLoop& loop,
                                                          const NodeEndpointOptions& options) {

@@ -24,9 +24,14 @@ struct NodeEndpointOptions {
   Duration ticket_lifetime = 8h;
   Duration idle_timeout = 60s;  // For TCP connections of clients and of peers.
   size_t max_client_connection_count = 4096;
+  size_t max_handshake_count = 2048;           // Further connections wait in the kernel's backlog.
+  size_t max_client_buffer_bytes = 256 << 20;  // Of all client connections together.
+
+  // Lowers the three limits above to what a process with these resources can afford.
+  void FitToResources(uint64_t memory_limit_bytes, uint64_t descriptor_limit);
 };
 
-// Totals since the endpoint was opened, except for the two current connection counts.
+// Totals since the endpoint was opened, except for the last three, which are current values.
 struct NodeEndpointStatistics {
   uint64_t received_datagram_count = 0;
   uint64_t rejected_datagram_count = 0;  // Malformed, unauthenticated, expired or revoked.
@@ -38,6 +43,7 @@ struct NodeEndpointStatistics {
   uint64_t dropped_peer_message_count = 0;
   uint64_t client_connection_count = 0;
   uint64_t peer_connection_count = 0;
+  uint64_t client_buffer_bytes = 0;
 };
 
 // A node's sockets: UDP and TCP on one port number. TLS handshakes run on a thread of their own;

@@ -1,10 +1,22 @@
 #include "runtime/linux/stream_server.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "runtime/linux/stream_message.h"
 
 namespace ridgeway {
+namespace {
+
+// A connection is congested when its queued replies reach the unused buffer bytes divided by
+// kCongestionDivisor, within these bounds.
+constexpr size_t kCongestionDivisor = 16;
+constexpr size_t kMinCongestionBytes = kMaxReplyFrameBytes;
+constexpr size_t kMaxCongestionBytes = kMaxQueuedStreamBytes / 2;
+
+constexpr size_t kBackpressureBytes = 1 << 20;
+
+}  // namespace
 
 StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_control,
                            ClientPort::Handler& handler, const NodeEndpointOptions& options,
@@ -15,6 +27,7 @@ StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_con
       statistics_(statistics),
       ticket_lifetime_(options.ticket_lifetime),
       max_connection_count_(std::max<size_t>(options.max_client_connection_count, 1)),
+      max_buffer_bytes_(options.max_client_buffer_bytes),
       is_issuing_tickets_(!options.waits_for_ticket_keys) {}
 
 void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
@@ -39,6 +52,33 @@ void StreamServer::SendFrame(const ClientOrigin& origin, std::string_view frame)
   const auto position = connections_.find(origin.connection_id);
   if (position == connections_.end()) return;
   SendStreamMessage(*position->second.tls, {StreamHeader::Type::kFrame}, frame);
+  position->second.OnBuffersChanged();
+}
+
+bool StreamServer::IsCongested(const ClientOrigin& origin) const {
+  const size_t unused_bytes = max_buffer_bytes_ - std::min(buffer_bytes_, max_buffer_bytes_);
+  const size_t congestion_bytes =
+      std::clamp(unused_bytes / kCongestionDivisor, kMinCongestionBytes, kMaxCongestionBytes);
+  if (buffer_bytes_ < congestion_bytes) return false;
+  const auto position = connections_.find(origin.connection_id);
+  return position == connections_.end() ||
+         position->second.tls->GetQueuedBytes() >= congestion_bytes;
+}
+
+// Frees a quarter of the limit, so that the scan of all connections is rare.
+void StreamServer::ReclaimBuffers() {
+  std::vector<Connection*> connections;
+  for (auto& [id, connection] : connections_) {
+    connection.tls->FreeEmptyBuffers();
+    connection.OnBuffersChanged();
+    connections.push_back(&connection);
+  }
+  std::ranges::sort(connections, {}, &Connection::buffer_bytes);
+  for (; buffer_bytes_ > max_buffer_bytes_ / 4 * 3; connections.pop_back()) {
+    connections.back()->tls->NotifyClose();
+    connections_.erase(uint64_t{connections.back()->origin.connection_id});
+  }
+  reclaim_timer_.Cancel();
 }
 
 void StreamServer::CloseIdleConnections() {
@@ -63,6 +103,14 @@ void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_cou
   }
   statistics_.issued_ticket_count += ticket_count;
   SendStreamMessage(*connection.tls, {StreamHeader::Type::kTickets}, body);
+}
+
+void StreamServer::Connection::OnBuffersChanged() {
+  server.buffer_bytes_ -= std::exchange(buffer_bytes, tls->GetBufferBytes());
+  server.buffer_bytes_ += buffer_bytes;
+  if (server.buffer_bytes_ > server.max_buffer_bytes_ && !server.reclaim_timer_.IsRunning()) {
+    server.reclaim_timer_.Start(0s, [&owner = server] { owner.ReclaimBuffers(); });
+  }
 }
 
 void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_view message) {

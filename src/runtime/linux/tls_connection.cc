@@ -100,6 +100,11 @@ void TlsConnection::SendMessages(const OutputMessageBuffer& messages) {
   ScheduleFlush();
 }
 
+void TlsConnection::FreeEmptyBuffers() {
+  read_state_->input.FreeIfEmpty();
+  output_.FreeIfEmpty();
+}
+
 void TlsConnection::NotifyClose() {
   if (!is_established_ || loop_ == nullptr || loop_->IsInherited()) return;
   SSL_shutdown(session_.get());
@@ -138,8 +143,9 @@ void TlsConnection::ReadMessages() {
   was_active_ = true;
   for (size_t count = 0; count < kMaxRecordsPerIteration; ++count) {
     ClearErrorQueue();
-    const int size =
-        SSL_read(session_.get(), state->input.Reserve(kMaxRecordBytes), kMaxRecordBytes);
+    char* const buffer = state->input.Reserve(kMaxRecordBytes);
+    handler_->OnBuffersChanged();
+    const int size = SSL_read(session_.get(), buffer, kMaxRecordBytes);
     if (size <= 0) {
       const int ssl_error = SSL_get_error(session_.get(), size);
       if (!IsRetryable(ssl_error)) Fail(DescribeFailure(ssl_error));
@@ -193,6 +199,8 @@ void TlsConnection::WriteOutput() {
       SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     }
   }
+  handler_->OnBuffersChanged();
+  if (GetQueuedBytes() > backpressure_bytes_) return WatchSocket(EPOLLOUT);
   WatchSocket(GetQueuedBytes() > 0 ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 

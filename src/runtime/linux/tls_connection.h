@@ -27,6 +27,9 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
     // `message` is valid during the call, even if the connection is destroyed.
     virtual void OnMessage(TlsConnection& /*connection*/, std::string_view /*message*/) {}
 
+    // GetBufferBytes may have changed. This callback must not destroy or detach the connection.
+    virtual void OnBuffersChanged() {}
+
     // The last callback.
     virtual void OnClosed(TlsConnection& connection, const ConnectionError& error) = 0;
   };
@@ -56,6 +59,15 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   void SendMessage(std::string_view header, std::string_view body);
   void SendMessages(const OutputMessageBuffer& messages);
   size_t GetQueuedBytes() const { return output_.GetBytes().size(); }
+
+  // Reads no messages while more than `max_queued_bytes` wait to be sent.
+  void SetBackpressureLimit(size_t max_queued_bytes) { backpressure_bytes_ = max_queued_bytes; }
+
+  // The memory that the input and output buffers have allocated.
+  size_t GetBufferBytes() const { return read_state_->input.GetCapacity() + output_.GetCapacity(); }
+
+  // Not allowed inside OnMessage.
+  void FreeEmptyBuffers();
 
   // Returns whether data was sent or received since the previous call.
   bool TakeActivityFlag() { return std::exchange(was_active_, false); }
@@ -90,6 +102,7 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   RemoteParty remote_party_;
   std::shared_ptr<ReadState> read_state_ = std::make_shared<ReadState>();
   OutputMessageBuffer output_;
+  size_t backpressure_bytes_ = SIZE_MAX;
   uint64_t record_count_ = 0;
   uint32_t watched_events_ = 0;
   bool is_established_ = false;

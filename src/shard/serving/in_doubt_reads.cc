@@ -8,7 +8,12 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxReadCount = 4096;
+constexpr size_t kMaxTotalBytes = 2 << 20;
+
+size_t GetMemoryBytes(const InDoubtReads::Read& read) {
+  return sizeof(read) + read.request.size() + read.reply.size() +
+         read.intent_ids.size() * sizeof(uint64_t);
+}
 
 LockScope GetLockScope(Operation operation) {
   if (operation == Operation::kLookup) return LockScope::kPath;
@@ -46,9 +51,10 @@ std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_
 void InDoubtReads::Add(Read read) {
   RIDGEWAY_COVER("shard.read_meets_intent");
   // The client of a dropped read retransmits it.
-  while (!reads_.empty() && (reads_.size() >= kMaxReadCount ||
+  total_bytes_ += GetMemoryBytes(read);
+  while (!reads_.empty() && (total_bytes_ > kMaxTotalBytes ||
                              reads_.begin()->second.read.deadline < context_.loop.Now())) {
-    reads_.erase(reads_.begin());
+    RemoveRead(reads_.begin());
   }
   const uint64_t read_id = ++last_read_id_;
   for (const uint64_t intent_id : read.intent_ids) {
@@ -63,20 +69,24 @@ void InDoubtReads::OnPending(uint64_t read_id) {
   const auto found = reads_.find(read_id);
   if (found == reads_.end() || --found->second.unconfirmed_count > 0) return;
   RIDGEWAY_COVER("shard.read_before_pending_transaction");
-  responder_.SendEncoded(found->second.read.origin, found->second.read.reply);
-  reads_.erase(found);
+  const Read read = RemoveRead(found);
+  responder_.SendEncoded(read.origin, read.reply);
+}
+
+InDoubtReads::Read InDoubtReads::RemoveRead(ReadMap::iterator iterator) {
+  total_bytes_ -= GetMemoryBytes(iterator->second.read);
+  return std::move(reads_.extract(iterator).mapped().read);
 }
 
 void InDoubtReads::OnIntentsResolved() {
   std::vector<Read> retried;
   for (auto each = reads_.begin(); each != reads_.end();) {
-    Read& read = each->second.read;
+    const Read& read = each->second.read;
     if (std::ranges::all_of(read.intent_ids,
                             [&](uint64_t id) { return context_.state.intents.Contains(id); })) {
       ++each;
     } else {
-      retried.push_back(std::move(read));
-      each = reads_.erase(each);
+      retried.push_back(RemoveRead(each++));
     }
   }
   for (const Read& read : retried) retry_(read.origin, read.request, read.arrival);

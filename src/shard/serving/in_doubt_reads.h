@@ -45,14 +45,17 @@ class InDoubtReads {
     Read read;
     size_t unconfirmed_count = 0;
   };
+  using ReadMap = std::map<uint64_t, WaitingRead>;
 
   void OnPending(uint64_t read_id);
+  Read RemoveRead(ReadMap::iterator iterator);
 
   const ShardContext& context_;
   StatusResolver& resolver_;
   Responder& responder_;
   RetryCallback retry_;
-  std::map<uint64_t, WaitingRead> reads_;
+  ReadMap reads_;
+  size_t total_bytes_ = 0;
   uint64_t last_read_id_ = 0;
 };
 

@@ -109,6 +109,13 @@ size_t ReadService::DecodeBatch() {
   for (size_t attempt = 0; attempt < kBatchSize && frame_index < confirmed_count_; ++attempt) {
     Frame& frame = frames_[frame_index];
     const std::string_view input = std::string_view(frame.bytes).substr(frame.offset);
+    if (frame.origin.connection_id != 0 && (attempt == 0 || frame.offset == 0) &&
+        context_.node.client_port.IsCongested(frame.origin)) {
+      responder_.RejectFrame(frame.origin, input, Disposition::kOverloaded);
+      frame.offset = frame.bytes.size();
+      ++frame_index;
+      continue;
+    }
     ByteReader reader(input);
     Read& read = batch_[read_count];
     const bool accepted =

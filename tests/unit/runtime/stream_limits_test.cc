@@ -1,0 +1,79 @@
+#include <list>
+
+#include "unit/runtime/loopback.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxBufferBytes = 4 << 20;
+
+class StreamLimitsTest : public LoopbackTest {
+ protected:
+  StreamLimitsTest() {
+    NodeEndpointOptions options = MakeNodeOptions();
+    options.max_client_buffer_bytes = kMaxBufferBytes;
+    node_ = &StartNode(options);
+  }
+
+  // Opens a connection from a client whose event loop then stops. Returns the node's end.
+  ClientOrigin ConnectPausedClient() {
+    PausedClient& paused = paused_clients_.emplace_back();
+    paused.client.network = *ClientNetwork::Create(*paused.loop, MakeClientOptions());
+    paused.client.transport = paused.client.network->CreateTransport();
+    paused.client.transport->SetHandler(&paused.client);
+    paused.client.transport->Send(node_->address, 1, "hello", ClientTransport::Delivery::kStream);
+    const TimePoint deadline = loop->Now() + kTestTimeout;
+    while (paused.client.frames.empty() && loop->Now() < deadline) {
+      paused.loop->RunOnce(1ms);
+      loop->RunOnce(1ms);
+    }
+    return node_->last_origin;
+  }
+
+  void SendReply(const ClientOrigin& origin) {
+    node_->endpoint->GetClientPort().Send(origin, std::string(kMaxReplyFrameBytes, 'x'));
+    loop->RunOnce(0s);
+  }
+
+  NodeEndpointStatistics GetStatistics() const { return node_->endpoint->GetStatistics(); }
+
+  struct PausedClient {
+    std::unique_ptr<LinuxEventLoop> loop = *LinuxEventLoop::Create();
+    TestClient client;
+  };
+
+  TestNode* node_ = nullptr;
+  std::list<PausedClient> paused_clients_;
+};
+
+TEST_F(StreamLimitsTest, OnlyThePausedReaderIsCongested) {
+  const ClientOrigin idle = ConnectPausedClient();
+  const ClientOrigin paused = ConnectPausedClient();
+  const ClientPort& port = node_->endpoint->GetClientPort();
+  for (int count = 0; count < 1000 && !port.IsCongested(paused); ++count) SendReply(paused);
+  EXPECT_TRUE(port.IsCongested(paused));
+  EXPECT_FALSE(port.IsCongested(idle));
+  EXPECT_EQ(GetStatistics().client_connection_count, 2U);
+  EXPECT_LT(GetStatistics().client_buffer_bytes, kMaxBufferBytes / 2);
+}
+
+TEST_F(StreamLimitsTest, LargestBuffersAreClosedAtTheLimit) {
+  ConnectPausedClient();
+  const std::vector readers{ConnectPausedClient(), ConnectPausedClient(), ConnectPausedClient()};
+  for (int count = 0; count < 1000 && GetStatistics().client_connection_count > 1; ++count) {
+    for (const ClientOrigin& reader : readers) SendReply(reader);
+    RunFor(1ms);
+    ASSERT_LE(GetStatistics().client_buffer_bytes, kMaxBufferBytes);
+  }
+  EXPECT_EQ(GetStatistics().client_connection_count, 1U);
+  EXPECT_LT(GetStatistics().client_buffer_bytes, kMaxReplyFrameBytes);
+}
+
+TEST(NodeEndpointOptionsTest, ConnectionsLeaveDescriptorsForFilesAndPeers) {
+  NodeEndpointOptions options;
+  options.FitToResources(/*memory_limit_bytes=*/8ULL << 30, /*descriptor_limit=*/200);
+  EXPECT_LE(options.max_client_connection_count + options.max_handshake_count, 100U);
+}
+
+}  // namespace
+}  // namespace ridgeway
