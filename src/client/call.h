@@ -50,6 +50,8 @@ struct Call {
     bool needs_token = false;            // The last attempt is a congestion signal.
     Target target = Target::kPreferred;  // Of the next attempt.
     bool was_hinted = false;             // No attempt was lost since the last hint.
+    bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.
+    bool waits_for_space = false;        // The last reply was kOverloaded with no_space.
     Address node;                        // Of the last attempt.
     TimePoint first_sent_at;
     TimePoint sent_at;
@@ -58,6 +60,7 @@ struct Call {
   struct Progress {
     State state = State::kIdle;
     bool has_queried_route = false;
+    bool has_checked_space = false;
     uint32_t redirect_count = 0;
     TimePoint started_at;
     TimePoint wake_at;

@@ -31,6 +31,8 @@ std::string_view GetOperationName(Operation operation) {
       return "rename";
     case Operation::kRemoveTree:
       return "remove_tree";
+    case Operation::kReleaseResults:
+    case Operation::kCheckSpace:
     case Operation::kControl:
       break;
   }

@@ -196,6 +196,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
       router_.ApplyReply(call, reply);
+  if (reply.error == ErrorCode::kNoSpace) call.binding.channel->is_out_of_space = true;
   if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply, now);
 
   // The retry after an earlier attempt has been decided already.
@@ -204,6 +205,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   }
   ++call.binding.failure_count;
   const Duration retry_after = std::chrono::microseconds(reply.retry_after_us);
+  call.binding.waits_for_space = reply.error == ErrorCode::kNoSpace;
   if (reply.disposition == Disposition::kOverloaded) return OnOverloaded(call, retry_after);
   OnNotLeader(call, node, names_leader, retry_after);
 }
@@ -222,6 +224,8 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner) {
     channel.replicas.OnWriteAnswered(node);
   }
+  if (call.IsInDoubt()) channel.retained_result_bytes += kRetryRecordBytes + reply.entry.size();
+  if (call.binding.checks_space) channel.is_out_of_space = reply.error == ErrorCode::kNoSpace;
 
   if (reply.disposition == Disposition::kAnswered) return CompleteCall(call, reply);
   if (reply.disposition == Disposition::kExpired) {
@@ -229,10 +233,21 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
     return FailCall(call, ErrorCode::kUnavailable, "the shard no longer remembers the request");
   }
   UnbindCall(call);
+  if (call.GetLane() == Lane::kWrite) OnWriteEnded(channel, call);
   const bool is_redirect = reply.disposition == Disposition::kNotOwner;
   if (is_redirect) ++statistics_.redirect_count;
   const bool is_immediate = is_redirect && call.progress.redirect_count <= kImmediateRedirectCount;
   RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(call.progress.started_at));
+}
+
+// The oldest remaining write frees the results before it, so it need not wait for space any longer.
+void Dispatcher::OnWriteEnded(ShardChannel& channel, const Call& call) {
+  if (channel.writes_in_doubt.empty()) return sender_.ReleaseResultsIfIdle(channel, call.path);
+  Call& oldest = channel.writes_in_doubt.front();
+  if (oldest.progress.state == State::kBackingOff && oldest.binding.waits_for_space &&
+      oldest.request.write_id.lowest_sequence != oldest.request.write_id.sequence) {
+    RetryCall(oldest, Duration::zero());
+  }
 }
 
 void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
@@ -266,7 +281,7 @@ void Dispatcher::OnOverloaded(Call& call, Duration retry_after) {
   ++statistics_.overloaded_count;
   Call::Binding& binding = call.binding;
   binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, loop_.Now());
-  binding.needs_token = true;
+  binding.needs_token = !binding.waits_for_space;
   RetryCall(call, retry_after + DrawBackoff(binding.first_sent_at));
 }
 
@@ -329,13 +344,13 @@ void Dispatcher::FailCall(Call& call, ErrorCode code, std::string_view cause) {
 }
 
 void Dispatcher::CompleteCall(Call& call, const Reply& reply) {
-  if (completion_shard_ != nullptr && call.binding.channel != nullptr) {
-    *completion_shard_ = call.binding.channel->shard;
-  }
+  ShardChannel* const channel = call.binding.channel;
+  if (completion_shard_ != nullptr && channel != nullptr) *completion_shard_ = channel->shard;
   UnbindCall(call);
   timer_.CancelCall(call);
   call.done(call, reply);
   if (completion_shard_ != nullptr) *completion_shard_ = 0;
+  if (channel != nullptr && call.GetLane() == Lane::kWrite) OnWriteEnded(*channel, call);
   calls_.ReleaseCall(call);
 }
 

@@ -173,7 +173,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   if (binding.attempt_count++ == 0) {
     binding.serial = ++last_serial_;
     binding.first_sent_at = now;
-    if (call.GetLane() == Lane::kWrite) AssignSequence(call, now);
+    if (call.GetLane() == Lane::kWrite) BindWrite(call, now);
   }
   binding.node = frame.node;
   binding.sent_at = now;
@@ -188,11 +188,39 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
     request.write_id.lowest_sequence =
         binding.channel->writes_in_doubt.front().request.write_id.sequence;
   }
+  const Operation operation = request.operation;
+  if (binding.checks_space) request.operation = Operation::kCheckSpace;
   AppendRequest(request, buffer_);
+  request.operation = operation;
 
   ++statistics_.attempt_count;
   call.progress.state = Call::State::kInFlight;
   timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery, now)));
+}
+
+void FrameSender::BindWrite(Call& call, TimePoint now) {
+  ShardChannel& channel = *call.binding.channel;
+  const Operation operation = call.request.operation;
+  call.binding.checks_space = channel.is_out_of_space &&
+                              (operation == Operation::kCreate || operation == Operation::kMkdir) &&
+                              !std::exchange(call.progress.has_checked_space, true);
+  if (call.binding.checks_space) return;
+  if (channel.writes_in_doubt.empty()) channel.retained_result_bytes = 0;
+  AssignSequence(call, now);
+}
+
+// If the frame is lost, the client's next write or the shard's watermark frees the results.
+void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path) {
+  if (channel.retained_result_bytes <= kMinRetryQuotaBytes ||
+      channel.GetLane(Lane::kWrite).HasQueuedCalls()) {
+    return;
+  }
+  channel.retained_result_bytes = 0;
+  AppendRequest({.operation = Operation::kReleaseResults,
+                 .path = path,
+                 .write_id = {client_id_, channel.next_sequence, channel.next_sequence}},
+                buffer_);
+  SendFrame(channel.shard, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer_.size());
 }
 
 void FrameSender::AssignSequence(Call& call, TimePoint now) {

@@ -29,6 +29,10 @@ class FrameSender {
   // Call this when the window of a lane may have grown.
   void RequestFlush(ShardChannel& channel, Lane lane);
 
+  // Lets the shard free its results if they are many and no write is left that would do so. `path`
+  // is that of any earlier write. Requires that no write is in doubt.
+  void ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path);
+
   void AddRoundTrip(const Call& call, Duration round_trip);
 
   // While paused, calls stay in their queues.
@@ -46,6 +50,7 @@ class FrameSender {
   bool AcquireSendSlot(ShardChannel& channel, Lane lane);
   Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
+  void BindWrite(Call& call, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
   const RoundTripEstimator& GetInitialEstimator(Lane lane) const;

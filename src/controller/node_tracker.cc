@@ -105,11 +105,11 @@ bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& 
 }
 
 bool NodeTracker::UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load) {
-  if (known.space_exhausted() == load.space_exhausted()) return false;
+  if (known.space_level() == load.space_level()) return false;
   pb::NodeRecord node = known;
-  node.set_space_exhausted(load.space_exhausted());
+  node.set_space_level(load.space_level());
   editor_.RecordEvent(
-      load.space_exhausted() ? "space_exhausted" : "space_available",
+      load.space_level() != 0 ? "space_exhausted" : "space_available",
       fmt::format("node {}", node.id()),
       fmt::format("{} of {} MiB of memory used, {} MiB of disk free", load.resident_bytes() >> 20,
                   load.memory_limit_bytes() >> 20, load.free_disk_bytes() >> 20));

@@ -85,20 +85,18 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
   return {.options = options_,
           .map = copy_.map(),
           .controller_context = controller_context_,
-          .replica_context = {
-              .loop = runtime_.loop,
-              .client_port = runtime_.client_port,
-              .caller = caller_,
-              .cluster = copy_,
-              .id = identity_.node(),
-              .hash_seed = identity_.cluster().hash_seed(),
-              .is_space_exhausted = [this] { return monitor_.load().space_exhausted(); },
-              .on_routes_changed =
-                  [this](ShardId shard) {
-                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
-                  },
-              .on_fatal_error = options_.on_fatal_error,
-              .request_report = [this] { reporter_.ReportSoon(); }},
+          .replica_context = {.loop = runtime_.loop,
+                              .client_port = runtime_.client_port,
+                              .caller = caller_,
+                              .cluster = copy_,
+                              .id = identity_.node(),
+                              .hash_seed = identity_.cluster().hash_seed(),
+                              .on_routes_changed =
+                                  [this](ShardId shard) {
+                                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
+                                  },
+                              .on_fatal_error = options_.on_fatal_error,
+                              .request_report = [this] { reporter_.ReportSoon(); }},
           .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
 }
 

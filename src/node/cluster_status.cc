@@ -115,7 +115,7 @@ class StatusBuilder {
                                            : pb::NODE_STATE_DRAINED);
     *node.mutable_process() = report->second->process();
     *node.mutable_load() = report->second->load();
-    if (node.load().space_exhausted()) full_nodes_.push_back(record.id());
+    if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
     if (node.state() == pb::NODE_STATE_DRAINING) draining_nodes_.push_back(record.id());
   }
 

@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "shard/state/shard_state.h"
+
 namespace ridgeway {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Duration kDiskMeasurementInterval = 5s;
 }  // namespace
 
 LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
-                         const LocalReplicas& replicas, std::function<void()> on_space_changed)
+                         LocalReplicas& replicas, std::function<void()> on_space_changed)
     : runtime_(runtime),
       options_(options),
       replicas_(replicas),
@@ -29,7 +31,7 @@ void LoadMonitor::TakeSample() {
   timer_.Start(kSampleInterval, [this] { TakeSample(); });
   uint64_t state_bytes = 0;
   for (const auto& [id, member] : replicas_.members()) {
-    if (member->replica != nullptr) state_bytes += member->replica->GetSummary().memory_bytes();
+    if (member->replica != nullptr) state_bytes += member->replica->state().GetBytes();
   }
   const ProcessUsage usage =
       options_.measure_usage ? options_.measure_usage() : ProcessUsage{state_bytes};
@@ -38,12 +40,16 @@ void LoadMonitor::TakeSample() {
   if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
 
   space_guard_.Update(usage.resident_bytes, state_bytes);
-  const bool is_disk_full = replicas_.host().IsDiskNearlyFull();
-  const bool is_exhausted = space_guard_.IsExhausted() || is_disk_full;
-  if (is_exhausted == load_.space_exhausted()) return;
-  load_.set_space_exhausted(is_exhausted);
-  spdlog::warn("event=space_changed exhausted={} resident_bytes={} limit_bytes={} disk_full={}",
-               is_exhausted, usage.resident_bytes, options_.memory_limit_bytes, is_disk_full);
+  const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
+  const SpaceLevel level = std::max(
+      disk_level, space_guard_.IsExhausted() ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
+  replicas_.UpdateSpaceLimits(level);
+  if (static_cast<uint32_t>(level) == load_.space_level()) return;
+  load_.set_space_level(static_cast<uint32_t>(level));
+  spdlog::warn(
+      "event=space_changed exhausted={} level={} resident_bytes={} limit_bytes={} disk_full={}",
+      level != SpaceLevel::kAllWrites, load_.space_level(), usage.resident_bytes,
+      options_.memory_limit_bytes, disk_level != SpaceLevel::kAllWrites);
   on_space_changed_();
 }
 

@@ -9,11 +9,12 @@
 
 namespace ridgeway {
 
-// Samples the node's CPU, request rates, memory and disk space.
+// Samples the node's CPU, request rates, memory and disk space, and sets the replicas' space
+// limits.
 class LoadMonitor {
  public:
-  // `on_space_changed` is called when load().space_exhausted() has changed.
-  LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, const LocalReplicas& replicas,
+  // `on_space_changed` is called when load().space_level() has changed.
+  LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, LocalReplicas& replicas,
               std::function<void()> on_space_changed);
 
   // Requires that `replicas` is open.
@@ -28,7 +29,7 @@ class LoadMonitor {
 
   const NodeRuntime runtime_;
   const NodeOptions& options_;
-  const LocalReplicas& replicas_;
+  LocalReplicas& replicas_;
   const std::function<void()> on_space_changed_;
   SpaceGuard space_guard_;
   pb::NodeLoad load_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "shard/state/shard_state.h"
 
 namespace ridgeway {
 namespace {
@@ -118,10 +119,7 @@ raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& g
     member->controller = std::make_unique<Controller>(dependencies_.controller_context, group);
     return *(members_[id] = std::move(member))->controller;
   }
-  ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
-  context.is_space_exhausted = [this, &has_full_peer = member->has_full_peer] {
-    return has_full_peer || dependencies_.replica_context.is_space_exhausted();
-  };
+  const ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
   member->replica = std::make_unique<Replica>(id, context, group);
   runtime_.client_port.OpenQueue(id);
   return *(members_[id] = std::move(member))->replica;
@@ -151,15 +149,45 @@ void LocalReplicas::ScheduleReconciliation() {
   reconciliation_timer_.Start({}, [this] { Reconcile(); });
 }
 
+// One replica without space stops growth, since it would run out of memory. Only a majority without
+// space stops other writes, since the others commit them.
+SpaceLevel LocalReplicas::GetSpaceLevel(const raft::Group& group) const {
+  std::vector<SpaceLevel> levels{local_space_level_};
+  const std::vector<NodeId>& voters = group.GetMembership().voters;
+  for (const NodeId voter : voters) {
+    if (voter == local_node_) continue;
+    const pb::NodeRecord* node = dependencies_.map.FindNode(voter);
+    if (node == nullptr || !node->up()) continue;
+    levels.push_back(static_cast<SpaceLevel>(node->space_level()));
+  }
+  absl::c_sort(levels);
+  const SpaceLevel majority_level = levels[std::min(voters.size() / 2, levels.size() - 1)];
+  return std::max(majority_level, std::min(levels.back(), SpaceLevel::kNoGrowth));
+}
+
+// A retry table may take what the others leave unused, and always half of an equal share.
+void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
+  local_space_level_ = local_level;
+  const uint64_t max_total_bytes = dependencies_.options.max_retry_bytes;
+  uint64_t total_bytes = 0;
+  for (const auto& [id, member] : members_) {
+    if (member->replica != nullptr) total_bytes += member->replica->state().retries.GetBytes();
+  }
+  for (const auto& [id, member] : members_) {
+    std::optional<ReplicaContext>& context = member->context;
+    if (!context) continue;
+    context->space_level = GetSpaceLevel(*member->group);
+    const uint64_t other_bytes = total_bytes - member->replica->state().retries.GetBytes();
+    context->max_retry_bytes = std::max(max_total_bytes - std::min(other_bytes, max_total_bytes),
+                                        max_total_bytes / members_.size() / 2);
+  }
+}
+
 void LocalReplicas::Reconcile() {
+  UpdateSpaceLimits(local_space_level_);
   const ClusterMap& map = dependencies_.map;
   Duration poll_interval = Duration::max();
   for (const auto& [id, member] : members_) {
-    member->has_full_peer =
-        absl::c_any_of(member->group->GetMembership().voters, [&](NodeId voter) {
-          const pb::NodeRecord* node = map.FindNode(voter);
-          return voter != local_node_ && node != nullptr && node->up() && node->space_exhausted();
-        });
     const pb::GroupRecord* record = map.FindGroup(id);
     if (trusts_map_ && record != nullptr) {
       poll_interval = std::min(poll_interval, ReconcileMembership(*member->group, *record));

@@ -23,14 +23,13 @@ class LocalReplicas final : private raft::Host::Handler {
     std::unique_ptr<Replica> replica;        // Null for the controller.
     std::unique_ptr<Controller> controller;  // Null for a shard.
     NodeId leader = kNoNode;                 // As last logged.
-    bool has_full_peer = false;              // Another replica's node is out of space.
   };
 
   struct Dependencies {
     const NodeOptions& options;
     const ClusterMap& map;
     const ControllerContext& controller_context;
-    ReplicaContext replica_context;  // Its is_space_exhausted covers the local node only.
+    ReplicaContext replica_context;
     std::function<void(GroupId)> on_group_changed;  // Its leader or its membership.
   };
 
@@ -54,6 +53,9 @@ class LocalReplicas final : private raft::Host::Handler {
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
 
+  // Sets the space limits in each replica's context. `local_level` is that of this node.
+  void UpdateSpaceLimits(SpaceLevel local_level);
+
   void OnMapChanged(const pb::MapDelta& change);
 
   // The copy of the map is at least as new as the start of this process. Until then it may be an
@@ -70,6 +72,7 @@ class LocalReplicas final : private raft::Host::Handler {
   void OnFatalError(const Status& error) override { dependencies_.options.on_fatal_error(error); }
 
   const Member* FindMember(GroupId group) const;
+  SpaceLevel GetSpaceLevel(const raft::Group& group) const;
   void BootstrapIfNew(const pb::GroupRecord& record);
   void ScheduleReconciliation();
   void Reconcile();
@@ -83,6 +86,7 @@ class LocalReplicas final : private raft::Host::Handler {
   std::unique_ptr<raft::Host> host_;
   absl::btree_map<GroupId, std::unique_ptr<Member>> members_;
   ReplicaMetrics removed_metrics_;
+  SpaceLevel local_space_level_ = SpaceLevel::kAllWrites;
   bool trusts_map_ = false;
   Timer reconciliation_timer_;
 };

@@ -33,7 +33,8 @@ struct NodeOptions {
   Address address;  // As advertised.
   std::string failure_domain;
   pb::NodeProcess process;
-  uint64_t memory_limit_bytes = 0;  // 0: no limit.
+  uint64_t memory_limit_bytes = 0;     // 0: no limit.
+  uint64_t max_retry_bytes = 1 << 30;  // Of the retry tables of all replicas together.
   Duration replacement_delay = 20s;
   size_t relay_fan_out = 16;  // At least 2, and the same on all nodes. See RelayTree.
   raft::Options raft;

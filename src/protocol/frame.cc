@@ -145,6 +145,8 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
   request.path = reader.ReadBytes();
   if (IsWrite(request.operation)) DecodeWriteHeader(reader, request);
   switch (request.operation) {
+    case Operation::kReleaseResults:
+    case Operation::kCheckSpace:
     case Operation::kLookup:
     case Operation::kDelete:
     case Operation::kRmdir:

@@ -28,10 +28,21 @@ inline constexpr size_t kMaxStreamFrameBytes = 64 << 20;
 // and so do an administrator's kCreate, kMkdir and kLookup, which restore a backup.
 inline constexpr size_t kMaxScanPathBytes = 16 << 10;
 
+// A result takes this many bytes in a shard's retry table, plus those of its entry.
+inline constexpr size_t kRetryRecordBytes = 16;
+// A client may keep this many bytes of results on a shard whose retry table is nearly full. A
+// client that keeps more sends kReleaseResults when its writes are done.
+inline constexpr size_t kMinRetryQuotaBytes = 512;
+
 enum class Operation : uint8_t {
   kLookup = 1,
   kList = 2,  // One page of a directory's children.
   kWalk = 3,  // One page of the entries below a directory, as far as one partition holds them.
+  // Frees the client's results below WriteId::lowest_sequence. It has no reply.
+  kReleaseResults = 14,
+  // Answers no_space if a create of the path would, and kRefused otherwise. No copy of it can take
+  // effect, so unlike a create it is refused without a log entry.
+  kCheckSpace = 15,
   kCreate = 16,
   kMkdir = 17,
   kUpdate = 18,
@@ -43,7 +54,7 @@ enum class Operation : uint8_t {
 };
 
 constexpr bool IsWrite(Operation operation) {
-  return operation >= Operation::kCreate && operation <= Operation::kRemoveTree;
+  return operation >= Operation::kReleaseResults && operation <= Operation::kRemoveTree;
 }
 
 // Random. Each client instance, in a forked child too, draws a new one.
@@ -138,7 +149,8 @@ enum class Disposition : uint8_t {
   // Not final. The node is not the leader or has no replica. Reply::routes locates the shard.
   // Reply::retry_after_us is not 0 if the leader works but is that far behind.
   kNotLeader = 4,
-  // Not final. Retry after Reply::retry_after_us.
+  // Not final. Retry after Reply::retry_after_us. Reply::error is no_space if the shard lacks space
+  // in its log or its retry table, and not CPU time.
   kOverloaded = 5,
 };
 

@@ -38,7 +38,8 @@ class Group {
   // leader transfer is accepted and may be dropped in that way.
   virtual Status Propose(std::string_view command) = 0;
 
-  // The bytes that were proposed and are not applied yet, for admission control.
+  // The bytes that were proposed and are not applied yet, or that wait for a stalled local disk.
+  // For admission control.
   virtual size_t GetUnappliedBytes() const = 0;
 
   // Returns the ticket of a confirmation round that starts after this call. Works on leaders and

@@ -36,7 +36,6 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   }
   Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
   std::vector<GroupStatus> GetGroupStatuses() const override;
-  bool IsDiskNearlyFull() const override { return log->IsNearlyFull(); }
   const SharedLog& GetLog() const override { return *log; }
   void HandOverLeadership(Duration timeout, Task done) override;
 
@@ -46,6 +45,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;
   void OnLogFailure(const Status& error) override { Fail(error); }
+  uint64_t GetRequiredSnapshotBytes() const override;
 
   void DeferFlush();
   void Flush();
@@ -142,6 +142,16 @@ void HostImpl::Fail(const Status& error) {
 void HostImpl::OnLogDurable(GroupId group, LogSequence sequence) {
   HostedReplica* replica = directory_.FindReplica(group);
   if (replica != nullptr) replica->UpdateConsensus().HandleDurable(sequence);
+}
+
+uint64_t HostImpl::GetRequiredSnapshotBytes() const {
+  ReplicaSnapshots::RequiredSpace total;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    const ReplicaSnapshots::RequiredSpace required = replica.GetSnapshots().GetRequiredSpace();
+    total.permanent_bytes += required.permanent_bytes;
+    total.temporary_bytes = std::max(total.temporary_bytes, required.temporary_bytes);
+  }
+  return total.permanent_bytes + total.temporary_bytes;
 }
 
 void HostImpl::DeferFlush() {
@@ -246,10 +256,11 @@ Result<std::unique_ptr<Host>> Host::Open(EventLoop& loop, FileSystem& file_syste
   if (options.node == kNoNode) {
     return Status(ErrorCode::kInvalidArgument, "HostOptions::node must not be kNoNode");
   }
+  // First, because a partial snapshot may have filled the disk.
+  RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system));
   RecoveredLog recovered;
   auto log = SharedLog::Open(loop, file_system, options.log, recovered);
   if (!log.ok()) return log.status();
-  RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system));
   auto host =
       std::make_unique<HostImpl>(loop, file_system, transport, handler, options, *std::move(log));
   RIDGEWAY_RETURN_IF_ERROR(host->Restore(std::move(recovered)));

@@ -89,9 +89,6 @@ class Host {
   // Sorted by group.
   virtual std::vector<GroupStatus> GetGroupStatuses() const = 0;
 
-  // While true, writes that grow the state must be refused.
-  virtual bool IsDiskNearlyFull() const = 0;
-
   virtual const SharedLog& GetLog() const = 0;
 
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never

@@ -48,6 +48,10 @@ class StateMachine {
   // Captures the state after the last Apply, in time that does not grow with the state.
   virtual std::unique_ptr<SnapshotSource> PinSnapshot() = 0;
 
+  // The approximate size of a snapshot of the present state, for which the disk keeps space. Takes
+  // constant time. A state of a few MiB needs no estimate.
+  virtual uint64_t EstimateSnapshotBytes() const { return 0; }
+
   virtual std::unique_ptr<SnapshotLoader> CreateLoader() = 0;
 
   // This replica leads, and has applied every entry of earlier terms.

@@ -35,6 +35,9 @@ class File {
   // (journal/file-io.md). Off by default, because every read then goes to the disk.
   virtual void PreferDirectIo() {}
 
+  // Extends the file to `size_bytes` with zeros that occupy disk space.
+  virtual Status Allocate(uint64_t size_bytes) = 0;
+
   virtual Status Sync() = 0;
   virtual Status Truncate(uint64_t size_bytes) = 0;
   virtual Result<uint64_t> GetSize() = 0;

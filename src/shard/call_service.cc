@@ -96,7 +96,7 @@ void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallb
   const pb::ShardCommand& command = request.command();
   const bool stages_entries =
       command.prepare().has_staged() || command.prepare().destination().has_stream();
-  if (stages_entries && context_.node.is_space_exhausted()) {
+  if (stages_entries && context_.node.space_level != SpaceLevel::kAllWrites) {
     return respond(
         CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
             .reply);

@@ -23,7 +23,7 @@ struct Leader {
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this] { coordinator.FlushCommits(); }),
-        writes(context, responder, conflicts, renames),
+        writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
         calls(context, read_barrier, commands, conflicts, coordinator, renames, watermark_clock),
@@ -90,7 +90,7 @@ struct Replica::Components {
       leader->coordinator.CompleteCommitted(destination.transaction,
                                             leader->renames.open_count() > 0);
     leader->writes.OnWriteApplied(request, encoded, applied);
-    if (request.operation == Operation::kMkdir && applied.partition != nullptr &&
+    if (request.operation == Operation::kMkdir && applied.partition != nullptr && applied.result &&
         applied.result->error == ErrorCode::kOk) {
       load.ObserveNewDirectory(request.path);
     }
@@ -243,6 +243,8 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
 std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
   return PinShardSnapshot(components_->state);
 }
+
+uint64_t Replica::EstimateSnapshotBytes() const { return components_->state.GetBytes(); }
 
 std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&parts = *components_] {

@@ -51,6 +51,7 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
 
   void Apply(LogIndex index, std::string_view command) override;
   std::unique_ptr<raft::SnapshotSource> PinSnapshot() override;
+  uint64_t EstimateSnapshotBytes() const override;
   std::unique_ptr<raft::SnapshotLoader> CreateLoader() override;
   void OnLeadershipStarted() override;
   void OnLeadershipEnded() override;

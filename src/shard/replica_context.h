@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/latency_histogram.h"
+#include "base/space_level.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
 #include "runtime/client_port.h"
@@ -20,9 +21,9 @@ struct ReplicaContext {
   NodeId id = kNoNode;
   uint64_t hash_seed = 0;
 
-  // True while the node is short of memory or disk. A leader then refuses creates and imports with
-  // no_space. Called for each batch of writes.
-  std::function<bool()> is_space_exhausted;
+  // The node updates these two for each replica. A leader refuses imports as it does creates.
+  SpaceLevel space_level = SpaceLevel::kAllWrites;
+  uint64_t max_retry_bytes = UINT64_MAX;
 
   // Called when the result of Replica::GetRoutes has changed.
   std::function<void(ShardId)> on_routes_changed;

@@ -7,6 +7,8 @@
 #include "base/injected_bug.h"
 #include "storage/log/reader.h"
 #include "storage/log/recovery.h"
+#include "storage/log/reserve_file.h"
+#include "storage/log/space_policy.h"
 #include "storage/log/write_buffer.h"
 
 namespace ridgeway {
@@ -17,6 +19,7 @@ using wal::RecordKind;
 constexpr Duration kSealDelay = 100ms;
 constexpr Duration kFullDiskRetryDelay = 100ms;
 constexpr Duration kFreeSpacePollInterval = 1s;
+constexpr uint64_t kFreeSpacePollsPerReserve = 32;  // While commits write `reserve_bytes`.
 constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 
 // A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
@@ -29,6 +32,10 @@ struct Commit {
   void Run() {
     if (!std::exchange(is_encoded, true)) FinishBatch(manifest, location, header, batch);
     status = file->Write(location.offset, batch);
+    was_disk_full = status.code() == ErrorCode::kNoSpace;
+    while (status.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForCommit(batch.size())) {
+      status = file->Write(location.offset, batch);
+    }
     // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
     is_retryable = status.code() == ErrorCode::kNoSpace;
     if (status.ok() && !IsBugInjected("log_skips_sync")) status = file->Sync();
@@ -36,18 +43,27 @@ struct Commit {
 
   wal::Manifest manifest;
   std::shared_ptr<File> file;
+  std::shared_ptr<wal::ReserveFile> reserve_file;
   wal::BatchLocation location;
   wal::BatchHeader header;
   std::string batch;
   bool is_encoded = false;
+  bool was_disk_full = false;
   bool is_retryable = false;
   Status status;
 };
 
+// Blocks. Refills `reserve_file`, and sets the two fields that only the file system knows.
+wal::DiskUsage MeasureDisk(FileSystem& file_system, wal::ReserveFile& reserve_file) {
+  const Result<uint64_t> free_bytes = file_system.GetFreeBytes();
+  return {.free_bytes = free_bytes.ok() ? *free_bytes - reserve_file.Refill(*free_bytes) : 0,
+          .reserve_file_bytes = reserve_file.GetSizeBytes()};
+}
+
 class SegmentedLog final : public SharedLog {
  public:
   SegmentedLog(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
-               wal::LogState state, uint64_t free_bytes)
+               wal::LogState state, std::shared_ptr<wal::ReserveFile> reserve_file)
       : loop_(loop),
         file_system_(file_system),
         max_retained_bytes_(options.max_retained_bytes),
@@ -56,9 +72,13 @@ class SegmentedLog final : public SharedLog {
         buffer_(index_, options.max_group_commit_bytes),
         segments_(loop, file_system, options, manifest_, std::move(state.files),
                   state.write_offset),
-        synced_position_(state.position) {
+        synced_position_(state.position),
+        reserve_file_(std::move(reserve_file)),
+        space_policy_(options.reserve_bytes),
+        poll_interval_bytes_(options.reserve_bytes / kFreeSpacePollsPerReserve) {
     commit_->manifest = manifest_;
-    OnFreeBytes(free_bytes);
+    commit_->reserve_file = reserve_file_;
+    OnDiskMeasured(MeasureDisk(file_system, *reserve_file_));
   }
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
@@ -112,7 +132,9 @@ class SegmentedLog final : public SharedLog {
   }
 
   std::vector<GroupId> GetPinningGroups() const override {
-    if (GetRetainedBytes() <= max_retained_bytes_ && !IsNearlyFull()) return {};
+    if (GetRetainedBytes() <= max_retained_bytes_ && space_level_ == SpaceLevel::kAllWrites) {
+      return {};
+    }
     const wal::Generation oldest = segments_.GetOldestGeneration();
     if (oldest == segments_.GetCurrentSegment().generation) return {};
     return index_.GetGroupsWithEntriesUpTo(oldest);
@@ -123,7 +145,9 @@ class SegmentedLog final : public SharedLog {
   uint64_t GetSyncedPosition() const override { return synced_position_; }
   FileIdentity GetIdentity() const override { return index_.GetCheckpoint().log_identity; }
   const LatencyHistogram& GetCommitLatency() const override { return commit_latency_; }
-  bool IsNearlyFull() const override { return segments_.IsNearlyFull(); }
+  SpaceLevel GetSpaceLevel() const override {
+    return is_waiting_for_space_ ? SpaceLevel::kNoWrites : space_level_;
+  }
 
   Duration GetUnsyncedAge() const override {
     const TimePoint now = loop_.Now();
@@ -191,9 +215,11 @@ class SegmentedLog final : public SharedLog {
   }
 
   void OnCommitDone() {
-    if (commit_->is_retryable) {
+    unpolled_bytes_ += commit_->batch.size();
+    if (commit_->was_disk_full || unpolled_bytes_ >= poll_interval_bytes_) PollDisk();
+    is_waiting_for_space_ = commit_->is_retryable;
+    if (is_waiting_for_space_) {
       RIDGEWAY_COVER("log.commit_waits_for_space");
-      segments_.SetFreeBytes(0);
       retry_timer_.Start(kFullDiskRetryDelay, [this] { SubmitCommit(); });
       return;
     }
@@ -227,20 +253,27 @@ class SegmentedLog final : public SharedLog {
     });
   }
 
-  void OnFreeBytes(uint64_t free_bytes) {
-    segments_.SetFreeBytes(free_bytes);
-    free_space_timer_.Start(kFreeSpacePollInterval, [this] { PollFreeBytes(); });
+  void OnDiskMeasured(wal::DiskUsage usage) {
+    usage.snapshot_bytes = handler_ == nullptr ? 0 : handler_->GetRequiredSnapshotBytes();
+    usage.segment_bytes = segments_.GetTotalBytes();
+    usage.unwritten_bytes = segments_.GetUnwrittenBytes();
+    space_level_ = space_policy_.UpdateLevel(usage);
+    segments_.SetSurplusBytes(space_policy_.GetSurplusBytes(usage));
+    is_polling_ = false;
+    free_space_timer_.Start(kFreeSpacePollInterval, [this] { PollDisk(); });
   }
 
   // Not on the bulk lane, which may be busy filling the disk with a snapshot.
-  void PollFreeBytes() {
-    auto free_bytes = std::make_shared<uint64_t>(0);
+  void PollDisk() {
+    if (std::exchange(is_polling_, true)) return;
+    unpolled_bytes_ = 0;
+    auto usage = std::make_shared<wal::DiskUsage>();
     loop_.RunInBackground(
         BackgroundLane::kLog,
-        [free_bytes, &file_system = file_system_] {
-          if (const auto result = file_system.GetFreeBytes(); result.ok()) *free_bytes = *result;
+        [usage, &file_system = file_system_, reserve_file = reserve_file_] {
+          *usage = MeasureDisk(file_system, *reserve_file);
         },
-        guard_.Wrap([this, free_bytes] { OnFreeBytes(*free_bytes); }));
+        guard_.Wrap([this, usage] { OnDiskMeasured(*usage); }));
   }
 
   EventLoop& loop_;
@@ -252,6 +285,14 @@ class SegmentedLog final : public SharedLog {
   wal::WriteBuffer buffer_;
   wal::SegmentPool segments_;
   uint64_t synced_position_;
+
+  const std::shared_ptr<wal::ReserveFile> reserve_file_;  // Used on BackgroundLane::kLog.
+  wal::SpacePolicy space_policy_;
+  SpaceLevel space_level_ = SpaceLevel::kAllWrites;
+  const uint64_t poll_interval_bytes_;
+  uint64_t unpolled_bytes_ = 0;
+  bool is_polling_ = false;
+  bool is_waiting_for_space_ = false;
 
   bool is_committing_ = false;  // Stays true after a failure.
   std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
@@ -277,13 +318,17 @@ Result<std::unique_ptr<SharedLog>> SharedLog::Open(EventLoop& loop, FileSystem& 
                   fmt::format("block_bytes is {}, expected a power of two from 128 to 65536",
                               options.block_bytes));
   }
-  const auto free_bytes = file_system.GetFreeBytes();
-  if (!free_bytes.ok()) return free_bytes.status();
+  RIDGEWAY_RETURN_IF_ERROR(file_system.GetFreeBytes().status());
+  auto reserve_file = std::make_shared<wal::ReserveFile>(
+      file_system, wal::SpacePolicy(options.reserve_bytes).GetFullReserveFileBytes());
   const wal::Manifest new_manifest{loop.DrawRandom(), static_cast<uint32_t>(options.block_bytes)};
   auto state = RecoverLog(file_system, new_manifest, recovered);
+  while (state.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForRecovery()) {
+    state = RecoverLog(file_system, new_manifest, recovered);
+  }
   if (!state.ok()) return state.status();
-  return std::unique_ptr<SharedLog>(
-      std::make_unique<SegmentedLog>(loop, file_system, options, std::move(*state), *free_bytes));
+  return std::unique_ptr<SharedLog>(std::make_unique<SegmentedLog>(
+      loop, file_system, options, std::move(*state), std::move(reserve_file)));
 }
 
 }  // namespace ridgeway

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/latency_histogram.h"
+#include "base/space_level.h"
 #include "base/time.h"
 #include "ridgeway/status.h"
 #include "runtime/event_loop.h"
@@ -68,7 +69,7 @@ struct SharedLogOptions {
   uint64_t segment_bytes = 32 << 20;          // Segments start small and double up to this size.
   uint64_t max_retained_bytes = 1ULL << 30;   // See GetPinningGroups.
   size_t max_group_commit_bytes = 256 << 10;  // For each group; one larger record goes alone.
-  uint64_t reserve_bytes = 64 << 20;          // See IsNearlyFull.
+  uint64_t reserve_bytes = 64 << 20;          // See GetSpaceLevel.
 };
 
 // The write-ahead log of one node, shared by all its Raft groups.
@@ -93,6 +94,9 @@ class SharedLog {
 
     // A write or a sync failed. No later write becomes durable: the process must exit.
     virtual void OnLogFailure(const Status& error) = 0;
+
+    // The free disk space that the groups need to replace their snapshots, one after the other.
+    virtual uint64_t GetRequiredSnapshotBytes() const { return 0; }
   };
 
   using ReadCallback = absl::AnyInvocable<void(Result<std::vector<LogEntry>>)>;
@@ -157,10 +161,11 @@ class SharedLog {
   // The time to write and sync each batch since the log was opened.
   virtual const LatencyHistogram& GetCommitLatency() const = 0;
 
-  // True while the disk has less than reserve_bytes free. The log still accepts writes; callers
-  // must refuse those that grow the state. On a disk with no space at all, commits are retried and
+  // The client writes that the disk has space for; callers must refuse the others. Growth stops
+  // when the free space falls to reserve_bytes plus what snapshots need. On a disk with no free
+  // space, commits use a preallocated quarter of reserve_bytes. After that they are retried, and
   // GetUnsyncedAge grows.
-  virtual bool IsNearlyFull() const = 0;
+  virtual SpaceLevel GetSpaceLevel() const = 0;
 };
 
 }  // namespace ridgeway

@@ -54,7 +54,7 @@ Json ConvertNode(const pb::NodeStatus& node) {
                    {"resident_bytes", load.resident_bytes()},
                    {"memory_limit_bytes", load.memory_limit_bytes()},
                    {"free_disk_bytes", load.free_disk_bytes()},
-                   {"space_exhausted", load.space_exhausted()}},
+                   {"space_exhausted", load.space_level() != 0}},
                   result);
   return result;
 }

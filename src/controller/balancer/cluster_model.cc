@@ -102,7 +102,7 @@ void ClusterModel::AddNodes() {
     const double usable_bytes = std::max(limit_bytes - kOtherMemoryBytes, limit_bytes / 2);
     nodes_[id] = {.id = id,
                   .max_entry_count = usable_bytes / bytes_per_entry,
-                  .accepts_entries = !load.space_exhausted()};
+                  .accepts_entries = !load.space_level() != 0};
   }
 }
 

@@ -11,10 +11,8 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
   if (request.operation == Operation::kMkdir) {
     const Partition* own = space_.partitions().FindByKey({request.path, 0});
     if (own != nullptr && own->prefix == request.path) {
-      WriteOutcome outcome{.result = {.error = ErrorCode::kExists}, .partition = own};
-      AppendEntry(own->GetDirectoryAttributes(), outcome.result.entry,
-                  GetVersionBase(own->directory_id));
-      return outcome;
+      const std::string_view entry = EncodeResultEntry(own->GetDirectoryAttributes());
+      return {.result = {.error = ErrorCode::kExists, .entry = entry}, .partition = own};
     }
   }
   if (IsRootPath(request.path)) return ExecuteOnRoot(request);
@@ -67,9 +65,15 @@ ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {
   return request.requires_directory ? ErrorCode::kNotDirectory : ErrorCode::kOk;
 }
 
-WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) const {
+std::string_view WriteExecutor::EncodeResultEntry(const Entry& entry) {
+  result_entry_.clear();
+  AppendEntry(entry, result_entry_, GetVersionBase(entry.id));
+  return result_entry_;
+}
+
+WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) {
   WriteOutcome outcome{.result = {.error = error}, .partition = source_.parent.partition};
-  if (entry != nullptr) AppendEntry(*entry, outcome.result.entry, GetVersionBase(entry->id));
+  if (entry != nullptr) outcome.result.entry = EncodeResultEntry(*entry);
   return outcome;
 }
 

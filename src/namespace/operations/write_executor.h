@@ -11,7 +11,7 @@ namespace ridgeway {
 struct WriteResult {
   Disposition disposition = Disposition::kAnswered;
   ErrorCode error = ErrorCode::kOk;
-  std::string entry;  // Encoded, or empty.
+  std::string_view entry;  // Encoded, or empty.
 };
 
 // The leader's inputs to a write. They are logged with it, so that apply is deterministic.
@@ -39,7 +39,8 @@ class WriteExecutor {
   explicit WriteExecutor(Namespace& space) : space_(space) {}
 
   // The paths of `request` are canonical and not locked. If `resolved` has a parent that is found,
-  // it is the current result of ResolveParent for `request.path`, and saves that call.
+  // it is the current result of ResolveParent for `request.path`, and saves that call. The entry of
+  // the result is valid until the next call.
   WriteOutcome Execute(const Request& request, const WriteEnvironment& environment,
                        const EntrySlot* resolved = nullptr);
 
@@ -63,7 +64,8 @@ class WriteExecutor {
   // A legacy write compares and returns the stored counter.
   uint64_t GetVersionBase(EntryId id) const { return is_legacy_ ? 0 : space_.GetVersionBase(id); }
 
-  WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr) const;
+  std::string_view EncodeResultEntry(const Entry& entry);
+  WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr);
   // Only a legacy write makes its source a boundary by itself.
   WriteOutcome StartTransaction(bool delegate_source);
 
@@ -71,6 +73,7 @@ class WriteExecutor {
   EntrySlot source_;
   EntrySlot destination_;
   bool is_legacy_ = false;  // Of the current write.
+  std::string result_entry_;
 };
 
 // The POSIX result of a rename, given the source's type (nothing if it is missing) and the owned

@@ -162,6 +162,7 @@ class Daemon {
         .address = endpoint_->GetAddress(),
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
         .memory_limit_bytes = GetMemoryLimitBytes(),
+        .max_retry_bytes = GetMemoryLimitBytes() / 5,
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
         .balancer = {.cost_factor = config_.balancer_cost_factor},
         .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },

@@ -68,7 +68,7 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
   list.Add("resident_bytes", node.load.resident_bytes(), "Resident memory.");
   list.Add("memory_limit_bytes", node.load.memory_limit_bytes(), "The memory limit.");
   list.Add("free_disk_bytes", node.load.free_disk_bytes(), "Free space for the data directory.");
-  list.Add("space_exhausted", node.load.space_exhausted(), "1 while creates get no_space.");
+  list.Add("space_exhausted", node.load.space_level() != 0, "1 while creates get no_space.");
   list.Add("log_bytes", node.retained_log_bytes, "The size of the log segments in use.");
   list.Add("log_unsynced_seconds", ToSeconds(node.unsynced_log_age),
            "The age of the oldest log write that is not durable.");

@@ -82,7 +82,9 @@ LogIndex Follower::GetAcknowledgeableIndex() {
 uint8_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
-         GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply(), kCanLead);
+         GetFlagIf(
+             state_.CanCampaign() && !state_.IsBehindInApply() && !state_.conditions.is_disk_full,
+             kCanLead);
 }
 
 }  // namespace ridgeway::raft

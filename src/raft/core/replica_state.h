@@ -24,6 +24,7 @@ struct Conditions {
   bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
+  bool is_disk_full = false;  // A vote might not become durable, so the replica declines transfers.
 
   // Until this time silence proves nothing, since the local event loop itself was delayed.
   TimePoint suspicion_time;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.h"
 #include "base/errors.h"
 
 namespace ridgeway::raft {
@@ -45,6 +46,12 @@ Consensus& HostedReplica::UpdateConsensus() {
 void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
   if (message.type == MessageType::kSnapshotBlock || message.type == MessageType::kSnapshotReply) {
     return snapshots_.HandleMessage(sender, message);
+  }
+  // The leader's window opens again after each disconnection. Heartbeats have no payload.
+  if (message.type == MessageType::kAppend && !message.payload.empty() &&
+      GetStalledBytes() >= GetHost().options.max_inflight_bytes) {
+    RIDGEWAY_COVER("raft.append_dropped_on_stalled_disk");
+    return;
   }
   UpdateConditions();
   UpdateConsensus().HandleMessage(sender, message);
@@ -92,7 +99,8 @@ Status HostedReplica::Propose(std::string_view command) {
 
 size_t HostedReplica::GetUnappliedBytes() const {
   const Leader* leader = consensus_.GetLeader();
-  return GetState().log.GetCache().GetBytesAfter(GetAppliedIndex()) +
+  // The followers commit without a leader whose disk is stalled.
+  return std::max(GetState().log.GetCache().GetBytesAfter(GetAppliedIndex()), GetStalledBytes()) +
          (leader == nullptr ? 0 : leader->GetHeldBytes());
 }
 
@@ -131,10 +139,16 @@ Leader* HostedReplica::FindStartedLeader() {
   return leader != nullptr && leader->GetTerm() == leading_term_ ? leader : nullptr;
 }
 
+// A disk that is not stalled buffers the writes of at most Options::disk_stall_timeout.
+size_t HostedReplica::GetStalledBytes() const {
+  return GetHost().is_disk_stalled ? GetHost().log->GetUnsyncedBytes(GetState().group) : 0;
+}
+
 void HostedReplica::UpdateConditions() {
   Conditions& conditions = consensus_.GetConditions();
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
+  conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.suspicion_time = GetHost().suspicion_time;
 }
 

@@ -16,6 +16,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
 
   const ReplicaState& GetState() const { return consensus_.GetState(); }
   ReplicaSnapshots& GetSnapshots() { return snapshots_; }
+  const ReplicaSnapshots& GetSnapshots() const { return snapshots_; }
   GroupStatus GetStatus() const;
 
   // Schedules a flush, which sees the effects of the caller's use of the result.
@@ -47,6 +48,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   void SendSnapshot(NodeId peer) override { snapshots_.SendTo(peer); }
 
   Leader* FindStartedLeader();
+  size_t GetStalledBytes() const;
   void UpdateConditions();
   void ApplyTurn();
   void ReportLeadership();

@@ -28,16 +28,32 @@ void ReplicaSnapshots::Load(BackgroundLane lane) {
   store_.Load(state_machine_.CreateLoader(), lane);
 }
 
-void ReplicaSnapshots::WriteIfDue(bool is_pinning) {
+ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
+  uint64_t total_bytes = state_machine_.EstimateSnapshotBytes();
+  total_bytes -= std::min(total_bytes, store_.GetPartialBytes());
+  const uint64_t temporary_bytes = std::min(total_bytes, store_.GetFileBytes());
+  return {total_bytes - temporary_bytes, temporary_bytes};
+}
+
+bool ReplicaSnapshots::IsWriteDue() const {
+  if (host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites &&
+      state_machine_.EstimateSnapshotBytes() < saved_state_bytes_ / 8 * 7) {
+    return true;
+  }
   const double threshold_bytes =
       threshold_factor_ *
       std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
                static_cast<double>(store_.GetFileBytes()) * host_.options.snapshot_log_ratio);
-  if ((!is_pinning && static_cast<double>(log_bytes_) < threshold_bytes) || !store_.IsIdle() ||
-      !HasState() || pending_base_ || host_.loop.Now() < next_write_time_ ||
+  return static_cast<double>(log_bytes_) >= threshold_bytes;
+}
+
+void ReplicaSnapshots::WriteIfDue(bool is_pinning) {
+  if ((!is_pinning && !IsWriteDue()) || !store_.IsIdle() || !HasState() || pending_base_ ||
+      host_.loop.Now() < next_write_time_ ||
       state_.conditions.applied_index <= state_.log.GetBase().index) {
     return;
   }
+  pinned_state_bytes_ = state_machine_.EstimateSnapshotBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
 
@@ -121,6 +137,7 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
 void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   ++snapshot_count_;
   RestartLogCount();
+  saved_state_bytes_ = pinned_state_bytes_;
   pending_base_ = header;
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
@@ -159,6 +176,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   }
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
+  saved_state_bytes_ = state_machine_.EstimateSnapshotBytes();
   return Status();
 }
 

@@ -24,12 +24,20 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   bool IsWriting() const { return store_.IsWriting(); }
   uint64_t GetSnapshotCount() const { return snapshot_count_; }
 
+  // The disk space that the next snapshot takes beyond the present files.
+  struct RequiredSpace {
+    uint64_t permanent_bytes = 0;
+    uint64_t temporary_bytes = 0;  // Freed when the new file replaces the old one.
+  };
+  RequiredSpace GetRequiredSpace() const;
+
   void Load(BackgroundLane lane);
   void RemoveFile() { store_.RemoveFile(); }
 
   void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
 
-  // Starts a snapshot if the log has grown enough, or if it `is_pinning` the shared log.
+  // Starts a snapshot if the log has grown enough, if it `is_pinning` the shared log, or if the
+  // disk is nearly full and the state has shrunk.
   void WriteIfDue(bool is_pinning);
 
   void Tick(bool is_pinning);
@@ -49,6 +57,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void OnSnapshotFailed(const Status& error) override;
   void SendSnapshotReply(NodeId peer, const Message& reply) override;
 
+  bool IsWriteDue() const;
   SnapshotHeader DescribeAppliedState() const;
   Status Install(SnapshotImage& image);
   void HandleLoadFailure(const Status& error);
@@ -64,7 +73,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   std::map<NodeId, SnapshotSender> senders_;
   uint64_t sending_term_ = 0;
 
-  uint64_t log_bytes_ = 0;  // Applied since the last snapshot.
+  uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
+  uint64_t saved_state_bytes_ = 0;   // EstimateSnapshotBytes at the last snapshot.
+  uint64_t pinned_state_bytes_ = 0;  // The same for the snapshot that is being written.
   double threshold_factor_ = 1;
   TimePoint next_write_time_;
   uint64_t snapshot_count_ = 0;

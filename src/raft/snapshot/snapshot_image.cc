@@ -16,7 +16,9 @@ Result<bool> SnapshotImage::LoadNextBlock() {
 Status SnapshotImage::AppendBlock(std::string_view block) {
   if (!writer_) RIDGEWAY_RETURN_IF_ERROR(OpenWriter());
   if (loader_) RIDGEWAY_RETURN_IF_ERROR(loader_->AddBlock(block));
-  return writer_->AppendBlock(block);
+  RIDGEWAY_RETURN_IF_ERROR(writer_->AppendBlock(block));
+  size_bytes_ = writer_->GetSizeBytes();
+  return Status();
 }
 
 Status SnapshotImage::Publish() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 
@@ -20,6 +21,8 @@ class SnapshotImage {
 
   const SnapshotHeader& GetHeader() const { return header_; }
   SnapshotLoader& GetLoader() { return *loader_; }
+
+  // Of the file that is read, or of what has been written so far. Any thread may call it.
   uint64_t GetSizeBytes() const { return size_bytes_; }
 
   // Passes the next block of the group's file to the loader. The first call also replaces the
@@ -41,7 +44,7 @@ class SnapshotImage {
   std::unique_ptr<SnapshotReader> reader_;
   std::unique_ptr<SnapshotWriter> writer_;
   std::string block_;
-  uint64_t size_bytes_ = 0;
+  std::atomic<uint64_t> size_bytes_ = 0;
 };
 
 }  // namespace ridgeway::raft

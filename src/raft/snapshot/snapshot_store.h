@@ -42,6 +42,9 @@ class SnapshotStore {
   bool IsWriting() const { return job_ == Job::kWrite; }
   uint64_t GetFileBytes() const { return file_bytes_; }
 
+  // The size of the unfinished file that will replace the present one.
+  uint64_t GetPartialBytes() const { return IsIdle() || IsLoading() ? 0 : image_->GetSizeBytes(); }
+
   // Each requires IsIdle.
   void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane lane);
   void Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source);

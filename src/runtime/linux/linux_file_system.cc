@@ -70,6 +70,11 @@ class LinuxFile final : public File {
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
   }
 
+  Status Allocate(uint64_t size_bytes) override {
+    errno = posix_fallocate(descriptor_.get(), 0, size_bytes);
+    return CheckResult(errno, "allocate");
+  }
+
   Status Sync() override {
     return CheckResult(RetryOnInterrupt([&] { return fdatasync(descriptor_.get()); }), "sync");
   }

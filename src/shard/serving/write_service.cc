@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/path.h"
 
 namespace ridgeway {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kMaxFencedWriteDelay = 50ms;
 // multiply the queue, and so sustain it.
 constexpr Duration kMinBacklogDelay = 20ms;
 constexpr size_t kMaxTransactionCount = 1024;
+constexpr size_t kMaxParkedBytes = 8 << 20;
 constexpr Duration kMaxParkTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
@@ -25,6 +27,13 @@ constexpr std::chrono::microseconds kMaxClockLead = 24h;
 bool MayNeedTransaction(Operation operation) {
   return operation == Operation::kRmdir || operation == Operation::kRename ||
          operation == Operation::kRemoveTree;
+}
+
+bool HasLogSpace(SpaceLevel level, Operation operation) {
+  if (level < SpaceLevel::kRemovalsOnly) return true;
+  return level == SpaceLevel::kRemovalsOnly &&
+         (operation == Operation::kDelete || operation == Operation::kRmdir ||
+          operation == Operation::kRemoveTree || operation == Operation::kReleaseResults);
 }
 
 }  // namespace
@@ -40,6 +49,23 @@ bool WriteService::IsOverloaded(const Request& request) const {
           context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount);
 }
 
+void WriteService::ReleaseResults(const Request& request) {
+  if (IsOverloaded(request) || !HasLogSpace(context_.node.space_level, request.operation)) return;
+  releases_.AddRelease(request.write_id);
+}
+
+WriteResult WriteService::CheckSpace(std::string_view path) const {
+  if (context_.node.space_level == SpaceLevel::kAllWrites || IsRootPath(path)) {
+    return {Disposition::kRefused};
+  }
+  EntrySlot slot;
+  context_.state.space.FindEntry(path, slot);
+  // Any other answer must be linearizable, so it needs the create itself.
+  if (!slot.parent.found() || slot.exists) return {Disposition::kRefused};
+  RIDGEWAY_COVER("shard.create_refused_without_log_entry");
+  return {.error = ErrorCode::kNoSpace};
+}
+
 void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                            Duration delay) {
   queue_delay_ = delay;
@@ -47,6 +73,10 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
   for (ByteReader reader(frame); !reader.empty();) {
     std::string_view encoded = reader.remaining();
     if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
+    if (request_.operation == Operation::kReleaseResults) {
+      ReleaseResults(request_);
+      continue;
+    }
     encoded.remove_suffix(reader.remaining().size());
     const bool is_sampled =
         ++context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
@@ -55,6 +85,10 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
                         request_.request_id,
                         is_sampled ? arrival : TimePoint()};
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
+    if (request_.operation == Operation::kCheckSpace) {
+      Answer(waiter, CheckSpace(request_.path));
+      continue;
+    }
     if (request_.write_id.issued_at_us > max_issued_at_us) {
       Answer(waiter, {Disposition::kExpired});
     } else if (backlog_keys_.contains(waiter.key)) {
@@ -67,6 +101,9 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       }
     } else if (IsOverloaded(request_)) {
       Answer(waiter, {Disposition::kOverloaded});
+    } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
+      RIDGEWAY_COVER("shard.write_waits_for_log_space");
+      Answer(waiter, kWaitForSpaceResult);
     } else if (request_.operation == Operation::kRename) {
       StartRename(waiter, encoded);
     } else {
@@ -98,11 +135,12 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
   if (batch_.empty()) {
     batch_time_ = context_.loop.Now();
     batch_header_ = {
-        {context_.loop.GetWallTimeNs(), context_.node.is_space_exhausted()},
+        {context_.loop.GetWallTimeNs(), context_.node.space_level != SpaceLevel::kAllWrites},
         refuse_on_conflict,
         static_cast<uint32_t>(
             (queue_delay_ + (GetLogDelay() < kMinBacklogDelay ? 0ns : GetLogDelay())) / 1ms),
-        has_destination};
+        has_destination,
+        context_.node.max_retry_bytes};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
   }
@@ -128,7 +166,7 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
   RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().request_id == request.request_id);
   const Waiter& waiter = proposed_.front();
   backlog_keys_.erase(waiter.key);
-  if (applied.result != nullptr) {
+  if (applied.result) {
     const WriteResult& result = *applied.result;
     RecordLatency(waiter);
     responder_.Send(
@@ -146,6 +184,8 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
 
 void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
                         std::string_view path) {
+  if (parked_bytes_ >= kMaxParkedBytes) return Answer(waiter, {Disposition::kOverloaded});
+  parked_bytes_ += sizeof(Waiter) + encoded.size();
   if (waiter.park_deadline == TimePoint()) {
     waiter.park_deadline = context_.loop.Now() + kMaxParkTime;
   }
@@ -153,6 +193,7 @@ void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<C
                  encoded = std::string(encoded)](bool timed_out) {
     Propose(*position, encoded, /*refuse_on_conflict=*/timed_out);
     parked_.erase(position);
+    parked_bytes_ -= sizeof(Waiter) + encoded.size();
   };
   if (conflict) {
     conflicts_.Wait(std::move(*conflict), waiter.park_deadline, std::move(resume));

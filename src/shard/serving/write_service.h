@@ -9,6 +9,7 @@
 
 #include "shard/coordination/conflict_queue.h"
 #include "shard/coordination/optimistic_renames.h"
+#include "shard/serving/release_batcher.h"
 #include "shard/serving/responder.h"
 #include "shard/state/apply_write.h"
 
@@ -19,8 +20,12 @@ namespace ridgeway {
 class WriteService {
  public:
   WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts,
-               OptimisticRenames& renames)
-      : context_(context), responder_(responder), conflicts_(conflicts), renames_(renames) {}
+               OptimisticRenames& renames, CommandRunner& commands)
+      : context_(context),
+        responder_(responder),
+        conflicts_(conflicts),
+        renames_(renames),
+        releases_(context.loop, commands) {}
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -55,6 +60,8 @@ class WriteService {
 
   Duration GetLogDelay() const;
   bool IsOverloaded(const Request& request) const;
+  void ReleaseResults(const Request& request);
+  WriteResult CheckSpace(std::string_view path) const;
   void StartRename(const Waiter& waiter, std::string_view encoded);
   void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
                const PreparedDestination& destination = {});
@@ -68,6 +75,7 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
+  ReleaseBatcher releases_;
   Request request_;
   Duration queue_delay_{};  // Of the last frame.
   std::string batch_;
@@ -77,6 +85,7 @@ class WriteService {
   std::deque<Waiter> proposed_;
   absl::btree_set<WriteKey> backlog_keys_;  // The part of `proposed_` that joined a long queue.
   std::list<Waiter> parked_;
+  size_t parked_bytes_ = 0;
   std::map<uint64_t, Waiter> in_transaction_;
   std::map<WriteKey, Attempt> preparing_;
   CallbackGuard guard_;

@@ -83,6 +83,11 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
       state.space.store().Reclaim(command.reclaim_entry_count());
       break;
+    case pb::ShardCommand::kReleaseResults:
+      for (const pb::ClientWrite& write : command.release_results().lowest_writes()) {
+        state.retries.ReleaseRecords({write.client_high(), write.client_low()}, write.sequence());
+      }
+      break;
     case pb::ShardCommand::kWatermarkUs:
       state.retries.AdvanceWatermark(command.watermark_us());
       state.fences.RemoveExpired(command.watermark_us());

@@ -6,10 +6,6 @@
 namespace ridgeway {
 namespace {
 
-const WriteResult kExpiredResult{Disposition::kExpired};
-const WriteResult kFencedResult{Disposition::kNotOwner};
-const WriteResult kOutsideWindowResult{Disposition::kOverloaded};
-
 std::optional<Conflict> CheckLocks(const ShardState& state, const Request& request) {
   if (!state.intents.has_locks() || IsBugInjected("skip_prefix_lock")) return std::nullopt;
   switch (request.operation) {
@@ -77,8 +73,7 @@ WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& 
   participant.set_shard(destination.shard);
   participant.add_intent_ids(destination.intent_id);
   state.counters.set_committed_transactions(state.counters.committed_transactions() + 1);
-  return {.result = {.entry = std::string(destination.replaced_entry)},
-          .partition = source.parent.partition};
+  return {.result = {.entry = destination.replaced_entry}, .partition = source.parent.partition};
 }
 
 }  // namespace
@@ -86,23 +81,25 @@ WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& 
 AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBatchHeader& header,
                         const EntrySlot* resolved, const PreparedDestination& destination) {
   const WriteId& id = request.write_id;
-  RetryTable::Client& client = state.retries.Observe(id);
-  const RetryTable::Record* record = client.Find(id.sequence);
-  if (record != nullptr && !IsBugInjected("drop_retry_table")) {
+  RetryTable::Client* const client = state.retries.Observe(id, header.max_retry_bytes);
+  if (client == nullptr) return {.result = kWaitForSpaceResult};
+  const std::optional<RetryRecord> record = client->records.Find(id.sequence);
+  if (record && !IsBugInjected("drop_retry_table")) {
     RIDGEWAY_COVER("shard.duplicate_write");
     if (record->transaction != 0) return {.transaction = record->transaction};
-    return {.result = &record->result};
+    return {.result = record->result};
   }
-  if (state.retries.IsExpired(client, id)) {
+  if (state.retries.IsExpired(*client, id)) {
     RIDGEWAY_COVER("shard.expired_write");
-    return {.result = &kExpiredResult};
+    return {.result = WriteResult{Disposition::kExpired}};
   }
   if (state.fences.Covers(state.space.hash_seed(), request)) {
     RIDGEWAY_COVER("shard.write_fenced_at_apply");
-    return {.result = &kFencedResult};
+    return {.result = WriteResult{Disposition::kNotOwner}};
   }
-  if (id.sequence - client.lowest_sequence >= RetryTable::kSequenceWindow) {
-    return {.result = &kOutsideWindowResult};
+  if (!state.retries.HasSpace(*client, id, header.max_retry_bytes)) {
+    RIDGEWAY_COVER("shard.retry_table_full");
+    return {.result = kWaitForSpaceResult};
   }
 
   WriteOutcome outcome;
@@ -123,10 +120,10 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     committed_destination = outcome.result.disposition == Disposition::kAnswered;
   } else if (outcome.kind == WriteOutcome::Kind::kNeedsTransaction) {
     const uint64_t transaction = BeginWriteTransaction(state, request);
-    client.Insert({id.sequence, transaction});
+    state.retries.PutRecord(*client, {id.sequence, transaction});
     return {.transaction = transaction, .began_transaction = true};
   }
-  return {.result = &client.Insert({id.sequence, 0, std::move(outcome.result)}).result,
+  return {.result = state.retries.PutRecord(*client, {id.sequence, 0, outcome.result}).result,
           .partition = outcome.partition,
           .committed_destination = committed_destination};
 }

@@ -8,10 +8,13 @@
 
 namespace ridgeway {
 
-// Exactly one of `result`, `transaction` and `conflict` is set. The pointers are valid until the
-// state changes.
+// Not final: the log or the retry table has no space for the write at present.
+inline constexpr WriteResult kWaitForSpaceResult{Disposition::kOverloaded, ErrorCode::kNoSpace};
+
+// Exactly one of `result`, `transaction` and `conflict` is set. The entry and `partition` are valid
+// until the state changes.
 struct AppliedWrite {
-  const WriteResult* result = nullptr;
+  std::optional<WriteResult> result;
   const Partition* partition = nullptr;  // The serving partition, if `result` is new.
   uint64_t transaction = 0;
   bool began_transaction = false;

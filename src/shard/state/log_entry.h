@@ -13,21 +13,29 @@ namespace ridgeway {
 enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
 
 struct WriteBatchHeader {
-  enum Flag : uint8_t { kRefuseOnConflict = 1, kHasDestinations = 2, kIsNotLegacy = 4 };
+  enum Flag : uint8_t {
+    kRefuseOnConflict = 1,
+    kHasDestinations = 2,
+    kIsNotLegacy = 4,
+    kHasRetryLimit = 8
+  };
 
   WriteEnvironment environment;
   bool refuse_on_conflict = false;  // The writes have waited too long.
   uint32_t queue_delay_ms = 0;      // Of the leader's socket and log. It does not affect the state.
   bool has_destinations = false;    // A PreparedDestination follows each request.
+  uint64_t max_retry_bytes = UINT64_MAX;  // See RetryTable.
 
   void AppendTo(std::string& entry) const {
+    const bool has_retry_limit = max_retry_bytes != UINT64_MAX;
     AppendFixed(environment.wall_time_ns, entry);
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
-    AppendVarint((refuse_on_conflict ? kRefuseOnConflict : 0) |
-                     (has_destinations ? kHasDestinations : 0) |
-                     (environment.is_legacy ? 0 : kIsNotLegacy),
-                 entry);
+    AppendVarint(
+        (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0) |
+            (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0),
+        entry);
     AppendVarint(queue_delay_ms, entry);
+    if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
   }
 
   static WriteBatchHeader Decode(ByteReader& reader) {
@@ -35,7 +43,8 @@ struct WriteBatchHeader {
     const uint64_t flags = reader.ReadVarint();
     environment.is_legacy = (flags & kIsNotLegacy) == 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
-            static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0};
+            static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,
+            (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX};
   }
 };
 

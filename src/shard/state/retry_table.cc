@@ -3,30 +3,13 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/prefetch.h"
-
 namespace ridgeway {
 namespace {
 
-auto FindLowerBound(RetryTable::Client& client, uint64_t sequence) {
-  return std::ranges::lower_bound(client.records, sequence, {}, &RetryTable::Record::sequence);
-}
+// A client's slot in a hash table that is two thirds full. Replicas must agree on this value.
+constexpr uint64_t kClientBytes = 160;
 
 }  // namespace
-
-RetryTable::Record* RetryTable::Client::Find(uint64_t sequence) {
-  if (records.empty() || records.back().sequence < sequence) return nullptr;
-  auto* found = FindLowerBound(*this, sequence);
-  return found->sequence == sequence ? found : nullptr;
-}
-
-const RetryTable::Record& RetryTable::Client::Insert(Record record) {
-  if (records.empty() || records.back().sequence < record.sequence) {
-    return records.emplace_back(std::move(record));
-  }
-  auto* position = FindLowerBound(*this, record.sequence);
-  return *records.insert(position, std::move(record));
-}
 
 RetryTable::Bucket& RetryTable::GetMutableBucket(size_t index) {
   std::shared_ptr<Bucket>& bucket = buckets_[index];
@@ -36,21 +19,61 @@ RetryTable::Bucket& RetryTable::GetMutableBucket(size_t index) {
   return *bucket;
 }
 
-RetryTable::Client& RetryTable::Observe(const WriteId& id) {
-  Client& client = GetMutableBucket(id.client)[{id.client.high, id.client.low}];
-  client.newest_issued_at_us = std::max(client.newest_issued_at_us, id.issued_at_us);
-  if (id.lowest_sequence > client.lowest_sequence) {
-    client.lowest_sequence = id.lowest_sequence;
-    client.records.erase(client.records.begin(), FindLowerBound(client, id.lowest_sequence));
+RetryTable::Client* RetryTable::FindClient(const ClientId& id) {
+  Bucket& bucket = GetMutableBucket(id);
+  const auto found = bucket.find({id.high, id.low});
+  return found == bucket.end() ? nullptr : &found->second;
+}
+
+RetryTable::Client& RetryTable::AddClient(const ClientId& id) {
+  bytes_ += kClientBytes;
+  return GetMutableBucket(id)[{id.high, id.low}];
+}
+
+RetryTable::Client* RetryTable::Observe(const WriteId& id, uint64_t max_bytes) {
+  Client* client = FindClient(id.client);
+  if (client == nullptr) {
+    // The last eighth lets the known clients go on.
+    if (bytes_ >= max_bytes / 8 * 7) return nullptr;
+    client = &AddClient(id.client);
   }
+  client->newest_issued_at_us = std::max(client->newest_issued_at_us, id.issued_at_us);
+  ReleaseRecords(*client, id.lowest_sequence);
   return client;
+}
+
+// Batches share the first half of the table, and each may take half of what is left of that.
+bool RetryTable::HasSpace(const Client& client, const WriteId& id, uint64_t max_bytes) const {
+  if (bytes_ >= max_bytes || id.sequence - client.lowest_sequence >= kSequenceWindow) return false;
+  const uint64_t unused_bytes = max_bytes / 2 - std::min(bytes_, max_bytes / 2);
+  const uint64_t quota_bytes = std::max(unused_bytes / 2, kMinRetryQuotaBytes);
+  if (id.sequence == client.lowest_sequence || client.records.GetBytes() < quota_bytes) return true;
+  // The client cannot release the records above a write that it still waits for.
+  return bytes_ < max_bytes / 4 * 3 && client.records.GetBytesBelow(id.sequence) < quota_bytes;
+}
+
+RetryRecord RetryTable::PutRecord(Client& client, const RetryRecord& record) {
+  bytes_ -= client.records.GetBytes();
+  const RetryRecord stored = client.records.Put(record);
+  bytes_ += client.records.GetBytes();
+  return stored;
+}
+
+void RetryTable::ReleaseRecords(const ClientId& id, uint64_t lowest_sequence) {
+  if (Client* const client = FindClient(id)) ReleaseRecords(*client, lowest_sequence);
+}
+
+void RetryTable::ReleaseRecords(Client& client, uint64_t lowest_sequence) {
+  if (lowest_sequence <= client.lowest_sequence) return;
+  client.lowest_sequence = lowest_sequence;
+  bytes_ -= client.records.GetBytes();
+  client.records.EraseBelow(lowest_sequence);
+  bytes_ += client.records.GetBytes();
 }
 
 void RetryTable::Prefetch(const ClientId& client) const {
   const auto& bucket = buckets_[client.low % kBucketCount];
-  if (bucket == nullptr) return;
-  const auto found = bucket->find({client.high, client.low});
-  if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
+  if (bucket != nullptr) bucket->prefetch({client.high, client.low});
 }
 
 bool RetryTable::IsUnseen(const WriteId& id) const {
@@ -59,15 +82,14 @@ bool RetryTable::IsUnseen(const WriteId& id) const {
   if (!bucket) return true;
   const auto found = bucket->find({id.client.high, id.client.low});
   return found == bucket->end() ||
-         (!IsExpired(found->second, id) &&
-          !std::ranges::binary_search(found->second.records, id.sequence, {}, &Record::sequence));
+         (!IsExpired(found->second, id) && !found->second.records.Find(id.sequence));
 }
 
-void RetryTable::FinishTransaction(const ClientId& client, uint64_t sequence, WriteResult result) {
-  Bucket& bucket = GetMutableBucket(client);
-  const auto found = bucket.find({client.high, client.low});
-  if (found == bucket.end()) return;
-  if (Record* record = found->second.Find(sequence)) *record = {sequence, 0, std::move(result)};
+void RetryTable::FinishTransaction(const ClientId& id, uint64_t sequence,
+                                   const WriteResult& result) {
+  Client* const client = FindClient(id);
+  if (client != nullptr && client->records.Find(sequence))
+    PutRecord(*client, {sequence, 0, result});
 }
 
 void RetryTable::AdvanceWatermark(int64_t watermark_us) {
@@ -78,6 +100,9 @@ void RetryTable::AdvanceWatermark(int64_t watermark_us) {
   for (size_t index = 0; index < kBucketCount; ++index) {
     if (buckets_[index] && std::ranges::any_of(*buckets_[index], is_forgotten)) {
       Bucket& bucket = GetMutableBucket(index);
+      for (const auto& client : bucket) {
+        if (is_forgotten(client)) bytes_ -= kClientBytes + client.second.records.GetBytes();
+      }
       absl::erase_if(bucket, is_forgotten);
       bucket.rehash(0);
     }
@@ -104,7 +129,8 @@ void RetryTable::AppendBucket(size_t index, std::string& output) const {
     AppendVarint(client.lowest_sequence, output);
     AppendFixed(client.newest_issued_at_us, output);
     AppendVarint(client.records.size(), output);
-    for (const Record& record : client.records) {
+    for (size_t record_index = 0; record_index < client.records.size(); ++record_index) {
+      const RetryRecord record = client.records[record_index];
       AppendVarint(record.sequence, output);
       AppendVarint(record.transaction, output);
       AppendFixed(record.result.disposition, output);
@@ -119,15 +145,15 @@ bool RetryTable::LoadBucket(ByteReader& reader) {
   for (uint64_t client_count = reader.ReadVarint(); client_count > 0 && reader.ok();
        --client_count) {
     const ClientId id{reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
-    Client& client = GetMutableBucket(id)[{id.high, id.low}];
+    Client& client = AddClient(id);
     client.lowest_sequence = reader.ReadVarint();
     client.newest_issued_at_us = reader.ReadFixed<int64_t>();
     for (uint64_t record_count = reader.ReadVarint(); record_count > 0 && reader.ok();
          --record_count) {
-      client.Insert({reader.ReadVarint(),
-                     reader.ReadVarint(),
-                     {reader.ReadFixed<Disposition>(), reader.ReadFixed<ErrorCode>(),
-                      std::string(reader.ReadBytes())}});
+      PutRecord(client, {reader.ReadVarint(),
+                         reader.ReadVarint(),
+                         {reader.ReadFixed<Disposition>(), reader.ReadFixed<ErrorCode>(),
+                          reader.ReadBytes()}});
     }
   }
   return reader.ok();

@@ -1,44 +1,47 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <memory>
 #include <string>
 #include <utility>
 
-#include "namespace/operations/write_executor.h"
 #include "protocol/frame.h"
+#include "shard/state/client_records.h"
 
 namespace ridgeway {
 
 // The final answers to the writes that clients may still retry on this shard. A copy shares its
 // buckets until either side modifies them; copies are made and destroyed on one thread.
+//
+// A record is never evicted. Each batch of writes carries a `max_bytes` for the table, and a write
+// for whose result there is no space is not executed. See journal/resource-limits.md.
 class RetryTable {
  public:
   static constexpr size_t kBucketCount = 64;
   // Bounds the records of one client.
   static constexpr uint64_t kSequenceWindow = 1 << 18;
 
-  struct Record {
-    uint64_t sequence = 0;
-    uint64_t transaction = 0;  // If not 0, the write is in progress and has no result.
-    WriteResult result;
-  };
-
   struct Client {
     uint64_t lowest_sequence = 0;
     int64_t newest_issued_at_us = 0;
-    absl::InlinedVector<Record, 1> records;  // In sequence order.
-
-    Record* Find(uint64_t sequence);
-    const Record& Insert(Record record);
+    ClientRecords records;
   };
 
   // Returns the client of `id`, after freeing the records below its lowest outstanding sequence.
-  // Valid until the next call of a non-const method.
-  Client& Observe(const WriteId& id);
+  // Valid until the next call of a non-const method other than PutRecord. Returns null if the
+  // client is new and the table has no space for it.
+  Client* Observe(const WriteId& id, uint64_t max_bytes);
+
+  // Returns true if `client` may add a record for the write `id`.
+  bool HasSpace(const Client& client, const WriteId& id, uint64_t max_bytes) const;
+
+  // Returns the stored copy.
+  RetryRecord PutRecord(Client& client, const RetryRecord& record);
+
+  // Frees the records of `id` below `lowest_sequence`.
+  void ReleaseRecords(const ClientId& id, uint64_t lowest_sequence);
 
   // Starts to load what Observe reads for `client`. The misses of consecutive calls overlap.
   void Prefetch(const ClientId& client) const;
@@ -52,12 +55,15 @@ class RetryTable {
   bool IsUnseen(const WriteId& id) const;
 
   // Does nothing if the client no longer waits for the write.
-  void FinishTransaction(const ClientId& client, uint64_t sequence, WriteResult result);
+  void FinishTransaction(const ClientId& id, uint64_t sequence, const WriteResult& result);
 
   // Forgets the clients whose newest write was issued before `watermark_us`.
   void AdvanceWatermark(int64_t watermark_us);
 
   size_t GetClientCount() const;
+
+  // The size of the clients and their records, without spare capacity. Equal on all replicas.
+  uint64_t GetBytes() const { return bytes_; }
 
   // Serializes a bucket in an order that depends only on its contents.
   void AppendBucket(size_t index, std::string& output) const;
@@ -70,9 +76,13 @@ class RetryTable {
   Bucket& GetMutableBucket(const ClientId& client) {
     return GetMutableBucket(client.low % kBucketCount);
   }
+  Client* FindClient(const ClientId& id);
+  Client& AddClient(const ClientId& id);
+  void ReleaseRecords(Client& client, uint64_t lowest_sequence);
 
   std::array<std::shared_ptr<Bucket>, kBucketCount> buckets_;
   int64_t watermark_us_ = 0;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace ridgeway

@@ -21,6 +21,9 @@ struct ShardState {
 
   ShardId shard() const { return space.shard(); }
 
+  // The memory of the entries and the retry table.
+  uint64_t GetBytes() const { return space.tree().GetMemoryBytes() + retries.GetBytes(); }
+
   // An import must not meet stale entries under the directory keys that it brings. One that
   // `merges_into_parent` adds no partition, and two full shards may each need it from the other.
   bool CanImport(bool merges_into_parent = false) const {

@@ -105,8 +105,16 @@ void SegmentPool::OnBatchSynced(Generation oldest_generation) {
 
 uint64_t SegmentPool::GetRetainedBytes() const { return SumSizes(files_.in_use); }
 
-void SegmentPool::SetFreeBytes(uint64_t free_bytes) {
-  free_bytes_ = free_bytes;
+uint64_t SegmentPool::GetTotalBytes() const {
+  return SumSizes(files_.obsolete) + SumSizes(files_.in_use) + SumSizes(files_.spares);
+}
+
+uint64_t SegmentPool::GetUnwrittenBytes() const {
+  return GetCurrentSegment().size_bytes - write_offset_ + SumSizes(files_.spares);
+}
+
+void SegmentPool::SetSurplusBytes(uint64_t surplus_bytes) {
+  surplus_bytes_ = surplus_bytes;
   Maintain();
 }
 
@@ -178,7 +186,7 @@ uint64_t SegmentPool::GetRotationOffset() const {
 // An empty spare takes nothing from the reserve, and still lets the current segment be freed.
 uint64_t SegmentPool::ChooseSpareBytes() const {
   const uint64_t size_bytes = std::min(options_.segment_bytes, 2 * GetRotationOffset());
-  if (free_bytes_ < options_.reserve_bytes + size_bytes) return 0;
+  if (surplus_bytes_ < size_bytes) return 0;
   return size_bytes - size_bytes % manifest_.block_bytes;
 }
 

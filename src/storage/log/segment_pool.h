@@ -47,10 +47,15 @@ class SegmentPool {
   const Segment& GetCurrentSegment() const { return files_.in_use.back(); }
   Generation GetOldestGeneration() const { return files_.in_use.front().generation; }
   uint64_t GetRetainedBytes() const;
-  bool IsNearlyFull() const { return free_bytes_ < options_.reserve_bytes; }
-  void SetFreeBytes(uint64_t free_bytes);
+
+  // See DiskUsage and SpacePolicy.
+  uint64_t GetTotalBytes() const;
+  uint64_t GetUnwrittenBytes() const;
+  void SetSurplusBytes(uint64_t surplus_bytes);
 
  private:
+  bool IsNearlyFull() const { return surplus_bytes_ == 0; }
+
   // Runs one step of file work at a time.
   void Maintain();
   void RunStep(
@@ -68,7 +73,7 @@ class SegmentPool {
   SegmentFiles files_;
   uint64_t write_offset_;
   Generation synced_generation_;
-  uint64_t free_bytes_ = 0;
+  uint64_t surplus_bytes_ = 0;
   bool is_busy_ = false;
   Timer retry_timer_;
   CallbackGuard guard_;

@@ -53,6 +53,7 @@ class Disk::OpenFile final : public File {
     return {};
   }
 
+  Status Allocate(uint64_t size_bytes) override { return Truncate(size_bytes); }
   Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
   Result<FileIdentity> GetIdentity() override { return FileIdentity{inode_number_, 1}; }
 

@@ -28,11 +28,13 @@ ClusterOptions DrawClusterOptions(Random& random) {
   const uint64_t snapshot_bytes = random.DrawBool(0.6) ? 8 << 10 : 1 << 20;
   const Duration replacement_delay = random.DrawBool(0.3) ? 500ms : 20s;
   const size_t relay_fan_out = random.DrawBool(0.5) ? 2 : 16;
+  const uint64_t max_retry_bytes = random.DrawBool(0.3) ? 6 << 10 : 1 << 20;
   return {.node_count = node_count,
           .replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5U : 3U,
           .configure_node = [=](size_t, NodeOptions& options) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
+            options.max_retry_bytes = max_retry_bytes;
             options.raft.min_snapshot_log_bytes = snapshot_bytes;
             options.raft.max_cached_bytes = snapshot_bytes / 2;
             options.log.segment_bytes = 64 << 10;

@@ -18,9 +18,10 @@ auto ReportCode(std::function<void(ErrorCode)> done) {
 
 }  // namespace
 
-Scenario::Scenario(uint64_t seed)
+Scenario::Scenario(uint64_t seed, std::function<void(size_t index, NodeOptions&)> configure_node)
     : simulator_(seed),
-      cluster_(simulator_, {.node_count = kShardCount}),
+      cluster_(simulator_,
+               {.node_count = kShardCount, .configure_node = std::move(configure_node)}),
       checker_(simulator_, cluster_),
       client_process_(simulator_.AddMachine().Start()) {
   RIDGEWAY_CHECK(cluster_.WaitUntilSettled());

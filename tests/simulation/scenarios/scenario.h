@@ -22,7 +22,8 @@ class Scenario {
  public:
   static constexpr ShardId kShardCount = 6;
 
-  explicit Scenario(uint64_t seed = 1);
+  explicit Scenario(uint64_t seed = 1,
+                    std::function<void(size_t index, NodeOptions&)> configure_node = nullptr);
   ~Scenario();
 
   Simulator& simulator() { return simulator_; }
@@ -72,9 +73,10 @@ class Scenario {
 
   void WaitUntilQuiescent();
 
- private:
+  // Runs `start` on the client's event loop. The future gets the code that it reports.
   Future StartOnLoop(absl::AnyInvocable<void(AsyncClient&, std::function<void(ErrorCode)>)> start);
 
+ private:
   Simulator simulator_;
   SimulatedCluster cluster_;
   InvariantChecker checker_;

@@ -30,6 +30,7 @@ class FakeCluster::Node : public ClientPort::Handler {
     while (!reader.empty()) {
       Request request;
       ASSERT_TRUE(DecodeRequest(reader, request));
+      if (request.operation == Operation::kReleaseResults) return;
       cluster_.HandleRequest(id_, destination, request, replies);
     }
     port_.Send(origin, replies);

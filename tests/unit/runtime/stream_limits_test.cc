@@ -1,5 +1,6 @@
 #include <list>
 
+#include "protocol/frame.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {

@@ -94,7 +94,8 @@ TEST_F(SharedLogTest, FailedSyncIsFatal) {
 
 TEST_F(SharedLogTest, NearlyFullDiskStillCommits) {
   disk.GetConditions().capacity_bytes = disk.GetUsedBytes() + options.reserve_bytes - 1;
-  ASSERT_TRUE(simulator.RunUntil([&] { return log->IsNearlyFull(); }, 5s));
+  ASSERT_TRUE(
+      simulator.RunUntil([&] { return log->GetSpaceLevel() == SpaceLevel::kNoGrowth; }, 5s));
   for (LogIndex index = 1; index <= 200; ++index) {
     log->Append(1, index, 1, 0, "delete");
     ASSERT_TRUE(WaitUntilDurable(1, log->Compact(1, index, 1)));
@@ -104,9 +105,9 @@ TEST_F(SharedLogTest, NearlyFullDiskStillCommits) {
 
 TEST_F(SharedLogTest, CommitOnFullDiskResumesWhenSpaceReturns) {
   disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
-  const LogSequence sequence = log->Append(1, 1, 1, 0, "a");
+  const LogSequence sequence = log->Append(1, 1, 1, 0, std::string(options.reserve_bytes, 'a'));
   EXPECT_FALSE(WaitUntilDurable(1, sequence));
-  EXPECT_TRUE(log->IsNearlyFull());
+  EXPECT_EQ(log->GetSpaceLevel(), SpaceLevel::kNoWrites);
   EXPECT_TRUE(failure.ok());
   disk.GetConditions().capacity_bytes = 1 << 20;
   EXPECT_TRUE(WaitUntilDurable(1, sequence));

@@ -1,0 +1,37 @@
+#include "storage/log/reserve_file.h"
+
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace ridgeway::wal {
+
+ReserveFile::ReserveFile(FileSystem& file_system, uint64_t full_size_bytes)
+    : file_system_(file_system), full_size_bytes_(full_size_bytes) {
+  Open(FileSystem::OpenMode::kExisting);
+}
+
+// The next call repeats a refill that fails, and a broken disk fails the next commit.
+uint64_t ReserveFile::Refill(uint64_t free_bytes) {
+  if (size_bytes_ >= full_size_bytes_ || free_bytes < 2 * full_size_bytes_) return 0;
+  if (file_ == nullptr) Open(FileSystem::OpenMode::kCreateOrTruncate);
+  if (file_ == nullptr || !file_->Allocate(full_size_bytes_).ok()) return 0;
+  return full_size_bytes_ - std::exchange(size_bytes_, full_size_bytes_);
+}
+
+void ReserveFile::Open(FileSystem::OpenMode mode) {
+  auto file = file_system_.Open("reserve", mode);
+  if (!file.ok()) return;
+  file_ = *std::move(file);
+  if (const auto size_bytes = file_->GetSize(); size_bytes.ok()) size_bytes_ = *size_bytes;
+}
+
+bool ReserveFile::Shrink(uint64_t byte_count, uint64_t min_size_bytes) {
+  if (size_bytes_ < min_size_bytes + byte_count) return false;
+  if (!file_->Truncate(size_bytes_ - byte_count).ok()) return false;
+  RIDGEWAY_COVER("log.reserve_used");
+  size_bytes_ -= byte_count;
+  return true;
+}
+
+}  // namespace ridgeway::wal

@@ -1,0 +1,85 @@
+#include "shard/state/retry_table.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace ridgeway {
+namespace {
+
+constexpr uint64_t kMaxBytes = 64 << 10;
+
+// Returns false if the table has no space for the result.
+bool AddResult(RetryTable& table, const WriteId& id) {
+  RetryTable::Client* const client = table.Observe(id, kMaxBytes);
+  if (client == nullptr || !table.HasSpace(*client, id, kMaxBytes)) return false;
+  table.PutRecord(*client, {id.sequence, 0, {.entry = "an encoded entry"}});
+  return true;
+}
+
+TEST(ClientRecordsTest, MatchesAMapUnderRandomOperations) {
+  std::mt19937 random(1);
+  ClientRecords records;
+  std::map<uint64_t, std::string> expected;
+  for (uint64_t step = 0, lowest_sequence = 0; step < 20'000; ++step) {
+    const uint64_t sequence = lowest_sequence + random() % 30;
+    if (random() % 20 == 0) {
+      records.EraseBelow(lowest_sequence = sequence);
+      expected.erase(expected.begin(), expected.lower_bound(sequence));
+    } else {
+      if (random() % 4 == 0) {
+        ASSERT_EQ(records.Put({sequence, step + 1}).transaction, step + 1);
+      }
+      expected[sequence].assign(random() % 50, static_cast<char>(step));
+      records.Put({sequence, 0, {.entry = expected[sequence]}});
+    }
+    size_t expected_bytes = 0;
+    for (const auto& [key, entry] : expected) {
+      ASSERT_EQ(records.Find(key).value_or(RetryRecord()).result.entry, entry);
+      expected_bytes += kRetryRecordBytes + entry.size();
+    }
+    ASSERT_EQ(records.size(), expected.size());
+    ASSERT_EQ(records.GetBytes(), expected_bytes);
+  }
+}
+
+TEST(RetryTableTest, ClientThatReleasesNothingLeavesSpaceForOthers) {
+  RetryTable table;
+  for (uint64_t sequence = 10'000; sequence > 0; --sequence) AddResult(table, {{1, 1}, sequence});
+  EXPECT_LE(table.GetBytes(), kMaxBytes);
+  for (uint64_t sequence = 1; sequence < 1000; ++sequence) {
+    ASSERT_TRUE(AddResult(table, {{2, 2}, sequence, sequence - sequence % 8}));
+  }
+}
+
+TEST(RetryTableTest, FullTableKeepsItsClientsAndAdmitsNewOnesAfterExpiry) {
+  RetryTable table;
+  uint64_t client_count = 0;
+  while (client_count < kMaxBytes && AddResult(table, {{1, client_count}, 1, 1})) ++client_count;
+  EXPECT_LE(table.GetBytes(), kMaxBytes);
+  EXPECT_EQ(table.GetClientCount(), client_count);
+  EXPECT_FALSE(table.IsUnseen({{1, 0}, 1, 1}));
+  EXPECT_TRUE(AddResult(table, {{1, 0}, 2, 2}));
+
+  table.AdvanceWatermark(1);
+  EXPECT_EQ(table.GetBytes(), 0);
+  EXPECT_TRUE(AddResult(table, {{1, client_count}, 1, 1, 1}));
+}
+
+// Otherwise a replica that loaded a snapshot would refuse other writes than its peers.
+TEST(RetryTableTest, LoadedCopyHasTheSameSize) {
+  RetryTable table;
+  for (uint64_t sequence = 20; sequence < 100; ++sequence) {
+    AddResult(table, {{1, sequence % 3}, sequence, sequence - 20});
+  }
+  std::string bytes;
+  for (size_t index = 0; index < RetryTable::kBucketCount; ++index)
+    table.AppendBucket(index, bytes);
+  RetryTable loaded;
+  for (ByteReader reader(bytes); !reader.empty();) ASSERT_TRUE(loaded.LoadBucket(reader));
+  EXPECT_EQ(loaded.GetBytes(), table.GetBytes());
+}
+
+}  // namespace
+}  // namespace ridgeway
