@@ -107,6 +107,7 @@ def test_add_drain_and_remove_a_node(create_cluster):
     node_id, = (node["id"] for node in status["nodes"] if node["pid"] == cluster.get_node_pid(1))
     assert "drain" in cluster.run("admin", "remove", node_id, expected_status=1).stderr
     cluster.run("admin", "drain", node_id, "--timeout", 120)
+    assert node_id not in cluster.get_status()["controller"]["replicas"]
     cluster.run("cluster", "stop", "--directory", cluster.directory, "--node", 1)
     cluster.run("admin", "remove", node_id)
     shutil.rmtree(cluster.get_node_directory(1))
