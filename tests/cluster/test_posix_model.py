@@ -127,7 +127,7 @@ def choose_path(generator, entries):
 
 def choose_path_pair(generator, entries):
     source, destination = choose_path(generator, entries), choose_path(generator, entries)
-    # For a rename of "file/" to an ancestor, Linux versions differ: ENOTDIR or ENOTEMPTY.
+    # For a rename of "file/" to an ancestor, POSIX allows both ENOTDIR and ENOTEMPTY.
     if source.startswith(destination + "/"):
         return source, destination
     return [path + ("/" if generator.random() < 0.15 else "") for path in (source, destination)]

@@ -85,7 +85,7 @@ void DirectoryCreator::RecordResult(const Directory& directory, const Result<Ent
     }
     return;
   }
-  const Status status = entry.status();
+  const Status& status = entry.status();
   // Each descendant reports these itself. An ancestor may also lie outside the client's grants.
   if (!is_declared &&
       (status.code() == ErrorCode::kPermissionDenied || status.code() == ErrorCode::kExists ||
