@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "bench/measure/cpu_time.h"
 #include "cli/errors.h"
+#include "client/control.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -177,6 +178,18 @@ Status Generator::ConnectClients(std::string_view path) {
     });
   });
   return AddContext("cannot connect the clients", first_error);
+}
+
+Result<pb::ControlReply> Generator::CallCluster(const pb::ControlRequest& request) {
+  Result<pb::ControlReply> result = pb::ControlReply();
+  RunTasks(1, 1, [&](uint64_t) {
+    SendControlRequest(clients_->GetClient(0), request, timeout_,
+                       [&](Result<pb::ControlReply> reply) {
+                         result = std::move(reply);
+                         EndTask();
+                       });
+  });
+  return result;
 }
 
 void Generator::RunLoopFor(Duration duration) {

@@ -11,6 +11,7 @@
 #include "bench/measure/measurements.h"
 #include "bench/model/checks.h"
 #include "bench/model/index_range.h"
+#include "protocol/control.pb.h"
 
 namespace ridgeway::bench {
 
@@ -77,6 +78,9 @@ class Generator {
 
   // Outside Run: makes every client obtain its ticket and one answer.
   Status ConnectClients(std::string_view path);
+
+  // Outside Run: sends a control request, and waits for its reply.
+  Result<pb::ControlReply> CallCluster(const pb::ControlRequest& request);
 
   // Outside Run: serves the loop for `duration`.
   void RunLoopFor(Duration duration);

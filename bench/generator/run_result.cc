@@ -50,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, shard_windows, phases,
                                    failures_by_error, wrong_answer_count, wrong_answer_examples,
                                    longest_stall_ns, last_completion_ns, cpu_seconds_by_process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterInterval, begin_s, end_s, counters, cpu_seconds_by_node,
-                                   resident_bytes)
+                                   resident_bytes, partition_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterObservation, intervals, placements, is_cpu_exact,
                                    node_count, shard_count, entry_replica_count, max_write_pause_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, options, plan, generator_indexes, measurements,

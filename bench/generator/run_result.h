@@ -18,7 +18,8 @@ struct ClusterInterval {
   double end_s = 0;
   Counters counters;
   std::map<uint32_t, double> cpu_seconds_by_node;
-  uint64_t resident_bytes = 0;  // Of all nodes, at the end.
+  uint64_t resident_bytes = 0;   // Of all nodes, at the end.
+  uint64_t partition_count = 0;  // Of all shards, in the last status reply.
 };
 
 // The counts are those of the last status reply.

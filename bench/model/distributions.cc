@@ -19,6 +19,16 @@ std::vector<double> ComputeZipfWeights(uint64_t rank_count) {
 
 }  // namespace
 
+double BoundedPareto::Draw(Random& random) const {
+  const double tail = std::pow(minimum / maximum, exponent);
+  return minimum * std::pow(std::lerp(tail, 1.0, random.DrawFraction()), -1 / exponent);
+}
+
+double BoundedPareto::ComputeMean() const {
+  const double tail = std::pow(minimum / maximum, exponent);
+  return exponent / (1 - exponent) * (maximum * tail - minimum) / (1 - tail);
+}
+
 ZipfSampler::ZipfSampler(IndexRange range, uint64_t key)
     : range_(range),
       indexes_by_rank_(range.size(), key),

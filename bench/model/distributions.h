@@ -8,6 +8,16 @@
 
 namespace ridgeway::bench {
 
+// A Pareto distribution that is truncated to [minimum, maximum]. `exponent` is not 1.
+struct BoundedPareto {
+  double exponent = 0;
+  double minimum = 0;
+  double maximum = 0;
+
+  double Draw(Random& random) const;
+  double ComputeMean() const;
+};
+
 // Zipf 0.99 over a range. Equal keys give equal popularity ranks in every process.
 class ZipfSampler {
  public:

@@ -190,6 +190,7 @@ ClusterInterval SumClusterIntervals(const ClusterObservation& cluster, Period pe
       sum.cpu_seconds_by_node[node] += seconds;
     }
     sum.resident_bytes = interval.resident_bytes;
+    sum.partition_count = std::max(sum.partition_count, interval.partition_count);
   }
   return sum;
 }

@@ -22,7 +22,7 @@ inline Json MakeRatio(double numerator, double denominator) {
 // The part of RunOptions::rate that the machines of `result` offer.
 double GetOfferedRate(const RunResult& result);
 
-// The sums of the intervals whose middle is in `period`.
+// The sums of the intervals whose middle is in `period`, and their highest partition_count.
 ClusterInterval SumClusterIntervals(const ClusterObservation& cluster, Period period);
 
 Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes = {});

@@ -97,6 +97,23 @@ void AddOscillationFigures(const RunResult& result, Json& figures) {
       max_seconds * static_cast<double>(second_half.cpu_seconds_by_node.size()), total_seconds);
 }
 
+void AddPublishFigures(const RunResult& result, Json& figures) {
+  const Measurements& measurements = result.measurements;
+  for (const char* name : {"renames", "failed_renames"}) {
+    figures[name] = GetCounter(measurements.counters, name);
+  }
+  if (const auto found = measurements.timings.find("publish_rename");
+      found != measurements.timings.end()) {
+    figures["rename_p50_ms"] = RoundFigure(ToMilliseconds(found->second.GetPercentile(0.5)));
+    figures["rename_p99_ms"] = RoundFigure(ToMilliseconds(found->second.GetPercentile(0.99)));
+  }
+  for (Duration begin = 0s; begin < result.plan.duration(); begin += kWindowLength) {
+    const uint64_t count =
+        SumClusterIntervals(result.cluster, {begin, begin + kWindowLength}).partition_count;
+    figures["partitions_by_window"].push_back(count == 0 ? Json() : Json(count));
+  }
+}
+
 void AddBlipFigures(const RunResult& result, Json& figures) {
   const Period cut = result.plan.phases[kBlipCutPhase].period;
   const Period after_cut = result.plan.phases[kBlipReturnPhase].period;
@@ -138,6 +155,7 @@ Json BuildWorkloadFigures(const RunResult& result) {
   Json figures = Json::object();
   AddCheckpointTimings(result.measurements, figures);
   if (options.workload == "checkpoint") AddCheckpointFigures(result, figures);
+  if (options.workload == "publish") AddPublishFigures(result, figures);
   if (options.workload == "release") AddIsolationFigures(result, figures);
   if (options.workload == "oscillate" && phase_count > kOscillateSteadyPhase)
     AddOscillationFigures(result, figures);

@@ -39,6 +39,9 @@ void ClusterMonitor::Sample(double time_s) {
   ClusterInterval interval{.begin_s = sample_time_s_.value_or(time_s), .end_s = time_s};
   SampleNodes(interval);  // First, because the requests can take long.
   SampleStatus(interval);
+  for (const pb::GroupStatus& shard : status_.shards()) {
+    interval.partition_count += shard.summary().partition_count();
+  }
   if (tracks_routes_) SampleRoutes(interval);
   if (sample_time_s_ && status_.nodes_size() > 0) {
     observation_.intervals.push_back(std::move(interval));

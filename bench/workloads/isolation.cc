@@ -35,7 +35,7 @@ class IsolationWorkload : public Workload {
     RIDGEWAY_RETURN_IF_ERROR(LocateDirectories());
     pb::ControlRequest request;
     request.mutable_status();
-    RIDGEWAY_ASSIGN_OR_RETURN(reply, CallCluster(request));
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, generator_.CallCluster(request));
     const pb::StatusReply& status = reply.status();
     RIDGEWAY_ASSIGN_OR_RETURN(target, ChooseTarget(status));
     const auto fault = static_cast<IsolationFault>(
@@ -74,22 +74,10 @@ class IsolationWorkload : public Workload {
 
   using Directories = std::vector<uint32_t>;
 
-  Result<pb::ControlReply> CallCluster(const pb::ControlRequest& request) {
-    Result<pb::ControlReply> result = pb::ControlReply();
-    generator_.RunTasks(1, 1, [&](uint64_t) {
-      SendControlRequest(generator_.clients().GetClient(0), request, generator_.timeout(),
-                         [&](Result<pb::ControlReply> reply) {
-                           result = std::move(reply);
-                           generator_.EndTask();
-                         });
-    });
-    return result;
-  }
-
   Result<pb::LocateReply> LocatePath(std::string_view path) {
     pb::ControlRequest request;
     request.mutable_locate()->set_path(std::string(path));
-    RIDGEWAY_ASSIGN_OR_RETURN(reply, CallCluster(request));
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, generator_.CallCluster(request));
     return reply.locate();
   }
 

@@ -31,8 +31,8 @@ void AddBlipPhases(Duration duration, Plan& plan) {
 }  // namespace
 
 std::vector<std::string> GetWorkloadNames() {
-  return {"peak",   "checkpoint",   "release", "oscillate", "blip", "isolation",
-          "lookup", "lookup-batch", "create",  "rename",    "list"};
+  return {"peak",    "checkpoint", "release",      "oscillate", "blip",   "isolation",
+          "publish", "lookup",     "lookup-batch", "create",    "rename", "list"};
 }
 
 std::vector<std::string> GetBlipVariants() { return {"cut", "restart", "overload"}; }

@@ -11,6 +11,7 @@
 #include "bench/workloads/isolation.h"
 #include "bench/workloads/mixed_traffic.h"
 #include "bench/workloads/plans.h"
+#include "bench/workloads/publish.h"
 #include "bench/workloads/release_traffic.h"
 
 namespace ridgeway::bench {
@@ -227,6 +228,7 @@ class StandardWorkload : public Workload {
 
 std::unique_ptr<Workload> CreateWorkload(Generator& generator, const NamespaceModel& model) {
   if (generator.options().workload == "isolation") return CreateIsolationWorkload(generator, model);
+  if (generator.options().workload == "publish") return CreatePublishWorkload(generator, model);
   return std::make_unique<StandardWorkload>(generator, model);
 }
 

@@ -62,6 +62,17 @@ def test_checkpoint_lists_every_file(cluster: LocalCluster) -> None:
     assert {"checkpoint_rename_ms", "checkpoint_remove_ms", "time_to_rate_s"} <= set(figures)
 
 
+def test_publish_verifies_and_removes_its_directories(cluster: LocalCluster) -> None:
+    root = run_bench(cluster, "load", "--entries", ENTRY_COUNT)["root"]
+    paths = set(export_namespace(cluster, root))
+    report = run_clean_workload(cluster, "publish")
+    figures = report["figures"]
+    assert figures["renames"] == report["lookup"]["count"] > 10
+    assert len(figures["partitions_by_window"]) == 1 and figures["partitions_by_window"][0] >= 3
+    assert report["counters"]["verified_names"] >= report["write"]["count"]
+    assert set(export_namespace(cluster, root)) == paths
+
+
 @pytest.mark.parametrize(("arguments", "figure"), [
     (["release"], "background_p99_ratio_in_release"),
     (["oscillate"], "steady_busiest_node_ratio"),

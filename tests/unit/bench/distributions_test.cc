@@ -18,6 +18,17 @@ std::vector<double> CountDraws(const ZipfSampler& sampler, size_t size) {
   return counts;
 }
 
+TEST(BoundedParetoTest, DrawsAreInRangeAndHaveTheComputedMean) {
+  constexpr BoundedPareto kDistribution{.exponent = 0.7, .minimum = 10, .maximum = 10'000};
+  Random random(1);
+  std::vector<double> values(500'000);
+  std::ranges::generate(values, [&] { return kDistribution.Draw(random); });
+  EXPECT_NEAR(std::ranges::min(values), 10.5, 0.5);
+  EXPECT_NEAR(std::ranges::max(values), 9900, 100);
+  EXPECT_NEAR(std::reduce(values.begin(), values.end()) / values.size(),
+              kDistribution.ComputeMean(), 3);
+}
+
 TEST(PermutationTest, IsABijectionForEverySize) {
   for (const uint64_t size : {1, 2, 3, 64, 65, 1000, 4097}) {
     const Permutation permutation(size, size);
