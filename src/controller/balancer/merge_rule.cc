@@ -13,7 +13,6 @@ using Partition = ClusterModel::Partition;
 using Shard = ClusterModel::Shard;
 
 constexpr size_t kMaxRunningMergeCount = 2;
-constexpr Duration kRenameSettleTime = 1s;
 // Parts of the size cap. A split leaves pieces of about half, so neither undoes the other.
 constexpr double kSmallSize = 0.125;
 constexpr double kMaxMergedSize = 0.75;
@@ -25,12 +24,8 @@ Duration GetMergeDelay(const BalancerOptions& options, const Partition& partitio
 }
 
 bool IsCold(PlanningRound& round, const Partition& partition, bool is_empty) {
-  const PartitionHistory& history = *partition.history;
-  if (partition.report->created_by_rename()) {
-    return round.now() - history.first_seen >= kRenameSettleTime &&
-           history.footprint.cpu < round.options().min_busy_cpu / 2;
-  }
-  return round.now() - history.last_warm >= GetMergeDelay(round.options(), partition, is_empty);
+  return round.now() - partition.history->last_warm >=
+         GetMergeDelay(round.options(), partition, is_empty);
 }
 
 // A split by size may leave a small remainder. Merging it would move data in an idle cluster.
@@ -70,16 +65,13 @@ void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shar
     fragment.is_locked = true;
     round.StartCooldown(fragment);
   }
-  const std::string cause =
-      fragments[0].report->created_by_rename()
-          ? "a rename had made it a boundary"
-          : fmt::format("was cold for {:.0f} s", ToSeconds(round.now() - last_warm));
   const uint64_t action_id = round.AddAction(
       {.change = merge,
        .description = fmt::format("{} {}on shard {}", FormatPartition(merge.path, merge.range),
                                   merge.into_parent ? "into its parent " : "", destination.id),
-       .reason = fmt::format("it had {:.0f} entries in {} partitions, and {}",
-                             CountEntries(fragments), fragments.size(), cause)});
+       .reason = fmt::format("it had {:.0f} entries in {} partitions, and was cold for {:.0f} s",
+                             CountEntries(fragments), fragments.size(),
+                             ToSeconds(round.now() - last_warm))});
   std::vector<std::string>& locked_paths = round.history().running_merges[action_id];
   locked_paths.push_back(merge.path);
   if (parent == nullptr) return;
@@ -90,8 +82,7 @@ void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shar
 bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
   const double size_cap = round.model().size_cap();
   const double entry_count = CountEntries(fragments);
-  const bool was_renamed = fragments[0].report->created_by_rename();
-  if ((entry_count > kSmallSize * size_cap && !was_renamed) || fragments[0].range().first != 0 ||
+  if (entry_count > kSmallSize * size_cap || fragments[0].range().first != 0 ||
       fragments.back().range().last != kMaxNameHash ||
       !IsCold(round, fragments[0], entry_count == 0)) {
     return false;

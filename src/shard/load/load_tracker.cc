@@ -264,7 +264,6 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
     load.set_cpu(rates.cpu);
     if (!is_leader) continue;
     load.set_follower_cpu(GetCostFactor() * rates.writes_per_second * kFollowerWriteCpuSeconds);
-    load.set_created_by_rename(partition->created_by_rename);
     sizer_.DescribePartition(*partition, load);
     if (report.partitions().size() <= int{kMaxLoadSplitCount}) AddLoadSplit(*partition, load);
   }

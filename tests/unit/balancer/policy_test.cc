@@ -198,7 +198,7 @@ TEST_P(PolicyTest, SiblingGetsTheFragmentsThatItsPredecessorNeededAndMoreIfItIsH
 TEST_P(PolicyTest, WriteHotDirectoryKeepsAManualLayoutUntilTheCooldownEnds) {
   const std::string path = "/data/3/step-1";
   cluster_.AddCells(MakeDirectoryCells(path));
-  cluster_.SplitManually(path, /*by_rename=*/false);
+  cluster_.SplitManually(path);
   const Trace writes = MakeDirectoryTrace(1000, 10'000);
   cluster_.Replay(writes, BalancerOptions().manual_change_cooldown - 1s);
   EXPECT_EQ(cluster_.CountFragments(path), 1);
@@ -233,17 +233,11 @@ TEST(PolicyOnSmallNamespaceTest, SingleHotFileIsNotChased) {
   EXPECT_EQ(CountActions(cluster.Replay(KeepUnchanged, 2min)), 0);
 }
 
-TEST(PolicyOnSmallNamespaceTest, RenameBoundaryMergesAtOnceAndManualOneStays) {
-  TraceCluster cluster(3,
-                       {{"/manual", 1, 0, 0}, {"/renamed", 1, 0, 5000}, {"/large", 1, 0, 26'000}});
-  cluster.SplitManually("/manual", /*by_rename=*/false);
-  cluster.SplitManually("/renamed", /*by_rename=*/true);
-  cluster.SplitManually("/large", /*by_rename=*/true);
-  cluster.Replay(KeepUnchanged, 2s);
-  EXPECT_EQ(cluster.CountFragments("/renamed"), 0);
+TEST(PolicyOnSmallNamespaceTest, ManualBoundaryStays) {
+  TraceCluster cluster(3, {{"/manual", 1, 0, 0}, {"/other", 1, 0, 5000}});
+  cluster.SplitManually("/manual");
   cluster.Replay(KeepUnchanged, 20min);
   EXPECT_EQ(cluster.CountFragments("/manual"), 1);
-  EXPECT_EQ(cluster.CountFragments("/large"), 1) << "its parent would be near the size cap";
 }
 
 // Placement adds a quarter more shards once they near 10M entries, and the policy must fill them.

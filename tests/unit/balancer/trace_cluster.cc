@@ -77,12 +77,11 @@ void TraceCluster::AddNode() {
   leaders_[id] = id;
 }
 
-void TraceCluster::SplitManually(const std::string& path, bool by_rename) {
+void TraceCluster::SplitManually(const std::string& path) {
   pb::SplitRequest request;
   request.set_path(path);
   Split(FindOwner(path, 0).route.shard(), request);
-  FindOwner(path, 0).created_by_rename = by_rename;
-  if (!by_rename) policy_->ObserveManualChange(path, now_);
+  policy_->ObserveManualChange(path, now_);
 }
 
 ReplayResult TraceCluster::Replay(const Trace& trace, Duration duration) {
@@ -276,7 +275,6 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   load.set_first_hash(route.first_hash());
   load.set_version(route.version());
   if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(footprint.entry_count));
-  load.set_created_by_rename(partition.created_by_rename);
   const double noise =
       std::normal_distribution()(random_) * std::sqrt(footprint.cpu * kCpuPerSample);
   load.set_cpu(std::max(footprint.cpu + noise, 0.0));

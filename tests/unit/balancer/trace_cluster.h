@@ -29,7 +29,6 @@ class TraceCluster {
   struct Partition {
     pb::Route route;
     std::vector<size_t> cell_indexes;
-    bool created_by_rename = false;
     std::map<ShardId, TimePoint> departures;
     TimePoint measurement_time;  // Earlier reports have no entry count for it.
   };
@@ -60,7 +59,7 @@ class TraceCluster {
   // The node after the shard's own serves `share` of its load.
   void SetFollowerShare(ShardId shard, double share) { follower_shares_[shard] = share; }
   void FailNextSplit() { fails_next_split_ = true; }
-  void SplitManually(const std::string& path, bool by_rename);
+  void SplitManually(const std::string& path);
 
   const Partitions& partitions() const { return partitions_; }
   size_t CountFragments(const std::string& path) const;
