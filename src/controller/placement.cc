@@ -13,7 +13,8 @@ namespace {
 using Group = PlacementModel::Group;
 using Node = PlacementModel::Node;
 
-constexpr size_t kLargeClusterNodeCount = 32;  // From here on, the controller has five voters.
+constexpr size_t kLargeClusterNodeCount = 32;
+constexpr size_t kLargeControllerVoterCount = 5;
 
 // Shards are added when one nears the size limit and none has room for much of it.
 constexpr uint64_t kFullShardEntryCount = 8'000'000;
@@ -24,10 +25,24 @@ constexpr uint64_t kMaxDestinationEntryCount = 4'000'000;
 constexpr double kHighMemoryWatermark = 0.75;
 constexpr double kLowMemoryWatermark = 0.6;
 
+// True if the available nodes can hold `voter_count` voters with a minority in each failure domain.
+bool CanSpreadVoters(const PlacementModel& model, size_t voter_count) {
+  std::map<size_t, size_t> node_counts;  // By domain index.
+  const size_t usable_count = absl::c_count_if(model.GetServingNodes(), [&](const Node* node) {
+    return node->condition == NodeCondition::kAvailable &&
+           ++node_counts[node->domain_index] <= voter_count / 2;
+  });
+  return usable_count >= voter_count;
+}
+
+// The controller of a large cluster has extra voters. Once it has gained one, it gains them all.
 size_t GetDesiredVoterCount(const PlacementModel& model, const PlacementInput& input,
-                            GroupId group) {
-  if (group != kControllerGroup) return input.replica_count;
-  return model.GetServingNodes().size() >= kLargeClusterNodeCount ? 5 : input.replica_count;
+                            const Group& group) {
+  if (group.id != kControllerGroup) return input.replica_count;
+  const bool has_extra_voters = group.target_voters.size() > input.replica_count ||
+                                (model.GetServingNodes().size() >= kLargeClusterNodeCount &&
+                                 CanSpreadVoters(model, kLargeControllerVoterCount));
+  return has_extra_voters ? kLargeControllerVoterCount : input.replica_count;
 }
 
 // Replaces one voter of `group` that has to leave. Returns false if there is none.
@@ -68,7 +83,7 @@ void SeparateFailureDomains(PlacementModel& model, Group& group) {
 void RepairGroups(PlacementModel& model, const PlacementInput& input) {
   for (Group& group : model.groups()) {
     if (!group.has_leader || EvacuateVoter(model, group) || !group.IsMovable()) continue;
-    const size_t desired_count = GetDesiredVoterCount(model, input, group.id);
+    const size_t desired_count = GetDesiredVoterCount(model, input, group);
     if (group.target_voters.size() >= desired_count) {
       SeparateFailureDomains(model, group);
     } else if (const Node* destination = model.FindDestination(group, kNoNode);
@@ -89,7 +104,7 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
   });
   if (shard_count == 0 && (node_count < input.initial_node_count || awaits_reports)) return;
   if (shard_count < node_count) {
-    model.CreateShards(node_count - shard_count, input.replica_count,
+    model.CreateShards(node_count - shard_count,
                        fmt::format("{} nodes had {} shards", node_count, shard_count));
     return;
   }
@@ -99,29 +114,27 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
       [](const auto& left, const auto& right) { return left.entry_count < right.entry_count; });
   if (largest->entry_count >= kFullShardEntryCount &&
       smallest->entry_count >= kMaxDestinationEntryCount) {
-    model.CreateShards(std::max<size_t>(1, shard_count / 4), input.replica_count,
+    model.CreateShards(std::max<size_t>(1, shard_count / 4),
                        fmt::format("shard {} had {} entries, and the smallest shard {}",
                                    largest->id, largest->entry_count, smallest->entry_count));
   }
 }
 
-bool AcceptsOptionalMove(const PlacementModel& model, const Group& group, const Node& source,
-                         const Node& destination) {
+bool AcceptsOptionalMove(const Group& group, const Node& destination) {
   return destination.condition == NodeCondition::kAvailable && destination.incoming_count == 0 &&
          !absl::c_linear_search(group.target_voters, destination.id) &&
-         destination.GetMemoryFraction(group.memory_bytes) < kLowMemoryWatermark &&
-         model.CountDomainConflicts(group, destination, source.id) <=
-             model.CountDomainConflicts(group, source, source.id);
+         destination.GetMemoryFraction(group.memory_bytes) < kLowMemoryWatermark;
 }
 
 // Returns the node with the lowest `score` of those that may take `source`'s replica, or null.
 template <typename Score>
 const Node* FindOptionalDestination(const PlacementModel& model, const Group& group,
                                     const Node& source, Score score) {
+  const size_t max_conflict_count = model.GetMaxDomainConflicts(group, source.id);
   const Node* best = nullptr;
   for (const Node* node : model.GetServingNodes()) {
-    if ((best == nullptr || score(*node) < score(*best)) &&
-        AcceptsOptionalMove(model, group, source, *node)) {
+    if ((best == nullptr || score(*node) < score(*best)) && AcceptsOptionalMove(group, *node) &&
+        model.CountDomainConflicts(group, *node, source.id) <= max_conflict_count) {
       best = node;
     }
   }
@@ -207,6 +220,24 @@ std::vector<PlacementAction> PlanPlacement(const PlacementInput& input) {
   AddShards(model, input);
   if (input.is_stable) Rebalance(model);
   return model.TakeActions();
+}
+
+std::map<std::string, std::set<GroupId>> FindAwaitedDomains(const PlacementInput& input) {
+  PlacementModel model(input);
+  std::map<std::string, std::set<GroupId>> groups_by_domain;
+  for (const Group& group : model.groups()) {
+    const auto check_replacement = [&](NodeId leaving) {
+      const Node* node = model.FindLeastConflictingNode(group, leaving);
+      if (node != nullptr && model.FindDestination(group, leaving) == nullptr) {
+        groups_by_domain[node->failure_domain].insert(group.id);
+      }
+    };
+    for (const NodeId voter : group.target_voters) {
+      if (!model.GetNode(voter).IsServing()) check_replacement(voter);
+    }
+    if (group.target_voters.size() < input.replica_count) check_replacement(kNoNode);
+  }
+  return groups_by_domain;
 }
 
 }  // namespace ridgeway

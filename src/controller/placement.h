@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -58,5 +60,9 @@ struct PlacementAction {
 
 // A pure function. Returns at most one action for each group, and none for a balanced cluster.
 std::vector<PlacementAction> PlanPlacement(const PlacementInput& input);
+
+// Returns, by failure domain, the groups whose repair or drain waits for it: its nodes are down,
+// draining or full, and a replica in any other domain would lower the group's fault tolerance.
+std::map<std::string, std::set<GroupId>> FindAwaitedDomains(const PlacementInput& input);
 
 }  // namespace ridgeway

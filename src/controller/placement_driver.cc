@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "controller/placement_input.h"
+
 namespace ridgeway {
 namespace {
 
@@ -26,32 +28,18 @@ void PlacementDriver::Reconcile() {
 }
 
 PlacementInput PlacementDriver::BuildInput() const {
-  const ClusterMap& map = editor_.map();
-  PlacementInput input{
-      .replica_count = map.settings().replica_count(),
-      .initial_node_count = map.settings().initial_node_count(),
-      .is_stable = context_.loop.Now() - tracker_.GetLastChangeTime() >= kStabilityDelay};
-  for (const auto& [id, record] : map.nodes()) {
-    PlacementNode& node = input.nodes.emplace_back(
-        PlacementNode{id, record.failure_domain(), tracker_.GetCondition(record)});
-    if (const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(id)) {
-      node.resident_bytes = entry->report.load().resident_bytes();
-      node.memory_limit_bytes = entry->report.load().memory_limit_bytes();
-    }
-  }
-  for (const auto& [id, record] : map.groups()) {
-    const auto& voters = record.observed().voters();
-    PlacementGroup& group = input.groups.emplace_back(PlacementGroup{
-        .id = id,
-        .target_voters = {record.target_voters().begin(), record.target_voters().end()},
-        .voters = {voters.begin(), voters.end()},
-        .preferred_leader = record.preferred_leader()});
-    if (const pb::GroupReport* report = tracker_.reports().FindGroup(id)) {
-      group.has_leader = true;
-      group.entry_count = report->summary().entry_count();
-      group.memory_bytes = report->summary().memory_bytes();
-    }
-  }
+  const ReportTable& reports = tracker_.reports();
+  const auto get_condition = [&](const pb::NodeRecord& node) {
+    return tracker_.GetCondition(node);
+  };
+  const auto find_node_report = [&](NodeId node) {
+    const ReportTable::NodeEntry* entry = reports.FindNode(node);
+    return entry == nullptr ? nullptr : &entry->report;
+  };
+  const auto find_group_report = [&](GroupId group) { return reports.FindGroup(group); };
+  PlacementInput input =
+      BuildPlacementInput(editor_.map(), {get_condition, find_node_report, find_group_report});
+  input.is_stable = context_.loop.Now() - tracker_.GetLastChangeTime() >= kStabilityDelay;
   return input;
 }
 

@@ -23,12 +23,13 @@ double PlacementModel::Node::GetMemoryFraction(uint64_t added_bytes) const {
   return static_cast<double>(resident_bytes + added_bytes) / memory_limit_bytes;
 }
 
-PlacementModel::PlacementModel(const PlacementInput& input) {
+PlacementModel::PlacementModel(const PlacementInput& input) : replica_count_(input.replica_count) {
   std::map<std::string_view, size_t> domain_indexes;
   for (const PlacementNode& description : input.nodes) {
     Node& node = nodes_[description.id] = Node{description};
     node.domain_index =
         domain_indexes.try_emplace(description.failure_domain, domain_indexes.size()).first->second;
+    if (node.condition != NodeCondition::kRemoved) member_nodes_.push_back(&node);
     if (node.IsServing()) serving_nodes_.push_back(&node);
   }
   for (const PlacementGroup& description : input.groups) {
@@ -54,6 +55,33 @@ size_t PlacementModel::CountDomainConflicts(const Group& group, const Node& node
   });
 }
 
+const PlacementModel::Node* PlacementModel::FindLeastConflictingNode(const Group& group,
+                                                                     NodeId leaving) const {
+  const Node* best = nullptr;
+  size_t best_conflict_count = SIZE_MAX;
+  for (const Node* node : member_nodes_) {
+    if (node->id != leaving && absl::c_linear_search(group.target_voters, node->id)) continue;
+    const size_t conflict_count = CountDomainConflicts(group, *node, leaving);
+    if (conflict_count == 0) return node;
+    if (conflict_count < best_conflict_count) {
+      best = node;
+      best_conflict_count = conflict_count;
+    }
+  }
+  return best;
+}
+
+size_t PlacementModel::GetMaxDomainConflicts(const Group& group, NodeId leaving) const {
+  const Node* node = FindLeastConflictingNode(group, leaving);
+  const size_t conflict_count = node == nullptr ? 0 : CountDomainConflicts(group, *node, leaving);
+  // A controller with two extra voters survives as many domain failures as a shard does even with
+  // two voters in a domain, so it must not block a drain that the shards permit.
+  const bool drains_extra_voter = group.target_voters.size() >= replica_count_ + 2 &&
+                                  leaving != kNoNode &&
+                                  GetNode(leaving).condition == NodeCondition::kDraining;
+  return std::max<size_t>(conflict_count, drains_extra_voter ? 1 : 0);
+}
+
 const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, NodeId leaving,
                                                             size_t start_index) const {
   std::vector<size_t> used_domains;
@@ -69,15 +97,13 @@ const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, 
       continue;
     }
     const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
-                                   !node->CanReceive(), node->replica_count,
-
-                                   node->leader_count);
+                                   !node->CanReceive(), node->replica_count, node->leader_count);
     if (best == nullptr || rank < best_rank) {
       best = node;
       best_rank = rank;
     }
   }
-  return best;
+  return std::get<0>(best_rank) <= GetMaxDomainConflicts(group, leaving) ? best : nullptr;
 }
 
 void PlacementModel::MoveReplica(Group& group, NodeId source, NodeId destination,
@@ -104,13 +130,12 @@ void PlacementModel::ChangeLeader(Group& group, NodeId leader, std::string reaso
   AddAction(PlacementAction::Kind::kChangeLeader, group, std::move(reason));
 }
 
-void PlacementModel::CreateShards(size_t shard_count, size_t replica_count,
-                                  const std::string& reason) {
+void PlacementModel::CreateShards(size_t shard_count, const std::string& reason) {
   std::vector<const Node*> available_nodes;
   absl::c_copy_if(serving_nodes_, std::back_inserter(available_nodes),
                   [](const Node* node) { return node->condition == NodeCondition::kAvailable; });
   if (available_nodes.empty() ||
-      available_nodes.size() < std::min(replica_count, serving_nodes_.size())) {
+      available_nodes.size() < std::min(replica_count_, serving_nodes_.size())) {
     return;
   }
 
@@ -131,11 +156,22 @@ void PlacementModel::CreateShards(size_t shard_count, size_t replica_count,
   // is exactly even. The offsets skip the leader's neighbours: the first nodes hold the controller,
   // and the loss of its majority should not be that of a shard's too.
   const std::span<Group> shards = std::span(groups_).subspan(first_index);
-  for (size_t round = 1; round < replica_count; ++round) {
-    const size_t offset = std::max(round * serving_nodes_.size() / replica_count, round + 2);
+  for (size_t round = 1; round < replica_count_; ++round) {
+    const size_t offset = std::max(round * serving_nodes_.size() / replica_count_, round + 2);
     for (Group& shard : shards) AddFollower(shard, offset);
   }
+  const auto lacks_voter = [this](const Group& shard) {
+    return shard.target_voters.size() < std::min(replica_count_, member_nodes_.size());
+  };
+  if (absl::c_any_of(shards, lacks_voter)) return DiscardGroupsFrom(first_index);
   for (Group& shard : shards) AddAction(PlacementAction::Kind::kCreateShard, shard, reason);
+}
+
+void PlacementModel::DiscardGroupsFrom(size_t first_index) {
+  for (; groups_.size() > first_index; groups_.pop_back()) {
+    --nodes_.at(groups_.back().preferred_leader).leader_count;
+    for (const NodeId voter : groups_.back().target_voters) --nodes_.at(voter).replica_count;
+  }
 }
 
 void PlacementModel::AddFollower(Group& group, size_t index_offset) {

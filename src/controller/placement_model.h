@@ -45,8 +45,16 @@ class PlacementModel {
   // Counts the target voters of `group`, other than `leaving`, in the failure domain of `node`.
   size_t CountDomainConflicts(const Group& group, const Node& node, NodeId leaving) const;
 
-  // Returns the best node for a replica that replaces the one on `leaving`, or null. Failure
-  // domains come first, so the result may be a node that cannot receive it yet. Of equal nodes, it
+  // Returns the node with the fewest domain conflicts of all that may ever hold the replica on
+  // `leaving`, or null. That includes `leaving`, and nodes that are down, draining or full: only
+  // its removal takes a node out of its failure domain.
+  const Node* FindLeastConflictingNode(const Group& group, NodeId leaving) const;
+
+  // The most domain conflicts that any move of the replica on `leaving` may accept.
+  size_t GetMaxDomainConflicts(const Group& group, NodeId leaving) const;
+
+  // Returns the best serving node within GetMaxDomainConflicts for a replica that replaces the one
+  // on `leaving`, or null. The result may be a node that cannot receive it yet. Of equal nodes, it
   // is the first from `start_index` on in GetServingNodes, cyclically.
   const Node* FindDestination(const Group& group, NodeId leaving, size_t start_index = 0) const;
 
@@ -56,18 +64,21 @@ class PlacementModel {
 
   void ChangeLeader(Group& group, NodeId leader, std::string reason);
 
-  // Creates none while too few nodes are available for their replicas.
-  void CreateShards(size_t shard_count, size_t replica_count, const std::string& reason);
+  // Creates none while too few nodes or failure domains are available for their replicas.
+  void CreateShards(size_t shard_count, const std::string& reason);
 
   std::vector<PlacementAction> TakeActions() { return std::move(actions_); }
 
  private:
   void AddFollower(Group& group, size_t index_offset);
+  void DiscardGroupsFrom(size_t first_index);
   void CountIncomingReplica(const Group& group, NodeId node);
   void SetPreferredLeader(Group& group, NodeId leader);
   void AddAction(PlacementAction::Kind kind, Group& group, std::string reason);
 
+  const size_t replica_count_;
   std::map<NodeId, Node> nodes_;
+  std::vector<const Node*> member_nodes_;  // Those that are not removed.
   std::vector<const Node*> serving_nodes_;
   std::vector<Group> groups_;
   size_t move_count_ = 0;

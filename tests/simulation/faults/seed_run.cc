@@ -9,6 +9,7 @@
 #include "bench/verify/checker.h"
 #include "bench/verify/workload.h"
 #include "client/client_factory.h"
+#include "simulation/cluster/domain_checker.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/faults/invariant_checker.h"
 #include "simulation/faults/random_repartitioner.h"
@@ -29,8 +30,10 @@ ClusterOptions DrawClusterOptions(Random& random) {
   const Duration replacement_delay = random.DrawBool(0.3) ? 500ms : 20s;
   const size_t relay_fan_out = random.DrawBool(0.5) ? 2 : 16;
   const uint64_t max_retry_bytes = random.DrawBool(0.3) ? 6 << 10 : 1 << 20;
+  const uint32_t replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5 : 3;
   return {.node_count = node_count,
-          .replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5U : 3U,
+          .replica_count = replica_count,
+          .domain_count = random.DrawBool(0.5) ? replica_count : node_count,
           .configure_node = [=](size_t, NodeOptions& options) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
@@ -80,6 +83,7 @@ class SeedRun {
 
   Status RunPhases() {
     if (!cluster_.WaitUntilSettled()) return Fail("the cluster did not form");
+    const DomainChecker domain_checker(simulator_, cluster_);
     RIDGEWAY_RETURN_IF_ERROR(Await("preparation", &verify::Workload::Prepare));
     RunFaultPhase();
     if (!cluster_.WaitUntilSettled(kProgressTimeout)) {
@@ -95,6 +99,7 @@ class SeedRun {
     checker_.CheckReplicas();
     checker_.CheckPartitions();
     if (!checker_.violations().empty()) return Fail(absl::StrJoin(checker_.violations(), "\n"));
+    if (!domain_checker.violations().empty()) return Fail(domain_checker.violations().front());
     const verify::CheckResult result = verify::CheckHistory(workload_.history());
     return result.passed() ? Status() : Fail(result.explanation);
   }

@@ -32,6 +32,12 @@ class PlacementTest : public testing::Test {
 
   PlacementNode& GetNode(NodeId id) { return input_.nodes.at(id - 1); }
 
+  void SetDomainCondition(const std::string& domain, NodeCondition condition) {
+    for (PlacementNode& node : input_.nodes) {
+      if (node.failure_domain == domain) node.condition = condition;
+    }
+  }
+
   // Returns the number of actions.
   size_t RunUntilQuiet() {
     size_t action_count = 0;
@@ -173,6 +179,97 @@ TEST_F(PlacementTest, KeepsAReplicaThatNoNodeCanTake) {
     RunUntilQuiet();
     for (const PlacementGroup& group : input_.groups) EXPECT_THAT(group.voters, Contains(3));
   }
+}
+
+TEST_F(PlacementTest, KeepsTheReplicasOfADomainThatMayReturn) {
+  for (const uint32_t replica_count : {3, 5}) {
+    input_ = {.groups = {{.target_voters = {1}, .voters = {1}, .has_leader = true}},
+              .replica_count = replica_count,
+              .is_stable = true};
+    AddNodes(size_t{12} * replica_count, replica_count);
+    RunUntilQuiet();
+    for (const NodeCondition condition : {NodeCondition::kFailed, NodeCondition::kDraining}) {
+      SetDomainCondition("0", condition);
+      EXPECT_EQ(RunUntilQuiet(), 0);
+    }
+  }
+}
+
+TEST_F(PlacementTest, RebuildsInTheSameDomainOrInAFreeOne) {
+  AddNodes(6, 3);
+  RunUntilQuiet();
+  GetNode(3).condition = NodeCondition::kFailed;
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), Not(Contains(3)));
+  GetNode(6).condition = NodeCondition::kFailed;
+  AddNodes(1);
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), Not(Contains(6)));
+  ExpectDistinctDomains();
+}
+
+TEST_F(PlacementTest, WaitsForMemoryInTheOnlyFreeDomain) {
+  AddNodes(6, 3);
+  RunUntilQuiet();
+  GetNode(3).condition = NodeCondition::kRemoved;
+  GetNode(6).resident_bytes = GetNode(6).memory_limit_bytes = 1000;
+  RunUntilQuiet();
+  ExpectDistinctDomains();
+  GetNode(6).resident_bytes = 0;
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), SizeIs(7 * 3));
+}
+
+TEST_F(PlacementTest, SharesDomainsOnlyOnceEveryNodeOfTheLostOneIsRemoved) {
+  AddNodes(6, 3);
+  RunUntilQuiet();
+  GetNode(3).condition = NodeCondition::kRemoved;
+  GetNode(6).condition = NodeCondition::kFailed;
+  RunUntilQuiet();
+  ExpectDistinctDomains();
+  GetNode(6).condition = NodeCondition::kRemoved;
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), testing::AllOf(SizeIs(7 * 3), Not(Contains(3)), Not(Contains(6))));
+}
+
+TEST_F(PlacementTest, CreatesNoShardUntilItsLastDomainReturns) {
+  AddNodes(6, 3);
+  RunUntilQuiet();
+  SetDomainCondition("0", NodeCondition::kFailed);
+  AddNodes(2, 3);
+  RunUntilQuiet();
+  EXPECT_THAT(input_.groups, SizeIs(7));
+  ExpectDistinctDomains();
+  SetDomainCondition("0", NodeCondition::kAvailable);
+  RunUntilQuiet();
+  EXPECT_THAT(GetAllVoters(), SizeIs(9 * 3));
+  ExpectDistinctDomains();
+}
+
+TEST_F(PlacementTest, SeparatesReplicasWhenTheirMissingDomainReturns) {
+  AddNodes(4, 2);
+  RunUntilQuiet();
+  AddNodes(1);
+  GetNode(5).condition = NodeCondition::kFailed;
+  EXPECT_EQ(RunUntilQuiet(), 0);
+  GetNode(5).condition = NodeCondition::kAvailable;
+  RunUntilQuiet();
+  ExpectDistinctDomains();
+}
+
+TEST_F(PlacementTest, ControllerDoesNotGrowIntoAMajorityInOneDomain) {
+  AddNodes(2);
+  AddNodes(38, 1);
+  RunUntilQuiet();
+  ExpectDistinctDomains();
+}
+
+TEST_F(PlacementTest, ExtraVotersOfTheControllerDoNotBlockTheDrainOfADomain) {
+  AddNodes(50, 5);
+  RunUntilQuiet();
+  SetDomainCondition("0", NodeCondition::kDraining);
+  RunUntilQuiet();
+  for (const NodeId voter : GetAllVoters()) EXPECT_NE(GetNode(voter).failure_domain, "0");
 }
 
 TEST_F(PlacementTest, LeavesALeaderlessGroupAlone) {

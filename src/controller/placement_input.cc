@@ -1,0 +1,32 @@
+#include "controller/placement_input.h"
+
+namespace ridgeway {
+
+PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources& sources) {
+  PlacementInput input{.replica_count = map.settings().replica_count(),
+                       .initial_node_count = map.settings().initial_node_count()};
+  for (const auto& [id, record] : map.nodes()) {
+    PlacementNode& node = input.nodes.emplace_back(
+        PlacementNode{id, record.failure_domain(), sources.get_condition(record)});
+    if (const pb::NodeReport* report = sources.find_node_report(id)) {
+      node.resident_bytes = report->load().resident_bytes();
+      node.memory_limit_bytes = report->load().memory_limit_bytes();
+    }
+  }
+  for (const auto& [id, record] : map.groups()) {
+    const auto& voters = record.observed().voters();
+    PlacementGroup& group = input.groups.emplace_back(PlacementGroup{
+        .id = id,
+        .target_voters = {record.target_voters().begin(), record.target_voters().end()},
+        .voters = {voters.begin(), voters.end()},
+        .preferred_leader = record.preferred_leader()});
+    if (const pb::GroupReport* report = sources.find_group_report(id)) {
+      group.has_leader = true;
+      group.entry_count = report->summary().entry_count();
+      group.memory_bytes = report->summary().memory_bytes();
+    }
+  }
+  return input;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "controller/cluster_map.h"
+#include "controller/placement.h"
+#include "protocol/controller.pb.h"
+
+namespace ridgeway {
+
+// The state of a cluster beside its map. Each `find` function returns null if there is no report.
+struct PlacementSources {
+  absl::FunctionRef<NodeCondition(const pb::NodeRecord&)> get_condition;
+  absl::FunctionRef<const pb::NodeReport*(NodeId)> find_node_report;
+  absl::FunctionRef<const pb::GroupReport*(GroupId)> find_group_report;
+};
+
+// Leaves PlacementInput::is_stable false.
+PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources& sources);
+
+}  // namespace ridgeway
