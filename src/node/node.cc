@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/errors.h"
 #include "node/frame_replies.h"
 #include "node/node_files.h"
 
@@ -27,6 +28,15 @@ bool KnowsOtherNode(const NodeOptions& options, const std::vector<Address>& know
          absl::c_any_of(options.resolve_seeds(), is_other);
 }
 
+// The map is only a cache: if it is lost, the node fetches another through its seeds.
+Result<ClusterMap> LoadMapOrEmpty(FileSystem& file_system) {
+  Result<ClusterMap> map = LoadClusterMap(file_system);
+  if (map.code() == ErrorCode::kNotFound || map.code() == ErrorCode::kCorruption) {
+    return ClusterMap();
+  }
+  return map;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Start(const NodeRuntime& runtime, NodeOptions options) {
@@ -38,24 +48,30 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeRuntime& runtime, NodeOption
 }
 
 Status Node::Recover() {
-  // The map is only a copy: if it is damaged, the node fetches another through its seeds.
-  Result<ClusterMap> loaded_map = LoadClusterMap(runtime_.file_system);
-  const ClusterMap stored_map = loaded_map.ok() ? *std::move(loaded_map) : ClusterMap();
+  RIDGEWAY_ASSIGN_OR_RETURN(stored_map, LoadMapOrEmpty(runtime_.file_system));
   const std::vector<Address> known_addresses = GetMemberAddresses(stored_map);
   seeds_ = std::make_unique<SeedList>(runtime_.loop, options_, known_addresses);
 
-  Result<pb::NodeIdentity> identity = LoadIdentity(runtime_.file_system);
-  Status status = identity.ok() ? StartMember(*identity, stored_map) : identity.status();
-  if (status.code() == ErrorCode::kCorruption && KnowsOtherNode(options_, known_addresses)) {
-    RIDGEWAY_COVER("node.corrupt_disk_discarded");
+  RIDGEWAY_ASSIGN_OR_RETURN(has_node_files, HasNodeFiles(runtime_.file_system));
+  if (has_node_files) {
+    Status status = RestartMember(stored_map);
+    if (status.code() != ErrorCode::kCorruption || !KnowsOtherNode(options_, known_addresses)) {
+      return status;
+    }
+    RIDGEWAY_COVER("node.corrupt_disk_quarantined");
     spdlog::error("event=corrupt_disk error=[{}] action=[joining under a new id]",
                   status.ToString());
-  } else if (identity.code() != ErrorCode::kNotFound) {
-    return status;
+    RIDGEWAY_RETURN_IF_ERROR(QuarantineNodeFiles(runtime_.file_system));
   }
-  RIDGEWAY_RETURN_IF_ERROR(SetNodeFilesAside(runtime_.file_system));
   StartJoining();
   return {};
+}
+
+Status Node::RestartMember(const ClusterMap& stored_map) {
+  Result<pb::NodeIdentity> identity = LoadIdentity(runtime_.file_system);
+  if (identity.ok()) return StartMember(*std::move(identity), stored_map);
+  if (identity.code() != ErrorCode::kNotFound) return identity.status();
+  return Status(ErrorCode::kCorruption, "the data directory has a node's files, but no identity");
 }
 
 Status Node::StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map) {

@@ -10,8 +10,8 @@
 namespace ridgeway {
 
 // One node, over the abstract runtime only: ridgewayd and the simulator run the same code. A node
-// without an identity on its disk joins the cluster first. So does one whose identity or log is
-// corrupt, after it has set its files aside.
+// with an empty data directory joins the cluster first. So does one whose identity or log is
+// beyond repair, after it has quarantined its files.
 class Node final : private PeerNetwork::Handler, private ClientPort::Handler {
  public:
   // Blocks while it recovers the data directory. Takes over the handlers of both networks.
@@ -31,6 +31,7 @@ class Node final : private PeerNetwork::Handler, private ClientPort::Handler {
       : runtime_(runtime), options_(std::move(options)) {}
 
   Status Recover();
+  Status RestartMember(const ClusterMap& stored_map);
   Status StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map);
   void StartJoining();
 

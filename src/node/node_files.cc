@@ -4,14 +4,16 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "base/check.h"
+#include "base/errors.h"
 #include "storage/atomic_file.h"
+#include "storage/node_file_names.h"
 
 namespace ridgeway {
 namespace {
 
-constexpr char kIdentityFile[] = "identity";
-constexpr char kMapFile[] = "cluster-map";
 constexpr uint32_t kFormatVersion = 1;
 
 template <typename Message>
@@ -23,25 +25,36 @@ Result<Message> LoadMessage(FileSystem& file_system, const std::string& name) {
   return Status(ErrorCode::kCorruption, fmt::format("file {} is malformed", name));
 }
 
-// The identity, if there is one, is the first.
 Result<std::vector<std::string>> ListNodeFiles(FileSystem& file_system) {
   Result<std::vector<std::string>> names = file_system.ListFiles();
-  if (!names.ok()) return names;
-  std::erase_if(*names, [](const std::string& name) {
-    return name != kIdentityFile && name != kMapFile && !name.starts_with("log-") &&
-           !name.starts_with("log.") && !name.starts_with("snapshot-");
-  });
-  absl::c_stable_partition(*names, [](const std::string& name) { return name == kIdentityFile; });
+  if (names.ok()) std::erase_if(*names, std::not_fn(IsNodeFileName));
   return names;
+}
+
+// Returns the first prefix that gives none of `names` the name of an existing file.
+Result<std::string> ChooseQuarantinePrefix(FileSystem& file_system,
+                                           const std::vector<std::string>& names) {
+  RIDGEWAY_ASSIGN_OR_RETURN(existing_names, file_system.ListFiles());
+  for (size_t number = 1;; ++number) {
+    std::string prefix = fmt::format("discarded-{}-", number);
+    const auto is_taken = [&](const std::string& name) {
+      return absl::c_binary_search(existing_names, prefix + name);
+    };
+    if (absl::c_none_of(names, is_taken)) return prefix;
+  }
 }
 
 }  // namespace
 
+Result<bool> HasNodeFiles(FileSystem& file_system) {
+  RIDGEWAY_ASSIGN_OR_RETURN(names, ListNodeFiles(file_system));
+  return !names.empty();
+}
+
 Status BootstrapCluster(FileSystem& file_system, const BootstrapOptions& options) {
   RIDGEWAY_CHECK(options.cluster_id != 0);
-  const Result<std::vector<std::string>> names = ListNodeFiles(file_system);
-  if (!names.ok()) return names.status();
-  if (!names->empty()) {
+  RIDGEWAY_ASSIGN_OR_RETURN(has_node_files, HasNodeFiles(file_system));
+  if (has_node_files) {
     return Status(ErrorCode::kExists,
                   "the data directory already belongs to a node; bootstrap needs an empty one");
   }
@@ -58,15 +71,16 @@ Status BootstrapCluster(FileSystem& file_system, const BootstrapOptions& options
 }
 
 Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system) {
-  return LoadMessage<pb::NodeIdentity>(file_system, kIdentityFile);
+  return LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName);
 }
 
 Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity) {
-  return WriteAtomicFile(file_system, kIdentityFile, kFormatVersion, identity.SerializeAsString());
+  return WriteAtomicFile(file_system, kIdentityFileName, kFormatVersion,
+                         identity.SerializeAsString());
 }
 
 Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
-  const Result<pb::MapDelta> snapshot = LoadMessage<pb::MapDelta>(file_system, kMapFile);
+  const Result<pb::MapDelta> snapshot = LoadMessage<pb::MapDelta>(file_system, kClusterMapFileName);
   if (!snapshot.ok()) return snapshot.status();
   ClusterMap map;
   map.ApplyDelta(*snapshot);
@@ -74,15 +88,19 @@ Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
 }
 
 Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
-  return WriteAtomicFile(file_system, kMapFile, kFormatVersion, snapshot.SerializeAsString());
+  return WriteAtomicFile(file_system, kClusterMapFileName, kFormatVersion,
+                         snapshot.SerializeAsString());
 }
 
-Status SetNodeFilesAside(FileSystem& file_system) {
-  const Result<std::vector<std::string>> names = ListNodeFiles(file_system);
-  if (!names.ok()) return names.status();
-  for (const std::string& name : *names) {
-    spdlog::warn("event=file_set_aside file={0} new_name=discarded-{0}", name);
-    RIDGEWAY_RETURN_IF_ERROR(file_system.Rename(name, "discarded-" + name));
+Status QuarantineNodeFiles(FileSystem& file_system) {
+  RIDGEWAY_ASSIGN_OR_RETURN(names, ListNodeFiles(file_system));
+  RIDGEWAY_ASSIGN_OR_RETURN(prefix, ChooseQuarantinePrefix(file_system, names));
+  std::ranges::stable_sort(names, {}, [](const std::string& name) {
+    return std::pair(!name.starts_with(kIdentityFileName), name.starts_with(kClusterMapFileName));
+  });
+  for (const std::string& name : names) {
+    spdlog::warn("event=file_quarantined file={} new_name={}", name, prefix + name);
+    RIDGEWAY_RETURN_IF_ERROR(file_system.Rename(name, prefix + name));
     RIDGEWAY_RETURN_IF_ERROR(file_system.SyncDirectory());
   }
   return {};

@@ -16,19 +16,23 @@ struct BootstrapOptions {
   uint32_t initial_node_count = 1;
 };
 
+// False for a data directory that counts as empty. See IsNodeFileName.
+Result<bool> HasNodeFiles(FileSystem& file_system);
+
 // Makes the data directory that of the first node of a new cluster. Fails with exists if it has
 // the files of a node.
 Status BootstrapCluster(FileSystem& file_system, const BootstrapOptions& options);
 
-// Each Load fails with not_found, corruption or version_mismatch, as ReadAtomicFile does.
+// Each Load repairs a damaged copy or fails, as ReadAtomicFile does.
 Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system);
 Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity);
 Result<ClusterMap> LoadClusterMap(FileSystem& file_system);
 Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot);
 
-// Prefixes the names of the identity, the log, the snapshots and the map with "discarded-", so that
-// the node starts afresh and an operator can still examine them. The identity goes first: a crash
-// never leaves it without its log.
-Status SetNodeFilesAside(FileSystem& file_system);
+// Prefixes the names of the identity, the log, the snapshots and the map with "discarded-N-", so
+// that the node starts empty and an operator can still examine them. N is chosen so that no file is
+// replaced. The identity goes first, so a crash never leaves it without its log. The map goes last,
+// because it has the addresses through which the node joins again.
+Status QuarantineNodeFiles(FileSystem& file_system);
 
 }  // namespace ridgeway

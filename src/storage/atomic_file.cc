@@ -1,6 +1,7 @@
 #include "storage/atomic_file.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include "base/check.h"
@@ -16,15 +17,8 @@ uint64_t ComputeChecksum(uint32_t format_version, std::string_view contents) {
   return XXH3_64bits_withSeed(contents.data(), contents.size(), format_version);
 }
 
-}  // namespace
-
-Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
-                       std::string_view contents) {
-  if (contents.size() > kMaxAtomicFileBytes) {
-    return Status(ErrorCode::kInvalidArgument,
-                  fmt::format("{}: {} bytes exceed the limit of {}", name, contents.size(),
-                              kMaxAtomicFileBytes));
-  }
+Status WriteCopy(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                 std::string_view contents) {
   std::string bytes(kMagic);
   AppendFixed(format_version, bytes);
   AppendFixed(ComputeChecksum(format_version, contents), bytes);
@@ -37,8 +31,8 @@ Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_
   return PublishFile(file_system, **file, name);
 }
 
-Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
-                                   uint32_t format_version) {
+Result<std::string> ReadCopy(FileSystem& file_system, const std::string& name,
+                             uint32_t format_version) {
   auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
   if (!file.ok()) return file.status();
   const auto size_bytes = (*file)->GetSize();
@@ -57,6 +51,54 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
   }
   RIDGEWAY_RETURN_IF_ERROR(CheckFormatVersion(name, stored_version, format_version));
   return std::string(reader.remaining());
+}
+
+// A failure is no reason to fail the read: a node must start on a full disk.
+void RepairCopy(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                std::string_view contents, const Status& read_status) {
+  const Status status = WriteCopy(file_system, name, format_version, contents);
+  const std::string cause = read_status.ok() ? "an interrupted write" : read_status.ToString();
+  if (status.ok()) return spdlog::warn("event=file_repaired file={} cause=[{}]", name, cause);
+  spdlog::error("event=file_repair_failed file={} cause=[{}] error=[{}]", name, cause,
+                status.ToString());
+}
+
+// A caller may give up on a file that is missing or corrupt, so any other error takes precedence.
+Status CombineReadErrors(const Status& primary, const Status& second) {
+  const bool is_primary_lost =
+      primary.code() == ErrorCode::kNotFound || primary.code() == ErrorCode::kCorruption;
+  return is_primary_lost && second.code() != ErrorCode::kNotFound ? second : primary;
+}
+
+}  // namespace
+
+Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                       std::string_view contents) {
+  if (contents.size() > kMaxAtomicFileBytes) {
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("{}: {} bytes exceed the limit of {}", name, contents.size(),
+                              kMaxAtomicFileBytes));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      WriteCopy(file_system, name + kSecondCopySuffix, format_version, contents));
+  return WriteCopy(file_system, name, format_version, contents);
+}
+
+Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
+                                   uint32_t format_version) {
+  Result<std::string> primary = ReadCopy(file_system, name, format_version);
+  if (primary.code() == ErrorCode::kVersionMismatch) return primary;
+  const std::string second_name = name + kSecondCopySuffix;
+  Result<std::string> second = ReadCopy(file_system, second_name, format_version);
+  if (primary.ok()) {
+    if (!second.ok() || *second != *primary) {
+      RepairCopy(file_system, second_name, format_version, *primary, second.status());
+    }
+    return primary;
+  }
+  if (!second.ok()) return CombineReadErrors(primary.status(), second.status());
+  RepairCopy(file_system, name, format_version, *second, primary.status());
+  return second;
 }
 
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name) {

@@ -7,20 +7,24 @@
 #include "ridgeway/status.h"
 #include "runtime/file_system.h"
 
-// Small checksummed files that are replaced as a whole. All functions block.
+// Small checksummed files that are replaced as a whole, and stored twice: as `name`, the primary,
+// and as `name` + kSecondCopySuffix. All functions block.
 namespace ridgeway {
 
 // The largest Protocol Buffers message, which a cluster map with many long routes can approach.
 inline constexpr size_t kMaxAtomicFileBytes = INT32_MAX;
 inline constexpr const char* kTemporaryFileSuffix = ".tmp";
+inline constexpr const char* kSecondCopySuffix = ".copy";
 
-// Durably replaces the file `name`, through `name` + ".tmp". A crash leaves the old or the new
-// contents.
+// Durably replaces both copies of the file `name`. A crash or an error leaves the old or the new
+// contents. The second copy is replaced first, so it is never older than the primary.
 Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
                        std::string_view contents);
 
-// Fails with not_found, with corruption, or with version_mismatch if the file has a format version
-// other than `format_version`.
+// Reads the primary, or else the second copy, and rewrites the other one if it differs. Must not
+// run concurrently with another call for `name`. Fails with version_mismatch if the file has a
+// format version other than `format_version`. If neither copy is usable, fails with not_found if
+// both are missing, with the I/O error if one is unreadable, and with corruption otherwise.
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,
                                    uint32_t format_version);
 

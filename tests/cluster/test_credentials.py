@@ -148,7 +148,8 @@ def test_revocation_survives_a_restart_and_a_lost_map(create_cluster, tmp_path):
 
     # Alone and without a map, node 1 cannot know of the revocation.
     cluster.stop()
-    (cluster.get_node_directory(1) / "data" / "cluster-map").unlink()
+    for path in cluster.get_node_directory(1).glob("data/cluster-map*"):
+        path.unlink()
     for number in (2, 3):
         cluster.get_node_directory(number).rename(tmp_path / f"node-{number}")
     cluster.run("host", "start", "--directory", cluster.directory)

@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 
 #include "simulation/cluster/cluster_fixture.h"
+#include "storage/atomic_file.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -86,14 +87,15 @@ TEST_P(RepairTest, EmptiedDisksAreReplacedAtOnce) {
   ExpectFilledDirectory("/a");
 }
 
-TEST_P(RepairTest, NodeWithACorruptFileJoinsUnderANewId) {
+TEST_P(RepairTest, NodeWithBothCopiesOfAFileCorruptJoinsUnderANewId) {
   StartCluster({});
   FillAllShards("/a");
-  for (const char* file : {"identity", "log.manifest"}) {
+  for (const std::string file : {"identity", "log.manifest"}) {
     ASSERT_FALSE(HasFatalFailure());
     const NodeId old_id = GetId(1);
     cluster_->GetMachine(1).Kill();
     cluster_->GetMachine(1).GetDisk().FlipBit(file, 20);
+    cluster_->GetMachine(1).GetDisk().FlipBit(file + kSecondCopySuffix, 20);
     cluster_->StartNode(1);
     ExpectReplacement(1, old_id);
   }
@@ -106,7 +108,8 @@ TEST_P(RepairTest, NodeWithACorruptMapFetchesAnother) {
   simulator_.RunFor(1s);
   const NodeId id = GetId(4);
   cluster_->GetMachine(4).Kill();
-  ASSERT_TRUE(cluster_->GetMachine(4).GetDisk().FlipRandomBit("cluster-map"));
+  cluster_->GetMachine(4).GetDisk().FlipBit("cluster-map", 20);
+  ASSERT_TRUE(cluster_->GetMachine(4).GetDisk().FlipRandomBit("cluster-map.copy"));
   cluster_->StartNode(4);
   EXPECT_TRUE(cluster_->WaitUntilSettled(5s));
   EXPECT_EQ(GetId(4), id);

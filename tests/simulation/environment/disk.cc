@@ -71,6 +71,9 @@ class Disk::OpenFile final : public File {
 };
 
 Result<std::unique_ptr<File>> Disk::Open(const std::string& name, OpenMode mode) {
+  if (conditions_.unreadable_names.contains(name)) {
+    return Status(ErrorCode::kIoError, "cannot open " + name);
+  }
   const bool exists = image_.directory.contains(name);
   if (mode == OpenMode::kExisting && !exists) return MakeNotFoundError(name);
   if (mode == OpenMode::kCreateOrTruncate) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "runtime/file_system.h"
@@ -18,8 +19,9 @@ struct DiskConditions {
   Duration max_latency = 1ms;
   bool is_stalled = false;  // No such task completes.
   bool fails_syncs = false;
-  uint64_t capacity_bytes = 1ULL << 40;  // A write that grows a file beyond it is no_space.
-  size_t block_bytes = 128;              // The unit that a power loss keeps or drops.
+  std::set<std::string> unreadable_names;  // Opening one of these files is io_error.
+  uint64_t capacity_bytes = 1ULL << 40;    // A write that grows a file beyond it is no_space.
+  size_t block_bytes = 128;                // The unit that a power loss keeps or drops.
 };
 
 // An in-memory file system that knows what is synced. It outlives the processes of its machine, and

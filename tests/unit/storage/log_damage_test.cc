@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/atomic_file.h"
 #include "storage/log/format.h"
 #include "unit/storage/log_harness.h"
 
@@ -129,14 +130,25 @@ TEST_F(LogDamageTest, MissingNewestSegmentIsCorruption) {
   ExpectCorruption();
 }
 
-TEST_F(LogDamageTest, MissingManifestIsCorruption) {
+TEST_F(LogDamageTest, OneMissingOrDamagedManifestIsRepaired) {
   CommitEntries(1, 1, 1);
   ASSERT_TRUE(disk.Remove(wal::kManifestName).ok());
+  ExpectEntryCount(1);
+  disk.FlipBit(wal::kManifestName, 20);
+  ExpectEntryCount(1);
+}
+
+TEST_F(LogDamageTest, TwoMissingManifestsAreCorruption) {
+  CommitEntries(1, 1, 1);
+  const std::string name = wal::kManifestName;
+  ASSERT_TRUE(disk.Remove(name).ok() && disk.Remove(name + kSecondCopySuffix).ok());
   ExpectCorruption();
 }
 
-TEST_F(LogDamageTest, DamagedManifestIsCorruption) {
-  ASSERT_TRUE(disk.FlipRandomBit(wal::kManifestName));
+TEST_F(LogDamageTest, TwoDamagedManifestsAreCorruption) {
+  const std::string name = wal::kManifestName;
+  disk.FlipBit(name, 20);
+  ASSERT_TRUE(disk.FlipRandomBit(name + kSecondCopySuffix));
   ExpectCorruption();
 }
 

@@ -196,7 +196,7 @@ class FaultInjector:
         self._corrupt_files(lambda path: path.name.startswith("log-"))
 
     def _corrupt_snapshots(self) -> None:
-        self._corrupt_files(lambda path: "snapshot" in path.name or path.name == "cluster-map")
+        self._corrupt_files(lambda path: "snapshot" in path.name or "cluster-map" in path.name)
 
     def _corrupt_files(self, is_selected: Callable[[Path], bool]) -> None:
         """Inverts three bytes of each selected file of one node, before its trailing zeros."""

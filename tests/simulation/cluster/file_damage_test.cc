@@ -1,0 +1,69 @@
+#include "simulation/cluster/cluster_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+using testing::StartsWith;
+
+class FileDamageTest : public ClusterFixture {
+ protected:
+  // Stops every node, applies `damage` to every disk, and starts the nodes again.
+  void RestartWithDamage(absl::FunctionRef<void(Disk&)> damage) {
+    simulator_.RunFor(1s);  // Lets the nodes store the map.
+    for (size_t index = 0; index < cluster_->GetNodeCount(); ++index) {
+      Disk& disk = cluster_->GetMachine(index).GetDisk();
+      cluster_->GetMachine(index).LosePower();
+      disk.GetConditions() = {};
+      damage(disk);
+      cluster_->StartNode(index);
+      EXPECT_THAT(*disk.ListFiles(), Not(Contains(StartsWith("discarded-"))));
+    }
+  }
+
+  // Ends the cluster, because TearDown expects no fatal error.
+  void ExpectStartFailures(size_t count, ErrorCode code) {
+    EXPECT_EQ(cluster_->GetFatalErrors().size(), count);
+    for (const Status& error : cluster_->GetFatalErrors()) EXPECT_EQ(error.code(), code);
+    cluster_.reset();
+  }
+};
+
+TEST_P(FileDamageTest, DamageToOneCopyOnEveryNodeLosesNothing) {
+  StartCluster({});
+  FillAllShards("/a");
+  for (const char* name : {"identity.copy", "identity", "log.manifest.copy", "log.manifest",
+                           "cluster-map.copy", "cluster-map"}) {
+    RestartWithDamage([&](Disk& disk) { ASSERT_TRUE(disk.Remove(name).ok()); });
+    RestartWithDamage([&](Disk& disk) { disk.FlipBit(name, 17); });
+    ExpectFilledDirectory("/a");
+  }
+}
+
+TEST_P(FileDamageTest, IoErrorEndsTheNodeAndQuarantinesNothing) {
+  StartCluster({});
+  FillAllShards("/a");
+  for (const std::string name : {"identity", "log.manifest", "cluster-map"}) {
+    RestartWithDamage([&](Disk& disk) {
+      disk.FlipBit(name, 17);
+      disk.GetConditions().unreadable_names = {name + ".copy"};
+    });
+    RestartWithDamage([](Disk&) {});
+    ExpectFilledDirectory("/a");
+  }
+  ExpectStartFailures(3 * cluster_->GetNodeCount(), ErrorCode::kIoError);
+}
+
+TEST_P(FileDamageTest, OnlyNodeKeepsItsLogWithoutAnIdentity) {
+  StartCluster({.node_count = 1});
+  RestartWithDamage([](Disk& disk) {
+    ASSERT_TRUE(disk.Remove("identity").ok() && disk.Remove("identity.copy").ok());
+  });
+  ExpectStartFailures(1, ErrorCode::kCorruption);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FileDamageTest, GetTestSeeds());
+
+}  // namespace
+}  // namespace ridgeway::simulation

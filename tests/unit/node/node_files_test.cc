@@ -1,0 +1,61 @@
+#include "node/node_files.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "simulation/environment/disk.h"
+#include "storage/atomic_file.h"
+
+namespace ridgeway {
+namespace {
+
+class QuarantineTest : public testing::Test {
+ protected:
+  // Gives the file unique contents.
+  void CreateFile(const std::string& name) {
+    const std::string contents = fmt::format("{} {}", name, expected_contents_.size());
+    const auto file = *disk_.Open(name, FileSystem::OpenMode::kCreateOrTruncate);
+    ASSERT_TRUE(file->Write(0, contents).ok() && file->Sync().ok() && disk_.SyncDirectory().ok());
+    expected_contents_.insert(contents);
+  }
+
+  bool HasFile(const std::string& name) {
+    return disk_.Open(name, FileSystem::OpenMode::kExisting).ok();
+  }
+
+  std::set<std::string> ReadAllContents() {
+    std::set<std::string> contents;
+    const std::vector<std::string> names = *disk_.ListFiles();
+    for (const std::string& name : names) {
+      contents.insert(*(*disk_.Open(name, FileSystem::OpenMode::kExisting))->Read(0, 100));
+    }
+    return contents;
+  }
+
+  simulation::Random random_{1};
+  simulation::Disk disk_{random_};
+  std::set<std::string> expected_contents_;
+};
+
+TEST_F(QuarantineTest, RepeatedAndInterruptedQuarantinesKeepEveryFile) {
+  CreateFile("discarded-identity");  // The name that release 0.1.0 used.
+  for (uint64_t crash_point = 0; crash_point <= 12; ++crash_point) {
+    for (const char* name :
+         {"identity", "identity.copy", "cluster-map", "log.manifest", "log-1", "snapshot-1"}) {
+      CreateFile(name);
+    }
+    disk_.SetCrashPoint(crash_point);
+    ASSERT_TRUE(QuarantineNodeFiles(disk_).ok());
+    disk_.LosePower();
+    EXPECT_TRUE(HasFile("log-1") || (!HasFile("identity") && !HasFile("identity.copy")));
+
+    ASSERT_TRUE(QuarantineNodeFiles(disk_).ok() && RemoveTemporaryFiles(disk_).ok());
+    EXPECT_FALSE(*HasNodeFiles(disk_));
+    EXPECT_EQ(ReadAllContents(), expected_contents_);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeway
