@@ -166,6 +166,10 @@ def test_three_hosts_form_a_cluster(create_cluster, tmp_path):
                                 expected_status=1).stderr
     assert "first --seed" in start_host(hosts[1], *seed, "--bootstrap", expected_status=1).stderr
     start_host(hosts[1], *seed)
+    # A data directory counts as empty unless it has the files of a node.
+    data_directory = first_host.get_node_directory(1) / "data"
+    (data_directory / "lost+found").mkdir(parents=True)
+    (data_directory / ".keep").touch()
     start_host(first_host, "--bootstrap", "--initial-nodes", 6)
     start_host(hosts[2], *seed)
     first_host.run("status", "--wait")

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 
@@ -16,6 +17,7 @@
 #include "cli/errors.h"
 #include "cli/parsing.h"
 #include "cli/wait.h"
+#include "storage/node_file_names.h"
 
 namespace ridgeway {
 
@@ -27,10 +29,13 @@ NodeDirectory::NodeDirectory(const fs::path& parent_path, uint32_t number)
 bool NodeDirectory::IsConfigured() const { return fs::exists(GetConfigPath()); }
 
 bool NodeDirectory::HasData() const {
-  return fs::exists(GetDataPath()) && !fs::is_empty(GetDataPath());
+  return fs::exists(GetDataPath()) &&
+         std::ranges::any_of(fs::directory_iterator(GetDataPath()), [](const fs::path& path) {
+           return IsNodeFileName(path.filename().native());
+         });
 }
 
-bool NodeDirectory::HasJoined() const { return fs::exists(GetDataPath() / "identity"); }
+bool NodeDirectory::HasJoined() const { return fs::exists(GetDataPath() / kIdentityFileName); }
 
 Status NodeDirectory::Configure(const NodeSettings& settings) const {
   if (IsConfigured()) return Status();
