@@ -172,8 +172,9 @@ class LinuxFileSystem final : public FileSystem {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
-      std::error_code ignored_error;  // A concurrent Remove is no failure of the listing.
-      if (entry->is_regular_file(ignored_error)) names.push_back(entry->path().filename());
+      if (entry->is_regular_file(error)) names.push_back(entry->path().filename());
+      // A concurrent Remove is no failure. Any other error must not make a file look missing.
+      if (error && error != std::errc::no_such_file_or_directory) break;
     }
     if (error) {
       errno = error.value();
