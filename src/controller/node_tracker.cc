@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "controller/placement_input.h"
 
 namespace ridgeway {
 namespace {
@@ -200,11 +201,8 @@ Status NodeTracker::RemoveNode(NodeId node) {
 }
 
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
-  if (!IsClusterMember(node)) return NodeCondition::kRemoved;
-  if (node.lifecycle() == pb::NodeRecord::DRAINING) return NodeCondition::kDraining;
-  if (reports_.FindNode(node.id()) != nullptr) return NodeCondition::kAvailable;
-  return node.up() || GetSilence(node.id()) < replacement_delay_ ? NodeCondition::kSuspect
-                                                                 : NodeCondition::kFailed;
+  return GetNodeCondition(node, reports_.FindNode(node.id()) != nullptr,
+                          node.up() || GetSilence(node.id()) < replacement_delay_);
 }
 
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {

@@ -2,6 +2,13 @@
 
 namespace ridgeway {
 
+NodeCondition GetNodeCondition(const pb::NodeRecord& node, bool has_report, bool is_suspect) {
+  if (!IsClusterMember(node)) return NodeCondition::kRemoved;
+  if (node.lifecycle() == pb::NodeRecord::DRAINING) return NodeCondition::kDraining;
+  if (has_report) return NodeCondition::kAvailable;
+  return is_suspect ? NodeCondition::kSuspect : NodeCondition::kFailed;
+}
+
 PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources& sources) {
   PlacementInput input{.replica_count = map.settings().replica_count(),
                        .initial_node_count = map.settings().initial_node_count()};

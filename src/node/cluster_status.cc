@@ -5,7 +5,11 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
+
+#include "base/path.h"
+#include "controller/placement_input.h"
 
 namespace ridgeway {
 namespace {
@@ -22,6 +26,12 @@ void AddCounters(const pb::ShardCounters& counters, pb::ShardCounters& total) {
   total.set_committed_transactions(total.committed_transactions() +
                                    counters.committed_transactions());
   total.set_aborted_transactions(total.aborted_transactions() + counters.aborted_transactions());
+}
+
+template <typename Id, typename Report>
+const Report* FindReport(const std::map<Id, const Report*>& reports, Id id) {
+  const auto found = reports.find(id);
+  return found == reports.end() ? nullptr : found->second;
 }
 
 class StatusBuilder {
@@ -116,7 +126,6 @@ class StatusBuilder {
     *node.mutable_process() = report->second->process();
     *node.mutable_load() = report->second->load();
     if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
-    if (node.state() == pb::NODE_STATE_DRAINING) draining_nodes_.push_back(record.id());
   }
 
   void AddWarnings() {
@@ -142,9 +151,29 @@ class StatusBuilder {
     }
     AddListWarning("nodes that are down", down_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
-    if (active_node_count_ < replica_count) {
-      AddListWarning("nodes that cannot drain until more nodes join", draining_nodes_);
+    AddAwaitedDomainWarnings();
+  }
+
+  void AddAwaitedDomainWarnings() {
+    const auto find_node_report = [&](NodeId node) { return FindReport(node_reports_, node); };
+    const auto find_group_report = [&](GroupId group) { return FindReport(group_reports_, group); };
+    const auto get_condition = [&](const pb::NodeRecord& node) {
+      return GetNodeCondition(node, node_reports_.contains(node.id()), /*is_suspect=*/false);
+    };
+    const auto groups_by_domain = FindAwaitedDomains(
+        BuildPlacementInput(map_, {get_condition, find_node_report, find_group_report}));
+    for (const auto& [domain, groups] : groups_by_domain | std::views::take(kMaxListedIdCount)) {
+      AddListWarning(
+          fmt::format("failure domain {} is down, draining or full, and no other is free "
+                      "for its replicas of these shards (0 is the controller)",
+                      QuoteText(domain)),
+          {groups.begin(), groups.end()});
     }
+    if (groups_by_domain.empty()) return;
+    status_.add_warnings(
+        "to replace a failure domain, add nodes in a new one; to run without it, stop all its "
+        "nodes "
+        "and pass them to `ridgeway admin remove`");
   }
 
   void AddListWarning(std::string_view subject, const std::vector<uint32_t>& ids) {
@@ -162,7 +191,6 @@ class StatusBuilder {
   std::vector<ShardId> leaderless_shards_;
   std::vector<NodeId> down_nodes_;
   std::vector<NodeId> full_nodes_;
-  std::vector<NodeId> draining_nodes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;

@@ -131,12 +131,16 @@ uint32_t CountAllReplicas(const pb::StatusReply& status, NodeId node) {
 Status WaitUntilDrained(Session& session, NodeId node_id) {
   const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kDrainTimeout);
   uint32_t reported_count = 0;
+  std::set<std::string> reported_warnings;
   while (std::chrono::steady_clock::now() < deadline) {
     RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
     const uint32_t replica_count = CountAllReplicas(status, node_id);
     if (replica_count == 0) return Status();
     if (std::exchange(reported_count, replica_count) != replica_count) {
       PrintMessage(fmt::format("node {} has {} replicas left", node_id, reported_count));
+    }
+    for (const std::string& warning : status.warnings()) {
+      if (reported_warnings.insert(warning).second) PrintMessage("warning: " + warning);
     }
     std::this_thread::sleep_for(200ms);
   }

@@ -121,7 +121,10 @@ void ClusterModel::AddShards() {
     }
     if (shard.leader == nullptr) continue;
     ++shard.leader->leader_count;
-    shard.has_all_replicas = std::ssize(shard.replicas) == group->observation().voters_size();
+    shard.has_all_replicas =
+        std::ssize(shard.replicas) == group->observation().voters_size() &&
+        shard.replicas.size() >=
+            std::min<size_t>(input_.map.settings().replica_count(), nodes_.size());
     shard.summary = &group->summary();
     shard.report = &pb::ShardLoad::default_instance();
     for (const pb::ShardLoad& load : input_.reports.FindNode(shard.leader->id)->report.loads()) {

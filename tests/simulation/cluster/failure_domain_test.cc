@@ -34,6 +34,12 @@ class FailureDomainTest : public ClusterFixture {
     for (const size_t index : GetIndexes(domain)) cluster_->GetMachine(index).GetDisk().Erase();
   }
 
+  void ExpectDomainWarning() {
+    EXPECT_THAT(GetStatus().warnings(),
+                Contains(testing::AllOf(testing::StartsWith("failure domain \"domain-2\""),
+                                        testing::EndsWith(": 0, 1, 2, 3, 4, 5, 6"))));
+  }
+
   void ExpectRecovery() {
     ASSERT_TRUE(cluster_->WaitForStatus([](const pb::StatusReply& status) {
       return status.settled() && status.nodes_size() == 2 * kDomainCount &&
@@ -48,6 +54,7 @@ class FailureDomainTest : public ClusterFixture {
 TEST_P(FailureDomainTest, LongOutageOfOneDomainThenLossOfAnotherLosesNothing) {
   StopDomain(2);
   simulator_.RunFor(kLongOutage);
+  ExpectDomainWarning();
   StopDomain(GetParam() % 2);
   EraseDomain(GetParam() % 2);
   StartDomain(2);
@@ -64,6 +71,7 @@ TEST_P(FailureDomainTest, RemovalOfADomainSharesTheOthersUntilANewOneJoins) {
     ASSERT_TRUE(cluster_->Control(request).ok());
   }
   simulator_.RunFor(kLongOutage);
+  ExpectDomainWarning();
   EXPECT_THAT(checker_->violations(), IsEmpty());
 
   StopDomain(2);
