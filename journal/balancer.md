@@ -200,3 +200,15 @@ In a profile of `peak` at 200,000/s, the sampler's and the sizer's own functions
 - The first round of the 1,000-node trace allowed 64 splits, and the import outran it (largest shard at 2.08). It allows 256.
 - The memory rule compared entries with the whole limit. A node with 400 MiB reached `no_space` first, since it uses 105 to 200 MiB
   beside its entries. With 160 MiB set aside the rule made 36 moves, but an import at full speed still got there.
+
+## Unknown sizes after a restart
+
+A restart took 200M entries from 797 to about 1,550 partitions. A partition counted as empty until its walk finished, so the size cap started at
+its minimum, and the first partitions to be measured were split. The trace model had reported all sizes at once. With shards that report 2 s apart and
+measure one partition a second, it showed 141 needless actions on 10M entries.
+
+| Option | Result |
+| --- | --- |
+| Give the split rule the 10 s wait of the shard size rule | Not built: walks can take longer, a report has only 256 partitions, and the memory rule would still see empty nodes |
+| Store the size cap in the map | Not built: a new replicated field that corrects only one rule |
+| Divide each shard's exact entry count among its unmeasured partitions (chosen) | 0 actions. Every rule sees the right totals, and only a shard without any report needs a wait |

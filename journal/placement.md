@@ -26,6 +26,28 @@ Greedy: fewest domain conflicts, then fewest replicas.
 Hysteresis: a balancing move needs a difference of two, waits until no node has changed state for 3 s, and at most an eighth
 of the nodes receive one at a time. A group without a leader is left alone, since its members may all return.
 
+## Failure domains that are down
+
+"Fewest domain conflicts" ranked only the nodes that were up. With three hosts of two nodes, an outage of 20 s therefore rebuilt
+every group as (a, a, b) or (a, b, b). The loss of one more host's disks then destroyed shards, although the first host came back intact.
+
+| Option | Result |
+| --- | --- |
+| Never share a domain | Not built: a cluster on one or two hosts would have one or two replicas |
+| At most ceil(replicas / domains) in each | Not built: five voters in four domains could still go from (2, 1, 1, 1) to (2, 2, 1), and the limit cannot be met if a domain has one node |
+| A longer `replace_after_seconds` | Not built: only delays the fault, and slows every safe rebuild |
+| Accept no more conflicts than the best node that is not removed would have (chosen) | One bound for rebuilds, drains, rebalancing and new shards. It needs no new state, and `admin remove` already means "will not return" |
+
+The same search found four siblings. A node that was too full counted as absent. New shards were created without the missing domain. The controller's
+growth to five voters made (3, 1, 1) of (1, 1, 1) when two domains had one node each. The balancer moved entries to a shard whose removed voter had
+been dropped without a replacement. Unit tests showed the first three before the change; the last was found by reading.
+
+The strict bound would let five controller voters in five domains block the drain of any one host, although the shards need only three domains.
+So a drain may give the controller two voters in a domain. The cost of the rule is that a group runs on two copies for as long as a host is down. A third
+copy on one of the remaining hosts would have covered the loss of a single disk.
+
+A move inside a domain still passes through four voters, two of them in that domain, until the removal commits. Joint consensus would avoid that.
+
 ## Memory limit
 
 The resident size alone is a bad signal: the allocator keeps freed pages, so a node would refuse creates for ever after one

@@ -110,7 +110,7 @@ collapsed: 500,000/s were answered, and 377,000 requests failed.
 
 The count is over 1,024, but the restart causes that, and not the load. In a further run of 300 s at 250,000/s, the cluster had 797 partitions
 before its restart and 1,550 after the run, of which only 10 splits fell in the run. Its first window was late in the same way, with 47,755 route
-queries. The run without lateness was the only one without a restart. Why the balancer splits after a restart is not diagnosed; a size cap
+queries. The run without lateness was the only one without a restart. Why the balancer splits after a restart was not diagnosed then ([it is now](balancer.md#unknown-sizes-after-a-restart)); a size cap
 computed before all shards have reported would explain it.
 
 After the first window no lookup took over
