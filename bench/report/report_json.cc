@@ -9,6 +9,9 @@
 namespace ridgeway::bench {
 namespace {
 
+// With more steal time in a window, even a bare echo misses the SLO.
+constexpr double kMaxValidStealS = 1;
+
 Duration GetRoundTrip(const RunResult& result) {
   return FromSeconds(result.options.round_trip_ms / 1e3);
 }
@@ -88,6 +91,11 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
   for (const Interval& window : result.measurements.windows) {
     const Period period{begin, std::min(begin + kWindowLength, result.plan.duration())};
     Json description = DescribeInterval(result, window, period);
+    const Counters counters = SumClusterIntervals(result.cluster, period).counters;
+    const double steal_s = static_cast<double>(GetCounter(counters, "steal_us")) / 1e6;
+    description["steal_s"] = RoundFigure(steal_s);
+    description["void"] = steal_s > kMaxValidStealS;
+    description["disk_write_bytes"] = GetCounter(counters, "disk_write_bytes");
     if (!affected_nodes.empty() && windows.size() < shard_windows.size()) {
       description["shard_groups"] =
           DescribeShardGroups(result, shard_windows[windows.size()], affected_nodes, period);
@@ -96,6 +104,24 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
     begin = period.end;
   }
   return windows;
+}
+
+Json CountWindows(const Json& windows) {
+  size_t met_count = 0;
+  size_t valid_count = 0;
+  size_t valid_met_count = 0;
+  for (const Json& window : windows) {
+    const bool is_met = window["slo_met"];
+    const bool is_valid = !window["void"];
+    met_count += is_met;
+    valid_count += is_valid;
+    valid_met_count += is_met && is_valid;
+  }
+  return {{"total", windows.size()},
+          {"met", met_count},
+          {"void", windows.size() - valid_count},
+          {"valid_and_met", valid_met_count},
+          {"run_is_valid", 3 * valid_count >= 2 * windows.size()}};
 }
 
 Json DescribePhases(const RunResult& result) {
@@ -126,7 +152,7 @@ Json DescribeGenerator(const RunResult& result, double request_count) {
           {"lateness", DescribeHistogram(result.measurements.lateness)}};
 }
 
-Json DescribeServer(const RunResult& result) {
+Json DescribeServer(const RunResult& result, const Series& writes) {
   const ClusterObservation& cluster = result.cluster;
   if (cluster.intervals.empty()) return {};
   const ClusterInterval sum = SumClusterIntervals(cluster, {0s, Duration::max()});
@@ -147,6 +173,11 @@ Json DescribeServer(const RunResult& result) {
                        MakeRatio(static_cast<double>(sum.resident_bytes),
                                  static_cast<double>(cluster.entry_replica_count))},
                       {"max_write_pause_ms", cluster.max_write_pause_ms}};
+  const uint64_t acknowledged_count =
+      is_complete ? writes.latency.count() - writes.failed_count : 0;
+  description["disk_write_bytes_per_write"] =
+      MakeRatio(static_cast<double>(GetCounter(sum.counters, "disk_write_bytes")),
+                static_cast<double>(acknowledged_count));
   for (const char* name : {"splits", "merges", "migrations", "leader_changes"}) {
     description[name] = GetCounter(sum.counters, name);
   }
@@ -235,10 +266,11 @@ Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes
   report["figures"] = BuildWorkloadFigures(result);
   report["client"] = DescribeClientCounters(client_counters);
   report["generator"] = DescribeGenerator(result, static_cast<double>(request_count));
-  report["server"] = DescribeServer(result);
+  report["server"] = DescribeServer(result, total.SumClasses(RequestKind::kWrite));
   report["classes"] = DescribeClasses(total, GetRoundTrip(result));
   report["phases"] = DescribePhases(result);
   report["windows"] = DescribeWindows(result, affected_nodes);
+  report["window_counts"] = CountWindows(report["windows"]);
   return report;
 }
 

@@ -66,7 +66,7 @@ std::string FormatShardGroupTable(const Json& report) {
 }
 
 std::string FormatWindowTable(const Json& report) {
-  Table table = {{"WINDOW", "ANSWERS/S", "SLO"}};
+  Table table = {{"WINDOW", "ANSWERS/S", "STEAL S", "DISK MB", "SLO"}};
   for (const Json& window : report["windows"]) {
     std::string verdict = FormatVerdict(window["slo_met"]);
     for (const auto& [class_name, kinds] : window["classes"].items()) {
@@ -76,7 +76,11 @@ std::string FormatWindowTable(const Json& report) {
                                FormatValue(series["p99_ms"]), FormatValue(series["p999_ms"]));
       }
     }
-    table.push_back({FormatWindowName(window), FormatValue(window["achieved_rate"]), verdict});
+    if (window["void"].get<bool>()) verdict += " (void)";
+    table.push_back({FormatWindowName(window), FormatValue(window["achieved_rate"]),
+                     FormatValue(window["steal_s"]),
+                     std::to_string(window["disk_write_bytes"].get<uint64_t>() / 1'000'000),
+                     verdict});
   }
   return FormatTable(table);
 }
@@ -98,6 +102,7 @@ std::string FormatTextReport(const RunResult& result, const std::set<NodeId>& af
   const Json report = BuildReport(result, affected_nodes);
   std::string text = FormatLatencyTable(report) + '\n' + FormatWindowTable(report);
   text += FormatShardGroupTable(report);
+  text += FormatSection("Windows", report["window_counts"]);
   text += FormatSection("Workload", report["figures"]);
   text += FormatSection("Server", report["server"]);
   text += FormatSection("Client library", report["client"]);

@@ -16,7 +16,13 @@ constexpr double kReturnWindowS = 60;
 struct ProcessUsage {
   double cpu_seconds = 0;
   uint64_t resident_bytes = 0;
+  uint64_t disk_write_bytes = 0;
 };
+
+// Raises `highest_value` to `value`, and returns by how much.
+uint64_t TakeIncrease(uint64_t value, uint64_t& highest_value) {
+  return value > highest_value ? value - std::exchange(highest_value, value) : 0;
+}
 
 std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
   const Result<Address> address = Address::Parse(node.address());
@@ -25,7 +31,7 @@ std::optional<ProcessUsage> ReadLocalUsage(const pb::NodeStatus& node) {
   const std::optional<Duration> cpu_time = ReadCpuTime(pid);
   const std::optional<uint64_t> resident_bytes = ReadResidentBytes(pid);
   if (!cpu_time || !resident_bytes) return std::nullopt;
-  return ProcessUsage{ToSeconds(*cpu_time), *resident_bytes};
+  return ProcessUsage{ToSeconds(*cpu_time), *resident_bytes, ReadDiskWriteBytes(pid).value_or(0)};
 }
 
 }  // namespace
@@ -50,12 +56,16 @@ void ClusterMonitor::Sample(double time_s) {
 }
 
 void ClusterMonitor::SampleNodes(ClusterInterval& interval) {
+  const Duration steal_time = ReadStealTime();
+  interval.counters["steal_us"] = (steal_time - std::exchange(steal_time_, steal_time)) / 1us;
   for (const pb::NodeStatus& node : status_.nodes()) {
     if (const std::optional<ProcessUsage> usage = ReadLocalUsage(node)) {
       interval.cpu_seconds_by_node[node.id()] =
           usage->cpu_seconds -
           std::exchange(cpu_seconds_by_pid_[node.process().pid()], usage->cpu_seconds);
       interval.resident_bytes += usage->resident_bytes;
+      uint64_t& known_bytes = disk_write_bytes_by_pid_[node.process().pid()];
+      interval.counters["disk_write_bytes"] += TakeIncrease(usage->disk_write_bytes, known_bytes);
     } else if (node.state() != pb::NODE_STATE_DOWN) {
       observation_.is_cpu_exact = false;
       interval.cpu_seconds_by_node[node.id()] =
@@ -77,9 +87,7 @@ void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
                                             {"migrations", counters.migrations()},
                                             {"write_pause_us", counters.total_write_pause_us()}}) {
     // A sum is too low while a shard has no leader.
-    uint64_t& highest_value = highest_counters_[name];
-    interval.counters[name] = std::max(value, highest_value) - highest_value;
-    highest_value = std::max(value, highest_value);
+    interval.counters[name] = TakeIncrease(value, highest_counters_[name]);
   }
   uint64_t entry_replica_count = 0;
   for (const pb::GroupStatus& shard : status_.shards()) {

@@ -66,4 +66,23 @@ std::optional<uint64_t> ReadResidentBytes(pid_t pid) {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
+std::optional<uint64_t> ReadDiskWriteBytes(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/io", pid));
+  uint64_t value = 0;
+  for (std::string key; file >> key >> value;) {
+    if (key == "write_bytes:") return value;
+  }
+  return std::nullopt;
+}
+
+Duration ReadStealTime() {
+  constexpr int kStealColumn = 8;  // Of the first line. See proc_stat(5).
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  int64_t tick_count = 0;
+  for (int column = 1; column <= kStealColumn; ++column) file >> tick_count;
+  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
+}
+
 }  // namespace ridgeway

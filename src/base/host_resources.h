@@ -23,5 +23,10 @@ uint64_t RaiseFileLimit();
 // Each returns nothing if the process does not exist. The CPU time is user and system time.
 std::optional<Duration> ReadCpuTime(pid_t pid);
 std::optional<uint64_t> ReadResidentBytes(pid_t pid);
+// The bytes that the process has sent to block devices. Needs the process's user, or root.
+std::optional<uint64_t> ReadDiskWriteBytes(pid_t pid);
+
+// The time for which the hypervisor has withheld a core since the boot, summed over all cores.
+Duration ReadStealTime();
 
 }  // namespace ridgeway

@@ -43,6 +43,12 @@ def test_peak_runs_every_class_and_restores_the_namespace(cluster: LocalCluster)
     assert report["figures"]["checkpoint_files"] == 20
     assert report["counters"]["verified_names"] > 100
     assert report["server"]["cpu_us_per_operation"] > 0
+    (window,) = report["windows"]
+    assert window["void"] == (window["steal_s"] > 1)
+    assert report["window_counts"] == {
+        "total": 1, "met": window["slo_met"], "void": window["void"],
+        "valid_and_met": window["slo_met"] and not window["void"],
+        "run_is_valid": not window["void"]}
     assert len(export_namespace(cluster, f"/bench-1-{ENTRY_COUNT}")) == ENTRY_COUNT
 
 
