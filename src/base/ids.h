@@ -20,7 +20,8 @@ inline constexpr GroupId kNodeService = 0xffffffff;
 
 using LogIndex = uint64_t;
 
-// The allocating shard's counter in the high 48 bits, and its id in the low 16 bits.
+// The allocating shard's counter in the high 48 bits, and its id in the low 16 bits. A restored
+// cluster adds a constant (Namespace::RaiseIdBase).
 using EntryId = uint64_t;
 constexpr EntryId MakeEntryId(ShardId shard, uint64_t counter) { return counter << 16 | shard; }
 inline constexpr EntryId kRootId = MakeEntryId(kFirstShard, 0);

@@ -1,9 +1,11 @@
 #include "controller/controller_leader.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "controller/security_state.h"
 
 namespace ridgeway {
 namespace {
@@ -15,6 +17,7 @@ constexpr ptrdiff_t kEventsPerReply = 256;
 constexpr Duration kQueryInterval = 20ms;
 constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
+constexpr char kRestoreReason[] = "a backup was restored";
 
 pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   pb::NodeReport copy;
@@ -24,6 +27,17 @@ pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   *copy.mutable_groups() = report.groups();
   copy.set_replica_count(report.replica_count());
   return copy;
+}
+
+// Appends those of `additions` that `serials` lacks, and returns their number.
+size_t AddSerials(std::span<const uint64_t> additions,
+                  google::protobuf::RepeatedField<uint64_t>& serials) {
+  absl::flat_hash_set<uint64_t> known(serials.begin(), serials.end());
+  const size_t old_count = known.size();
+  for (const uint64_t serial : additions) {
+    if (known.insert(serial).second) serials.Add(serial);
+  }
+  return known.size() - old_count;
 }
 
 }  // namespace
@@ -148,7 +162,12 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
     case pb::ControlRequest::kRemoveNode:
       return tracker_.RemoveNode(request.remove_node().node());
     case pb::ControlRequest::kRevokeCredential:
-      return RevokeCredential(request.revoke_credential().serial());
+      return RevokeSerials(std::array{request.revoke_credential().serial()}, kAdminReason);
+    case pb::ControlRequest::kGetSecurityState:
+      *reply.mutable_security_state() = GetSecurityState(editor_.map().settings());
+      return {};
+    case pb::ControlRequest::kRestoreSecurityState:
+      return RestoreSecurityState(request.restore_security_state());
     case pb::ControlRequest::kSetBalancer:
       SetBalancerEnabled(request.set_balancer().enabled());
       return {};
@@ -183,16 +202,31 @@ void ControllerLeader::SetBalancerEnabled(bool enabled) {
   editor_.RecordEvent("balancer", enabled ? "turned on" : "turned off", kAdminReason);
 }
 
-Status ControllerLeader::RevokeCredential(uint64_t serial) {
+Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
+                                       const std::string& reason) {
   pb::ClusterSettings settings = editor_.map().settings();
-  if (absl::c_linear_search(settings.revoked_serials(), serial)) return {};
-  if (settings.revoked_serials_size() >= kMaxRevokedSerialCount) {
+  const size_t new_count = AddSerials(serials, *settings.mutable_revoked_serials());
+  if (new_count == 0) return {};
+  if (settings.revoked_serials_size() > kMaxRevokedSerialCount) {
     return Status(ErrorCode::kNoSpace, fmt::format("the revocation list is full, at {} serials",
                                                    kMaxRevokedSerialCount));
   }
-  settings.add_revoked_serials(serial);
   editor_.PutSettings(std::move(settings));
-  editor_.RecordEvent("credential_revoked", fmt::format("serial {}", serial), kAdminReason);
+  editor_.RecordEvent("credential_revoked",
+                      serials.size() == 1 ? fmt::format("serial {}", serials[0])
+                                          : fmt::format("{} serials", new_count),
+                      reason);
+  return {};
+}
+
+Status ControllerLeader::RestoreSecurityState(const pb::SecurityState& state) {
+  RIDGEWAY_RETURN_IF_ERROR(RevokeSerials(
+      {state.revoked_serials().data(), static_cast<size_t>(state.revoked_serials_size())},
+      kRestoreReason));
+  if (!state.accepts_initial_ticket_key() &&
+      GetSecurityState(editor_.map().settings()).accepts_initial_ticket_key()) {
+    key_rotator_.AddKey(/*retire_previous=*/true, kRestoreReason);
+  }
   return {};
 }
 

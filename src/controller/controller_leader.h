@@ -38,7 +38,8 @@ class ControllerLeader {
   void HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply);
   Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
   void SetBalancerEnabled(bool enabled);
-  Status RevokeCredential(uint64_t serial);
+  Status RevokeSerials(std::span<const uint64_t> serials, const std::string& reason);
+  Status RestoreSecurityState(const pb::SecurityState& state);
 
   const ControllerContext& context_;
   raft::Group& group_;

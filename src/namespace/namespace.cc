@@ -18,6 +18,7 @@ Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState
       hash_seed_(hash_seed),
       store_(tree, state),
       partitions_(hash_seed),
+      id_base_(state.id_base()),
       id_counter_(state.id_counter()),
       version_clock_(state.version_clock()) {
   for (const pb::Partition& partition : state.partitions()) {
@@ -41,6 +42,7 @@ pb::NamespaceState Namespace::SaveState() const {
     }
   }
   store_.SaveGarbage(state);
+  state.set_id_base(id_base_);
   state.set_id_counter(id_counter_);
   state.set_version_clock(version_clock_);
   return state;

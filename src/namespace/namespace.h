@@ -101,11 +101,18 @@ class Namespace {
 
   void SetEffectSink(EffectSink sink) { effect_sink_ = std::move(sink); }
 
-  EntryId AllocateId() { return MakeEntryId(shard_, ++id_counter_); }
+  EntryId AllocateId() { return AllocateIds(1); }
   // Returns the first of `count` ids with consecutive counters.
   EntryId AllocateIds(uint32_t count) {
-    return MakeEntryId(shard_, std::exchange(id_counter_, id_counter_ + count) + 1);
+    return id_base_ + MakeEntryId(shard_, std::exchange(id_counter_, id_counter_ + count) + 1);
   }
+  // No id that this shard has allocated exceeds it.
+  EntryId GetMaxId() const { return id_base_ + MakeEntryId(shard_, id_counter_); }
+
+  // The base is added to each new id. It is 0 until a restore moves the ids of all shards away from
+  // those of the backup's cluster. A new base must exceed GetMaxId of every shard.
+  EntryId id_base() const { return id_base_; }
+  void RaiseIdBase(EntryId id_base) { id_base_ = std::max(id_base_, id_base); }
 
   // A Lamport clock over route versions. It advances with each change of the set of routes, and
   // follows directories between shards, so the versions of a directory never decrease.
@@ -124,6 +131,7 @@ class Namespace {
   EntryStore store_;
   PartitionTable partitions_;
   std::map<EntryId, FragmentMap> forwardings_;
+  EntryId id_base_ = 0;
   uint64_t id_counter_ = 0;
   uint64_t version_clock_ = 0;
   EffectSink effect_sink_;

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/path.h"
+#include "controller/security_state.h"
 #include "node/cluster_status.h"
 #include "node/controller_call.h"
 #include "node/frame_replies.h"
@@ -19,6 +20,7 @@ constexpr size_t kMaxActiveRequestCount = 1024;
 constexpr size_t kMaxPayloadBytes = kMaxStreamFrameBytes - 64;  // Leaves room for the reply header.
 constexpr Duration kDefaultTimeout = 10s;
 constexpr Duration kEventTimeout = 5s;
+constexpr Duration kSecurityStateTimeout = 3s;
 constexpr Duration kQueryInterval = 20ms;
 
 // The cost of these grows with the cluster, and a monitoring script can repeat them at any rate.
@@ -99,6 +101,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return GetTop(timeout, std::move(done));
     case pb::ControlRequest::kListRoutes:
       return done(ListRoutes(dependencies_.copy));
+    case pb::ControlRequest::kGetSecurityState:
+      return FetchSecurityState(timeout, std::move(done));
     case pb::ControlRequest::kRelay:
       return RelayToShard(request.relay(), timeout, std::move(done));
     case pb::ControlRequest::kCut:
@@ -133,6 +137,19 @@ void ControlService::GetTop(Duration timeout, DoneCallback done) {
                                     AddTopPartitions(map, reports, *reply.mutable_top());
                                     done(std::move(reply));
                                   });
+}
+
+// The local map may lack the newest revocation, but a backup must work without the controller.
+void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
+  pb::ControlRequest request;
+  request.mutable_get_security_state();
+  auto on_reply = [this, done = std::move(done)](Result<pb::ControlReply> result) mutable {
+    if (result.ok()) return done(std::move(result));
+    pb::ControlReply reply;
+    *reply.mutable_security_state() = GetSecurityState(dependencies_.copy.map().settings());
+    done(std::move(reply));
+  };
+  ForwardToController(request, std::min(timeout, kSecurityStateTimeout), std::move(on_reply));
 }
 
 void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,

@@ -45,6 +45,7 @@ class ControlService {
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void GetStatus(Duration timeout, DoneCallback done);
   void GetTop(Duration timeout, DoneCallback done);
+  void FetchSecurityState(Duration timeout, DoneCallback done);
   void RelayToShard(const pb::RelayRequest& request, Duration timeout, DoneCallback done);
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);

@@ -124,6 +124,16 @@ class LocalCluster:
     def get_status(self) -> Any:
         return self.run_json("status")
 
+    def issue_config(self, output_directory: Path, name: str, *arguments: Any,
+                     authority_path: Path | None = None) -> Path:
+        """Issues the credentials NAME.pem, and returns the path of their client configuration."""
+        config_path = output_directory / f"{name}.toml"
+        self.run("credentials", "issue", "--name", name, "--client-config", config_path,
+                 "--ca", authority_path or self.directory / "credentials" / "ca.pem",
+                 "--output", config_path.with_suffix(".pem"),
+                 "--seed", f"127.0.0.1:{self.base_port}", *arguments)
+        return config_path
+
     def export_entries(self, path: str = "/") -> dict[str, Any]:
         """Returns the lines of `ridgeway export path`, by path."""
         entries = [json.loads(line) for line in self.run("export", path).stdout.split("\n")[:-1]]

@@ -1,5 +1,6 @@
 """Roles, grants, revocation and key rotation."""
 
+import functools
 import json
 import stat
 import subprocess
@@ -12,16 +13,7 @@ from local_cluster import get_program_path, run_program, wait_until
 
 @pytest.fixture
 def issue_config(cluster, tmp_path):
-    """Returns a function that issues credentials, and returns their client configuration."""
-
-    def issue(name, *arguments, authority_path=cluster.directory / "credentials" / "ca.pem"):
-        config_path = tmp_path / f"{name}.toml"
-        cluster.run("credentials", "issue", "--ca", authority_path, "--name", name, "--output",
-                    tmp_path / f"{name}.pem", "--client-config", config_path, "--seed",
-                    f"127.0.0.1:{cluster.base_port}", *arguments)
-        return config_path
-
-    return issue
+    return functools.partial(cluster.issue_config, tmp_path)
 
 
 def run_as(config_path, *arguments, **options):

@@ -58,4 +58,5 @@ def test_backup_restores(create_cluster, fixture_directory):
     restored_entries = sorted(cluster.run_json("find", "/"), key=lambda entry: entry["path"])
     entries = read_expected_description(fixture_directory)[1:]
     assert omit_fields(restored_entries, "id", "version") == omit_fields(entries, "id", "version")
+    assert {entry["id"] for entry in entries}.isdisjoint(entry["id"] for entry in restored_entries)
     assert_no_version_matches(cluster, entries)

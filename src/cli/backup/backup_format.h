@@ -12,13 +12,15 @@
 namespace ridgeway {
 
 inline constexpr std::string_view kBackupMagic = "RWBACKUP";
-inline constexpr uint32_t kBackupFormatVersion = 1;
+inline constexpr uint32_t kBackupFormatVersion = 2;
+inline constexpr uint32_t kBackupFormatVersionWithoutMetadata = 1;
 inline constexpr size_t kMaxBackupBlockBytes = 4 << 20;
 
 enum class BackupRecordKind : uint8_t {
   kParent = 0,     // The absolute path of the directory that holds the entries that follow.
   kDirectory = 1,  // The name and mtime_ns. Precedes the records of the directory's children.
   kFile = 2,       // The name, mtime_ns, size and locations.
+  kMetadata = 3,   // A pb::BackupMetadata. The first record, and no other.
 };
 
 }  // namespace ridgeway

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/backup/backup_format.h"
+#include "cli/backup/id_base.h"
 #include "cli/errors.h"
 #include "storage/atomic_file.h"
 
@@ -45,7 +46,22 @@ Status BackupReader::ReadHeader() {
   const auto version = header.ReadFixed<uint32_t>();
   if (!header.ok()) return MakeDamageError("it is truncated");
   input_.pos = input_.size - header.remaining().size();
-  return CheckFormatVersion(path_, version, kBackupFormatVersion);
+  if (version == kBackupFormatVersionWithoutMetadata) return Status();
+  RIDGEWAY_RETURN_IF_ERROR(CheckFormatVersion(path_, version, kBackupFormatVersion));
+  return ReadMetadata();
+}
+
+Status BackupReader::ReadMetadata() {
+  RIDGEWAY_RETURN_IF_ERROR(ReadBlock());
+  const auto kind = records_.ReadFixed<BackupRecordKind>();
+  const std::string_view bytes = records_.ReadBytes();
+  pb::BackupMetadata& metadata = metadata_.emplace();
+  if (!records_.ok() || kind != BackupRecordKind::kMetadata ||
+      !metadata.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      metadata.ids().max_id() > kMaxRestorableId) {
+    return MakeDamageError("its metadata is malformed");
+  }
+  return Status();
 }
 
 Result<std::optional<EntryRecord>> BackupReader::ReadRecord() {

@@ -3,11 +3,13 @@
 #include <zstd.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/coding.h"
 #include "base/descriptor.h"
 #include "cli/transfer/record_source.h"
+#include "protocol/backup.pb.h"
 
 namespace ridgeway {
 
@@ -16,8 +18,11 @@ namespace ridgeway {
 // before acting on its records. After an error, the reader is at the end.
 class BackupReader final : public RecordSource {
  public:
-  // `path` must be a regular file. Fails with version_mismatch if it has another format version.
+  // `path` must be a regular file. Fails with version_mismatch if it has an unknown format version.
   static Result<std::unique_ptr<BackupReader>> Open(std::string path);
+
+  // Absent in a backup of release 0.1.0.
+  const std::optional<pb::BackupMetadata>& metadata() const { return metadata_; }
 
   Result<std::optional<EntryRecord>> ReadRecord() override;
   uint64_t record_line_number() const override { return entry_count_; }
@@ -31,6 +36,7 @@ class BackupReader final : public RecordSource {
   explicit BackupReader(std::string path);
 
   Status ReadHeader();
+  Status ReadMetadata();
   Status ReadBlock();
   Status CheckEnd();
   Result<std::optional<EntryRecord>> DecodeNextEntry();
@@ -49,6 +55,7 @@ class BackupReader final : public RecordSource {
   bool is_frame_complete_ = false;
   std::string block_;
   ByteReader records_{{}};
+  std::optional<pb::BackupMetadata> metadata_;
   std::string parent_path_;
   uint64_t entry_count_ = 0;
   bool is_at_end_ = false;

@@ -59,6 +59,12 @@ Status BackupWriter::Open() {
   return WriteBytes(header);
 }
 
+Status BackupWriter::AddMetadata(const pb::BackupMetadata& metadata) {
+  AppendFixed(BackupRecordKind::kMetadata, block_);
+  AppendBytes(metadata.SerializeAsString(), block_);
+  return WriteBlock();
+}
+
 Status BackupWriter::AddEntry(std::string_view parent_path, std::string_view name,
                               const Entry& entry) {
   if (parent_path != parent_path_) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/descriptor.h"
+#include "protocol/backup.pb.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
 
@@ -21,6 +22,9 @@ class BackupWriter {
 
   // Removes the temporary file unless it was published.
   ~BackupWriter();
+
+  // Must be called once, before AddEntry.
+  Status AddMetadata(const pb::BackupMetadata& metadata);
 
   // A directory must be added before its children.
   Status AddEntry(std::string_view parent_path, std::string_view name, const Entry& entry);

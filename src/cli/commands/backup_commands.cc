@@ -2,6 +2,7 @@
 #include "base/path.h"
 #include "cli/backup/backup_reader.h"
 #include "cli/backup/backup_writer.h"
+#include "cli/backup/cluster_metadata.h"
 #include "cli/commands/commands.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/output.h"
@@ -42,6 +43,8 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
   ProgressBar progress("backup", 0);
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
+  RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
   EntryCounts counts;
   uint64_t long_path_count = 0;
   RIDGEWAY_RETURN_IF_ERROR(
@@ -94,7 +97,14 @@ Status RunRestore(Session& session, const BackupArguments& arguments) {
     RIDGEWAY_RETURN_IF_ERROR(CheckNamespaceIsEmpty(session));
   }
   RIDGEWAY_ASSIGN_OR_RETURN(counts, VerifyBackup(arguments.file_path));
+  if (!reader->metadata()) {
+    PrintMessage(
+        "warning: a backup of release 0.1.0 has no revocations; repeat each 'ridgeway credentials "
+        "revoke' in a new cluster");
+  }
   if (!arguments.verify_only) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        RestoreClusterMetadata(session, reader->metadata().value_or(pb::BackupMetadata())));
     RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
     config.allow_long_paths = true;
     RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *reader, arguments.options));

@@ -70,6 +70,7 @@ Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
   RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session));
   std::unique_ptr<ClusterCut> cut(new ClusterCut(std::move(context), config.timeout));
+  cut->cluster_id_ = pinned.status.cluster_id();
   for (int index = 0; index < pinned.status.shards_size(); ++index) {
     cut->AddShard(pinned.status, pinned.status.shards(index), pinned.cut_ids[index], config);
   }
@@ -120,6 +121,7 @@ Status ClusterCut::DescribeShards() {
       SendWithTimeout(replica, request, timeout_, [&](const Result<pb::CutReply>& reply) {
         if (!reply.ok()) return;
         shard.partitions.assign(reply->partitions().begin(), reply->partitions().end());
+        shard.ids = reply->ids();
         ScheduleKeepAlive(replica);
       });
     }

@@ -28,6 +28,7 @@ class ClusterCut {
     ShardId id = 0;
     std::vector<Replica> replicas;  // The leader is last.
     std::vector<pb::Route> partitions;
+    pb::IdUsage ids;
   };
 
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
@@ -38,6 +39,8 @@ class ClusterCut {
 
   // Releases the cut on the replicas.
   ~ClusterCut();
+
+  uint64_t cluster_id() const { return cluster_id_; }
 
   // By id, from kFirstShard.
   std::vector<Shard>& shards() { return shards_; }
@@ -82,6 +85,7 @@ class ClusterCut {
   std::unique_ptr<ClientContext> context_;
   const Duration timeout_;
   std::map<NodeId, std::unique_ptr<AsyncClient>> clients_;
+  uint64_t cluster_id_ = 0;
   std::vector<Shard> shards_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t last_request_id_ = 0;

@@ -83,6 +83,8 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   if (request.has_walk()) return respond(Walk(cut.space, request.walk()));
   if (request.has_audit_offset()) return ReadAudit(cut, request.audit_offset(), std::move(respond));
   pb::CutReply reply;
+  reply.mutable_ids()->set_id_base(cut.space.id_base());
+  reply.mutable_ids()->set_max_id(cut.space.GetMaxId());
   for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
     pb::Route& route = *reply.add_partitions();
     route.set_directory_id(partition.route().directory_id());

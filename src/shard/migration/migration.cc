@@ -150,6 +150,7 @@ void Migration::SendLastChunk(const Partition& partition) {
   *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
   *chunk.mutable_prepare() = partition.ToProtoWithoutBoundaries(destination_);
   chunk.set_version_clock(context_.state.space.version_clock());
+  chunk.set_id_base(context_.state.space.id_base());
   sender_->Send(std::move(chunk));
 }
 

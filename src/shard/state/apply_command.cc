@@ -80,6 +80,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       state.space.RemoveForwarding(route.directory_id(), GetRange(route), route.version());
       break;
     }
+    case pb::ShardCommand::kRaiseIdBase:
+      state.space.RaiseIdBase(command.raise_id_base());
+      break;
     case pb::ShardCommand::kReclaimEntryCount:
       state.space.store().Reclaim(command.reclaim_entry_count());
       break;

@@ -195,6 +195,7 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     }
     *staged.mutable_prepared() = chunk.prepare();
     staged.set_version_clock(chunk.version_clock());
+    state.space.RaiseIdBase(chunk.id_base());
   }
   EntryStore& store = state.space.store();
   RIDGEWAY_CHECK(

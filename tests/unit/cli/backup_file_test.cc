@@ -24,6 +24,7 @@ class BackupFileTest : public testing::Test {
 
   std::string WriteBackup(std::string_view file_name = "file\xff") const {
     const auto writer = *BackupWriter::Create(GetPath());
+    EXPECT_TRUE(writer->AddMetadata(metadata_).ok());
     EXPECT_TRUE(writer->AddEntry("/", "a", {.type = EntryType::kDirectory, .mtime_ns = -1}).ok());
     EXPECT_TRUE(
         writer->AddEntry("/a", file_name, {.size = 5, .mtime_ns = 6, .locations = {{7, 8}}}).ok());
@@ -43,6 +44,7 @@ class BackupFileTest : public testing::Test {
     }
   }
 
+  pb::BackupMetadata metadata_;
   std::string directory_ = testing::TempDir() + "ridgeway-backup-XXXXXX";
 };
 
@@ -50,6 +52,19 @@ TEST_F(BackupFileTest, ReadsWhatWasWritten) {
   EXPECT_THAT(*ReadBackup(WriteBackup()),
               ElementsAre(EntryRecord{1, "/a", EntryType::kDirectory, 0, -1, {}},
                           EntryRecord{2, "/a/file\xff", EntryType::kFile, 5, 6, {{7, 8}}}));
+}
+
+TEST_F(BackupFileTest, ReadsMetadata) {
+  metadata_.mutable_security()->add_revoked_serials(42);
+  WriteBackup();
+  const auto reader = *BackupReader::Open(GetPath());
+  EXPECT_THAT(reader->metadata().value_or(pb::BackupMetadata()).security().revoked_serials(),
+              ElementsAre(42));
+}
+
+TEST_F(BackupFileTest, RefusesMaxIdThatWouldWrapAround) {
+  metadata_.mutable_ids()->set_max_id(UINT64_MAX);
+  EXPECT_EQ(ReadBackup(WriteBackup()).code(), ErrorCode::kCorruption);
 }
 
 TEST_F(BackupFileTest, DetectsEveryTruncationAndTrailingData) {

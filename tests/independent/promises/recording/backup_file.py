@@ -7,8 +7,8 @@ from pathlib import Path
 
 from ..history import Entry
 
-HEADER = b"RWBACKUP" + struct.pack("<I", 1)
-PARENT_RECORD, DIRECTORY_RECORD, FILE_RECORD = range(3)
+HEADER = b"RWBACKUP" + struct.pack("<I", 2)
+PARENT_RECORD, DIRECTORY_RECORD, FILE_RECORD, METADATA_RECORD = range(4)
 
 
 def read_varint(stream: io.BytesIO) -> int:
@@ -36,7 +36,10 @@ def read_backup(path: Path) -> list[tuple[str, Entry]]:
     entries = []
     parent = ""
     while kind := records.read(1):
-        name = records.read(read_varint(records)).decode()
+        first_field = records.read(read_varint(records))
+        if kind[0] == METADATA_RECORD:
+            continue
+        name = first_field.decode()
         if kind[0] == PARENT_RECORD:
             parent = name.rstrip("/")
             continue

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "cli/cut/cluster_cut.h"
+#include "cli/session.h"
+#include "protocol/backup.pb.h"
+
+// Moves the state that a backup holds besides its entries out of one cluster and into another.
+namespace ridgeway {
+
+Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& cut);
+
+// Adds the revocations of `metadata` to the session's cluster, and makes it issue no id of the
+// cluster that was backed up. Idempotent. Call it before creating the backup's entries.
+Status RestoreClusterMetadata(Session& session, const pb::BackupMetadata& metadata);
+
+}  // namespace ridgeway
