@@ -195,7 +195,9 @@ def test_drain_and_remove(create_cluster):
 def test_storage_repair(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("import", "-", stdin=b"path,locations\n/a/b,17:1 3:8\n/a/c,4:2\n")
-    output = run_operation("Replace a storage server's locations", cluster)
+    version = cluster.run_json("lookup", "/a/b")["version"]
+    output = run_operation("Replace a storage server's locations", cluster,
+                           {r"(?<=--if-version )\d+": version})
     assert [entry["path"] for entry in json.loads(output)] == ["/a/b"]
     assert cluster.run("find", "/", "--server", 17).stdout == ""
 
