@@ -38,8 +38,8 @@ struct ClientConfig {
   // has its own ticket. With 1, each costs the nodes what a separate machine does.
   size_t tickets_per_handshake = 256;
 
-  // Not in client.toml. Lets the admin role create and look up canonical paths of up to 16 KiB,
-  // which only a directory rename can produce otherwise. For restoring a backup.
+  // Not in client.toml. Lets the admin role create and look up canonical paths of up to 2 MiB,
+  // which only a directory rename can produce otherwise. For an import or a restore.
   bool allow_long_paths = false;
 };
 

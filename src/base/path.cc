@@ -47,11 +47,17 @@ bool HasOnlyPlainNames(std::string_view path) {
 
 }  // namespace
 
+Status MakePathLengthError(std::string_view path, size_t max_bytes) {
+  return MakePathError(ErrorCode::kNameTooLong, path,
+                       fmt::format("has {} bytes; the limit is {}", path.size(), max_bytes));
+}
+
+std::string_view TruncateToPathLimit(std::string_view path) {
+  return path.size() <= kMaxPathBytes ? path : GetParentPath(path.substr(0, kMaxPathBytes + 1));
+}
+
 Result<std::string> NormalizePath(std::string_view path) {
-  if (path.size() > kMaxPathBytes) {
-    return MakePathError(ErrorCode::kNameTooLong, path,
-                         fmt::format("has {} bytes; the limit is {}", path.size(), kMaxPathBytes));
-  }
+  if (path.size() > kMaxPathBytes) return MakePathLengthError(path, kMaxPathBytes);
   if (IsCanonicalPath(path)) return std::string(path);
   if (!path.starts_with('/')) {
     return MakePathError(ErrorCode::kInvalidArgument, path, "is not absolute");

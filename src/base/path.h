@@ -23,6 +23,12 @@ inline bool HasDirectorySuffix(std::string_view path) {
 // Checks the form of `path` and the length of each name, but not the total length.
 bool IsCanonicalPath(std::string_view path);
 
+// The name_too_long error for a `path` that exceeds `max_bytes`.
+Status MakePathLengthError(std::string_view path, size_t max_bytes);
+
+// Returns `path`, or its deepest ancestor that has at most kMaxPathBytes.
+std::string_view TruncateToPathLimit(std::string_view path);
+
 inline bool IsRootPath(std::string_view path) { return path.size() == 1; }
 
 // The same as path.rfind('/'), which compares one byte at a time.

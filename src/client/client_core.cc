@@ -56,6 +56,9 @@ std::string_view DescribeError(const Request& request, ErrorCode code) {
       return "the directory is not empty";
     case ErrorCode::kInvalidArgument:
       return "the root cannot be removed or renamed, and a directory cannot move into itself";
+    case ErrorCode::kNameTooLong:
+      static_assert(kMaxRenamedPathBytes == 32768);
+      return "a path below the renamed directory could exceed the limit of 32768 bytes";
     case ErrorCode::kPermissionDenied:
       return "the credentials do not grant this access";
     case ErrorCode::kNoSpace:

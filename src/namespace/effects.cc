@@ -20,7 +20,7 @@ void AppendEffectHeader(EffectKind kind, const EntryKey& key, std::string& effec
 void AppendPutEffect(const EntryKey& key, const StoredEntry& entry, std::string& effects) {
   AppendEffectHeader(EffectKind::kPut, key, effects);
   AppendVarint(entry.children_key, effects);
-  AppendVarint(entry.delegated ? 1 : 0, effects);
+  AppendVarint(entry.nesting_bytes << 1 | (entry.delegated ? 1 : 0), effects);
   AppendEntry(entry.attributes, effects);
 }
 
@@ -39,12 +39,15 @@ void ReplayEffects(std::string_view effects, EntryStore& store) {
     const EntryKey key{reader.ReadVarint(), reader.ReadFixed<NameHash>(), reader.ReadBytes()};
     RIDGEWAY_CHECK(reader.ok());
     switch (kind) {
-      case EffectKind::kPut:
+      case EffectKind::kPut: {
         entry.children_key = reader.ReadVarint();
-        entry.delegated = reader.ReadVarint() != 0;
+        const uint64_t directory_bits = reader.ReadVarint();
+        entry.delegated = (directory_bits & 1) != 0;
+        entry.nesting_bytes = directory_bits >> 1;
         RIDGEWAY_CHECK(DecodeEntry(reader, entry.attributes));
         store.Put(key, entry);
         break;
+      }
       case EffectKind::kErase:
         store.Erase(key);
         break;

@@ -45,7 +45,8 @@ Partition Partition::FromProto(const pb::Partition& message) {
                       .version = message.route().version(),
                       .created_by_rename = message.created_by_rename(),
                       .outgoing = {message.export_transaction(), message.export_effect_count(),
-                                   message.export_held()}};
+                                   message.export_held()},
+                      .nesting_bytes = static_cast<uint16_t>(message.nesting_bytes())};
   ApplyBoundaryChanges(message.boundaries(), partition.boundaries);
   return partition;
 }
@@ -65,6 +66,7 @@ pb::Partition Partition::ToProtoWithoutBoundaries(ShardId shard) const {
   message.set_export_transaction(outgoing.transaction);
   message.set_export_effect_count(outgoing.effect_count);
   message.set_export_held(outgoing.held);
+  message.set_nesting_bytes(nesting_bytes);
   return message;
 }
 

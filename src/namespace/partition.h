@@ -44,6 +44,7 @@ struct Partition {
   BoundaryMap boundaries;
   bool created_by_rename = false;  // Nobody chose this boundary, so the shard removes it again.
   Export outgoing;
+  uint16_t nesting_bytes = 0;  // See nesting.h.
 
   static Partition FromProto(const pb::Partition& message);
   pb::Partition ToProto(ShardId shard) const;

@@ -9,7 +9,9 @@
 namespace ridgeway {
 namespace {
 
+// FindByKey may hash every ancestor of a path, so the cost of one hash must have a bound.
 size_t HashPrefixKey(std::string_view prefix) {
+  if (prefix.size() > kMaxPathBytes) return absl::Hash<size_t>()(prefix.size());
   return absl::Hash<absl::string_view>()({prefix.data(), prefix.size()});
 }
 

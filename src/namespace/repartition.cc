@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/path.h"
+#include "namespace/nesting.h"
 
 namespace ridgeway {
 
@@ -23,7 +24,8 @@ Partition& DelegateDirectory(Namespace& space, EntrySlot& slot) {
   Partition child{.prefix = std::string(slot.path),
                   .directory_id = slot.entry.attributes.id,
                   .directory_key = slot.entry.children_key,
-                  .mtime_ns = slot.entry.attributes.mtime_ns};
+                  .mtime_ns = slot.entry.attributes.mtime_ns,
+                  .nesting_bytes = std::exchange(slot.entry.nesting_bytes, 0)};
   const std::string start = std::string(GetRelativePath(slot.path, parent.prefix)) + '/';
   for (auto each = parent.boundaries.lower_bound(start);
        each != parent.boundaries.end() && each->first.starts_with(start);
@@ -62,6 +64,7 @@ Partition& JoinFragments(Namespace& space, Partition& low, Partition& high) {
   Partition absorbed = space.ExtractPartition(high);
   joined.range.last = absorbed.range.last;
   joined.boundaries.merge(absorbed.boundaries);
+  joined.nesting_bytes = std::max(joined.nesting_bytes, absorbed.nesting_bytes);
   joined.outgoing = {};
   return space.InsertPartition(std::move(joined));
 }
@@ -72,7 +75,9 @@ void MergeIntoParent(Namespace& space, Partition& partition, EntrySlot& slot) {
   parent.outgoing = {};
   parent.RemoveBoundary(slot.path);
   slot.entry.delegated = false;
+  slot.entry.nesting_bytes = partition.nesting_bytes;
   space.PutEntry(parent, slot.key, slot.entry);
+  if (partition.nesting_bytes > 0) RecordNesting(space, parent, slot.path, partition.nesting_bytes);
   // `slot` may point into the prefix of `partition`, so this comes last.
   Partition child = space.ExtractPartition(partition);
   for (auto& [relative_path, boundary] : child.boundaries) {

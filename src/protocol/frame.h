@@ -24,9 +24,13 @@ inline constexpr size_t kMaxRequestFrameBytes = 64 << 10;
 inline constexpr size_t kMaxReplyFrameBytes = 64 << 10;
 inline constexpr size_t kMaxStreamFrameBytes = 64 << 20;
 
-// A directory rename can make paths longer than kMaxPathBytes. kList and kWalk still reach them,
-// and so do an administrator's kCreate, kMkdir and kLookup, which restore a backup.
-inline constexpr size_t kMaxScanPathBytes = 16 << 10;
+// A directory rename can make the paths below it longer than kMaxPathBytes, up to this length.
+inline constexpr size_t kMaxRenamedPathBytes = 32 << 10;
+
+// kList and kWalk reach such paths, and so do an administrator's kCreate, kMkdir and kLookup, which
+// import or restore them. Renames of 0.1.0 had no limit, so this one is far higher. A request that
+// exceeds kMaxRequestFrameBytes needs the admin role, and a frame of its own.
+inline constexpr size_t kMaxScanPathBytes = 2 << 20;
 
 // A result takes this many bytes in a shard's retry table, plus those of its entry.
 inline constexpr size_t kRetryRecordBytes = 16;

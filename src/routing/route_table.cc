@@ -133,7 +133,8 @@ std::vector<pb::Route> RouteTable::GetShardRoutes(ShardId shard) const {
 }
 
 std::optional<pb::Route> RouteTable::FindRoute(const RouteKey& key) const {
-  for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
+  for (std::string_view prefix = TruncateToPathLimit(key.directory);;
+       prefix = GetParentPath(prefix)) {
     if (const auto boundary = boundaries_.find(prefix); boundary != boundaries_.end()) {
       const CompactRoute* const fragment =
           GetFragments(prefix, boundary->second).Find(GetFragmentHash(hash_seed_, key, prefix));

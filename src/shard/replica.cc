@@ -151,11 +151,9 @@ Replica::~Replica() = default;
 
 void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
   Components& parts = *components_;
-  if (frame.empty() || frame.size() > kMaxRequestFrameBytes) {
-    ++parts.metrics.malformed_count;
-    return parts.responder.Send(origin, {},
-                                {.error = ErrorCode::kInvalidArgument,
-                                 .payload = "the request frame is empty or exceeds 65536 bytes"});
+  if ((frame.empty() || frame.size() > kMaxRequestFrameBytes) &&
+      !parts.responder.AcceptLongPathFrame(origin, frame)) {
+    return;
   }
 
   const auto operation = static_cast<Operation>(frame[0]);

@@ -28,6 +28,7 @@ struct StoredEntry {
   Entry attributes;  // Its `version` is the counter that namespace/entry_version.h describes.
   DirectoryKey children_key = 0;  // Directories only.
   bool delegated = false;         // Directories only: the children belong to other partitions.
+  uint16_t nesting_bytes = 0;     // Directories only. See namespace/nesting.h.
 
   bool operator==(const StoredEntry&) const = default;
 };

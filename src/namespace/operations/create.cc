@@ -18,6 +18,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   if (!is_mkdir) attributes.locations = request.locations;
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
+  source_.entry.nesting_bytes = 0;
   space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
 
   attributes.locations.clear();  // The client knows them, so the retry table need not keep them.

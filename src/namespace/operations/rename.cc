@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "namespace/moved_entries.h"
+#include "namespace/nesting.h"
 #include "namespace/operations/write_executor.h"
 
 namespace ridgeway {
@@ -31,6 +32,7 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
   space_.FindEntry(request.destination, destination_);
   const bool has_local_children = source_.is_directory() && !source_.is_delegated();
 
+  bool is_local = false;
   if (destination_.parent.owned()) {
     const auto source_type =
         source_.exists ? std::optional(source_.entry.attributes.type) : std::nullopt;
@@ -46,10 +48,18 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
         !has_local_children ||
         (!from->HasBoundaryBelow(source_.path) &&
          (from == to || (from->outgoing.transaction == 0 && to->outgoing.transaction == 0)));
-    if (children_can_follow && !source_.is_delegated() && !destination_.is_delegated()) {
-      return RenameLocally();
+    is_local = children_can_follow && !source_.is_delegated() && !destination_.is_delegated();
+  }
+  if (has_local_children && !environment.is_legacy) {
+    if (!AdmitDirectoryRename(space_, source_, request.destination)) {
+      return Finish(ErrorCode::kNameTooLong);
+    }
+    if (is_local) {
+      RecordNesting(space_, *destination_.parent.partition, request.destination,
+                    source_.entry.nesting_bytes);
     }
   }
+  if (is_local) return RenameLocally();
   return StartTransaction(environment.is_legacy && has_local_children &&
                           !CanCarryDirectory(space_, source_));
 }

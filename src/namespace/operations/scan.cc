@@ -11,6 +11,8 @@ namespace {
 // largest entry and a route correction, the reply stays below kMaxReplyFrameBytes.
 constexpr size_t kPageBytes = 24 << 10;
 constexpr size_t kMaxVisitedCount = 2048;
+// The client prefixes each item of a page with the request's path.
+constexpr size_t kMaxExpandedBytes = kMaxVisitedCount * kMaxPathBytes;
 constexpr size_t kMaxRelativePathBytes = 1024;
 constexpr size_t kContinuationOverheadBytes = kMaxNameBytes + 32;
 // In entries: the descent to a directory's first page.
@@ -51,6 +53,7 @@ class PageScanner {
  private:
   bool IsFull() const {
     return remaining_entry_count_ == 0 || visited_count_ >= kMaxVisitedCount ||
+           visited_count_ * request_.path.size() >= kMaxExpandedBytes ||
            page_.size() + reserved_bytes_ >= kPageBytes;
   }
 

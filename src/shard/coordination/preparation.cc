@@ -10,6 +10,7 @@ void DescribeRename(const Namespace& space, const Request& request, const EntryS
   intent.set_source_path(std::string(request.path));
   intent.set_replace(request.replace);
   intent.set_requires_directory(request.requires_directory);
+  intent.set_records_nesting(source.is_directory());
   DescribeSource(space, source, intent);
 }
 

@@ -12,23 +12,27 @@ constexpr size_t kMaxSampleCount = 1024;
 
 struct DirectoryLink {
   DirectoryKey parent = 0;
+  NameHash hash = 0;
   std::string name;
 };
 using DirectoryLinks = absl::flat_hash_map<DirectoryKey, DirectoryLink>;
 
-std::string GetDirectoryPath(const DirectoryLinks& links, std::string_view prefix,
-                             DirectoryKey directory) {
-  std::vector<std::string_view> names;
+// A split can only name a path of up to kMaxPathBytes, so a deeper entry counts for its ancestor.
+WeightedKey MakeSample(const DirectoryLinks& links, std::string_view prefix, DirectoryKey directory,
+                       NameHash hash) {
+  std::vector<const DirectoryLink*> components;
   for (auto link = links.find(directory); link != links.end();
        link = links.find(link->second.parent)) {
-    names.push_back(link->second.name);
+    components.push_back(&link->second);
   }
   std::string path(prefix);
-  for (; !names.empty(); names.pop_back()) {
+  for (; !components.empty(); components.pop_back()) {
+    const DirectoryLink& component = *components.back();
+    if (path.size() + 1 + component.name.size() > kMaxPathBytes) return {path, component.hash};
     if (!IsRootPath(path)) path += '/';
-    path += names.back();
+    path += component.name;
   }
-  return path;
+  return {std::move(path), hash};
 }
 
 }  // namespace
@@ -41,7 +45,7 @@ PartitionWalk WalkPartition(const EntryTree& tree, const EntryRange& root,
   uint64_t stride = 1;  // A power of two.
   SubtreeReader(tree, root).Read([&](const EntryKey& key, const StoredEntry& entry) {
     if (entry.attributes.is_directory() && !entry.delegated) {
-      links[entry.children_key] = {key.directory, std::string(key.name)};
+      links[entry.children_key] = {key.directory, key.hash, std::string(key.name)};
     }
     if ((walk.entry_count++ & (stride - 1)) != 0) return true;
     keys.emplace_back(key.directory, key.hash);
@@ -52,8 +56,9 @@ PartitionWalk WalkPartition(const EntryTree& tree, const EntryRange& root,
     }
     return true;
   });
+  if (prefix.size() > kMaxPathBytes) return walk;
   for (const auto& [directory, hash] : keys) {
-    walk.samples.push_back({GetDirectoryPath(links, prefix, directory), hash});
+    walk.samples.push_back(MakeSample(links, prefix, directory, hash));
   }
   return walk;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "shard/state/redirect.h"
 
@@ -14,7 +15,8 @@ constexpr size_t kTargetFrameBytes = 16 << 10;
 
 Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
                  Access access) {
-  if (path.size() > max_bytes || !IsCanonicalPath(path)) {
+  if (path.size() > max_bytes) return MakePathLengthError(path, max_bytes);
+  if (!IsCanonicalPath(path)) {
     const Result<std::string> normalized = NormalizePath(path);
     if (!normalized.ok()) return normalized.status();
     return Status(ErrorCode::kInvalidArgument,
@@ -155,6 +157,25 @@ bool Responder::AcceptRequest(const ClientOrigin& origin, bool is_write, ByteRea
   const Status status = CheckRequest(*origin.principal, request);
   if (!status.ok()) SendError(origin, request, status);
   return status.ok();
+}
+
+bool Responder::AcceptLongPathFrame(const ClientOrigin& origin, std::string_view frame) {
+  ByteReader reader(frame);
+  Request request;
+  if (!DecodeRequest(reader, request) || !reader.empty() ||
+      frame.size() - request.path.size() > kMaxRequestFrameBytes) {
+    ++context_.metrics.malformed_count;
+    SendError(
+        origin, request,
+        MakeArgumentError("the request frame is empty or exceeds {} bytes", kMaxRequestFrameBytes));
+    return false;
+  }
+  if (origin.principal->role == Role::kAdmin) return true;
+  SendError(origin, request,
+            Status(ErrorCode::kNameTooLong,
+                   fmt::format("a request of more than {} bytes needs the admin role",
+                               kMaxRequestFrameBytes)));
+  return false;
 }
 
 void Responder::StartReply(const ClientOrigin& origin, size_t reply_bytes) {

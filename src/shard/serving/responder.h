@@ -34,6 +34,10 @@ class Responder {
   bool AcceptRequest(const ClientOrigin& origin, bool is_write, ByteReader& reader,
                      Request& request);
 
+  // For a frame that is empty or exceeds kMaxRequestFrameBytes. Answers it with an error and
+  // returns false, unless it is one request of an administrator. See kMaxScanPathBytes.
+  bool AcceptLongPathFrame(const ClientOrigin& origin, std::string_view frame);
+
  private:
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,

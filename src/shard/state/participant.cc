@@ -4,6 +4,7 @@
 #include "base/path.h"
 #include "namespace/effects.h"
 #include "namespace/moved_entries.h"
+#include "namespace/nesting.h"
 #include "shard/state/apply_command.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
@@ -113,6 +114,10 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
         return CommandResult::FromError(ErrorCode::kNotEmpty);
       }
     }
+  }
+  if (is_new && subtree.limits_path_length() &&
+      !CanRenamePartitions(state.space, subtree.prefix(), subtree.new_prefix())) {
+    return CommandResult::FromError(ErrorCode::kNameTooLong);
   }
   CommandResult result;
   DescribeSubtree(state.space, subtree.prefix(), result.reply);

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "namespace/moved_entries.h"
+#include "namespace/nesting.h"
 #include "shard/state/apply_command.h"
 
 // The commit and abort of each kind of intent.
@@ -30,6 +31,10 @@ void CommitDestination(Namespace& space, const pb::DestinationIntent& destinatio
   RIDGEWAY_CHECK(slot.parent.found());
   if (slot.exists) space.EraseEntry(slot);
   space.ObserveVersion(destination.version_clock());
+  if (destination.records_nesting()) {
+    RecordNesting(space, *slot.parent.partition, slot.path,
+                  GetMovedEntry(destination.entries()).nesting_bytes);
+  }
   if (!destination.has_stream()) {
     return InsertMovedEntries(space, slot, destination.entries(), FragmentMap(destination.hints()));
   }

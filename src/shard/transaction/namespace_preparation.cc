@@ -23,6 +23,7 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
   intent.set_action(action);
   intent.set_prefix(std::string(prefix));
   intent.set_new_prefix(std::string(new_prefix));
+  intent.set_limits_path_length(action == pb::SubtreeIntent::RENAME);
   return intent;
 }
 

@@ -35,6 +35,7 @@ constexpr BitField kIsSameShard{23, 1};  // The id has the low kShardBitCount bi
 constexpr BitField kVersionWidth{0, 3};
 constexpr BitField kChildrenKeyWidth{3, 3};
 constexpr BitField kIsDelegated{6, 1};
+constexpr BitField kHasNesting{7, 1};
 
 constexpr unsigned kShardBitCount = 16;
 constexpr uint8_t kWidthBytes[] = {0, 1, 2, 3, 4, 5, 6, 8};
@@ -79,11 +80,13 @@ uint32_t WriteId(uint64_t id, uint64_t base_id, char*& output) {
 uint32_t WriteExtension(const StoredEntry& entry, char*& output) {
   const Entry& attributes = entry.attributes;
   const uint64_t key_bits = entry.children_key ^ (attributes.is_directory() ? attributes.id : 0);
-  if (attributes.version == 1 && key_bits == 0 && !entry.delegated) return 0;
+  uint32_t fields =
+      kIsDelegated.Encode(entry.delegated) | kHasNesting.Encode(entry.nesting_bytes != 0);
+  if (attributes.version == 1 && key_bits == 0 && fields == 0) return 0;
   char* descriptor = output++;
-  uint32_t fields = kIsDelegated.Encode(entry.delegated);
   fields |= WriteInteger(kVersionWidth, attributes.version, output);
   fields |= WriteInteger(kChildrenKeyWidth, key_bits, output);
+  if (entry.nesting_bytes != 0) output = StoreUnaligned(entry.nesting_bytes, output);
   *descriptor = static_cast<char>(fields);
   return kHasExtension.Encode(true);
 }
@@ -159,6 +162,7 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
     delegated_ = kIsDelegated.Decode(fields);
     version_ = ReadInteger(kVersionWidth.Decode(fields), input);
     children_key_ ^= ReadInteger(kChildrenKeyWidth.Decode(fields), input);
+    nesting_bytes_ = ReadInteger(2 * kHasNesting.Decode(fields), input);
   }
   location_count_ = kLocationCount.Decode(header);
   if (location_count_ == kLocationCount.GetMaxValue()) location_count_ = ReadInteger(2, input);
@@ -189,6 +193,7 @@ void RecordReader::DecodeEntry(StoredEntry& entry) const {
   attributes.version = version_;
   entry.children_key = children_key_;
   entry.delegated = delegated_;
+  entry.nesting_bytes = nesting_bytes_;
 
   const size_t object_bytes = kObjectWidth.Decode(header_) + 1;
   const size_t server_bit_count = kServerBitCounts[kServerWidth.Decode(header_)];

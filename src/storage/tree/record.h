@@ -14,6 +14,7 @@
 //   mtime_ns         zigzag difference from RunBase::mtime_ns
 //   size
 //   extension        optional: 1 byte of widths and flags, version, children_key XOR its default
+//   nesting_bytes    optional, 2 bytes: present if a flag of the extension says so
 //   location count   optional, 2 bytes: present if the header cannot hold it
 //   affix lengths    optional, 2 bytes
 //   objects          1 to 8 bytes each
@@ -25,7 +26,7 @@ namespace ridgeway::tree {
 inline constexpr size_t kRecordPaddingBytes = 8;
 
 // The maximum size of the fields that precede the objects.
-inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 17 + 2 + 2;
+inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 17 + 2 + 2 + 2;
 inline constexpr size_t kMaxLocationBytes = 12;
 
 // The values that the records of one directory in one leaf are encoded against.
@@ -64,6 +65,7 @@ class RecordReader {
   DirectoryKey children_key_;
   bool delegated_ = false;
   bool truncated_;
+  uint16_t nesting_bytes_ = 0;
   size_t location_count_;
   const char* objects_;
   PackedName name_;

@@ -52,6 +52,7 @@ class RandomEntries {
     entry.children_key = attributes.is_directory() ? attributes.id : 0;
     if (DrawBelow(8) == 0) entry.children_key = DrawInteger();
     entry.delegated = DrawBelow(8) == 0;
+    entry.nesting_bytes = DrawBelow(8) == 0 ? DrawBelow(1 << 16) : 0;
     attributes.locations.resize(DrawBelow(200) == 0 ? kMaxLocationCount >> DrawBelow(4)
                                                     : DrawBelow(9));
     const uint64_t shift = DrawBelow(64);

@@ -81,5 +81,16 @@ TEST(PartitionWalkTest, CountsUpToTheBoundariesAndSamplesEvenly) {
   EXPECT_NEAR(inside_count / walk.samples.size(), 0.75, 0.01);
 }
 
+TEST(PartitionWalkTest, DeepEntriesCountForAnAncestorThatASplitCanName) {
+  EntryTree tree;
+  const std::string name(kMaxNameBytes, 'd');
+  for (DirectoryKey key = 1; key <= 100; ++key) {
+    tree.Put({key, static_cast<NameHash>(key), name}, {{.type = EntryType::kDirectory}, key + 1});
+  }
+  const WeightedKey deepest = WalkPartition(tree, {1}, "/").samples.back();
+  EXPECT_EQ(deepest.directory.size(), kMaxPathBytes);
+  EXPECT_EQ(deepest.hash, 17);
+}
+
 }  // namespace
 }  // namespace ridgeway

@@ -1,0 +1,112 @@
+#include "namespace/nesting.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/check.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+static_assert(kMaxRenamedPathBytes <= UINT16_MAX);
+
+// In entries. Limits a measurement to about 200 us.
+constexpr size_t kMaxMeasurementCost = 16384;
+constexpr size_t kDirectoryCost = 8;
+
+// Returns the nesting_bytes that the present entries of `root` require. Enters only subdirectories
+// whose value is not 0, and keeps the stored value of each directory that it cannot finish.
+size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes) {
+  struct Directory {
+    EntryRange children;
+    size_t path_bytes = 0;  // Relative to `root`.
+    size_t stored_bytes = 0;
+  };
+  size_t nesting_bytes = 0;
+  size_t cost = 0;
+  for (std::vector<Directory> stack = {{root, 0, stored_bytes}}; !stack.empty();) {
+    const Directory directory = stack.back();
+    stack.pop_back();
+    const auto visit = [&](const EntryKey& key, const StoredEntry& entry) {
+      if (cost > kMaxMeasurementCost) {
+        nesting_bytes = std::max(nesting_bytes, directory.path_bytes + directory.stored_bytes);
+        return false;
+      }
+      const size_t path_bytes = directory.path_bytes + 1 + key.name.size();
+      nesting_bytes = std::max(nesting_bytes, path_bytes);
+      if (entry.nesting_bytes > 0) {
+        cost += kDirectoryCost;
+        stack.push_back({{entry.children_key}, path_bytes, entry.nesting_bytes});
+      }
+      return true;
+    };
+    const auto& [children_key, range] = directory.children;
+    tree.Scan({children_key, range.first}, range.last, visit, [&](const StoredEntry& entry) {
+      return ++cost > kMaxMeasurementCost || entry.attributes.is_directory();
+    });
+  }
+  return std::min(nesting_bytes, stored_bytes);
+}
+
+// Returns nesting_bytes for `root` with which it may have a path of `path_bytes`, if there are any.
+std::optional<size_t> FitNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes,
+                                 size_t path_bytes) {
+  const auto fits = [&](size_t nesting_bytes) {
+    return path_bytes + kMaxPathBytes + nesting_bytes <= kMaxRenamedPathBytes;
+  };
+  if (fits(stored_bytes)) return stored_bytes;
+  const size_t measured_bytes = MeasureNesting(tree, root, stored_bytes);
+  return fits(measured_bytes) ? std::optional(measured_bytes) : std::nullopt;
+}
+
+// Returns true if `stored_bytes` changed. At its maximum, it bars every rename to a longer path.
+bool RaiseNesting(uint16_t& stored_bytes, size_t required_bytes) {
+  required_bytes = std::min(required_bytes, kMaxRenamedPathBytes);
+  if (required_bytes <= stored_bytes) return false;
+  stored_bytes = required_bytes;
+  return true;
+}
+
+}  // namespace
+
+void RecordNesting(Namespace& space, Partition& partition, std::string_view path,
+                   size_t nesting_bytes) {
+  std::string_view remainder = GetRelativePath(path, partition.prefix);
+  RaiseNesting(partition.nesting_bytes, 1 + remainder.size() + nesting_bytes);
+  StoredEntry ancestor{.children_key = partition.directory_key};
+  for (std::string_view name = GetFirstComponent(remainder); name.size() < remainder.size();
+       name = GetFirstComponent(remainder)) {
+    remainder.remove_prefix(name.size() + 1);
+    const EntryKey key{ancestor.children_key, HashName(space.hash_seed(), name), name};
+    RIDGEWAY_CHECK(space.tree().Find(key, ancestor));
+    if (RaiseNesting(ancestor.nesting_bytes, 1 + remainder.size() + nesting_bytes)) {
+      space.PutEntry(partition, key, ancestor);
+    }
+  }
+}
+
+bool AdmitDirectoryRename(Namespace& space, EntrySlot& slot, std::string_view destination) {
+  if (destination.size() <= slot.path.size()) return true;
+  StoredEntry& entry = slot.entry;
+  const std::optional<size_t> nesting_bytes =
+      FitNesting(space.tree(), {entry.children_key}, entry.nesting_bytes, destination.size());
+  if (nesting_bytes && *nesting_bytes != entry.nesting_bytes) {
+    entry.nesting_bytes = *nesting_bytes;
+    space.PutEntry(*slot.parent.partition, slot.key, entry);
+  }
+  return nesting_bytes.has_value();
+}
+
+bool CanRenamePartitions(const Namespace& space, std::string_view source,
+                         std::string_view destination) {
+  if (destination.size() <= source.size()) return true;
+  return std::ranges::all_of(space.partitions().FindBelow(source), [&](const Partition* partition) {
+    const size_t prefix_bytes = partition->prefix.size() - source.size() + destination.size();
+    const EntryRange children{partition->directory_key, partition->range};
+    return FitNesting(space.tree(), children, partition->nesting_bytes, prefix_bytes).has_value();
+  });
+}
+
+}  // namespace ridgeway
