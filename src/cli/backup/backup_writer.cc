@@ -100,7 +100,10 @@ Status BackupWriter::Publish() {
 }
 
 Status BackupWriter::WriteBlock() {
-  RIDGEWAY_CHECK(block_.size() <= kMaxBackupBlockBytes);
+  if (block_.size() > kMaxBackupBlockBytes) {
+    return MakeArgumentError("the records of directory {} exceed a backup block of {} bytes",
+                             QuoteExcerpt(parent_path_), kMaxBackupBlockBytes);
+  }
   std::string length;
   AppendFixed<uint32_t>(block_.size(), length);
   RIDGEWAY_RETURN_IF_ERROR(Compress(length, ZSTD_e_continue));

@@ -33,6 +33,7 @@ Status RunImport(Session& session, const ImportArguments& arguments) {
                             ImportSource::Open(arguments.file_path, arguments.parse_options));
   if (arguments.dry_run) return PrintRecords(*source, arguments.options.keep_going);
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  config.allow_long_paths = true;
   RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, arguments.options));
   const uint64_t entry_count =
       summary.created_file_count + summary.existing_file_count + summary.directory_count;

@@ -133,7 +133,7 @@ Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
                              kMaxLocationCount);
   }
   RIDGEWAY_RETURN_IF_ERROR(ApplyDirectorySuffix());
-  if (record_.path.size() > kMaxPathBytes || !IsCanonicalPath(record_.path)) {
+  if (!IsCanonicalPath(record_.path)) {
     RIDGEWAY_RETURN_IF_ERROR(AssignResult(NormalizePath(record_.path), record_.path));
   }
   if (record_.type == EntryType::kDirectory) {

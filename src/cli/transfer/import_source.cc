@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/path.h"
 #include "cli/errors.h"
 #include "cli/output.h"
 
@@ -49,6 +50,22 @@ ImportSource::ImportSource(File file, uint64_t size_bytes, ParseOptions options)
     : file_(std::move(file)),
       size_bytes_(size_bytes),
       reader_(fileno(file_.get()), std::move(options)) {}
+
+Result<std::optional<EntryRecord>> ImportSource::ReadRecord() {
+  Result<std::optional<EntryRecord>> result = reader_.ReadRecord();
+  if (!result.ok() || !*result) return result;
+  const EntryRecord& record = **result;
+  const std::hash<std::string_view> hash_path;
+  if (record.path.size() > kMaxPathBytes &&
+      !long_directory_hashes_.contains(hash_path(GetParentPath(record.path)))) {
+    return AddContext(fmt::format("line {}", record.line_number),
+                      MakePathLengthError(record.path, kMaxPathBytes));
+  }
+  if (record.type == EntryType::kDirectory && record.path.size() + kMaxNameBytes >= kMaxPathBytes) {
+    long_directory_hashes_.insert(hash_path(record.path));
+  }
+  return result;
+}
 
 DirectoryTimes ImportSource::ScanDirectoryTimes() const {
   DirectoryTimes times;

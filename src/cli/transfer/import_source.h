@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <cstdio>
 #include <memory>
@@ -17,7 +19,9 @@ class ImportSource final : public RecordSource {
   // Replaces `options.on_warning`: the source prints each distinct warning once.
   static Result<std::unique_ptr<ImportSource>> Open(const std::string& path, ParseOptions options);
 
-  Result<std::optional<EntryRecord>> ReadRecord() override { return reader_.ReadRecord(); }
+  // Accepts a path above kMaxPathBytes only after the record of its parent, as an export has it.
+  Result<std::optional<EntryRecord>> ReadRecord() override;
+
   uint64_t record_line_number() const override { return reader_.record_line_number(); }
   uint64_t consumed_bytes() const override { return reader_.consumed_bytes(); }
 
@@ -35,6 +39,7 @@ class ImportSource final : public RecordSource {
   File file_;
   uint64_t size_bytes_;
   RecordReader reader_;
+  absl::flat_hash_set<size_t> long_directory_hashes_;  // Of those that may have such a child.
 };
 
 }  // namespace ridgeway

@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kMaxChunkRecordCount = 64 << 10;
 constexpr size_t kMaxChunkBytes = 16 << 20;
 constexpr size_t kMaxBatchRecordCount = 4096;
+// A shard queues this much. With long paths, a larger batch would wait until its calls time out.
+constexpr size_t kMaxBatchBytes = 1 << 20;
 
 struct Chunk {
   std::vector<EntryRecord> records;
@@ -31,6 +33,10 @@ struct Batch {
   std::shared_ptr<const Chunk> chunk;
   std::vector<const EntryRecord*> files;
 };
+
+size_t GetRecordBytes(const EntryRecord& record) {
+  return record.path.size() + record.locations.size() * sizeof(Location);
+}
 
 Status CheckIdentical(const EntryRecord& record, const Entry& entry) {
   std::string difference;
@@ -91,13 +97,13 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
 
 void RunParserStage(RecordSource& source, BoundedQueue<Chunk>& chunks, ImportTracker& tracker) {
   Chunk chunk;
-  uint64_t start_offset = 0;
+  size_t chunk_bytes = 0;
   while (std::optional<EntryRecord> record = tracker.ReadValidRecord(source)) {
+    chunk_bytes += GetRecordBytes(*record);
     chunk.records.push_back(std::move(*record));
     chunk.end_offset = source.consumed_bytes();
-    if (chunk.records.size() == kMaxChunkRecordCount ||
-        chunk.end_offset - start_offset > kMaxChunkBytes) {
-      start_offset = chunk.end_offset;
+    if (chunk.records.size() == kMaxChunkRecordCount || chunk_bytes > kMaxChunkBytes) {
+      chunk_bytes = 0;
       chunks.Push(std::exchange(chunk, {}));
       chunk.records.reserve(kMaxChunkRecordCount);
     }
@@ -114,13 +120,17 @@ void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
     creator.CreateDirectories(chunk->records);
     spreader.SpreadDirectory(chunk->records);
     std::vector<const EntryRecord*> files;
+    size_t batch_bytes = 0;
     for (const EntryRecord& record : chunk->records) {
       if (record.type == EntryType::kDirectory) {
         progress.AddEntries(1);
         continue;
       }
       files.push_back(&record);
-      if (files.size() == kMaxBatchRecordCount) batches.Push({chunk, std::exchange(files, {})});
+      batch_bytes += GetRecordBytes(record);
+      if (files.size() < kMaxBatchRecordCount && batch_bytes < kMaxBatchBytes) continue;
+      batches.Push({chunk, std::exchange(files, {})});
+      batch_bytes = 0;
     }
     if (!files.empty()) batches.Push({chunk, std::move(files)});
     progress.SetCompletedBytes(chunk->end_offset);

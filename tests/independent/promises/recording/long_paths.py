@@ -4,7 +4,7 @@ from ..history import Operation
 from .context import Context
 
 CHAIN_COUNT = 4
-CHAIN_NAMES = ["x" * 250] * 15  # Four chains take 15 KB, below the limit of 16 KiB.
+CHAIN_NAMES = ["x" * 250] * 15  # Four chains take 15 KB, below the limit of 32 KiB.
 
 
 def create_long_path(context: Context) -> None:
