@@ -47,6 +47,7 @@ So a drain may give the controller two voters in a domain. The cost of the rule 
 copy on one of the remaining hosts would have covered the loss of a single disk.
 
 A move inside a domain still passes through four voters, two of them in that domain, until the removal commits. Joint consensus would avoid that.
+A check on real processes showed (a, b, b, c) during a blocked drain, so a group that waits for a domain no longer moves for the sake of balance.
 
 ## Memory limit
 

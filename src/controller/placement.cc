@@ -207,6 +207,10 @@ void Rebalance(PlacementModel& model) {
     if (model.GetMoveCount() >= max_move_count) return;
     if (group.id == kControllerGroup) continue;
     if (group.IsMovable()) RelieveMemory(model, group);
+    // A move passes through an extra voter, so a group that waits for a repair makes none for
+    // balance.
+    const auto is_serving = [&](NodeId voter) { return model.GetNode(voter).IsServing(); };
+    if (!absl::c_all_of(group.target_voters, is_serving)) continue;
     if (group.IsMovable()) EvenOutLeaders(model, group, min_leader_count);
     if (group.IsMovable()) EvenOutReplicas(model, group, min_replica_count);
   }

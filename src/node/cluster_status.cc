@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "base/path.h"
@@ -162,7 +161,9 @@ class StatusBuilder {
     };
     const auto groups_by_domain = FindAwaitedDomains(
         BuildPlacementInput(map_, {get_condition, find_node_report, find_group_report}));
-    for (const auto& [domain, groups] : groups_by_domain | std::views::take(kMaxListedIdCount)) {
+    size_t domain_count = 0;
+    for (const auto& [domain, groups] : groups_by_domain) {
+      if (++domain_count > kMaxListedIdCount) break;
       AddListWarning(
           fmt::format("failure domain {} is down, draining or full, and no other is free "
                       "for its replicas of these shards (0 is the controller)",

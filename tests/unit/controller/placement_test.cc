@@ -208,6 +208,18 @@ TEST_F(PlacementTest, RebuildsInTheSameDomainOrInAFreeOne) {
   ExpectDistinctDomains();
 }
 
+TEST_F(PlacementTest, DoesNotRebalanceAGroupThatWaitsForADomain) {
+  AddNodes(6, 3);
+  RunUntilQuiet();
+  GetNode(1).condition = NodeCondition::kFailed;
+  RunUntilQuiet();
+  GetNode(1).condition = NodeCondition::kAvailable;
+  SetDomainCondition("0", NodeCondition::kFailed);
+  EXPECT_EQ(RunUntilQuiet(), 0);
+  SetDomainCondition("0", NodeCondition::kAvailable);
+  EXPECT_GT(RunUntilQuiet(), 0);
+}
+
 TEST_F(PlacementTest, WaitsForMemoryInTheOnlyFreeDomain) {
   AddNodes(6, 3);
   RunUntilQuiet();
