@@ -1,49 +1,49 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
-#include <optional>
 
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
 
-// The wall time that the nodes report, for WriteId::issued_at_us. The client's own wall clock may
-// be wrong by any amount.
+// The client's copy of the nodes' issue clock (see ClusterTime), for WriteId::issued_at_us. The
+// client's own wall clock may be wrong by any amount.
 class ClusterClock {
  public:
   explicit ClusterClock(EventLoop& loop) : loop_(loop) {}
 
-  void Synchronize(int64_t cluster_time_us) {
-    const int64_t wall_time_us = loop_.GetWallTimeNs() / 1000;
-    offsets_ = {cluster_time_us - wall_time_us, wall_time_us - GetMonotonicTimeUs()};
+  // The issue clock never goes back, so an earlier time is from a node that has yet to catch up.
+  void Synchronize(int64_t issue_time_us) {
+    const TimePoint now = loop_.Now();
+    if (IsSynchronized(now) && issue_time_us < GetTimeUs(now) - kMaxDrift / 1us) return;
+    issue_time_us_ = issue_time_us;
+    synchronized_at_ = now;
+    local_wall_time_ = Duration(loop_.GetWallTimeNs());
   }
 
-  // Returns false once the local clocks disagree on the time since Synchronize: the wall clock was
-  // set or the machine was suspended, and only a node can tell which.
-  bool IsSynchronized() const {
-    constexpr int64_t kMaxDriftUs = 2'000'000;
-    return offsets_ && std::abs(loop_.GetWallTimeNs() / 1000 - GetMonotonicTimeUs() -
-                                offsets_->wall_minus_monotonic_us) <= kMaxDriftUs;
+  // Returns false after kMaxAge, and once the local clocks disagree on the time since Synchronize:
+  // the wall clock was set or the machine was suspended, and only a node can tell which.
+  bool IsSynchronized(TimePoint now) const {
+    const Duration age = now - synchronized_at_;
+    return issue_time_us_ != 0 && age < kMaxAge &&
+           abs(Duration(loop_.GetWallTimeNs()) - local_wall_time_ - age) <= kMaxDrift;
   }
+
+  bool IsRefreshDue(TimePoint now) const { return now - synchronized_at_ >= kMaxAge / 2; }
 
   // Requires an earlier Synchronize.
-  int64_t GetTimeUs(TimePoint now) const {
-    const Offsets offsets = offsets_.value_or(Offsets());
-    return now.time_since_epoch() / 1us + offsets.wall_minus_monotonic_us +
-           offsets.cluster_minus_wall_us;
-  }
+  int64_t GetTimeUs(TimePoint now) const { return issue_time_us_ + (now - synchronized_at_) / 1us; }
 
  private:
-  struct Offsets {
-    int64_t cluster_minus_wall_us;
-    int64_t wall_minus_monotonic_us;
-  };
-
-  int64_t GetMonotonicTimeUs() const { return loop_.Now().time_since_epoch() / 1us; }
+  static constexpr Duration kMaxDrift = 2s;
+  // Shards refuse the old time 5 minutes after the issue clock has jumped forward.
+  static constexpr Duration kMaxAge = 3min;
 
   EventLoop& loop_;
-  std::optional<Offsets> offsets_;
+  // The three clocks at the last Synchronize.
+  int64_t issue_time_us_ = 0;
+  TimePoint synchronized_at_;
+  Duration local_wall_time_{};
 };
 
 }  // namespace ridgeway

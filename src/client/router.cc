@@ -61,8 +61,16 @@ ShardChannel* Router::ResolveCall(Call& call) {
     progress.route = cache_.FindRoute(hash_seed_, key);
     if (!progress.has_queried_route && !cache_.IsCovered(hash_seed_, key)) return nullptr;
   }
-  if (call.GetLane() == Lane::kWrite && !clock_.IsSynchronized()) return nullptr;
+  if (call.GetLane() == Lane::kWrite && !CheckClock()) return nullptr;
   return FindChannel(progress.route.route.shard);
+}
+
+// Returns whether the clock is usable. A client that keeps writing never waits for its refresh.
+bool Router::CheckClock() {
+  const TimePoint now = loop_.Now();
+  if (!clock_.IsSynchronized(now)) return false;
+  if (clock_.IsRefreshDue(now) && !is_querying_) ProbeCluster();
+  return true;
 }
 
 pb::RouteQuery Router::MakeQuery(const Call& call) const {
@@ -109,7 +117,7 @@ void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration 
         const pb::RouteUpdate& update = reply->routes();
         if (!std::exchange(has_hash_seed_, true)) hash_seed_ = update.hash_seed();
         cache_.ClearIfFull();
-        ApplyWallTime(update, sent_at);
+        ApplyIssueTime(update, sent_at);
         ApplyLocations(update, kControllerGroup);
         if (update.has_scope()) ApplyScope(update.scope());
         // Only a scope of the whole namespace makes the earlier changes redundant.
@@ -124,7 +132,7 @@ void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration 
             GetKey(*call).directory == query.directory()) {
           call->progress.has_queried_route = true;
         }
-        EndQuery(clock_.IsSynchronized() &&
+        EndQuery(!clock_.IsRefreshDue(loop_.Now()) && clock_.IsSynchronized(loop_.Now()) &&
                  (query.shard() == 0 || FindChannel(query.shard()) != nullptr));
       });
 }
@@ -141,9 +149,9 @@ void Router::EndQuery(bool is_useful) {
 
 // A reply that waited in a socket for long, as it does while a blocking client is idle, has an
 // obsolete time.
-void Router::ApplyWallTime(const pb::RouteUpdate& update, TimePoint requested_at) {
-  if (update.wall_time_us() != 0 && loop_.Now() - requested_at < 10s) {
-    clock_.Synchronize(update.wall_time_us());
+void Router::ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at) {
+  if (update.issue_time_us() != 0 && loop_.Now() - requested_at < 10s) {
+    clock_.Synchronize(update.issue_time_us());
   }
 }
 
@@ -217,7 +225,7 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
     update.Clear();
   }
   cache_.ClearIfFull();
-  ApplyWallTime(update, call.binding.sent_at);
+  ApplyIssueTime(update, call.binding.sent_at);
   const bool names_leader = ApplyLocations(update, reply.disposition == Disposition::kNotLeader
                                                        ? call.binding.channel->shard
                                                        : kControllerGroup);

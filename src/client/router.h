@@ -44,11 +44,12 @@ class Router {
   };
 
   RouteKey GetKey(const Call& call) const { return GetRouteKey(hash_seed_, call.request); }
+  bool CheckClock();
   pb::RouteQuery MakeQuery(const Call& call) const;
   void SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration timeout);
   void EndQuery(bool is_useful);
 
-  void ApplyWallTime(const pb::RouteUpdate& update, TimePoint requested_at);
+  void ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at);
   bool ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_shard);
   void ApplyScope(const pb::RouteScope& scope);
   void ApplyRoutes(const pb::RouteUpdate& update, PrefixHash forwarded_prefix_hash);

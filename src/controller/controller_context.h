@@ -6,6 +6,7 @@
 #include "controller/balancer/options.h"
 #include "controller/partition_executor.h"
 #include "protocol/controller.pb.h"
+#include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -13,6 +14,7 @@ namespace ridgeway {
 // What a node provides to its replica of the controller.
 struct ControllerContext {
   EventLoop& loop;
+  const ClusterTime& time;
   PartitionExecutor& executor;
   pb::ClusterIdentity cluster;
 

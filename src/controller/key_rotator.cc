@@ -10,10 +10,12 @@ constexpr Duration kActivationDelay = 5s;
 constexpr std::chrono::seconds kOldKeyLifetime = 9h;  // Longer than a ticket's.
 constexpr std::chrono::seconds kRotationInterval = 24h;
 // A key whose creation time is further in the future is replaced, because its age is unknown.
-constexpr std::chrono::seconds kMaxClockSkew = 1h;
+constexpr std::chrono::seconds kMaxCreationLead = 1h;
 constexpr int kMaxKeyCount = 3;
 
-int64_t GetWallTimeSeconds(const EventLoop& loop) { return Duration(loop.GetWallTimeNs()) / 1s; }
+int64_t GetWallTimeSeconds(const ControllerContext& context) {
+  return context.time.GetWallTime(context.loop.Now()) / 1s;
+}
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
   pb::TicketKey& key = *settings.add_ticket_keys();
   key.set_id(newest_id + 1);
   key.set_secret(context_.generate_ticket_secret());
-  key.set_created_at_s(GetWallTimeSeconds(context_.loop));
+  key.set_created_at_s(GetWallTimeSeconds(context_));
   if (settings.ticket_keys_size() > kMaxKeyCount) {
     settings.mutable_ticket_keys()->DeleteSubrange(0, 1);
   }
@@ -45,7 +47,7 @@ void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
 void KeyRotator::Advance() {
   const pb::ClusterSettings& current = editor_.map().settings();
   const pb::TicketKey& newest = *current.ticket_keys().rbegin();
-  const std::chrono::seconds age(GetWallTimeSeconds(context_.loop) - newest.created_at_s());
+  const std::chrono::seconds age(GetWallTimeSeconds(context_) - newest.created_at_s());
   if (newest.id() != current.issuing_key_id()) {
     if (context_.loop.Now() < activation_time_) return;
     pb::ClusterSettings settings = current;
@@ -57,7 +59,7 @@ void KeyRotator::Advance() {
     pb::ClusterSettings settings = current;
     settings.mutable_ticket_keys()->DeleteSubrange(0, settings.ticket_keys_size() - 1);
     editor_.PutSettings(std::move(settings));
-  } else if (age > kRotationInterval || age < -kMaxClockSkew) {
+  } else if (age > kRotationInterval || age < -kMaxCreationLead) {
     AddKey(/*retire_previous=*/false, "daily rotation");
   }
 }

@@ -8,7 +8,7 @@
 namespace ridgeway {
 
 // Replaces the ticket key daily, and the initial key, which is in credentials files, at once. Ages
-// are wall times, so that they survive leader changes. A wrong clock can only rotate early.
+// are measured on the cluster's wall time, so that they survive leader changes.
 class KeyRotator {
  public:
   KeyRotator(const ControllerContext& context, MapEditor& editor);

@@ -41,7 +41,8 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       identity_(std::move(identity)),
       messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
                  options.address),
-      copy_(runtime.loop, identity_.cluster().hash_seed(), options.relay_fan_out,
+      clock_(runtime.loop, messenger_, copy_, replicas_, options.on_wall_time_estimated),
+      copy_(runtime.loop, clock_, identity_.cluster().hash_seed(), options.relay_fan_out,
             [this](GroupId group) { return replicas_.FindLeader(group); }),
       writer_(runtime, copy_.map(), identity_),
       relay_(runtime.loop, messenger_, copy_, seeds,
@@ -64,6 +65,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
 
 ControllerContext ClusterMember::CreateControllerContext() {
   return {.loop = runtime_.loop,
+          .time = clock_,
           .executor = executor_,
           .cluster = identity_.cluster(),
           .replacement_delay = options_.replacement_delay,
@@ -89,6 +91,7 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
                               .client_port = runtime_.client_port,
                               .caller = caller_,
                               .cluster = copy_,
+                              .time = clock_,
                               .id = identity_.node(),
                               .hash_seed = identity_.cluster().hash_seed(),
                               .on_routes_changed =
@@ -111,6 +114,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
     replicas_.host().BootstrapGroup(kControllerGroup, {id()});
   }
   runtime_.client_port.OpenQueue(kNodeService);
+  clock_.Start();
   monitor_.Start();
   reporter_.ReportSoon();
   spdlog::info("event=started node={} cluster={:016x} address={}", id(), identity_.cluster().id(),
@@ -194,6 +198,10 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
   } else if (message.has_report_probe()) {
     caller_.SetLeader(kControllerGroup, sender);
     reporter_.HandleProbe();
+  } else if (message.has_clock_query()) {
+    clock_.HandleQuery(sender, message.clock_query());
+  } else if (message.has_clock_answer()) {
+    clock_.HandleAnswer(sender, message.clock_answer());
   } else if (message.has_relayed()) {
     HandleRelayedMessage(message.relayed());
   }

@@ -2,6 +2,7 @@
 
 #include "node/call_client.h"
 #include "node/call_server.h"
+#include "node/clock_synchronizer.h"
 #include "node/cluster_snapshot.h"
 #include "node/control_service.h"
 #include "node/load_monitor.h"
@@ -65,6 +66,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   const NodeOptions& options_;
   const pb::NodeIdentity identity_;
   PeerMessenger messenger_;
+  ClockSynchronizer clock_;
   MapCopy copy_;
   MapWriter writer_;
   MapRelay relay_;

@@ -43,7 +43,7 @@ void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
   for (const pb::Route& route : update.table_routes()) AddLocation(route.shard(), update);
   for (const ShardId named_shard : update.scope().shards()) AddLocation(named_shard, update);
   update.set_hash_seed(hash_seed_);
-  update.set_wall_time_us(loop_.GetWallTimeNs() / 1000);
+  if (time_.IsSynchronized()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
 }
 
 void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {

@@ -7,6 +7,7 @@
 #include "node/relay_tree.h"
 #include "routing/cluster_view.h"
 #include "routing/route_table.h"
+#include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -17,9 +18,10 @@ class MapCopy final : public ClusterView {
   // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
   using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
 
-  MapCopy(const EventLoop& loop, uint64_t hash_seed, size_t relay_fan_out,
+  MapCopy(const EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
           LeaderFinder find_local_leader)
       : loop_(loop),
+        time_(time),
         hash_seed_(hash_seed),
         find_local_leader_(std::move(find_local_leader)),
         route_table_(hash_seed),
@@ -47,6 +49,7 @@ class MapCopy final : public ClusterView {
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
 
   const EventLoop& loop_;
+  const ClusterTime& time_;
   const uint64_t hash_seed_;
   const LeaderFinder find_local_leader_;
   ClusterMap map_;

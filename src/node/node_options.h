@@ -55,6 +55,9 @@ struct NodeOptions {
 
   // Optional. Installs the ticket keys and the revocation list.
   std::function<void(const pb::ClusterSettings&)> on_settings_changed;
+
+  // Optional. Gets ClusterTime::GetWallTime, at least once a second.
+  std::function<void(Duration)> on_wall_time_estimated;
 };
 
 }  // namespace ridgeway

@@ -75,7 +75,7 @@ struct WriteId {
   ClientId client;
   uint64_t sequence = 0;         // Counted for each shard.
   uint64_t lowest_sequence = 0;  // The lowest that the client still waits for on this shard.
-  // Wall time as the nodes report it. It is also the age in lock conflicts, so a write that was
+  // On the nodes' issue clock. It is also the age in lock conflicts, so a write that was
   // refused keeps it for some seconds under its new sequence.
   int64_t issued_at_us = 0;
   // See FenceTable. False after a redirect, so that the write succeeds if its partition came back.

@@ -23,7 +23,7 @@ class ClusterView {
                          pb::RouteUpdate& update) const = 0;
 
   // Adds the location of `shard`, and of each shard that a route in `update` names, and sets the
-  // hash seed and the wall time.
+  // hash seed and the issue time.
   virtual void AddLocations(ShardId shard, pb::RouteUpdate& update) const = 0;
 };
 

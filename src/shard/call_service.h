@@ -2,7 +2,6 @@
 
 #include "shard/read_barrier.h"
 #include "shard/transaction/coordinator.h"
-#include "shard/watermark_clock.h"
 
 namespace ridgeway {
 
@@ -10,15 +9,13 @@ namespace ridgeway {
 class CallService {
  public:
   CallService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands,
-              ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames,
-              WatermarkClock& watermark_clock)
+              ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames)
       : context_(context),
         read_barrier_(read_barrier),
         commands_(commands),
         conflicts_(conflicts),
         coordinator_(coordinator),
-        renames_(renames),
-        watermark_clock_(watermark_clock) {}
+        renames_(renames) {}
 
   void HandleCall(std::string_view bytes, raft::CallCallback respond);
 
@@ -35,7 +32,6 @@ class CallService {
   ConflictQueue& conflicts_;
   Coordinator& coordinator_;
   const OptimisticRenames& renames_;
-  WatermarkClock& watermark_clock_;
   CallbackGuard guard_;
 };
 

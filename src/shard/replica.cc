@@ -19,14 +19,14 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, WatermarkClock& watermark_clock)
+         StatusResolver& resolver, const WatermarkClock& watermark_clock)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this] { coordinator.FlushCommits(); }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
-        calls(context, read_barrier, commands, conflicts, coordinator, renames, watermark_clock),
+        calls(context, read_barrier, commands, conflicts, coordinator, renames),
         maintenance(context, commands, resolver, watermark_clock) {}
 
   ConflictQueue conflicts;
@@ -119,6 +119,7 @@ struct Replica::Components {
         state.last_intent_id != last_intent_id) {
       cuts.Pin(state.last_intent_id, state);
     }
+    if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
     if (command.has_resolve() || command.has_resolve_batch() || command.has_decide()) {
       OnIntentsResolved();
@@ -247,6 +248,7 @@ uint64_t Replica::EstimateSnapshotBytes() const { return components_->state.GetB
 std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&parts = *components_] {
     parts.OnIntentsResolved();
+    parts.watermark_clock.OnWatermarkChanged();
     parts.context.node.on_routes_changed(parts.state.shard());
   });
 }

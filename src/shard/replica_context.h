@@ -8,6 +8,7 @@
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
 #include "runtime/client_port.h"
+#include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -18,6 +19,7 @@ struct ReplicaContext {
   ClientPort& client_port;
   raft::GroupCaller& caller;
   const ClusterView& cluster;
+  ClusterTime& time;
   NodeId id = kNoNode;
   uint64_t hash_seed = 0;
 

@@ -1,17 +1,14 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 
-#include "shard/coordination/shard_caller.h"
+#include "shard/shard_context.h"
 
 namespace ridgeway {
 
-// Chooses the time before which a shard forgets writes. The watermark never decreases, so one that
-// followed a wall clock that is ahead would make the shard refuse all writes until that time. So a
-// reading counts only after the retention period has passed on the monotonic clock as well, and
-// only as far as the readings of a majority of the voters support it. See journal/retry-table.md.
+// Chooses the issue time before which a shard forgets writes: the one that ClusterTime had
+// kRetention ago. So if that clock jumps forward, clients have kRetention to learn the new time.
 class WatermarkClock {
  public:
   static constexpr Duration kSampleInterval = 15s;
@@ -19,26 +16,18 @@ class WatermarkClock {
 
   explicit WatermarkClock(const ShardContext& context);
 
-  // On the leader. Returns nothing if there is no record to expire, or no majority has voted.
+  // Returns nothing if there is no record to expire, or the replica is younger than kRetention.
   std::optional<int64_t> ChooseWatermarkUs() const;
 
-  void RecordVote(const pb::WatermarkVote& vote);
+  // Keeps the issue time ahead of the state's watermark, which is all that a restart leaves of it.
+  void OnWatermarkChanged() const;
 
  private:
-  struct Vote {
-    int64_t watermark_us = 0;
-    TimePoint received_at;
-  };
-
-  std::optional<int64_t> GetLocalWatermarkUs() const;
-  void SampleWallTime();
-  void SendVote();
+  void SampleIssueTime();
 
   const ShardContext& context_;
-  ShardCaller caller_;
   Timer timer_;
   std::deque<int64_t> samples_us_;
-  std::map<NodeId, Vote> votes_;
 };
 
 }  // namespace ridgeway

@@ -141,8 +141,8 @@ void Migration::SendLastChunk(const Partition& partition) {
   handover_->set_partition_version(partition.version);
   // Few clients know the route of a boundary that a rename made, and the fence table is limited.
   if (!partition.created_by_rename) {
-    handover_->set_fence_end_time_us((Duration(context_.loop.GetWallTimeNs()) + kFenceDuration) /
-                                     1us);
+    handover_->set_fence_end_time_us(
+        context_.node.time.GetIssueTimeUs(context_.loop.Now() + kFenceDuration));
   }
   handover_->set_effect_count(partition.outgoing.effect_count);
   pb::ImportChunk chunk;

@@ -69,7 +69,8 @@ WriteResult WriteService::CheckSpace(std::string_view path) const {
 void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                            Duration delay) {
   queue_delay_ = delay;
-  const int64_t max_issued_at_us = context_.loop.GetWallTimeNs() / 1000 + kMaxClockLead.count();
+  const int64_t max_issued_at_us =
+      context_.node.time.GetIssueTimeUs(arrival) + kMaxClockLead.count();
   for (ByteReader reader(frame); !reader.empty();) {
     std::string_view encoded = reader.remaining();
     if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
@@ -90,7 +91,7 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       continue;
     }
     if (request_.write_id.issued_at_us > max_issued_at_us) {
-      Answer(waiter, {Disposition::kExpired});
+      Answer(waiter, {Disposition::kOverloaded});  // This node's issue clock may yet catch up.
     } else if (backlog_keys_.contains(waiter.key)) {
       RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
     } else if (context_.state.IsFenced(request_)) {
@@ -135,7 +136,8 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
   if (batch_.empty()) {
     batch_time_ = context_.loop.Now();
     batch_header_ = {
-        {context_.loop.GetWallTimeNs(), context_.node.space_level != SpaceLevel::kAllWrites},
+        {context_.node.time.GetWallTime(batch_time_).count(),
+         context_.node.space_level != SpaceLevel::kAllWrites},
         refuse_on_conflict,
         static_cast<uint32_t>(
             (queue_delay_ + (GetLogDelay() < kMinBacklogDelay ? 0ns : GetLogDelay())) / 1ms),

@@ -60,6 +60,7 @@ class RetryTable {
   // Forgets the clients whose newest write was issued before `watermark_us`.
   void AdvanceWatermark(int64_t watermark_us);
 
+  int64_t watermark_us() const { return watermark_us_; }
   size_t GetClientCount() const;
 
   // The size of the clients and their records, without spare capacity. Equal on all replicas.

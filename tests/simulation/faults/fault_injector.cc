@@ -124,7 +124,8 @@ void FaultInjector::Inject(Kind kind, size_t index) {
     case Kind::kDiskDamage:
       return DamageDisk(damaged_index_.value_or(index));
     case Kind::kClockJump:
-      return machine.JumpWallClock(random_.DrawDuration(-1h, 1h));
+      return machine.JumpWallClock(random_.DrawDuration(-1h, 1h) *
+                                   (random_.DrawBool(0.5) ? 1 : 365 * 24));
     default:
       return TransferLeadership(index);
   }

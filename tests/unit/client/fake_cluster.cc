@@ -124,7 +124,7 @@ FakeCluster::Answer FakeCluster::AnswerRouteQuery(const Request& request) {
 
 void FakeCluster::AddLocations(pb::RouteUpdate& update) {
   update.set_hash_seed(kHashSeed);
-  update.set_wall_time_us(simulator_.Now().time_since_epoch() / 1us);
+  update.set_issue_time_us(simulator_.Now().time_since_epoch() / 1us);
   for (const auto& [shard, leader] : leaders) {
     pb::GroupLocation& group = *update.add_groups();
     group.set_group(shard);

@@ -1,0 +1,149 @@
+#include "node/clock_synchronizer.h"
+
+#include <algorithm>
+#include <set>
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kUnsynchronizedRoundInterval = 50ms;
+constexpr Duration kReadingLifetime = 30s;
+
+// With its own, a node has the three failure domains that a median needs.
+constexpr size_t kSuccessorDomainCount = 2;
+
+}  // namespace
+
+ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
+                                     const LocalReplicas& replicas,
+                                     std::function<void(Duration)> on_estimated)
+    : loop_(loop),
+      messenger_(messenger),
+      copy_(copy),
+      replicas_(replicas),
+      on_estimated_(std::move(on_estimated)),
+      wall_offset_(ReadLocalOffset(loop.Now())),
+      timer_(loop) {}
+
+// A clock that is right is more precise than the estimate.
+Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
+  const Duration local_offset = ReadLocalOffset(now);
+  return now.time_since_epoch() +
+         (abs(local_offset - wall_offset_) <= kMaxClockSkew ? local_offset : wall_offset_);
+}
+
+void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
+  const int64_t step_us = time_us - GetIssueTimeUs(loop_.Now());
+  if (step_us <= 0) return;
+  issue_offset_us_ += step_us;
+  if (step_us > kMaxClockSkew / 1us) timer_.Start({}, [this] { RunRound(); });
+}
+
+bool ClockSynchronizer::IsSoleVoter() const {
+  return std::ranges::any_of(replicas_.members(), [](const auto& item) {
+    const raft::Group& group = *item.second->group;
+    return group.IsLeader() && group.GetMembership().voters.size() == 1;
+  });
+}
+
+void ClockSynchronizer::RunRound() {
+  std::erase_if(readings_, [now = loop_.Now()](const auto& item) {
+    return now - item.second.received_at > kReadingLifetime;
+  });
+  EstimateWallTime();
+  SendQueries();
+  timer_.Start(is_synchronized_ ? kRoundInterval : kUnsynchronizedRoundInterval,
+               [this] { RunRound(); });
+}
+
+void ClockSynchronizer::SendQueries() {
+  const TimePoint now = loop_.Now();
+  pb::NodeMessage message;
+  message.mutable_clock_query()->set_sent_at_ns(now.time_since_epoch().count());
+  message.mutable_clock_query()->set_issue_time_us(GetIssueTimeUs(now));
+  messenger_.BroadcastNodeMessage(ChoosePeers(), message);
+}
+
+void ClockSynchronizer::HandleQuery(NodeId sender, const pb::ClockQuery& query) {
+  AdvanceIssueTime(query.issue_time_us());
+  pb::NodeMessage message;
+  pb::ClockAnswer& answer = *message.mutable_clock_answer();
+  answer.set_query_sent_at_ns(query.sent_at_ns());
+  answer.set_wall_time_ns(loop_.GetWallTimeNs());
+  answer.set_issue_time_us(GetIssueTimeUs(loop_.Now()));
+  messenger_.SendNodeMessage(sender, message);
+}
+
+void ClockSynchronizer::HandleAnswer(NodeId sender, const pb::ClockAnswer& answer) {
+  AdvanceIssueTime(answer.issue_time_us());
+  const TimePoint now = loop_.Now();
+  const Duration round_trip = now.time_since_epoch() - Duration(answer.query_sent_at_ns());
+  if (round_trip < 0s || round_trip > kMaxClockSkew) return;
+  readings_[sender] = {Duration(answer.wall_time_ns()) + round_trip / 2 - now.time_since_epoch(),
+                       now};
+  EstimateWallTime();
+}
+
+// The voters of the local replicas need no new connection, and one of them answers while any of
+// those groups has a majority.
+std::vector<NodeId> ClockSynchronizer::ChoosePeers() const {
+  std::vector<NodeId> peers;
+  for (const auto& [id, member] : replicas_.members()) {
+    std::ranges::remove_copy(member->group->GetMembership().voters, std::back_inserter(peers),
+                             messenger_.local_node());
+  }
+  AddSuccessors(peers);
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  return peers;
+}
+
+// Adds the next node by id that is up, which joins all nodes in a ring, and the next ones of other
+// failure domains.
+void ClockSynchronizer::AddSuccessors(std::vector<NodeId>& peers) const {
+  const NodeId local_node = messenger_.local_node();
+  const auto& nodes = copy_.map().nodes();
+  std::set<std::string_view> domains = {GetFailureDomain(local_node)};
+  bool is_first = true;
+  auto position = nodes.upper_bound(local_node);
+  for (size_t count = 0; count < nodes.size() && domains.size() <= kSuccessorDomainCount; ++count) {
+    if (position == nodes.end()) position = nodes.begin();
+    const pb::NodeRecord& node = (position++)->second;
+    if (!node.up() || node.id() == local_node) continue;
+    if (domains.insert(node.failure_domain()).second || is_first) peers.push_back(node.id());
+    is_first = false;
+  }
+}
+
+void ClockSynchronizer::EstimateWallTime() {
+  const TimePoint now = loop_.Now();
+  std::map<std::string_view, Reading> newest_readings = {
+      {GetFailureDomain(messenger_.local_node()), {ReadLocalOffset(now), now}}};
+  for (const auto& [node, reading] : readings_) {
+    Reading& newest = newest_readings.try_emplace(GetFailureDomain(node), reading).first->second;
+    if (reading.received_at > newest.received_at) newest = reading;
+  }
+  std::vector<Duration> offsets;
+  offsets.reserve(newest_readings.size());
+  for (const auto& [domain, reading] : newest_readings) offsets.push_back(reading.wall_offset);
+  std::ranges::sort(offsets);
+  // An even count has two medians, and the previous estimate breaks the tie.
+  const Duration lower = offsets[(offsets.size() - 1) / 2];
+  const Duration upper = offsets[offsets.size() / 2];
+  wall_offset_ = abs(lower - wall_offset_) <= abs(upper - wall_offset_) ? lower : upper;
+  is_synchronized_ = !readings_.empty() || IsSoleVoter();
+  if (is_synchronized_) AdvanceIssueTime((now.time_since_epoch() + lower) / 1us);
+  if (on_estimated_) on_estimated_(GetWallTime(now));
+}
+
+Duration ClockSynchronizer::ReadLocalOffset(TimePoint now) const {
+  return Duration(loop_.GetWallTimeNs()) - now.time_since_epoch();
+}
+
+std::string_view ClockSynchronizer::GetFailureDomain(NodeId node) const {
+  const pb::NodeRecord* record = copy_.map().FindNode(node);
+  return record == nullptr ? std::string_view() : record->failure_domain();
+}
+
+}  // namespace ridgeway

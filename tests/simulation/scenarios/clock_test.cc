@@ -1,0 +1,136 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr Duration kYear = 365 * 24h;
+constexpr size_t kNodeCount = Scenario::kShardCount;
+
+// Has the directory /N on each shard N. The parameter is the offset of the wrong clocks.
+class ClockScenarioTest : public testing::TestWithParam<Duration> {
+ protected:
+  ClockScenarioTest() {
+    test_.Mkdir("/1");
+    for (ShardId shard = 2; shard <= Scenario::kShardCount; ++shard) {
+      test_.MkdirOnShard(fmt::format("/{}", shard), shard);
+    }
+  }
+
+  void UseEveryShard() {
+    for (ShardId shard = 1; shard <= Scenario::kShardCount; ++shard) {
+      const std::string path = fmt::format("/{}/file-{}", shard, ++file_count_);
+      test_.Create(path);
+      EXPECT_EQ(test_.Lookup(path), ErrorCode::kOk);
+    }
+  }
+
+  // Each new client takes its time from a random node.
+  void UseNewClients() {
+    AsyncClient* const running_client = test_.ReplaceClient();
+    for (size_t count = 0; count < 4 * kNodeCount; ++count) {
+      UseEveryShard();
+      test_.ReplaceClient();
+    }
+    test_.UseClient(running_client);
+  }
+
+  // Lasts long enough for the watermarks to follow the clocks.
+  void RunWorkload() {
+    for (int minute = 0; minute < 7; ++minute) {
+      UseEveryShard();
+      test_.simulator().RunFor(1min);
+    }
+    UseNewClients();
+  }
+
+  void JumpClocks(size_t node_count, Duration offset) {
+    for (size_t index = 0; index < node_count; ++index) {
+      test_.cluster().GetMachine(index).JumpWallClock(offset);
+    }
+  }
+
+  void RestartCluster() {
+    for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().GetMachine(index).Kill();
+    for (size_t index = 0; index < kNodeCount; ++index) test_.cluster().StartNode(index);
+    ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  }
+
+  Duration ReadLeaderClock() {
+    return Duration(test_.GetLeaderMachine(1).GetProcess()->GetLoop().GetWallTimeNs());
+  }
+
+  ReceivedReply SendWrite(Operation operation, Duration issue_time) {
+    return *test_.cluster().Send(
+        test_.GetLeaderIndex(1), 1,
+        {.operation = operation, .path = "/file", .write_id = {{7, 7}, 1, 1, issue_time / 1us}});
+  }
+
+  Scenario test_;
+  size_t file_count_ = 0;
+};
+
+TEST_P(ClockScenarioTest, OneWrongClockFailsNoOperation) {
+  test_.GetLeaderMachine(1).JumpWallClock(GetParam());
+  UseNewClients();
+  RunWorkload();
+  RestartCluster();
+  UseNewClients();
+  UseEveryShard();
+}
+
+// The node answers route queries from its stored map, and no other node can correct its clock.
+TEST_P(ClockScenarioTest, IsolatedSeedWithAWrongClockFailsNoOperation) {
+  std::vector<Address> others = test_.cluster().GetAddresses();
+  const Address isolated[] = {others.front()};
+  others.erase(others.begin());
+  test_.cluster().GetMachine(0).Kill();
+  test_.simulator().GetNetwork().Partition(isolated, others);
+  JumpClocks(1, GetParam());
+  test_.cluster().StartNode(0);
+  RunWorkload();
+  test_.simulator().GetNetwork().Heal();
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+}
+
+TEST_P(ClockScenarioTest, CorrectedMajorityAcceptsNewWritesAndRepeatsNone) {
+  test_.Create("/file");
+  const Duration issue_time = ReadLeaderClock();
+  ASSERT_EQ(SendWrite(Operation::kDelete, issue_time).error, ErrorCode::kOk);
+  test_.Create("/file");
+  AsyncClient* const idle_client = test_.ReplaceClient();
+
+  JumpClocks(kNodeCount - 1, GetParam());
+  RunWorkload();
+  JumpClocks(kNodeCount - 1, -GetParam());
+  UseNewClients();
+  test_.UseClient(idle_client);
+  UseEveryShard();
+
+  // Now only the watermarks in the logs show that the clocks were wrong.
+  RestartCluster();
+  UseNewClients();
+  EXPECT_EQ(SendWrite(Operation::kDelete, issue_time).disposition, Disposition::kExpired);
+  EXPECT_EQ(test_.Lookup("/file"), ErrorCode::kOk);
+  test_.simulator().RunFor(7min);
+  EXPECT_EQ(test_.FindLeaderState(1)->retries.GetClientCount(), 0);
+}
+
+TEST_P(ClockScenarioTest, WrongClockOfTheLeaderDoesNotReachTheMtime) {
+  const Duration start_time = ReadLeaderClock();
+  test_.GetLeaderMachine(1).JumpWallClock(GetParam());
+  test_.simulator().RunFor(5s);
+  const ReceivedReply reply = SendWrite(Operation::kCreate, start_time);
+  ByteReader reader(reply.entry);
+  Entry entry;
+  ASSERT_TRUE(DecodeEntry(reader, entry));
+  EXPECT_NEAR(ToSeconds(Duration(entry.mtime_ns) - start_time), 5, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, ClockScenarioTest,
+                         testing::Values(-10 * kYear, -3h, 3h, 10 * kYear));
+
+}  // namespace
+}  // namespace ridgeway::simulation
