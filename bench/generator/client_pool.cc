@@ -49,8 +49,8 @@ class ClientPool::FilteredTransport : public ClientTransport, private ClientTran
   void OnUnreachable(const Address& node) override {
     if (is_connected_) handler_->OnUnreachable(node);
   }
-  void OnAuthenticationFailure(const Status& error) override {
-    handler_->OnAuthenticationFailure(error);
+  void OnAuthenticationFailure(const Address& node, const Status& error) override {
+    handler_->OnAuthenticationFailure(node, error);
   }
 
   std::unique_ptr<ClientTransport> transport_;

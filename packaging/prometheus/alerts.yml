@@ -46,6 +46,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} holds frequent elections. Check its network and disks."
+      - alert: RidgewayClockSkew
+        expr: abs(ridgeway_clock_skew_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong by {{ $value | humanizeDuration }}."
+      - alert: RidgewayCertificateExpiresSoon
+        expr: ridgeway_certificate_expiry_timestamp_seconds < time() + 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} is valid until {{ $value | humanizeTimestamp }}."
 
   - name: ridgeway-performance
     rules:

@@ -21,6 +21,8 @@ class ClusterClock {
     local_wall_time_ = Duration(loop_.GetWallTimeNs());
   }
 
+  void Invalidate() { issue_time_us_ = 0; }
+
   // Returns false after kMaxAge, and once the local clocks disagree on the time since Synchronize:
   // the wall clock was set or the machine was suspended, and only a node can tell which.
   bool IsSynchronized(TimePoint now) const {

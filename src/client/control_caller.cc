@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxNodeCount = 4096;
 constexpr size_t kTicketSourceCount = 3;
 
+// A majority of the known nodes is final too. The nodes of one host share a certificate and a
+// clock, and this many random nodes are not all on one host of three.
+constexpr size_t kFinalRejectionCount = 16;
+
 constexpr Duration kResponderLifetime = 10ms;
 
 // After this many failed attempts, all known nodes may have been replaced.
@@ -192,6 +196,23 @@ void ControlCaller::OnUnreachable(const Address& node) {
     last_failure_ = fmt::format("node {} is unreachable", node.ToString());
     BackOff(request_id);
   }
+}
+
+bool ControlCaller::RecordRejection(const Address& node, const Status& error) {
+  last_failure_ = error.message();
+  for (auto& [request_id, request] : requests_) {
+    if (!request.is_in_flight || nodes_[request.node_index] != node) continue;
+    request.rejecting_indexes.insert(request.node_index);
+    if (request.rejecting_indexes.size() >= std::min(nodes_.size() / 2 + 1, kFinalRejectionCount)) {
+      return true;
+    }
+    while (request.rejecting_indexes.contains(request.node_index)) {
+      request.node_index = loop_.DrawRandom() % nodes_.size();
+    }
+    --request.attempt_count;  // A rejection is no reason to back off.
+    SendAttempt(request_id);
+  }
+  return false;
 }
 
 void ControlCaller::FailRequests(const Status& error) {

@@ -36,6 +36,10 @@ class ControlCaller {
   void OnUnreachable(const Address& node);
   void FailRequests(const Status& error);
 
+  // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have
+  // failed the authentication of one request that the client should give up.
+  bool RecordRejection(const Address& node, const Status& error);
+
  private:
   struct PendingRequest {
     explicit PendingRequest(EventLoop& loop) : timer(loop) {}
@@ -46,6 +50,7 @@ class ControlCaller {
     uint32_t attempt_count = 0;
     size_t node_index = 0;
     bool is_in_flight = false;
+    absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
     Callback done;
     Timer timer;
   };

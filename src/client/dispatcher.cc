@@ -317,7 +317,14 @@ void Dispatcher::UnbindCall(Call& call) {
   call.binding = {};
 }
 
-void Dispatcher::OnAuthenticationFailure(const Status& error) {
+// The fault may be the node's, so it counts as unreachable while a query asks the other nodes.
+void Dispatcher::OnAuthenticationFailure(const Address& node, const Status& error) {
+  if (!control_.RecordRejection(node, error)) {
+    OnUnreachable(node);
+    return router_.ProbeCluster();
+  }
+  // Later writes wait for a query, and so fail without being in doubt.
+  router_.InvalidateClock();
   std::vector<Call*> failed_calls;  // Callbacks may start new calls.
   for (const std::unique_ptr<Call>& call : calls_.calls()) {
     if (call->progress.state != State::kIdle) failed_calls.push_back(call.get());

@@ -36,7 +36,7 @@ class Dispatcher : private ClientTransport::Handler {
  private:
   void OnFrame(const Address& node, std::string_view frame) override;
   void OnUnreachable(const Address& node) override;
-  void OnAuthenticationFailure(const Status& error) override;
+  void OnAuthenticationFailure(const Address& node, const Status& error) override;
 
   void DispatchCall(Call& call);
   void OnQueryDone();

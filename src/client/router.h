@@ -20,6 +20,7 @@ class Router {
          Task on_query_done);
 
   const ClusterClock& clock() const { return clock_; }
+  void InvalidateClock() { clock_.Invalidate(); }
 
   // Sets the call's route. Returns nullptr if the call needs QueryRoute first.
   ShardChannel* ResolveCall(Call& call);

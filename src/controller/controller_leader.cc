@@ -40,6 +40,17 @@ size_t AddSerials(std::span<const uint64_t> additions,
   return known.size() - old_count;
 }
 
+std::vector<NodeId> FindCertificateHolders(const ClusterMap& map,
+                                           std::span<const uint64_t> serials) {
+  const absl::flat_hash_set<uint64_t> serial_set(serials.begin(), serials.end());
+  std::vector<NodeId> holders;
+  for (const auto& [id, node] : map.nodes()) {
+    const uint64_t serial = node.process().certificate_serial();
+    if (serial != 0 && serial_set.contains(serial)) holders.push_back(id);
+  }
+  return holders;
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -71,7 +82,7 @@ void ControllerLeader::InitializeMap() {
 
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectSilentNodes()) context_.probe_node(node);
-  key_rotator_.Advance();
+  key_rotator_.Advance(state_.map().settings());
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
                         [this] { RunPeriodicWork(); });
@@ -120,6 +131,9 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
     case pb::ControllerRequest::kControl:
       status = HandleControl(request.control(), *reply.mutable_control());
       ScheduleReconciliation();
+      if (editor_.map().settings().are_ticket_keys_exposed()) {
+        respond = DelayUntilKeysAreReplaced(std::move(respond));
+      }
       break;
     case pb::ControllerRequest::kRecordEvent:
       editor_.RecordEvent(request.record_event().kind(), request.record_event().description(),
@@ -134,6 +148,13 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
   reply.set_message(status.message());
   editor_.WaitForCommit(
       [reply = std::move(reply), respond = std::move(respond)]() mutable { respond(reply); });
+}
+
+ControllerLeader::ReplyCallback ControllerLeader::DelayUntilKeysAreReplaced(ReplyCallback respond) {
+  return [this, respond = std::move(respond)](const pb::ControllerReply& reply) mutable {
+    key_rotator_.Advance(state_.map().settings());
+    editor_.WaitForCommit([reply, respond = std::move(respond)]() mutable { respond(reply); });
+  };
 }
 
 void ControllerLeader::HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply) {
@@ -162,7 +183,7 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
     case pb::ControlRequest::kRemoveNode:
       return tracker_.RemoveNode(request.remove_node().node());
     case pb::ControlRequest::kRevokeCredential:
-      return RevokeSerials(std::array{request.revoke_credential().serial()}, kAdminReason);
+      return RevokeCredential(request.revoke_credential());
     case pb::ControlRequest::kGetSecurityState:
       *reply.mutable_security_state() = GetSecurityState(editor_.map().settings());
       return {};
@@ -202,11 +223,34 @@ void ControllerLeader::SetBalancerEnabled(bool enabled) {
   editor_.RecordEvent("balancer", enabled ? "turned on" : "turned off", kAdminReason);
 }
 
+Status ControllerLeader::RevokeCredential(const pb::RevokeCredentialRequest& request) {
+  const std::vector<uint64_t> serials = {request.serial()};
+  return RevokeSerials(serials, request.has_node_role() ? serials : std::vector<uint64_t>(),
+                       kAdminReason);
+}
+
 Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
+                                       std::vector<uint64_t> node_serials,
                                        const std::string& reason) {
+  const std::vector<NodeId> holders = FindCertificateHolders(editor_.map(), serials);
+  const std::vector<NodeId>& voters = group_.GetMembership().voters;
+  const auto is_holder = [&](NodeId voter) { return absl::c_linear_search(holders, voter); };
+  if (2 * absl::c_count_if(voters, is_holder) >= std::ssize(voters)) {
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("the revocation would stop {} nodes and leave the controller "
+                              "without a majority; restart them with other credentials first",
+                              holders.size()));
+  }
+  for (const NodeId holder : holders) {
+    node_serials.push_back(editor_.map().FindNode(holder)->process().certificate_serial());
+  }
   pb::ClusterSettings settings = editor_.map().settings();
   const size_t new_count = AddSerials(serials, *settings.mutable_revoked_serials());
-  if (new_count == 0) return {};
+  if (AddSerials(node_serials, *settings.mutable_revoked_node_serials()) > 0) {
+    settings.set_are_ticket_keys_exposed(true);
+  } else if (new_count == 0) {
+    return {};
+  }
   if (settings.revoked_serials_size() > kMaxRevokedSerialCount) {
     return Status(ErrorCode::kNoSpace, fmt::format("the revocation list is full, at {} serials",
                                                    kMaxRevokedSerialCount));
@@ -222,7 +266,7 @@ Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
 Status ControllerLeader::RestoreSecurityState(const pb::SecurityState& state) {
   RIDGEWAY_RETURN_IF_ERROR(RevokeSerials(
       {state.revoked_serials().data(), static_cast<size_t>(state.revoked_serials_size())},
-      kRestoreReason));
+      {state.revoked_node_serials().begin(), state.revoked_node_serials().end()}, kRestoreReason));
   if (!state.accepts_initial_ticket_key() &&
       GetSecurityState(editor_.map().settings()).accepts_initial_ticket_key()) {
     key_rotator_.AddKey(/*retire_previous=*/true, kRestoreReason);

@@ -35,10 +35,14 @@ class ControllerLeader {
   void AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const;
   void RunPeriodicWork();
   void ScheduleReconciliation();
+  ReplyCallback DelayUntilKeysAreReplaced(ReplyCallback respond);
   void HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply);
   Status HandleControl(const pb::ControlRequest& request, pb::ControlReply& reply);
   void SetBalancerEnabled(bool enabled);
-  Status RevokeSerials(std::span<const uint64_t> serials, const std::string& reason);
+  Status RevokeCredential(const pb::RevokeCredentialRequest& request);
+  // `node_serials` are those of `serials` that the caller knows to have the node role.
+  Status RevokeSerials(std::span<const uint64_t> serials, std::vector<uint64_t> node_serials,
+                       const std::string& reason);
   Status RestoreSecurityState(const pb::SecurityState& state);
 
   const ControllerContext& context_;

@@ -23,7 +23,11 @@ KeyRotator::KeyRotator(const ControllerContext& context, MapEditor& editor)
     : context_(context), editor_(editor), activation_time_(context.loop.Now() + kActivationDelay) {}
 
 void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
-  pb::ClusterSettings settings = editor_.map().settings();
+  PutNewKey(editor_.map().settings(), retire_previous, reason);
+}
+
+void KeyRotator::PutNewKey(pb::ClusterSettings settings, bool retire_previous,
+                           std::string_view reason) {
   const uint32_t newest_id = settings.ticket_keys().rbegin()->id();
   if (retire_previous) {
     settings.clear_ticket_keys();
@@ -44,8 +48,18 @@ void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
   activation_time_ = context_.loop.Now() + kActivationDelay;
 }
 
-void KeyRotator::Advance() {
+// Once the revocations are committed, this node has closed its connections to the revoked nodes,
+// and each node that relays the new key will have done so before.
+void KeyRotator::ReplaceExposedKeys(const pb::ClusterSettings& committed) {
+  pb::ClusterSettings settings = editor_.map().settings();
+  if (committed.revoked_node_serials_size() != settings.revoked_node_serials_size()) return;
+  settings.set_are_ticket_keys_exposed(false);
+  PutNewKey(std::move(settings), /*retire_previous=*/true, "a node's credentials were revoked");
+}
+
+void KeyRotator::Advance(const pb::ClusterSettings& committed) {
   const pb::ClusterSettings& current = editor_.map().settings();
+  if (current.are_ticket_keys_exposed()) return ReplaceExposedKeys(committed);
   const pb::TicketKey& newest = *current.ticket_keys().rbegin();
   const std::chrono::seconds age(GetWallTimeSeconds(context_) - newest.created_at_s());
   if (newest.id() != current.issuing_key_id()) {

@@ -17,10 +17,14 @@ class KeyRotator {
   // Otherwise does nothing while the newest key is not issuing yet.
   void AddKey(bool retire_previous, std::string_view reason);
 
-  // Called periodically. Activates, retires or adds a key, if that is due.
-  void Advance();
+  // Called periodically. Activates, retires or adds a key, if that is due. `committed` are the
+  // settings without the editor's pending changes.
+  void Advance(const pb::ClusterSettings& committed);
 
  private:
+  void PutNewKey(pb::ClusterSettings settings, bool retire_previous, std::string_view reason);
+  void ReplaceExposedKeys(const pb::ClusterSettings& committed);
+
   const ControllerContext& context_;
   MapEditor& editor_;
   TimePoint activation_time_;

@@ -201,7 +201,8 @@ Status NodeTracker::RemoveNode(NodeId node) {
 }
 
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
-  return GetNodeCondition(node, reports_.FindNode(node.id()) != nullptr,
+  const ReportTable::NodeEntry* entry = reports_.FindNode(node.id());
+  return GetNodeCondition(node, entry != nullptr && !entry->report.load().certificate_expired(),
                           node.up() || GetSilence(node.id()) < replacement_delay_);
 }
 

@@ -13,7 +13,7 @@ namespace ridgeway {
 
 enum class NodeCondition : uint8_t {
   kAvailable,
-  kSuspect,  // Silent, but not for long enough to be replaced.
+  kSuspect,  // Silent, but not for long enough to be replaced; or its certificate has expired.
   kFailed,
   kDraining,
   kRemoved,

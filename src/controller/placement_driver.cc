@@ -71,13 +71,26 @@ void PlacementDriver::ApplyAction(const PlacementAction& action) {
   editor_.PutGroup(std::move(group));
 }
 
+// Clients cannot connect to a leader whose certificate has expired, so any other voter is better.
+NodeId PlacementDriver::ChooseLeader(const pb::GroupRecord& group) const {
+  const NodeId desired = GetDesiredLeader(group);
+  const auto& voters = group.observed().voters();
+  const auto is_available = [this](NodeId voter) {
+    const pb::NodeRecord* node = editor_.map().FindNode(voter);
+    return node != nullptr && tracker_.GetCondition(*node) == NodeCondition::kAvailable;
+  };
+  if (absl::c_linear_search(voters, desired) && is_available(desired)) return desired;
+  const ReportTable::NodeEntry* leader = tracker_.reports().FindNode(group.observed().leader());
+  if (leader == nullptr || !leader->report.load().certificate_expired()) return kNoNode;
+  const auto substitute = absl::c_find_if(voters, is_available);
+  return substitute == voters.end() ? kNoNode : *substitute;
+}
+
 void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
-  const NodeId target = GetDesiredLeader(group);
+  const NodeId target = ChooseLeader(group);
   const NodeId leader = group.observed().leader();
   if (target == kNoNode || target == leader ||
-      !absl::c_linear_search(group.observed().voters(), target) ||
-      tracker_.reports().FindGroup(group.id()) == nullptr ||
-      tracker_.GetCondition(*editor_.map().FindNode(target)) != NodeCondition::kAvailable) {
+      tracker_.reports().FindGroup(group.id()) == nullptr) {
     return;
   }
   const TimePoint now = context_.loop.Now();

@@ -25,6 +25,7 @@ class PlacementDriver {
 
   PlacementInput BuildInput() const;
   void ApplyAction(const PlacementAction& action);
+  NodeId ChooseLeader(const pb::GroupRecord& group) const;
   void RestoreLeader(const pb::GroupRecord& group);
 
   const ControllerContext& context_;

@@ -17,7 +17,7 @@ constexpr size_t kSuccessorDomainCount = 2;
 
 ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
                                      const LocalReplicas& replicas,
-                                     std::function<void(Duration)> on_estimated)
+                                     std::function<void(const ClusterTime&)> on_estimated)
     : loop_(loop),
       messenger_(messenger),
       copy_(copy),
@@ -134,7 +134,7 @@ void ClockSynchronizer::EstimateWallTime() {
   wall_offset_ = abs(lower - wall_offset_) <= abs(upper - wall_offset_) ? lower : upper;
   is_synchronized_ = !readings_.empty() || IsSoleVoter();
   if (is_synchronized_) AdvanceIssueTime((now.time_since_epoch() + lower) / 1us);
-  if (on_estimated_) on_estimated_(GetWallTime(now));
+  if (on_estimated_) on_estimated_(*this);
 }
 
 Duration ClockSynchronizer::ReadLocalOffset(TimePoint now) const {

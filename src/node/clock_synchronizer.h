@@ -16,9 +16,10 @@ namespace ridgeway {
 // issue time is the maximum over the nodes. See journal/cluster-time.md.
 class ClockSynchronizer final : public ClusterTime {
  public:
-  // `on_estimated` may be null. It gets each new estimate of the wall time.
+  // `on_estimated` may be null.
   ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
-                    const LocalReplicas& replicas, std::function<void(Duration)> on_estimated);
+                    const LocalReplicas& replicas,
+                    std::function<void(const ClusterTime&)> on_estimated);
 
   // Requires that `replicas` is open.
   void Start() { RunRound(); }
@@ -56,7 +57,7 @@ class ClockSynchronizer final : public ClusterTime {
   PeerMessenger& messenger_;
   const MapCopy& copy_;
   const LocalReplicas& replicas_;
-  const std::function<void(Duration)> on_estimated_;
+  const std::function<void(const ClusterTime&)> on_estimated_;
   std::map<NodeId, Reading> readings_;
   Duration wall_offset_;
   int64_t issue_offset_us_ = 0;

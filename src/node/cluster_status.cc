@@ -9,6 +9,8 @@
 
 #include "base/path.h"
 #include "controller/placement_input.h"
+#include "runtime/cluster_time.h"
+#include "runtime/security/credentials.h"
 
 namespace ridgeway {
 namespace {
@@ -125,6 +127,11 @@ class StatusBuilder {
     *node.mutable_process() = report->second->process();
     *node.mutable_load() = report->second->load();
     if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
+    if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
+      skewed_nodes_.push_back(record.id());
+    }
+    if (node.load().certificate_expired()) expired_nodes_.push_back(record.id());
+    if (node.load().certificate_expires_soon()) expiring_nodes_.push_back(record.id());
   }
 
   void AddWarnings() {
@@ -150,6 +157,13 @@ class StatusBuilder {
     }
     AddListWarning("nodes that are down", down_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
+    AddListWarning(
+        fmt::format("nodes whose clocks are wrong by more than {} s", kMaxClockSkew / 1s),
+        skewed_nodes_);
+    AddListWarning("nodes whose certificates have expired", expired_nodes_);
+    AddListWarning(
+        fmt::format("nodes whose certificates expire within {} days", kExpiryWarningPeriod.count()),
+        expiring_nodes_);
     AddAwaitedDomainWarnings();
   }
 
@@ -192,6 +206,9 @@ class StatusBuilder {
   std::vector<ShardId> leaderless_shards_;
   std::vector<NodeId> down_nodes_;
   std::vector<NodeId> full_nodes_;
+  std::vector<NodeId> skewed_nodes_;
+  std::vector<NodeId> expired_nodes_;
+  std::vector<NodeId> expiring_nodes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "runtime/security/credentials.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -16,10 +17,12 @@ constexpr Duration kDiskMeasurementInterval = 5s;
 }  // namespace
 
 LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
-                         LocalReplicas& replicas, std::function<void()> on_space_changed)
+                         LocalReplicas& replicas, const ClockSynchronizer& clock,
+                         std::function<void()> on_space_changed)
     : runtime_(runtime),
       options_(options),
       replicas_(replicas),
+      clock_(clock),
       on_space_changed_(std::move(on_space_changed)),
       space_guard_(options.memory_limit_bytes),
       window_start_(runtime.loop.Now()),
@@ -38,6 +41,7 @@ void LoadMonitor::TakeSample() {
   load_.set_resident_bytes(usage.resident_bytes);
   if (runtime_.loop.Now() - window_start_ >= kMinRateWindow) UpdateRates(usage);
   if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
+  CheckClockAndCertificate();
 
   space_guard_.Update(usage.resident_bytes, state_bytes);
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
@@ -66,6 +70,15 @@ void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   window_start_ = runtime_.loop.Now();
   window_cpu_time_ = usage.cpu_time;
   window_metrics_ = metrics;
+}
+
+void LoadMonitor::CheckClockAndCertificate() {
+  load_.set_clock_skew_ms(clock_.GetSkew() / 1ms);
+  const int64_t expires_at_s = options_.process.certificate_expires_at_s();
+  if (expires_at_s == 0) return;
+  const std::chrono::seconds remaining(expires_at_s - clock_.GetWallTime(runtime_.loop.Now()) / 1s);
+  load_.set_certificate_expired(remaining <= 0s);
+  load_.set_certificate_expires_soon(remaining > 0s && remaining < kExpiryWarningPeriod);
 }
 
 void LoadMonitor::MeasureDiskSpace() {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "node/clock_synchronizer.h"
 #include "node/local_replicas.h"
 #include "node/node_options.h"
 #include "node/space_guard.h"
@@ -9,13 +10,13 @@
 
 namespace ridgeway {
 
-// Samples the node's CPU, request rates, memory and disk space, and sets the replicas' space
-// limits.
+// Samples the node's CPU, request rates, memory, disk space, clock and certificate, and sets the
+// replicas' space limits.
 class LoadMonitor {
  public:
   // `on_space_changed` is called when load().space_level() has changed.
   LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options, LocalReplicas& replicas,
-              std::function<void()> on_space_changed);
+              const ClockSynchronizer& clock, std::function<void()> on_space_changed);
 
   // Requires that `replicas` is open.
   void Start() { TakeSample(); }
@@ -26,10 +27,12 @@ class LoadMonitor {
   void TakeSample();
   void UpdateRates(const ProcessUsage& usage);
   void MeasureDiskSpace();
+  void CheckClockAndCertificate();
 
   const NodeRuntime runtime_;
   const NodeOptions& options_;
   LocalReplicas& replicas_;
+  const ClockSynchronizer& clock_;
   const std::function<void()> on_space_changed_;
   SpaceGuard space_guard_;
   pb::NodeLoad load_;

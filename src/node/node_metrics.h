@@ -22,6 +22,7 @@ struct NodeMetrics {
   std::string health_problem;  // Empty if the node is healthy.
   bool is_controller_reachable = false;
   pb::NodeLoad load;
+  int64_t certificate_expires_at_s = 0;
   uint64_t map_version = 0;
   uint32_t shard_count = 0;
   uint64_t route_count = 0;

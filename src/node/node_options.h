@@ -10,6 +10,7 @@
 #include "protocol/cluster_map.pb.h"
 #include "raft/host.h"
 #include "runtime/client_port.h"
+#include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_system.h"
 #include "runtime/peer_network.h"
@@ -56,8 +57,8 @@ struct NodeOptions {
   // Optional. Installs the ticket keys and the revocation list.
   std::function<void(const pb::ClusterSettings&)> on_settings_changed;
 
-  // Optional. Gets ClusterTime::GetWallTime, at least once a second.
-  std::function<void(Duration)> on_wall_time_estimated;
+  // Optional. Called after each estimate of the time, at least once a second.
+  std::function<void(const ClusterTime&)> on_time_estimated;
 };
 
 }  // namespace ridgeway

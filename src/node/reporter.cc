@@ -18,6 +18,7 @@ constexpr Duration kRefreshIntervalPerNode = 20ms;
 std::string SerializeStableContent(pb::NodeReport report) {
   report.mutable_load()->clear_cpu_utilization();
   report.mutable_load()->clear_resident_bytes();
+  report.mutable_load()->clear_clock_skew_ms();
   report.mutable_load()->clear_free_disk_bytes();
   for (pb::GroupReport& group : *report.mutable_groups()) {
     group.mutable_observation()->clear_applied_index();

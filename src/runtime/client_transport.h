@@ -29,8 +29,9 @@ class ClientTransport {
     // `node` refused a datagram or a connection. Only a hint: it is not authenticated.
     virtual void OnUnreachable(const Address& node) = 0;
 
-    // The cluster rejected the credentials, or is not the cluster that issued them.
-    virtual void OnAuthenticationFailure(const Status& error) = 0;
+    // `node` rejected the client's credentials, or the client those of `node`. Other nodes may
+    // still work.
+    virtual void OnAuthenticationFailure(const Address& node, const Status& error) = 0;
   };
 
   virtual ~ClientTransport() = default;

@@ -126,9 +126,10 @@ Status CheckSameAuthority(Session& session, const Credentials& credentials) {
       credentials.identity.serial);
 }
 
-pb::ControlRequest MakeRevocation(uint64_t serial) {
+pb::ControlRequest MakeRevocation(uint64_t serial, bool has_node_role) {
   pb::ControlRequest request;
   request.mutable_revoke_credential()->set_serial(serial);
+  request.mutable_revoke_credential()->set_has_node_role(has_node_role);
   return request;
 }
 
@@ -146,7 +147,7 @@ Status RevokeSerial(Session& session, SerialNumber serial) {
                               "'credentials issue' or 'credentials show' printed",
                               serial));
   }
-  RIDGEWAY_RETURN_IF_ERROR(session.RunRequest(MakeRevocation(serial)));
+  RIDGEWAY_RETURN_IF_ERROR(session.RunRequest(MakeRevocation(serial, /*has_node_role=*/false)));
   PrintMessage(
       fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "
                   "credentials and cannot confirm that any has this serial",
@@ -161,11 +162,9 @@ Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   if (arguments.serial) return RevokeSerial(session, *arguments.serial);
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
   RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
-  RIDGEWAY_RETURN_IF_ERROR(
-      session.SendRequest(MakeRevocation(credentials.identity.serial)).status());
-  if (credentials.identity.principal.role != Role::kNode) return session.PrintResult();
-  // A node knows the ticket keys, with which it could still act as any client.
-  return session.RunRequest(MakeTicketKeyRotation(/*retire_previous=*/true));
+  const Identity& identity = credentials.identity;
+  return session.RunRequest(
+      MakeRevocation(identity.serial, identity.principal.role == Role::kNode));
 }
 
 Status RunRotateTicketKeys(Session& session, const CredentialArguments& arguments) {

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <ctime>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -7,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/wait.h"
+#include "runtime/security/credentials.h"
 
 namespace ridgeway {
 namespace {
@@ -45,6 +47,8 @@ Json ConvertNode(const pb::NodeStatus& node) {
                  {"data_directory", node.process().data_directory()},
                  {"metrics_url", node.process().metrics_url()},
                  {"dashboard_url", node.process().dashboard_url()},
+                 {"certificate_serial", fmt::to_string(node.process().certificate_serial())},
+                 {"certificate_expires_at_s", node.process().certificate_expires_at_s()},
                  {"replica_count", node.replica_count()},
                  {"leader_count", node.leader_count()}};
   AddMeasurements(node.has_load(),
@@ -54,6 +58,7 @@ Json ConvertNode(const pb::NodeStatus& node) {
                    {"resident_bytes", load.resident_bytes()},
                    {"memory_limit_bytes", load.memory_limit_bytes()},
                    {"free_disk_bytes", load.free_disk_bytes()},
+                   {"clock_skew_ms", load.clock_skew_ms()},
                    {"space_exhausted", load.space_level() != 0}},
                   result);
   return result;
@@ -178,6 +183,16 @@ std::string FormatStatusText(const pb::StatusReply& status) {
   return text;
 }
 
+Status AddCredentialsWarning(Session& session, pb::StatusReply& status) {
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  const int64_t expires_at_s = credentials.identity.expires_at_s;
+  if (std::chrono::seconds(expires_at_s - std::time(nullptr)) < kExpiryWarningPeriod) {
+    status.add_warnings("the credentials of this client expire at " + FormatUtcTime(expires_at_s));
+  }
+  return Status();
+}
+
 struct StatusArguments {
   bool wait = false;
 };
@@ -193,6 +208,7 @@ Status RunStatus(Session& session, const StatusArguments& arguments) {
   };
   const bool is_in_time = WaitUntil(is_final, session.GetTimeout(kSettlingTimeout), 500ms);
   RIDGEWAY_RETURN_IF_ERROR(status.status());
+  RIDGEWAY_RETURN_IF_ERROR(AddCredentialsWarning(session, *status));
   RIDGEWAY_RETURN_IF_ERROR(
       session.PrintResult(FormatStatusJson(*status), FormatStatusText(*status)));
   if (is_in_time) return Status();

@@ -1,5 +1,6 @@
 #include "node/daemon/daemon.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -76,6 +77,16 @@ ProcessUsage MeasureProcessUsage() {
   std::_Exit(exit_status);
 }
 
+[[noreturn]] void ExitWithError(const Status& error) {
+  spdlog::critical("event=fatal_error error=[{}]", error.ToString());
+  ExitProcess(GetExitStatus(error));
+}
+
+// Has the code of a permanent failure: a restart does not repair the file.
+Status MakeCredentialsError(std::string message) {
+  return AddKeyName("credentials_file", Status(ErrorCode::kInvalidArgument, std::move(message)));
+}
+
 class Daemon {
  public:
   explicit Daemon(const NodeConfig& config) : config_(config) {}
@@ -116,17 +127,25 @@ class Daemon {
 
  private:
   Status LoadNodeCredentials() {
-    RIDGEWAY_RETURN_IF_ERROR(
-        TakeValue("credentials_file", LoadCredentials(config_.credentials_file), credentials_));
-    const Role role = credentials_.identity.principal.role;
-    if (role == Role::kNode && credentials_.ticket_key) return {};
-    return AddKeyName("credentials_file",
-                      Status(ErrorCode::kPermissionDenied,
-                             fmt::format("expected the node role, not {}", GetRoleName(role))));
+    Result<Credentials> credentials = LoadCredentials(config_.credentials_file);
+    if (!credentials.ok()) return MakeCredentialsError(credentials.status().message());
+    credentials_ = *std::move(credentials);
+    const Identity& identity = credentials_.identity;
+    if (identity.principal.role != Role::kNode || !credentials_.ticket_key) {
+      return MakeCredentialsError(
+          fmt::format("expected the node role, not {}", GetRoleName(identity.principal.role)));
+    }
+    if (Duration(loop_->GetWallTimeNs()) / 1s < identity.expires_at_s) return {};
+    return MakeCredentialsError(
+        fmt::format("the certificate expired at {:%F %T} UTC, according to this machine's clock",
+                    fmt::gmtime(identity.expires_at_s)));
   }
 
   Status OpenEndpoint() {
-    NodeEndpointOptions options{.credentials = credentials_, .waits_for_ticket_keys = true};
+    NodeEndpointOptions options{
+        .credentials = credentials_,
+        .on_revoked = [] { ExitWithError(MakeCredentialsError("the certificate is revoked")); },
+        .issues_tickets = false};
     options.FitToResources(GetMemoryLimitBytes(), RaiseFileLimit());
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(
         "listen_address", ResolveFirstAddress(config_.listen_address), options.listen_address));
@@ -171,16 +190,15 @@ class Daemon {
               const TicketKey key = GenerateTicketKey();
               return std::string(key.begin(), key.end());
             },
-        .on_fatal_error =
-            [](const Status& error) {
-              spdlog::critical("event=fatal_error error=[{}]", error.ToString());
-              ExitProcess(GetExitStatus(error));
-            },
+        .on_fatal_error = &ExitWithError,
         .measure_usage = &MeasureProcessUsage,
-        .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this)};
+        .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this),
+        .on_time_estimated = std::bind_front(&Daemon::InstallClusterTime, this)};
     Address metrics_address = http_server_->address();
     if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
     options.process.set_pid(getpid());
+    options.process.set_certificate_serial(credentials_.identity.serial);
+    options.process.set_certificate_expires_at_s(credentials_.identity.expires_at_s);
     options.process.set_data_directory(config_.data_directory);
     options.process.set_metrics_url(fmt::format("http://{}/metrics", metrics_address.ToString()));
     options.process.set_dashboard_url(dashboard_.GetUrl(http_server_->address()));
@@ -196,7 +214,14 @@ class Daemon {
     }
     endpoint_->SetTicketKeys(keys);
     endpoint_->SetRevokedSerials(
-        {settings.revoked_serials().begin(), settings.revoked_serials().end()});
+        {settings.revoked_serials().begin(), settings.revoked_serials().end()},
+        {settings.revoked_node_serials().begin(), settings.revoked_node_serials().end()});
+    has_ticket_keys_ = true;
+  }
+
+  void InstallClusterTime(const ClusterTime& time) {
+    endpoint_->SetWallTime(time.GetWallTime(loop_->Now()));
+    endpoint_->SetIssuingTickets(has_ticket_keys_ && time.IsSynchronized());
   }
 
   // Runs on a thread of the HTTP server. The loop only copies the counters.
@@ -252,6 +277,7 @@ class Daemon {
   std::unique_ptr<Node> node_;
   Dashboard dashboard_{std::bind_front(&Daemon::FetchSnapshot, this)};
   std::unique_ptr<HttpServer> http_server_;
+  bool has_ticket_keys_ = false;
   bool is_stopping_ = false;
 };
 

@@ -69,6 +69,12 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
   list.Add("memory_limit_bytes", node.load.memory_limit_bytes(), "The memory limit.");
   list.Add("free_disk_bytes", node.load.free_disk_bytes(), "Free space for the data directory.");
   list.Add("space_exhausted", node.load.space_level() != 0, "1 while creates get no_space.");
+  list.Add("clock_skew_seconds", ToSeconds(node.load.clock_skew_ms() * 1ms),
+           "How far the node's wall clock is ahead of the cluster's.");
+  if (node.certificate_expires_at_s != 0) {
+    list.Add("certificate_expiry_timestamp_seconds", node.certificate_expires_at_s,
+             "The Unix time at which the node's certificate expires.");
+  }
   list.Add("log_bytes", node.retained_log_bytes, "The size of the log segments in use.");
   list.Add("log_unsynced_seconds", ToSeconds(node.unsynced_log_age),
            "The age of the oldest log write that is not durable.");

@@ -37,6 +37,12 @@ struct SharedState {
         fetcher(loop, context, options.tickets_per_handshake),
         probe(resources, fetcher, options) {}
 
+  // Changes when all earlier tickets must be replaced. A revoked node can derive their session
+  // keys.
+  uint32_t GetTicketGeneration() const {
+    return probe.GetTicketGeneration() + context.verifier().GetRevokedCount();
+  }
+
   LinuxEventLoop& loop;
   const TlsContext context;
   const std::string encoded_identity;
@@ -69,7 +75,7 @@ class LinuxClientTransport final : public ClientTransport,
     }
     const TimePoint now = shared_.loop.Now();
     const bool has_ticket =
-        now < ticket_expiry_ && ticket_generation_ == shared_.probe.GetTicketGeneration();
+        now < ticket_expiry_ && ticket_generation_ == shared_.GetTicketGeneration();
     if (!has_ticket || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket) {
       FetchTicket(node, now);
     }
@@ -103,14 +109,13 @@ class LinuxClientTransport final : public ClientTransport,
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.DrawDuration(fetch_interval_);
     fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
     shared_.fetcher.RequestTicket(node, std::exchange(ticket_sources_, {}), this,
-                                  guard_.Wrap([this, node, replaced_count = ticket_count_](
+                                  guard_.Wrap([this, replaced_count = ticket_count_](
                                                   const Address& issuer, const IssuedTicket* ticket,
                                                   const ConnectionError& error) {
                                     if (replaced_count != ticket_count_)
                                       return;  // A concurrent fetch was faster.
                                     --fetch_count_;
-                                    if (ticket == nullptr)
-                                      return OnFetchFailed(node, issuer, error);
+                                    if (ticket == nullptr) return OnFetchFailed(issuer, error);
                                     InstallTicket(*ticket);
                                     SendHeldFrames(issuer);
                                   }));
@@ -119,10 +124,11 @@ class LinuxClientTransport final : public ClientTransport,
   void InstallTicket(const IssuedTicket& ticket) {
     const TimePoint now = shared_.loop.Now();
     const Duration lifetime = ticket.lifetime_ms * 1ms;
+    if (ticket_generation_ != shared_.GetTicketGeneration()) channel_.DiscardSessionKey();
     channel_.SetTicket(ticket);
     ++ticket_count_;
     if (std::exchange(fetch_count_, 0) > 0) shared_.fetcher.CancelRequests(this);
-    ticket_generation_ = shared_.probe.GetTicketGeneration();
+    ticket_generation_ = shared_.GetTicketGeneration();
     ticket_expiry_ = now + lifetime;
     renewal_time_ = now + lifetime / 2 + shared_.loop.DrawDuration(lifetime / 4);
     datagram_count_ = unanswered_count_ = 0;
@@ -147,8 +153,8 @@ class LinuxClientTransport final : public ClientTransport,
     if (query != nullptr) SendDatagram(responsive_node, kNodeService, query->frame, now);
   }
 
-  void OnFetchFailed(const Address& node, const Address& issuer, const ConnectionError& error) {
-    std::erase_if(held_frames_, [&node](const HeldFrame& held) { return held.node == node; });
+  void OnFetchFailed(const Address& issuer, const ConnectionError& error) {
+    std::erase_if(held_frames_, [&issuer](const HeldFrame& held) { return held.node == issuer; });
     if (error.kind != ConnectionError::Kind::kOther) {
       // The failure was prompt, so another node can be tried at once.
       next_fetch_time_ = shared_.loop.Now();
@@ -166,8 +172,7 @@ class LinuxClientTransport final : public ClientTransport,
     } else if (type == DatagramType::kIdentityRequired) {
       PresentIdentity(node);
     } else if (type == DatagramType::kTicketRejected) {
-      ticket_expiry_ = {};
-      FetchTicket(node, shared_.loop.Now());
+      FetchTicket(node, shared_.loop.Now());  // Meanwhile, other nodes may accept the old ticket.
     }
   }
 
@@ -190,7 +195,7 @@ class LinuxClientTransport final : public ClientTransport,
   void OnConnectionError(const Address& node, const ConnectionError& error) override {
     if (error.kind == ConnectionError::Kind::kReset) return OnRefused(node);
     if (error.kind == ConnectionError::Kind::kAuthentication && handler_ != nullptr) {
-      handler_->OnAuthenticationFailure(MakeAuthenticationStatus(node, error));
+      handler_->OnAuthenticationFailure(node, MakeAuthenticationStatus(node, error));
     }
   }
 

@@ -49,12 +49,20 @@ void ClientStreams::Stream::OnEstablished(TlsConnection& connection) {
 }
 
 void ClientStreams::Stream::OnMessage(TlsConnection& connection, std::string_view message) {
+  CertificateVerifier& verifier = owner.context_.verifier();
+  const uint32_t revoked_count = verifier.GetRevokedCount();
+  if (std::exchange(checked_revoked_count, revoked_count) != revoked_count &&
+      verifier.IsRevoked(connection.GetRemoteParty().identity.serial)) {
+    return OnClosed(connection, {ConnectionError::Kind::kAuthentication, kRevokedPeerMessage});
+  }
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
   if (type == StreamHeader::Type::kFrame) {
     owner.handler_.OnStreamFrame(Address(node), reader.remaining());
-  } else if (type == StreamHeader::Type::kRevoked) {
-    OnClosed(connection, MakeRevocationError());
+  } else if (type == StreamHeader::Type::kRevokedNodes) {
+    AddRevokedNodes(reader, verifier);
+  } else if (type == StreamHeader::Type::kRejected) {
+    OnClosed(connection, {ConnectionError::Kind::kAuthentication, std::string(reader.remaining())});
   }
 }
 

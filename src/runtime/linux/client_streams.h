@@ -37,6 +37,7 @@ class ClientStreams {
     ClientStreams& owner;
     const Address node;
     TlsConnection tls;
+    uint32_t checked_revoked_count = 0;
   };
 
   void ScheduleIdleCheck();

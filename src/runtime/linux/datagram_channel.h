@@ -35,8 +35,9 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
       : resources_(resources), handler_(handler) {}
   ~DatagramChannel() override;
 
-  // Replies under the previous ticket are still accepted.
+  // Replies under the previous ticket are still accepted, unless DiscardSessionKey came first.
   void SetTicket(const IssuedTicket& ticket);
+  void DiscardSessionKey() { session_key_.reset(); }
   const IssuedTicket& GetTicket() const { return ticket_; }
 
   // Sends at once: a client rarely has two datagrams in one iteration. Requires a ticket.

@@ -99,7 +99,8 @@ bool DatagramServer::ProcessDatagram(size_t index) {
 
   ClientOrigin origin = CreateOrigin(index, ticket->session_key);
   const AccessControl::KnownCredential* credential = ticket->credential;
-  if (batch_wall_time_ >= header->ticket.session.expires_at_s * 1s ||
+  if (ticket->is_key_retired ||
+      access_control_.GetWallTime(batch_time_) >= header->ticket.session.expires_at_s * 1s ||
       (credential != nullptr && credential->is_revoked)) {
     SendReply(origin, DatagramType::kTicketRejected, {});
     return false;

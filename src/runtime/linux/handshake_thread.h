@@ -29,6 +29,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
 
   void DialPeer(const Address& peer, DialOptions options, Callback callback);
 
+  CertificateVerifier& GetVerifier() const { return context_.verifier(); }
   uint64_t GetSuccessCount() const { return success_count_; }
   uint64_t GetFailureCount() const { return failure_count_; }
 

@@ -27,11 +27,12 @@ constexpr Duration kCrossingWindow = 500ms;
 
 LinuxPeerNetwork::LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handshakes,
                                    const AccessControl& access_control,
-                                   const Address& local_address)
+                                   const Address& local_address, std::function<void()> on_revoked)
     : loop_(loop),
       handshakes_(handshakes),
       access_control_(access_control),
-      local_address_(local_address) {}
+      local_address_(local_address),
+      on_revoked_(std::move(on_revoked)) {}
 
 void LinuxPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view header,
                             std::string_view body) {
@@ -87,8 +88,7 @@ void LinuxPeerNetwork::OnDialed(const LinkKey& key, std::unique_ptr<TlsConnectio
                                 const ConnectionError& error) {
   Link& link = links_[key];
   link.is_dialing = false;
-  const bool is_rejected = error.kind == ConnectionError::Kind::kAuthentication;
-  link.next_dial_time = loop_.Now() + (is_rejected ? kRedialDelayAfterRejection : kRedialDelay);
+  link.next_dial_time = loop_.Now() + kRedialDelay;
   if (Connection* connection = tls ? AddConnection(std::move(tls)) : nullptr) {
     std::string hello;
     AppendFixed(local_address_, hello);
@@ -98,15 +98,20 @@ void LinuxPeerNetwork::OnDialed(const LinkKey& key, std::unique_ptr<TlsConnectio
     return BindConnection(*connection, key);
   }
   link.backlog = {};
-  if (is_rejected && loop_.Now() >= link.next_warning_time) {
-    link.next_warning_time = loop_.Now() + kWarningInterval;
-    spdlog::warn("event=peer_authentication_failed peer={} error=[{}]", key.first.ToString(),
-                 error.message);
-  }
+  if (error.kind == ConnectionError::Kind::kAuthentication) OnRejected(key, error);
   if (error.kind == ConnectionError::Kind::kReset && link.connection == nullptr &&
       handler_ != nullptr) {
     handler_->OnPeerDisconnected(key.first);
   }
+}
+
+void LinuxPeerNetwork::OnRejected(const LinkKey& key, const ConnectionError& error) {
+  Link& link = links_[key];
+  link.next_dial_time = loop_.Now() + kRedialDelayAfterRejection;
+  if (loop_.Now() < link.next_warning_time) return;
+  link.next_warning_time = loop_.Now() + kWarningInterval;
+  spdlog::warn("event=peer_authentication_failed peer={} error=[{}]", key.first.ToString(),
+               error.message);
 }
 
 void LinuxPeerNetwork::AdoptAcceptedConnection(std::unique_ptr<TlsConnection> connection) {
@@ -161,6 +166,11 @@ void LinuxPeerNetwork::Connection::OnClosed(TlsConnection& /*connection*/,
   std::optional<Address> lost_peer;
   if (key && owner.links_[*key].connection == this && error.kind == ConnectionError::Kind::kReset) {
     lost_peer = key->first;
+  }
+  // In TLS 1.3 a dialer's certificate is refused after its handshake, so the peer is authenticated.
+  if (key && error.kind == ConnectionError::Kind::kAuthentication) {
+    owner.OnRejected(*key, error);
+    if (error.message == kRevokedCredentialsMessage) owner.on_revoked_();
   }
   owner.RemoveConnection(*this);
   if (lost_peer && owner.handler_ != nullptr) owner.handler_->OnPeerDisconnected(*lost_peer);

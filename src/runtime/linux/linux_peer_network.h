@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -15,8 +16,10 @@ namespace ridgeway {
 // replies. The dialer's first message names its advertised address and the lane.
 class LinuxPeerNetwork final : public PeerNetwork {
  public:
+  // `on_revoked` is called when a peer refuses this node's certificate as revoked.
   LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handshakes,
-                   const AccessControl& access_control, const Address& local_address);
+                   const AccessControl& access_control, const Address& local_address,
+                   std::function<void()> on_revoked);
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
   void Send(const Address& peer, PeerLane lane, std::string_view header,
@@ -60,6 +63,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   void Dial(const LinkKey& key, Link& link);
   void OnDialed(const LinkKey& key, std::unique_ptr<TlsConnection> tls,
                 const ConnectionError& error);
+  void OnRejected(const LinkKey& key, const ConnectionError& error);
   Connection* AddConnection(std::unique_ptr<TlsConnection> tls);
   void BindConnection(Connection& connection, const LinkKey& key);
   bool IsPreferred(const Connection& candidate, const Connection& current,
@@ -71,6 +75,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   HandshakeThread& handshakes_;
   const AccessControl& access_control_;
   const Address local_address_;
+  const std::function<void()> on_revoked_;
   Handler* handler_ = nullptr;
   absl::flat_hash_map<LinkKey, Link> links_;
   std::list<Connection> connections_;

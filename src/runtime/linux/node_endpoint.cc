@@ -41,12 +41,17 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
                     std::unique_ptr<HandshakeThread> handshakes)
       : address_(address),
         sweep_interval_(options.idle_timeout / 2),
+        serial_(options.credentials.identity.serial),
+        on_revoked_(options.on_revoked),
+        loop_(loop),
         access_control_(ticket_key),
         handshakes_(std::move(handshakes)),
         datagrams_(loop, access_control_, *this, statistics_),
         streams_(loop, access_control_, *this, options, statistics_),
-        peers_(loop, *handshakes_, access_control_, address),
-        sweep_timer_(loop) {}
+        peers_(loop, *handshakes_, access_control_, address, on_revoked_),
+        sweep_timer_(loop) {
+    access_control_.SetWallTime(loop.Now(), Duration(loop.GetWallTimeNs()));
+  }
 
   Status Start(const Address& bound_address) {
     RIDGEWAY_RETURN_IF_ERROR(datagrams_.Bind(bound_address));
@@ -63,12 +68,23 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
 
   void SetTicketKeys(const std::vector<TicketKey>& keys) override {
     access_control_.SetTicketKeys(keys);
-    if (!keys.empty()) streams_.StartIssuingTickets();
   }
 
-  void SetRevokedSerials(const std::vector<SerialNumber>& serials) override {
+  void SetIssuingTickets(bool is_issuing) override { streams_.SetIssuingTickets(is_issuing); }
+
+  void SetRevokedSerials(const std::vector<SerialNumber>& serials,
+                         const std::vector<SerialNumber>& node_serials) override {
     access_control_.SetRevokedSerials(serials);
+    handshakes_->GetVerifier().AddRevokedSerials(serials);
     peers_.CloseRevokedConnections();
+    streams_.SetRevokedNodes(node_serials);
+    if (access_control_.IsRevoked(serial_)) on_revoked_();
+  }
+
+  void SetWallTime(Duration wall_time) override {
+    const TimePoint now = loop_.Now();
+    access_control_.SetWallTime(now, wall_time);
+    handshakes_->GetVerifier().SetWallTime(now, wall_time);
   }
 
   NodeEndpointStatistics GetStatistics() const override {
@@ -123,6 +139,9 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
 
   const Address address_;
   const Duration sweep_interval_;
+  const SerialNumber serial_;
+  const std::function<void()> on_revoked_;
+  LinuxEventLoop& loop_;
   ClientPort::Handler* handler_ = nullptr;
   NodeEndpointStatistics statistics_;
   AccessControl access_control_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,9 +19,9 @@ struct NodeEndpointOptions {
   Address listen_address;  // May be a wildcard address. Port 0 picks a free port.
   std::optional<Address> advertised_address;  // Default: the listen address, if not a wildcard.
   Credentials credentials;                    // Must have the node role.
-  // If set, no ticket is issued before SetTicketKeys: the other nodes may have retired the key in
-  // `credentials`, and would ignore the client.
-  bool waits_for_ticket_keys = false;
+  // Called when the revocation list or a peer says that `credentials` are revoked.
+  std::function<void()> on_revoked = [] {};
+  bool issues_tickets = true;  // Until SetIssuingTickets.
   Duration ticket_lifetime = 8h;
   Duration idle_timeout = 60s;  // For TCP connections of clients and of peers.
   size_t max_client_connection_count = 4096;
@@ -69,8 +70,16 @@ class NodeEndpoint {
   // give every node {old, new}, then {new, old}, and {new} one ticket lifetime later.
   virtual void SetTicketKeys(const std::vector<TicketKey>& keys) = 0;
 
-  // Replaces the revocation list. Takes effect at once, for tickets and open connections too.
-  virtual void SetRevokedSerials(const std::vector<SerialNumber>& serials) = 0;
+  // A node that is out of contact must issue no tickets: the others may have retired its key.
+  virtual void SetIssuingTickets(bool is_issuing) = 0;
+
+  // Sets the revocation list, which only grows. Takes effect at once, for tickets and open
+  // connections too. Clients are told of `node_serials`, those of `serials` with the node role.
+  virtual void SetRevokedSerials(const std::vector<SerialNumber>& serials,
+                                 const std::vector<SerialNumber>& node_serials) = 0;
+
+  // Sets the clock by which tickets and certificates expire. It starts at the local wall time.
+  virtual void SetWallTime(Duration wall_time) = 0;
 
   virtual NodeEndpointStatistics GetStatistics() const = 0;
 };

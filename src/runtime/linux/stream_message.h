@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/coding.h"
 #include "runtime/linux/tls_connection.h"
@@ -20,7 +21,8 @@ struct StreamHeader {
     kFrame = 1,          // In a request, `argument` is the destination.
     kTicketRequest = 2,  // `argument` is the number of tickets.
     kTickets = 3,        // The body is an array of IssuedTicket.
-    kRevoked = 4,        // The client's certificate is revoked.
+    kRejected = 4,       // The client's certificate has expired or is revoked. The body says which.
+    kRevokedNodes = 5,   // Unrequested. The body is an array of SerialNumber.
   };
 
   Type type{};
@@ -35,9 +37,11 @@ inline void SendStreamMessage(TlsConnection& connection, StreamHeader header,
   }
 }
 
-// The client's reading of Type::kRevoked.
-inline ConnectionError MakeRevocationError() {
-  return {ConnectionError::Kind::kAuthentication, "it rejected our credentials, which are revoked"};
+// `body` is that of a message of Type::kRevokedNodes.
+inline void AddRevokedNodes(ByteReader body, CertificateVerifier& verifier) {
+  std::vector<SerialNumber> serials(body.remaining().size() / sizeof(SerialNumber));
+  for (SerialNumber& serial : serials) serial = body.ReadFixed<SerialNumber>();
+  verifier.AddRevokedSerials(serials);
 }
 
 // For ClientTransport::Handler::OnAuthenticationFailure.

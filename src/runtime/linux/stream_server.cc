@@ -28,7 +28,7 @@ StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_con
       ticket_lifetime_(options.ticket_lifetime),
       max_connection_count_(std::max<size_t>(options.max_client_connection_count, 1)),
       max_buffer_bytes_(options.max_client_buffer_bytes),
-      is_issuing_tickets_(!options.waits_for_ticket_keys) {}
+      is_issuing_tickets_(options.issues_tickets) {}
 
 void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
                                    const AccessControl::KnownCredential& credential) {
@@ -46,6 +46,19 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
   connection.last_use_time = loop_.Now();
   connection.tls = std::move(tls);
   connection.tls->Attach(loop_, connection);
+  SendRevokedNodes(connection);
+}
+
+void StreamServer::SetRevokedNodes(const std::vector<SerialNumber>& serials) {
+  std::string body;
+  for (const SerialNumber serial : serials) AppendFixed(serial, body);
+  if (std::exchange(revoked_nodes_body_, body) == body) return;
+  for (const auto& [id, connection] : connections_) SendRevokedNodes(connection);
+}
+
+void StreamServer::SendRevokedNodes(const Connection& connection) const {
+  if (revoked_nodes_body_.empty()) return;
+  SendStreamMessage(*connection.tls, {StreamHeader::Type::kRevokedNodes}, revoked_nodes_body_);
 }
 
 void StreamServer::SendFrame(const ClientOrigin& origin, std::string_view frame) {
@@ -82,23 +95,21 @@ void StreamServer::ReclaimBuffers() {
 }
 
 void StreamServer::CloseIdleConnections() {
-  const int64_t now_s = Duration(loop_.GetWallTimeNs()) / 1s;
-  absl::erase_if(connections_, [now_s](const auto& entry) {
+  absl::erase_if(connections_, [](const auto& entry) {
     const Connection& connection = entry.second;
-    if (connection.tls->TakeActivityFlag() && now_s < connection.credential.identity.expires_at_s) {
-      return false;
-    }
+    if (connection.tls->TakeActivityFlag()) return false;
     connection.tls->NotifyClose();
     return true;
   });
 }
 
 void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_count) {
+  const Duration wall_time = access_control_.GetWallTime(connection.last_use_time);
   ticket_count = is_issuing_tickets_ ? std::min(ticket_count, kMaxTicketsPerRequest) : 0;
   std::string body;
   for (uint32_t index = 0; index < ticket_count; ++index) {
     AppendFixed(
-        access_control_.IssueTicket(connection.credential, loop_.GetWallTimeNs(), ticket_lifetime_),
+        access_control_.IssueTicket(connection.credential, wall_time.count(), ticket_lifetime_),
         body);
   }
   statistics_.issued_ticket_count += ticket_count;
@@ -114,8 +125,13 @@ void StreamServer::Connection::OnBuffersChanged() {
 }
 
 void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_view message) {
-  if (credential.is_revoked) return SendStreamMessage(connection, {StreamHeader::Type::kRevoked});
   last_use_time = server.loop_.Now();
+  if (credential.is_revoked ||
+      server.access_control_.GetWallTime(last_use_time) / 1s >= credential.identity.expires_at_s) {
+    return SendStreamMessage(
+        connection, {StreamHeader::Type::kRejected},
+        credential.is_revoked ? kRevokedCredentialsMessage : kExpiredCredentialsMessage);
+  }
   ByteReader reader(message);
   const auto header = reader.ReadFixed<StreamHeader>();
   if (header.type == StreamHeader::Type::kFrame) {

@@ -32,7 +32,10 @@ class StreamServer {
   // Closes the connections that carried nothing since the previous call.
   void CloseIdleConnections();
 
-  void StartIssuingTickets() { is_issuing_tickets_ = true; }
+  void SetIssuingTickets(bool is_issuing) { is_issuing_tickets_ = is_issuing; }
+
+  // Tells the clients of all present and future connections.
+  void SetRevokedNodes(const std::vector<SerialNumber>& serials);
 
   size_t GetConnectionCount() const { return connections_.size(); }
   size_t GetBufferBytes() const { return buffer_bytes_; }
@@ -54,6 +57,7 @@ class StreamServer {
     size_t buffer_bytes = 0;  // Its part of `server.buffer_bytes_`.
   };
 
+  void SendRevokedNodes(const Connection& connection) const;
   void SendTickets(const Connection& connection, uint32_t ticket_count);
   void ReclaimBuffers();
 
@@ -69,6 +73,7 @@ class StreamServer {
   bool is_issuing_tickets_;
   absl::node_hash_map<uint64_t, Connection> connections_;
   uint64_t next_connection_id_ = 1;
+  std::string revoked_nodes_body_;
 };
 
 }  // namespace ridgeway

@@ -109,7 +109,13 @@ void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
 void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view message) {
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
-  if (type == StreamHeader::Type::kRevoked) return OnClosed(connection, MakeRevocationError());
+  if (type == StreamHeader::Type::kRevokedNodes) {
+    return AddRevokedNodes(reader, fetcher.context_.verifier());
+  }
+  if (type == StreamHeader::Type::kRejected) {
+    return OnClosed(connection,
+                    {ConnectionError::Kind::kAuthentication, std::string(reader.remaining())});
+  }
   fetcher.FinishFetch(*this, type == StreamHeader::Type::kTickets ? reader.remaining() : "",
                       {.message = "the node sent no ticket"});
 }

@@ -2,17 +2,30 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "runtime/security/identity.h"
 
 namespace ridgeway {
+namespace {
+
+// A ticket of a retired key gets a prompt rejection. One of an unknown key gets no reply.
+constexpr size_t kMaxRetiredKeyCount = 16;
+
+}  // namespace
 
 void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
   if (keys.empty()) return;
-  keys_.clear();
+  const std::vector<IdentifiedKey> previous_keys = std::exchange(keys_, {});
   for (const TicketKey& key : keys) {
     IdentifiedKey& entry = keys_.emplace_back(IdentifiedKey{.key = key});
     std::memcpy(&entry.id, HashToLabel(ViewBytes(key)).data(), sizeof(entry.id));
+  }
+  for (const IdentifiedKey& previous : previous_keys) {
+    if (keys_.size() < keys.size() + kMaxRetiredKeyCount &&
+        std::ranges::count(keys, previous.key) == 0) {
+      keys_.push_back({previous.id, previous.key, /*is_retired=*/true});
+    }
   }
   for (auto& [id, credential] : credentials_) credential.cached_key_id.reset();
 }
@@ -59,14 +72,16 @@ std::optional<AccessControl::ResolvedTicket> AccessControl::ResolveTicket(const 
   const auto session_label = std::bit_cast<KeyLabel>(ticket.session);
   const auto position = credentials_.find(ticket.credential_id);
   if (position == credentials_.end()) {
-    return ResolvedTicket{DeriveKey(DeriveKey(key->key, ticket.credential_id), session_label)};
+    return ResolvedTicket{DeriveKey(DeriveKey(key->key, ticket.credential_id), session_label),
+                          nullptr, key->is_retired};
   }
   KnownCredential& credential = position->second;
   if (credential.cached_key_id != key->id) {
     credential.cached_key_id = key->id;
     credential.cached_credential_key = DeriveKey(key->key, credential.id);
   }
-  return ResolvedTicket{DeriveKey(credential.cached_credential_key, session_label), &credential};
+  return ResolvedTicket{DeriveKey(credential.cached_credential_key, session_label), &credential,
+                        key->is_retired};
 }
 
 }  // namespace ridgeway

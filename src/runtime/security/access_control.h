@@ -32,6 +32,7 @@ class AccessControl {
   struct ResolvedTicket {
     SecretKey session_key{};
     const KnownCredential* credential = nullptr;  // Null if this node has not seen it yet.
+    bool is_key_retired = false;  // If so, `session_key` may only seal the rejection.
   };
 
   explicit AccessControl(const TicketKey& initial_key) { SetTicketKeys({initial_key}); }
@@ -39,6 +40,12 @@ class AccessControl {
   // See NodeEndpoint.
   void SetTicketKeys(const std::vector<TicketKey>& keys);
   void SetRevokedSerials(const std::vector<SerialNumber>& serials);
+  void SetWallTime(TimePoint now, Duration wall_time) {
+    wall_offset_ = wall_time - now.time_since_epoch();
+  }
+
+  // Returns the cluster's wall time at the monotonic time `now`.
+  Duration GetWallTime(TimePoint now) const { return now.time_since_epoch() + wall_offset_; }
 
   bool IsRevoked(SerialNumber serial) const { return revoked_serials_.contains(serial); }
 
@@ -61,9 +68,11 @@ class AccessControl {
   struct IdentifiedKey {
     uint32_t id = 0;
     TicketKey key{};
+    bool is_retired = false;
   };
 
-  std::vector<IdentifiedKey> keys_;
+  std::vector<IdentifiedKey> keys_;  // The issuing key first, and the retired keys last.
+  Duration wall_offset_{};
   absl::flat_hash_set<SerialNumber> revoked_serials_;
   absl::node_hash_map<KeyLabel, KnownCredential> credentials_;
 };

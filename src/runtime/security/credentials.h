@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -18,6 +19,9 @@ using SerialNumber = uint64_t;
 using TicketKey = std::array<uint8_t, 32>;
 
 TicketKey GenerateTicketKey();
+
+// The cluster's status warns of a certificate for this long before it expires.
+inline constexpr std::chrono::days kExpiryWarningPeriod(30);
 
 // What a certificate states about its holder.
 struct Identity {

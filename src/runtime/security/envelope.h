@@ -43,7 +43,7 @@ enum class DatagramType : uint8_t {
   kPing = 3,
   kReplyFrame = 129,
   kIdentityRequired = 130,  // The node does not know the ticket's credential id.
-  kTicketRejected = 131,    // The ticket is authentic, but expired or revoked.
+  kTicketRejected = 131,    // The ticket is authentic, but expired, revoked or of a retired key.
   kPong = 132,
 };
 

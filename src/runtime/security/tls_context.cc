@@ -27,6 +27,10 @@ int SelectProtocol(SSL* /*session*/, const unsigned char** selected, unsigned ch
   return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
+int VerifyChain(X509_STORE_CTX* store, void* verifier) {
+  return static_cast<const CertificateVerifier*>(verifier)->VerifyChain(*store) ? 1 : 0;
+}
+
 bool ConfigureProtocol(SSL_CTX* context) {
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_alpn_select_cb(context, SelectProtocol, nullptr);
@@ -74,6 +78,12 @@ Result<TlsContext> TlsContext::Create(const Credentials& credentials) {
   return TlsContext(std::move(context));
 }
 
+TlsContext::TlsContext(OpenSslPointer<SSL_CTX> context)
+    : context_(std::move(context)),
+      verifier_(std::make_unique<CertificateVerifier>(*SSL_CTX_get0_certificate(context_.get()))) {
+  SSL_CTX_set_cert_verify_callback(context_.get(), VerifyChain, verifier_.get());
+}
+
 OpenSslPointer<SSL> TlsContext::CreateSession() const {
   const ForkGuard fork_guard;
   OpenSslPointer<SSL> session(SSL_new(context_.get()));
@@ -118,6 +128,10 @@ Result<RemoteParty> AuthorizeRemoteParty(const SSL& session) {
 
 std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
   if (const long result = SSL_get_verify_result(&session); result != X509_V_OK) {
+    if (result == X509_V_ERR_CERT_REVOKED) return kRevokedPeerMessage;
+    if (result == X509_V_ERR_CERT_HAS_EXPIRED) {
+      return "its certificate has expired, or this machine's clock is ahead";
+    }
     return fmt::format(
         "its certificate is not valid under the authority in our credentials ({}); the "
         "credentials may be for another cluster",
@@ -125,7 +139,9 @@ std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
   }
   switch (ERR_GET_REASON(ERR_peek_error())) {
     case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
-      return "it rejected our credentials, which have expired";
+      return kExpiredCredentialsMessage;
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED:
+      return kRevokedCredentialsMessage;
     case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
       return "it rejected our credentials, whose authority it does not trust";
     case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
+#include "runtime/security/certificate_verifier.h"
 #include "runtime/security/credentials.h"
 #include "runtime/security/openssl.h"
 
@@ -19,12 +21,16 @@ class TlsContext {
   OpenSslPointer<SSL> CreateServerSession() const;
   OpenSslPointer<SSL> CreateClientSession(StreamProtocol protocol) const;
 
+  // Keeps its address when the context is moved.
+  CertificateVerifier& verifier() const { return *verifier_; }
+
  private:
-  explicit TlsContext(OpenSslPointer<SSL_CTX> context) : context_(std::move(context)) {}
+  explicit TlsContext(OpenSslPointer<SSL_CTX> context);
 
   OpenSslPointer<SSL> CreateSession() const;
 
   OpenSslPointer<SSL_CTX> context_;
+  std::unique_ptr<CertificateVerifier> verifier_;
 };
 
 struct RemoteParty {
@@ -35,6 +41,12 @@ struct RemoteParty {
 // Call it after the handshake. Fails unless the other end has the role for its part: a server and
 // both ends of the peer protocol must be nodes.
 Result<RemoteParty> AuthorizeRemoteParty(const SSL& session);
+
+inline constexpr char kExpiredCredentialsMessage[] =
+    "it rejected our credentials, which have expired";
+inline constexpr char kRevokedCredentialsMessage[] =
+    "it rejected our credentials, which are revoked";
+inline constexpr char kRevokedPeerMessage[] = "its certificate is revoked";
 
 // If the error that OpenSSL has just queued for `session` is about credentials, describes it.
 std::optional<std::string> DescribeAuthenticationFailure(const SSL& session);

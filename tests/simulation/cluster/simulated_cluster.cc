@@ -43,7 +43,9 @@ struct ReplyWaiter final : ClientTransport::Handler {
   void OnUnreachable(const Address& node) override {
     if (!result) result = Status(ErrorCode::kUnavailable, node.ToString() + " is unreachable");
   }
-  void OnAuthenticationFailure(const Status& error) override { result = error; }
+  void OnAuthenticationFailure(const Address& /*node*/, const Status& error) override {
+    result = error;
+  }
 
   std::optional<Result<ReceivedReply>> result;
 };

@@ -38,7 +38,9 @@ struct ClientRecorder final : ClientTransport::Handler {
     events.emplace_back(frame);
   }
   void OnUnreachable(const Address& /*node*/) override { events.emplace_back("unreachable"); }
-  void OnAuthenticationFailure(const Status& error) override { ADD_FAILURE() << error.ToString(); }
+  void OnAuthenticationFailure(const Address& /*node*/, const Status& error) override {
+    ADD_FAILURE() << error.ToString();
+  }
 
   std::vector<std::string> events;
 };

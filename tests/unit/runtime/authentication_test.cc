@@ -58,6 +58,10 @@ class AuthenticationTest : public LoopbackTest {
     return StartNode(options);
   }
 
+  void SetClockOffset(TestNode& node, Duration offset) {
+    node.endpoint->SetWallTime(Duration(loop->GetWallTimeNs()) + offset);
+  }
+
   std::string WaitForDatagram(DatagramSink& sink) {
     std::string datagram;
     RepeatUntil([] {}, [&] { return !datagram.empty() || !(datagram = sink.Receive()).empty(); });
@@ -133,10 +137,72 @@ TEST_F(AuthenticationTest, RevocationStopsTicketsAndOpenConnections) {
     options.force_tcp = force_tcp;
     TestClient& client = StartClient(options);
     ASSERT_EQ(Call(client, node.address, "before"), "before");
-    node.endpoint->SetRevokedSerials({options.credentials.identity.serial});
+    node.endpoint->SetRevokedSerials({options.credentials.identity.serial}, {});
     EXPECT_THAT(WaitForRejection(client, node), HasSubstr("revoked"));
     EXPECT_EQ(node.destinations.size(), 1U);
     EXPECT_EQ(Call(StartClient(), node.address, "other"), "other");
+  }
+}
+
+TEST_F(AuthenticationTest, ExpiryByTheClusterTimeStopsTicketsAndOpenConnections) {
+  for (const bool force_tcp : {false, true}) {
+    TestNode& node = StartNode();
+    TestClient& client =
+        StartClient({.credentials = *authority.Issue({.name = "job"}, 1h), .force_tcp = force_tcp});
+    ASSERT_EQ(Call(client, node.address, "before"), "before");
+    SetClockOffset(node, 1h);
+    EXPECT_THAT(WaitForRejection(client, node), HasSubstr("expired"));
+    EXPECT_EQ(node.destinations.size(), 1U);
+  }
+}
+
+TEST_F(AuthenticationTest, TicketOfAnIssuerWithAWrongClockIsReplaced) {
+  for (const Duration offset : {-20'000h, -9h, 9h, 20'000h}) {
+    TestNode& wrong_node = StartNode();
+    SetClockOffset(wrong_node, offset);
+    const Address addresses[] = {wrong_node.address, StartNode().address};
+    for (const size_t first_index : {0, 1}) {
+      TestClient& client = StartClient();
+      EXPECT_TRUE(CallWithRetries(client, addresses[first_index]));
+      EXPECT_TRUE(CallWithRetries(client, addresses[1 - first_index]));
+      EXPECT_TRUE(client.authentication_error.ok());
+    }
+  }
+}
+
+TEST_F(AuthenticationTest, TicketThatOneNodeRejectsStaysInUseAtAnother) {
+  TestNode& node = StartNode();
+  TestNode& wrong_node = StartNode();
+  SetClockOffset(wrong_node, std::chrono::years(20));
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "before"), "before");
+  WaitForRejection(client, wrong_node);
+  EXPECT_EQ(Call(client, node.address, "after"), "after");
+  EXPECT_EQ(node.endpoint->GetStatistics().issued_ticket_count, 1U);
+}
+
+// The revoked node knows nothing of its revocation, and would go on answering.
+TEST_F(AuthenticationTest, ClientLearnsOfARevokedNodeFromAnother) {
+  for (const bool force_tcp : {false, true}) {
+    const NodeEndpointOptions revoked_options = MakeNodeOptions();
+    const SerialNumber serial = revoked_options.credentials.identity.serial;
+    TestNode& revoked = StartNode(revoked_options);
+    TestNode& node = StartNode();
+    // A ticket of the retired key must be rejected, and not just ignored.
+    const ClientNetworkOptions options{.credentials = MakeClientOptions().credentials,
+                                       .force_tcp = force_tcp,
+                                       .silence_timeout = 1h};
+    TestClient& running_client = StartClient(options);
+    ASSERT_EQ(Call(running_client, revoked.address, "before"), "before");
+    ASSERT_EQ(Call(running_client, node.address, "before"), "before");
+    node.endpoint->SetRevokedSerials({serial}, {serial});
+    node.endpoint->SetTicketKeys({GenerateTicketKey()});
+    for (TestClient* client : {&running_client, &StartClient(options)}) {
+      ASSERT_TRUE(CallWithRetries(*client, node.address));
+      client->transport->Send(revoked.address, 1, "rejected", ClientTransport::Delivery::kStream);
+      EXPECT_THAT(WaitForRejection(*client, revoked), HasSubstr("its certificate is revoked"));
+      EXPECT_THAT(client->frames, testing::Not(testing::Contains("rejected")));
+    }
   }
 }
 

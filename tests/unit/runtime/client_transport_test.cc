@@ -171,7 +171,7 @@ TEST_F(ClientTransportTest, HandlerMayDestroyTheTransport) {
       frames.emplace_back(frame);
     }
     void OnUnreachable(const Address& /*node*/) override {}
-    void OnAuthenticationFailure(const Status& /*error*/) override {}
+    void OnAuthenticationFailure(const Address& /*node*/, const Status& /*error*/) override {}
 
     std::unique_ptr<ClientTransport> transport;
     std::vector<std::string> frames;

@@ -57,7 +57,9 @@ struct TestClient final : ClientTransport::Handler {
   }
 
   void OnUnreachable(const Address& node) override { unreachable_nodes.push_back(node); }
-  void OnAuthenticationFailure(const Status& error) override { authentication_error = error; }
+  void OnAuthenticationFailure(const Address& /*node*/, const Status& error) override {
+    authentication_error = error;
+  }
 
   void SendDatagram(const Address& node, std::string_view frame, GroupId destination = 1) {
     transport->Send(node, destination, frame, ClientTransport::Delivery::kDatagram);

@@ -97,15 +97,17 @@ TEST_F(PeerNetworkTest, PeerWithoutTheNodeRoleIsRejected) {
   EXPECT_THAT(node.messages, IsEmpty());
 }
 
-TEST_F(PeerNetworkTest, RevokedPeerIsCutOff) {
-  const NodeEndpointOptions options = MakeNodeOptions();
+TEST_F(PeerNetworkTest, RevokedPeerIsCutOffAndLearnsWhy) {
+  NodeEndpointOptions options = MakeNodeOptions();
+  int notification_count = 0;
+  options.on_revoked = [&] { ++notification_count; };
   TestNode& revoked = StartNode(options);
   TestNode& node = StartNode();
   SendMessage(revoked, node, "before");
   ASSERT_TRUE(WaitUntil([&] { return !node.messages.empty(); }));
-  node.endpoint->SetRevokedSerials({options.credentials.identity.serial});
+  node.endpoint->SetRevokedSerials({options.credentials.identity.serial}, {});
   ASSERT_TRUE(RepeatUntil([&] { SendMessage(revoked, node, "after"); },
-                          [&] { return node.endpoint->GetStatistics().handshake_count > 2; }));
+                          [&] { return notification_count >= 2; }));
   EXPECT_THAT(node.messages, ElementsAre("before"));
 }
 

@@ -45,7 +45,7 @@ struct EchoCluster final : ClientPort::Handler, PeerNetwork::Handler, ClientTran
   void OnFrame(const Address&, std::string_view) override { ++reply_count; }
   void OnPeerDisconnected(const Address&) override {}
   void OnUnreachable(const Address&) override {}
-  void OnAuthenticationFailure(const Status&) override {}
+  void OnAuthenticationFailure(const Address& /*node*/, const Status&) override {}
 
   void SendRequest(ClientTransport& transport) {
     transport.SetHandler(this);
