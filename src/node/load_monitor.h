@@ -26,6 +26,7 @@ class LoadMonitor {
  private:
   void TakeSample();
   void UpdateRates(const ProcessUsage& usage);
+  void DropLargeCuts();
   void MeasureDiskSpace();
   void CheckClockAndCertificate();
 

@@ -51,7 +51,7 @@ class ClientPort {
 
   // Returns true while the client has not read the earlier replies on the TCP connection of
   // `origin`. The caller then refuses requests instead of queueing more answers.
-  virtual bool IsCongested(const ClientOrigin& /*origin*/) const { return false; }
+  virtual bool IsCongested(const ClientOrigin& origin) const = 0;
 };
 
 }  // namespace ridgeway

@@ -184,11 +184,16 @@ void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respon
   components_->cuts.HandleRequest(request, components_->state, std::move(respond));
 }
 
+void Replica::DropLargeCuts(uint64_t max_bytes) {
+  components_->cuts.DropLargeCuts(components_->state, max_bytes);
+}
+
 pb::ShardSummary Replica::GetSummary() const {
   const ShardState& state = components_->state;
   pb::ShardSummary summary;
   summary.set_entry_count(state.space.tree().entry_count());
   summary.set_memory_bytes(state.space.tree().GetMemoryBytes());
+  summary.set_retry_bytes(state.retries.GetBytes());
   summary.set_partition_count(state.space.partitions().size());
   summary.set_route_version(state.space.version_clock());
   *summary.mutable_counters() = state.counters;

@@ -35,6 +35,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Leaders and followers answer it.
   void HandleCutRequest(const pb::CutRequest& request, CutCallback respond);
 
+  // Drops each cut that keeps more than `max_bytes` of old pages. Its backup or check then fails.
+  void DropLargeCuts(uint64_t max_bytes);
+
   // From the applied state, without a read confirmation.
   pb::ShardSummary GetSummary() const;
   std::vector<pb::Route> GetRoutes() const;

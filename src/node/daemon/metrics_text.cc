@@ -107,6 +107,7 @@ void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list
   list.Add("dropped_peer_messages_total", endpoint.dropped_peer_message_count,
            "Messages to peers that were dropped before they were sent.");
   list.Add("client_connections", endpoint.client_connection_count, "Open client connections.");
+  list.Add("client_buffer_bytes", endpoint.client_buffer_bytes, "Buffers of client connections.");
   list.Add("peer_connections", endpoint.peer_connection_count, "Open peer connections.");
 }
 
@@ -134,6 +135,7 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
 
   const pb::ShardSummary& summary = shard.summary;
   list.Add("entries", summary.entry_count(), "Entries in this replica.");
+  list.Add("retry_bytes", summary.retry_bytes(), "Results that clients may still ask for.");
   list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");
   list.Add("partitions", summary.partition_count(), "Partitions that the shard owns.");
   list.Add("open_transactions", summary.transaction_count(), "Transactions in progress.");

@@ -183,13 +183,13 @@ Result<std::unique_ptr<NodeEndpoint>> OpenOnce(LinuxEventLoop& loop,
 
 }  // namespace
 
-// Sessions and buffers each get an eighth of the memory. Client connections and handshakes together
-// leave half of the descriptors to peers, datagram queues and files.
+// Sessions get an eighth of the memory, and buffers a sixteenth. Client connections and handshakes
+// together leave half of the descriptors to peers, datagram queues and files.
 void NodeEndpointOptions::FitToResources(uint64_t memory_limit_bytes, uint64_t descriptor_limit) {
-  const uint64_t share_bytes = memory_limit_bytes / 8;
-  max_client_buffer_bytes = std::min(max_client_buffer_bytes, share_bytes);
+  max_client_buffer_bytes = std::min(max_client_buffer_bytes, memory_limit_bytes / 16);
   max_client_connection_count =
-      std::min({max_client_connection_count, share_bytes / kTlsSessionBytes, descriptor_limit / 3});
+      std::min({max_client_connection_count, memory_limit_bytes / 8 / kTlsSessionBytes,
+                descriptor_limit / 3});
   max_handshake_count = std::min(max_handshake_count, max_client_connection_count / 2 + 1);
 }
 

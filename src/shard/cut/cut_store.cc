@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/path.h"
 #include "namespace/operations/scan.h"
@@ -40,12 +41,19 @@ pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
   return reply;
 }
 
+// The memory of the tree's arenas that the present state does not use.
+int64_t GetOverheadBytes(const ShardState& state) {
+  const EntryTree& tree = state.space.tree();
+  return static_cast<int64_t>(tree.GetArenaBytes() - tree.GetMemoryBytes());
+}
+
 }  // namespace
 
 CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
     : image(std::make_shared<ShardImage>(state)),
       space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
-      expiry_timer(loop) {}
+      expiry_timer(loop),
+      initial_overhead_bytes(GetOverheadBytes(state)) {}
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   if (cuts_.size() >= kMaxCutCount) {
@@ -56,6 +64,13 @@ void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   }
   cuts_.try_emplace(cut_id, loop_, state);
   SetExpiry(cut_id, kUnusedTimeout);
+}
+
+void CutStore::DropLargeCuts(const ShardState& state, uint64_t max_bytes) {
+  std::erase_if(cuts_, [&](const auto& item) {
+    return std::cmp_greater(GetOverheadBytes(state) - item.second.initial_overhead_bytes,
+                            max_bytes);
+  });
 }
 
 void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {

@@ -19,8 +19,8 @@ uint64_t ExtendDigest(uint64_t digest, std::string_view bytes) {
 uint64_t ComputeDigest(const ShardImage& image) {
   uint64_t digest = ExtendDigest(0, image.metadata.SerializeAsString());
   std::string bytes;
-  for (size_t index = 0; index < RetryTable::kBucketCount; ++index) {
-    image.retries.AppendBucket(index, bytes);
+  for (RetryTableWriter writer(image.retries);
+       writer.AppendBlock(/*target_bytes=*/1 << 20, bytes);) {
     digest = ExtendDigest(digest, bytes);
     bytes.clear();
   }

@@ -71,6 +71,12 @@ RetryRecord ClientRecords::Put(const RetryRecord& record) {
 }
 
 void ClientRecords::EraseBelow(uint64_t sequence) {
+  // The usual case: a client that sends one write at a time.
+  if (slots_.capacity() == 1 && data_.capacity() <= kMaxSpareBytes &&
+      FindLowerBound(sequence) == 1) {
+    slots_.pop_back();
+    return data_.resize(0);
+  }
   first_index_ = FindLowerBound(sequence);
   // Moves no more bytes than were erased, so the cost is amortized.
   if (first_index_ * sizeof(Slot) + GetOffset(first_index_) >= GetBytes()) Compact();

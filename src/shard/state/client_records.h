@@ -55,8 +55,8 @@ class ClientRecords {
   void Compact();
 
   absl::InlinedVector<Slot, 1> slots_;
-  absl::InlinedVector<char, 32> data_;
-  size_t first_index_ = 0;  // The slots before it are erased.
+  absl::InlinedVector<char, 32> data_;  // The result of one create fits inline.
+  size_t first_index_ = 0;              // The slots before it are erased.
 };
 
 }  // namespace ridgeway

@@ -1,7 +1,8 @@
 #include "shard/state/retry_table.h"
 
 #include <algorithm>
-#include <vector>
+
+#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -73,7 +74,10 @@ void RetryTable::ReleaseRecords(Client& client, uint64_t lowest_sequence) {
 
 void RetryTable::Prefetch(const ClientId& client) const {
   const auto& bucket = buckets_[client.low % kBucketCount];
-  if (bucket != nullptr) bucket->prefetch({client.high, client.low});
+  if (bucket == nullptr) return;
+  // Bucket::prefetch often loads another slot, and measured slower.
+  const auto found = bucket->find({client.high, client.low});
+  if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
 }
 
 bool RetryTable::IsUnseen(const WriteId& id) const {
@@ -113,50 +117,6 @@ size_t RetryTable::GetClientCount() const {
   size_t client_count = 0;
   for (const auto& bucket : buckets_) client_count += bucket ? bucket->size() : 0;
   return client_count;
-}
-
-void RetryTable::AppendBucket(size_t index, std::string& output) const {
-  std::vector<const Bucket::value_type*> clients;
-  if (buckets_[index]) {
-    for (const auto& client : *buckets_[index]) clients.push_back(&client);
-  }
-  std::ranges::sort(clients, {}, [](const auto* client) { return client->first; });
-  AppendFixed(watermark_us_, output);
-  AppendVarint(clients.size(), output);
-  for (const auto* item : clients) {
-    const auto& [id, client] = *item;
-    AppendFixed(ClientId{id.first, id.second}, output);
-    AppendVarint(client.lowest_sequence, output);
-    AppendFixed(client.newest_issued_at_us, output);
-    AppendVarint(client.records.size(), output);
-    for (size_t record_index = 0; record_index < client.records.size(); ++record_index) {
-      const RetryRecord record = client.records[record_index];
-      AppendVarint(record.sequence, output);
-      AppendVarint(record.transaction, output);
-      AppendFixed(record.result.disposition, output);
-      AppendFixed(record.result.error, output);
-      AppendBytes(record.result.entry, output);
-    }
-  }
-}
-
-bool RetryTable::LoadBucket(ByteReader& reader) {
-  watermark_us_ = reader.ReadFixed<int64_t>();
-  for (uint64_t client_count = reader.ReadVarint(); client_count > 0 && reader.ok();
-       --client_count) {
-    const ClientId id{reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};
-    Client& client = AddClient(id);
-    client.lowest_sequence = reader.ReadVarint();
-    client.newest_issued_at_us = reader.ReadFixed<int64_t>();
-    for (uint64_t record_count = reader.ReadVarint(); record_count > 0 && reader.ok();
-         --record_count) {
-      PutRecord(client, {reader.ReadVarint(),
-                         reader.ReadVarint(),
-                         {reader.ReadFixed<Disposition>(), reader.ReadFixed<ErrorCode>(),
-                          reader.ReadBytes()}});
-    }
-  }
-  return reader.ok();
 }
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "protocol/frame.h"
 #include "shard/state/client_records.h"
@@ -66,17 +67,19 @@ class RetryTable {
   // The size of the clients and their records, without spare capacity. Equal on all replicas.
   uint64_t GetBytes() const { return bytes_; }
 
-  // Serializes a bucket in an order that depends only on its contents.
-  void AppendBucket(size_t index, std::string& output) const;
-  bool LoadBucket(ByteReader& reader);
+  // Adds a block of RetryTableWriter. Returns false if it is malformed.
+  bool LoadBlock(std::string_view block);
 
  private:
+  friend class RetryTableWriter;
+
   using Bucket = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Client>;
 
   Bucket& GetMutableBucket(size_t index);
   Bucket& GetMutableBucket(const ClientId& client) {
     return GetMutableBucket(client.low % kBucketCount);
   }
+  void LoadClient(ByteReader& reader);
   Client* FindClient(const ClientId& id);
   Client& AddClient(const ClientId& id);
   void ReleaseRecords(Client& client, uint64_t lowest_sequence);
@@ -84,6 +87,26 @@ class RetryTable {
   std::array<std::shared_ptr<Bucket>, kBucketCount> buckets_;
   int64_t watermark_us_ = 0;
   uint64_t bytes_ = 0;
+};
+
+// Serializes a table in an order that depends only on its contents. A block is a sequence of
+// sections, each with the watermark and a list of clients. A client may appear in several sections.
+class RetryTableWriter {
+ public:
+  // `table` must outlive the writer, and must not change.
+  explicit RetryTableWriter(const RetryTable& table) : table_(table) {}
+
+  // Appends until `output` has about `target_bytes`. Returns false after the last block.
+  bool AppendBlock(size_t target_bytes, std::string& output);
+
+ private:
+  void CollectClients();
+  void AppendSection(std::string& output);
+
+  const RetryTable& table_;
+  size_t next_bucket_index_ = 0;
+  std::vector<const RetryTable::Bucket::value_type*> clients_;  // The next one is the last.
+  size_t next_record_index_ = 0;
 };
 
 }  // namespace ridgeway

@@ -9,14 +9,14 @@ namespace {
 
 // The first byte of a block. A new encoding takes a new value. The kMetadata blocks come first, and
 // their concatenation is one pb::ShardMetadata.
-enum class BlockKind : uint8_t { kMetadata = 1, kRetryBuckets = 2, kEntries = 3 };
+enum class BlockKind : uint8_t { kMetadata = 1, kRetryRecords = 2, kEntries = 3 };
 
 constexpr size_t kBlockBytes = 1 << 20;
 
 class ShardSnapshotSource final : public raft::SnapshotSource {
  public:
   explicit ShardSnapshotSource(const ShardState& state)
-      : image_(state), tree_writer_(image_.tree) {}
+      : image_(state), retry_writer_(image_.retries), tree_writer_(image_.tree) {}
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();
@@ -32,23 +32,19 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
       metadata_offset_ += kBlockBytes;
       return true;
     }
-    if (next_bucket_ < RetryTable::kBucketCount) {
-      AppendFixed(BlockKind::kRetryBuckets, block);
-      while (next_bucket_ < RetryTable::kBucketCount && block.size() < kBlockBytes) {
-        image_.retries.AppendBucket(next_bucket_++, block);
-      }
-      return true;
-    }
+    AppendFixed(BlockKind::kRetryRecords, block);
+    if (retry_writer_.AppendBlock(kBlockBytes, block)) return true;
+    block.clear();
     AppendFixed(BlockKind::kEntries, block);
     return tree_writer_.AppendBlock(kBlockBytes, block);
   }
 
  private:
   const ShardImage image_;
+  RetryTableWriter retry_writer_;
   EntryTreeWriter tree_writer_;
   std::string encoded_metadata_;
   size_t metadata_offset_ = 0;
-  size_t next_bucket_ = 0;
 };
 
 class ShardSnapshotLoader final : public raft::SnapshotLoader {
@@ -68,14 +64,12 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
       case BlockKind::kMetadata:
         encoded_metadata_.append(reader.remaining());
         return {};
-      case BlockKind::kRetryBuckets:
+      case BlockKind::kRetryRecords:
         if (!encoded_metadata_.empty() &&
             !metadata_.ParseFromString(std::exchange(encoded_metadata_, {}))) {
           break;
         }
-        while (retries_.LoadBucket(reader)) {
-          if (reader.empty()) return {};
-        }
+        if (retries_.LoadBlock(reader.remaining())) return {};
         break;
       case BlockKind::kEntries:
         return tree_loader_.AddBlock(reader.remaining());

@@ -29,7 +29,10 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
   }
   const std::span<Write> writes(writes_.data(), count);
   if (count == 1) return writes;
-  for (const Write& write : writes) state.retries.Prefetch(write.request.write_id.client);
+  // The writes of one client's batch have no cache misses to overlap.
+  if (writes.front().request.write_id.client != writes.back().request.write_id.client) {
+    for (const Write& write : writes) state.retries.Prefetch(write.request.write_id.client);
+  }
   ResolveParents(writes, state.space);
   PrefetchLeaves(writes, state.space);
   bool may_be_stale = false;

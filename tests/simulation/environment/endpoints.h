@@ -54,11 +54,14 @@ class SimulatedClientPort final : public ClientPort {
   void OpenQueue(GroupId /*destination*/) override {}
   void CloseQueue(GroupId /*destination*/) override {}
   void Send(const ClientOrigin& origin, std::string_view frame) override;
+  bool IsCongested(const ClientOrigin& /*origin*/) const override { return is_congested_; }
 
   void Receive(GroupId destination, const ClientOrigin& origin, std::string frame);
+  void SetCongested(bool is_congested) { is_congested_ = is_congested; }
 
  private:
   Process& process_;
+  bool is_congested_ = false;
   Handler* handler_ = nullptr;
 };
 

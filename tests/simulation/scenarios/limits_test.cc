@@ -115,6 +115,20 @@ TEST(MemoryLimitTest, RemovalMakesRoomForCreates) {
   test.Create("/new");
 }
 
+TEST(MemoryLimitTest, CongestedConnectionGetsRefusalsAndItsClientRetries) {
+  Scenario test;
+  const std::vector<std::string> paths = MakePaths("/", 1000);
+  CreateMany(test, paths);
+  test.GetLeaderMachine(1).GetProcess()->GetClientPort().SetCongested(true);
+  const AsyncClient* reader = nullptr;
+  const std::set<ErrorCode> codes = RunBatch(test, [&](AsyncClient& client, BatchCallback done) {
+    reader = &client;
+    client.LookupMany(paths, {}, std::move(done));
+  });
+  EXPECT_THAT(codes, ElementsAre(kOk));
+  EXPECT_GT(reader->GetStatistics().overloaded_count, 0);
+}
+
 class DiskLimitTest : public testing::Test {
  protected:
   void SetFreeBytes(uint64_t free_bytes) {

@@ -115,6 +115,30 @@ TEST_F(HostTest, ReadsWaitForNoDiskAndACommonStallCausesNoElection) {
   EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
 }
 
+// Each disconnection opens the leader's window again.
+TEST(HostLimitTest, FollowerWithStalledDiskBuffersBoundedBytes) {
+  Options options;
+  options.max_inflight_bytes = options.max_append_bytes = 4 << 10;
+  SimulatedCluster nodes(1, 3, options);
+  nodes.Bootstrap(kGroup, {1, 2, 3});
+  ASSERT_TRUE(nodes.CommitCommands(kGroup, 1));
+  const NodeId leader = nodes.FindLeader(kGroup);
+  const NodeId follower = leader % 3 + 1;
+  simulation::DiskConditions& disk = nodes.GetMachine(follower).GetDisk().GetConditions();
+  disk.is_stalled = true;
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(nodes.CommitCommands(kGroup, 200));
+    nodes.GetSimulator().RunFor(300ms);
+    nodes.FindHost(leader)->HandlePeerDisconnected(follower);
+  }
+  EXPECT_LT(nodes.FindHost(follower)->GetLog().GetUnsyncedBytes(kGroup),
+            8 * options.max_inflight_bytes);
+  disk.is_stalled = false;
+  nodes.GetSimulator().RunFor(2s);
+  EXPECT_EQ(nodes.GetStatus(follower, kGroup).applied_index,
+            nodes.GetStatus(leader, kGroup).applied_index);
+}
+
 // Nodes that share a machine are descheduled together.
 TEST_F(HostTest, PauseOfAllNodesCausesNoElection) {
   for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).Pause();

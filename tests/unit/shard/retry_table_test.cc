@@ -67,17 +67,20 @@ TEST(RetryTableTest, FullTableKeepsItsClientsAndAdmitsNewOnesAfterExpiry) {
   EXPECT_TRUE(AddResult(table, {{1, client_count}, 1, 1, 1}));
 }
 
-// Otherwise a replica that loaded a snapshot would refuse other writes than its peers.
-TEST(RetryTableTest, LoadedCopyHasTheSameSize) {
+// A replica whose table had another size after a snapshot would refuse other writes than its peers.
+TEST(RetryTableTest, SnapshotHasSmallBlocksAndKeepsTheSize) {
   RetryTable table;
-  for (uint64_t sequence = 20; sequence < 100; ++sequence) {
-    AddResult(table, {{1, sequence % 3}, sequence, sequence - 20});
+  const std::string entry(10'000, 'x');
+  for (uint64_t sequence = 1000; sequence < 3000; ++sequence) {
+    const WriteId id{{1, sequence % 2}, sequence, sequence - 1000};
+    table.PutRecord(*table.Observe(id, UINT64_MAX), {sequence, 0, {.entry = entry}});
   }
-  std::string bytes;
-  for (size_t index = 0; index < RetryTable::kBucketCount; ++index)
-    table.AppendBucket(index, bytes);
   RetryTable loaded;
-  for (ByteReader reader(bytes); !reader.empty();) ASSERT_TRUE(loaded.LoadBucket(reader));
+  RetryTableWriter writer(table);
+  for (std::string block; writer.AppendBlock(1 << 20, block); block.clear()) {
+    EXPECT_LT(block.size(), 2 << 20);
+    ASSERT_TRUE(loaded.LoadBlock(block));
+  }
   EXPECT_EQ(loaded.GetBytes(), table.GetBytes());
 }
 
