@@ -18,6 +18,7 @@ class ClusterClock {
     if (IsSynchronized(now) && issue_time_us < GetTimeUs(now) - kMaxDrift / 1us) return;
     issue_time_us_ = issue_time_us;
     synchronized_at_ = now;
+    next_refresh_at_ = now + kMaxAge / 2;
     local_wall_time_ = Duration(loop_.GetWallTimeNs());
   }
 
@@ -31,7 +32,12 @@ class ClusterClock {
            abs(Duration(loop_.GetWallTimeNs()) - local_wall_time_ - age) <= kMaxDrift;
   }
 
-  bool IsRefreshDue(TimePoint now) const { return now - synchronized_at_ >= kMaxAge / 2; }
+  // Returns true if the caller should ask a node for the time, so that kMaxAge is not reached.
+  bool TryStartRefresh(TimePoint now) {
+    if (now < next_refresh_at_) return false;
+    next_refresh_at_ = now + kRefreshRetryInterval;
+    return true;
+  }
 
   // Requires an earlier Synchronize.
   int64_t GetTimeUs(TimePoint now) const { return issue_time_us_ + (now - synchronized_at_) / 1us; }
@@ -40,8 +46,10 @@ class ClusterClock {
   static constexpr Duration kMaxDrift = 2s;
   // Shards refuse the old time 5 minutes after the issue clock has jumped forward.
   static constexpr Duration kMaxAge = 3min;
+  static constexpr Duration kRefreshRetryInterval = 10s;
 
   EventLoop& loop_;
+  TimePoint next_refresh_at_;
   // The three clocks at the last Synchronize.
   int64_t issue_time_us_ = 0;
   TimePoint synchronized_at_;

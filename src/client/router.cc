@@ -69,7 +69,7 @@ ShardChannel* Router::ResolveCall(Call& call) {
 bool Router::CheckClock() {
   const TimePoint now = loop_.Now();
   if (!clock_.IsSynchronized(now)) return false;
-  if (clock_.IsRefreshDue(now) && !is_querying_) ProbeCluster();
+  if (clock_.TryStartRefresh(now)) ProbeCluster();
   return true;
 }
 
@@ -132,7 +132,7 @@ void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration 
             GetKey(*call).directory == query.directory()) {
           call->progress.has_queried_route = true;
         }
-        EndQuery(!clock_.IsRefreshDue(loop_.Now()) && clock_.IsSynchronized(loop_.Now()) &&
+        EndQuery(clock_.IsSynchronized(loop_.Now()) &&
                  (query.shard() == 0 || FindChannel(query.shard()) != nullptr));
       });
 }

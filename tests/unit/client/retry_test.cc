@@ -142,6 +142,18 @@ TEST_F(ClientRetryTest, IssueTimeFollowsTheClusterAfterAClockJump) {
               simulator_.Now().time_since_epoch() / 1us, 10'000);
 }
 
+TEST_F(ClientRetryTest, WriterRefreshesItsTimeRarelyAndWithoutWaiting) {
+  const uint64_t query_count = client_->GetStatistics().route_query_count;
+  for (int second = 0; second < 400; ++second) {
+    const uint64_t attempt_count = client_->GetStatistics().attempt_count;
+    client_->Create("/2/" + std::to_string(second), {}, [](const auto& /*result*/) {});
+    simulator_.RunFor(1us);
+    ASSERT_EQ(client_->GetStatistics().attempt_count, attempt_count + 1);
+    simulator_.RunFor(1s);
+  }
+  EXPECT_EQ(client_->GetStatistics().route_query_count, query_count + 4);
+}
+
 TEST_F(ClientRetryTest, FollowsAnElectionAfterAKill) {
   cluster_.GetMachine(4).Kill();
   simulator_.Schedule(50ms, [&] { cluster_.leaders[2] = 6; });
