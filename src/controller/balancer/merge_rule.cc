@@ -16,6 +16,9 @@ constexpr size_t kMaxRunningMergeCount = 2;
 // Parts of the size cap. A split leaves pieces of about half, so neither undoes the other.
 constexpr double kSmallSize = 0.125;
 constexpr double kMaxMergedSize = 0.75;
+// Up to this part, a directory merges into a parent of any size, which may then split. Otherwise a
+// large parent would keep a partition for each child that was ever write-hot.
+constexpr double kNegligibleSize = 1.0 / 64;
 
 // How long the peak load of `partition` must have stayed low.
 Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
@@ -89,7 +92,7 @@ bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
   }
   Partition* parent = round.model().FindParent(fragments[0].path());
   if (parent == nullptr || parent->is_locked || !parent->history->is_measured ||
-      (entry_count > 0 &&
+      (entry_count > kNegligibleSize * size_cap &&
        parent->footprint().entry_count + entry_count > kMaxMergedSize * size_cap) ||
       !CanGather(round, fragments, *parent->shard)) {
     return false;

@@ -240,6 +240,15 @@ TEST(PolicyOnSmallNamespaceTest, ManualBoundaryStays) {
   EXPECT_EQ(cluster.CountFragments("/manual"), 1);
 }
 
+TEST(PolicyOnSmallNamespaceTest, OnlyANegligibleDirectoryMergesIntoALargeParent) {
+  TraceCluster cluster(3, {{"/tiny", 1, 0, 100}, {"/small", 1, 0, 2000}, {"/large", 1, 0, 26'000}});
+  cluster.SplitManually("/tiny");
+  cluster.SplitManually("/small");
+  cluster.Replay(KeepUnchanged, BalancerOptions().foreign_merge_delay + 1min);
+  EXPECT_EQ(cluster.CountFragments("/tiny"), 0);
+  EXPECT_EQ(cluster.CountFragments("/small"), 1);
+}
+
 // Placement adds a quarter more shards once they near 10M entries, and the policy must fill them.
 TEST(PolicyAtScaleTest, NewShardsTakeEntriesFromFullOnes) {
   TraceCluster cluster(kNodeCount, GenerateCells(8000, 0));
