@@ -16,6 +16,7 @@ Coordinator::Coordinator(const ShardContext& context, CommandRunner& commands, W
       commands_(commands),
       writes_(writes),
       caller_(context),
+      delegator_(context, commands),
       commits_(context,
                [this](uint64_t number) {
                  if (--transactions_.at(number).unresolved_count == 0) Finish(number);
@@ -43,8 +44,8 @@ Preparation::DecideCallback Coordinator::MakeDecideCallback() {
 void Coordinator::StartWrite(uint64_t number, const Request& request) {
   const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
   transactions_[number] = {source_intent.transaction(),
-                           std::make_unique<NamespacePreparation>(context_, source_intent, request,
-                                                                  commands_, MakeDecideCallback())};
+                           std::make_unique<NamespacePreparation>(
+                               context_, source_intent, request, delegator_, MakeDecideCallback())};
 }
 
 void Coordinator::CompleteCommitted(uint64_t number, bool expects_more) {
@@ -73,7 +74,8 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   transaction.id = context_.state.transactions.at(number).id();
   transaction.waiters.push_back(std::move(done));
   transaction.preparation = std::make_unique<NamespacePreparation>(
-      context_, transaction.id, request, commands_, [this, &transaction](const pb::Decide& decide) {
+      context_, transaction.id, request, delegator_,
+      [this, &transaction](const pb::Decide& decide) {
         for (const pb::Participant& participant : decide.participants()) {
           transaction.reply.add_cut_ids(participant.intent_ids(0));
         }

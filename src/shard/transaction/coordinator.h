@@ -7,6 +7,7 @@
 #include "shard/migration/migration.h"
 #include "shard/serving/write_service.h"
 #include "shard/transaction/commit_sender.h"
+#include "shard/transaction/source_delegator.h"
 
 namespace ridgeway {
 
@@ -57,6 +58,7 @@ class Coordinator {
   CommandRunner& commands_;
   WriteService& writes_;
   ShardCaller caller_;
+  SourceDelegator delegator_;
   CommitSender commits_;
   std::map<uint64_t, Transaction> transactions_;
   std::map<uint64_t, Migration*> migrations_;  // The undecided ones.

@@ -11,11 +11,7 @@ namespace {
 // then cannot keep the others' writes waiting.
 constexpr size_t kMaxUnprobedShardCount = 2;
 
-// A rename whose destination is busy makes a boundary only while the shard has fewer partitions
-// than the first limit. That absorbs a burst, and leaves room for splits and for the renames that
-// have no alternative. Beyond its limit a write is refused, and its client retries.
-constexpr size_t kOptionalBoundaryLimit = kMaxPartitionsPerShard / 4;
-constexpr size_t kRequiredBoundaryLimit = kMaxPartitionsPerShard + kReservedPartitionCount;
+using Need = SourceDelegator::Need;
 
 pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::string_view prefix,
                                     std::string_view new_prefix = {}) {
@@ -40,20 +36,21 @@ pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request) {
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context,
                                            const pb::Intent& source_intent, const Request& request,
-                                           CommandRunner& commands, DecideCallback decide)
+                                           SourceDelegator& delegator, DecideCallback decide)
     : Preparation(context, source_intent.transaction(), std::move(decide)),
-      commands_(commands),
+      delegator_(delegator),
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request)) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
   const Namespace& space = context.state.space;
   EntrySlot source;
   space.FindEntry(request.path, source);
+  source_id_ = source.entry.attributes.id;
   if (request.operation == Operation::kRename) DescribeRename(space, request, source, destination_);
   if (!source.is_directory() || source.is_delegated() || CanCarryDirectory(space, source)) {
     PrepareParticipants(source);
   } else if (source.parent.partition->HasBoundaryBelow(source.path)) {
-    DelegateSource(kRequiredBoundaryLimit);
+    DelegateSource(Need::kRequired);
   } else {
     MeasureStream(source.entry.children_key);
   }
@@ -61,8 +58,8 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                                            const pb::BeginCutRequest& request,
-                                           CommandRunner& commands, DecideCallback decide)
-    : Preparation(context, id, std::move(decide)), commands_(commands) {
+                                           SourceDelegator& delegator, DecideCallback decide)
+    : Preparation(context, id, std::move(decide)), delegator_(delegator) {
   RouteList hints;
   for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
     pb::Route& hint = *hints.Add();
@@ -75,24 +72,22 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
 void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
   stream_ = std::make_unique<DirectoryStream>(context_, children_key);
   stream_->Measure([this](bool fits) {
-    if (!fits) return DelegateSource(kRequiredBoundaryLimit);
+    if (!fits) return DelegateSource(Need::kRequired);
     *destination_.mutable_stream() = stream_->size();
     PrepareDestination();
   });
 }
 
-void NamespacePreparation::DelegateSource(size_t max_partition_count) {
-  pb::ShardCommand command;
-  command.mutable_delegate_source()->set_intent_id(source_intent_id_);
-  command.mutable_delegate_source()->set_max_partition_count(max_partition_count);
-  commands_.Run(command, guard_.Wrap([this](const pb::ShardReply& reply) {
+void NamespacePreparation::DelegateSource(Need need) {
+  auto on_reply = [this](const pb::ShardReply& reply) {
     if (!AcceptVote(reply)) return;
     EntrySlot source;
     context_.state.space.FindEntry(source_subtree_.prefix(), source);
     destination_.clear_stream();
     DescribeSource(context_.state.space, source, destination_);
     PrepareParticipants(source);
-  }));
+  };
+  delegator_.Delegate(source_intent_id_, source_id_, need, guard_.Wrap(on_reply));
 }
 
 void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
@@ -119,8 +114,8 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
   if (destination_.has_stream()) {
     const auto error = static_cast<ErrorCode>(reply.error());
-    if (error == ErrorCode::kUnavailable) return DelegateSource(kOptionalBoundaryLimit);
-    if (error == ErrorCode::kNoSpace) return DelegateSource(kRequiredBoundaryLimit);
+    if (error == ErrorCode::kUnavailable) return DelegateSource(Need::kOptional);
+    if (error == ErrorCode::kNoSpace) return DelegateSource(Need::kRequired);
   }
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());

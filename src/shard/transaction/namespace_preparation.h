@@ -3,9 +3,9 @@
 #include <list>
 #include <string>
 
-#include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
 #include "shard/transaction/directory_stream.h"
+#include "shard/transaction/source_delegator.h"
 #include "shard/transaction/subtree_discovery.h"
 
 namespace ridgeway {
@@ -17,11 +17,11 @@ class NamespacePreparation final : public Preparation {
   // destination, and each partition below a delegated source or a replaced delegated directory.
   // A source directory that can be neither carried nor streamed is delegated first.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
-                       const Request& request, CommandRunner& commands, DecideCallback decide);
+                       const Request& request, SourceDelegator& delegator, DecideCallback decide);
 
   // A cut: locks the root on each shard.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
-                       const pb::BeginCutRequest& request, CommandRunner& commands,
+                       const pb::BeginCutRequest& request, SourceDelegator& delegator,
                        DecideCallback decide);
 
  private:
@@ -33,7 +33,7 @@ class NamespacePreparation final : public Preparation {
   };
 
   void MeasureStream(DirectoryKey children_key);
-  void DelegateSource(size_t max_partition_count);
+  void DelegateSource(SourceDelegator::Need need);
   void PrepareParticipants(const EntrySlot& source);
   void PrepareDestination();
   void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);
@@ -47,8 +47,9 @@ class NamespacePreparation final : public Preparation {
   void Refuse();
   void FinishStep();
 
-  CommandRunner& commands_;
+  SourceDelegator& delegator_;
   uint64_t source_intent_id_ = 0;
+  EntryId source_id_ = 0;
   pb::SubtreeIntent source_subtree_;  // Prepared only if the source is delegated.
   pb::DestinationIntent destination_;
   std::unique_ptr<DirectoryStream> stream_;

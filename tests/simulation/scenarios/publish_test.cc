@@ -55,6 +55,23 @@ class PublishScenarioTest : public testing::Test {
     return count;
   }
 
+  // Makes `path` a boundary with `fragment_count` fragments, which all stay on shard 2.
+  void SplitLocally(const std::string& path, uint32_t fragment_count) {
+    test_.Mkdir(path);
+    pb::ShardRequest request;
+    pb::SplitRequest& split = *request.mutable_admin()->mutable_split();
+    split.set_path(path);
+    for (NameHash hash = 1; hash < fragment_count; ++hash) split.add_cut_hashes(hash);
+    const size_t expected_count = GetState(2).space.partitions().size() + fragment_count;
+    ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(2));
+    test_.GetLeaderMachine(2).GetProcess()->GetLoop().StartTimer({}, [&] {
+      node.caller().Call(2, request.SerializeAsString(), PeerLane::kUrgent, 1s, [](const auto&) {});
+    });
+    test_.WaitForState(2, [&](const ShardState& state) {
+      return state.space.partitions().size() == expected_count;
+    });
+  }
+
   Scenario test_;
 };
 
@@ -166,6 +183,29 @@ TEST_F(PublishScenarioTest, BoundariesAboveAPermanentOneAreRemoved) {
   EXPECT_EQ(CountSettledPartitions(), 4);
   EXPECT_EQ(GetState(4).space.partitions().size(), 1);
   EXPECT_EQ(test_.Walk("/staging").size(), 21);
+}
+
+TEST_F(PublishScenarioTest, RenamesAtThePartitionLimitAreServedInOrder) {
+  constexpr size_t kDirectoryCount = 3 * kReservedPartitionCount;
+  constexpr ptrdiff_t kConcurrency = 64;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    SplitLocally(fmt::format("/staging/{}/child", index), 1);
+  }
+  SplitLocally("/staging/filler", kMaxPartitionsPerShard - GetState(2).space.partitions().size());
+  test_.ReplaceClient(/*timeout=*/3s);
+  std::vector<Future> renames;
+  const auto has_free_writer = [&] {
+    return std::ranges::count_if(renames, [](const Future& rename) { return !*rename; }) <
+           kConcurrency;
+  };
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    while (!has_free_writer()) test_.simulator().RunFor(1ms);
+    renames.push_back(
+        test_.StartRename(fmt::format("/staging/{}", index), fmt::format("/out/{}", index)));
+  }
+  for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
+  EXPECT_GT(GetState(2).counters.aborted_transactions(), 0);
+  EXPECT_EQ(CountSettledPartitions(), 2 + kMaxPartitionsPerShard);
 }
 
 }  // namespace

@@ -1,0 +1,49 @@
+#include "shard/transaction/source_delegator.h"
+
+#include <algorithm>
+
+namespace ridgeway {
+namespace {
+
+// Partition counts of the shard. The first absorbs a burst, and leaves room for splits and for the
+// writes that have no alternative.
+constexpr size_t kOptionalBoundaryLimit = kMaxPartitionsPerShard / 4;
+constexpr size_t kRequiredBoundaryLimit = kMaxPartitionsPerShard + kReservedPartitionCount;
+
+// More than BoundaryMerger serves within a client's default timeout.
+constexpr size_t kMaxWaiterCount = 2048;
+// Twice the longest backoff of a client.
+constexpr Duration kWaiterLifetime = 1s;
+
+}  // namespace
+
+void SourceDelegator::Delegate(uint64_t intent_id, EntryId directory_id, Need need,
+                               ShardReplyCallback done) {
+  const bool is_required = need == Need::kRequired;
+  const size_t limit = is_required ? kRequiredBoundaryLimit : kOptionalBoundaryLimit;
+  const size_t earlier_count = is_required ? EnqueueWaiter(directory_id) : 0;
+  if (context_.state.space.partitions().size() + earlier_count >= limit) {
+    return done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+  }
+  pb::ShardCommand command;
+  command.mutable_delegate_source()->set_intent_id(intent_id);
+  command.mutable_delegate_source()->set_max_partition_count(limit);
+  commands_.Run(command, [this, directory_id, done = std::move(done)](const auto& reply) mutable {
+    std::erase_if(waiters_,
+                  [&](const Waiter& waiter) { return waiter.directory_id == directory_id; });
+    done(reply);
+  });
+}
+
+size_t SourceDelegator::EnqueueWaiter(EntryId directory_id) {
+  const TimePoint now = context_.loop.Now();
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.expiry <= now; });
+  const size_t index =
+      std::ranges::find(waiters_, directory_id, &Waiter::directory_id) - waiters_.begin();
+  if (index == kMaxWaiterCount) return index;
+  if (index == waiters_.size()) waiters_.push_back({directory_id});
+  waiters_[index].expiry = now + kWaiterLifetime;
+  return index;
+}
+
+}  // namespace ridgeway
