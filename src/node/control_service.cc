@@ -143,8 +143,8 @@ void ControlService::GetTop(Duration timeout, DoneCallback done) {
 void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
   pb::ControlRequest request;
   request.mutable_get_security_state();
-  auto on_reply = [this, done = std::move(done)](Result<pb::ControlReply> result) mutable {
-    if (result.ok()) return done(std::move(result));
+  auto on_reply = [this, done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+    if (result.ok()) return done(result);
     pb::ControlReply reply;
     *reply.mutable_security_state() = GetSecurityState(dependencies_.copy.map().settings());
     done(std::move(reply));

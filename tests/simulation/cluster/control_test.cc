@@ -129,6 +129,29 @@ TEST_P(ControlTest, ClientRoleMayOnlyRouteItsOwnPaths) {
   EXPECT_EQ(send(), ErrorCode::kPermissionDenied);
 }
 
+TEST_P(ControlTest, RestoredSecurityStateIsReadableWithoutTheController) {
+  constexpr int kSerialCount = 100'000;
+  StartCluster({});
+  pb::ControlRequest request;
+  pb::SecurityState& restored = *request.mutable_restore_security_state();
+  for (int index = 0; index < kSerialCount; ++index) {
+    restored.add_revoked_serials(INT64_MAX - index);
+  }
+  restored.add_revoked_node_serials(INT64_MAX);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  simulator_.RunFor(2s);
+  const size_t leader_index = GetLeaderIndex(kControllerGroup);
+  cluster_->GetMachine(leader_index).LosePower();
+  cluster_->GetMachine((leader_index + 1) % 3).LosePower();
+
+  request.mutable_get_security_state();
+  const Result<pb::ControlReply> reply = cluster_->Control(request);
+  ASSERT_TRUE(reply.ok()) << reply.status().ToString();
+  EXPECT_EQ(reply->security_state().revoked_serials_size(), kSerialCount);
+  EXPECT_THAT(reply->security_state().revoked_node_serials(), ElementsAre(INT64_MAX));
+  EXPECT_FALSE(reply->security_state().accepts_initial_ticket_key());
+}
+
 TEST_P(ControlTest, SettingsAndEventsSurviveAControllerFailover) {
   std::vector<pb::ClusterSettings> installed(3);
   StartCluster({.configure_node = [&](size_t index, NodeOptions& options) {
