@@ -40,6 +40,8 @@ The vote only lowers the value that the leader would have logged, so the argumen
 fences are unchanged. An idle shard has no records, and sends no votes. If the clocks of a majority that includes the leader stay
 ahead for five minutes, writes fail with `outcome_unknown` after the correction, and are never executed twice.
 
+The votes were later replaced by an [issue clock that never goes back](cluster-time.md), which removes that case.
+
 ## Fences: final redirects without a log entry
 
 A checkpoint sends 100,000 creates/s from 25,000 clients to one shard, which serves about 35,000/s. The directory is split and

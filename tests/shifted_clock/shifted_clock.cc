@@ -1,5 +1,5 @@
 // A library for LD_PRELOAD that shifts a process's wall clock by RIDGEWAY_TEST_CLOCK_SHIFT_S
-// seconds. libfaketime cannot be used, because it deadlocks with jemalloc.
+// seconds. The programs hang at their start under libfaketime.
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
