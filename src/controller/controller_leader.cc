@@ -19,6 +19,11 @@ constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 constexpr char kRestoreReason[] = "a backup was restored";
 
+Status MakeUnknownRequestError() {
+  return Status(ErrorCode::kVersionMismatch,
+                "the controller's release does not know this kind of request");
+}
+
 pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   pb::NodeReport copy;
   copy.set_node(report.node());
@@ -82,6 +87,7 @@ void ControllerLeader::InitializeMap() {
 
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectSilentNodes()) context_.probe_node(node);
+  tracker_.RaiseFeatureVersion();
   key_rotator_.Advance(state_.map().settings());
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
@@ -127,6 +133,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       reply.mutable_join()->set_token(request.join().token());
       reply.mutable_join()->set_node(tracker_.AdmitNode(request.join()));
       *reply.mutable_join()->mutable_cluster() = context_.cluster;
+      reply.mutable_join()->set_feature_version(editor_.map().settings().feature_version());
       break;
     case pb::ControllerRequest::kControl:
       status = HandleControl(request.control(), *reply.mutable_control());
@@ -141,7 +148,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       balancer_.ObserveManualChange(request.record_event().manual_path());
       break;
     case pb::ControllerRequest::KIND_NOT_SET:
-      status = Status(ErrorCode::kInvalidArgument, "unknown kind of controller request");
+      status = MakeUnknownRequestError();
       break;
   }
   reply.set_error(static_cast<uint32_t>(status.code()));
@@ -199,7 +206,7 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       AddEvents(request.events(), *reply.mutable_events());
       return {};
     default:
-      return Status(ErrorCode::kInvalidArgument, "unknown kind of control request");
+      return MakeUnknownRequestError();
   }
 }
 

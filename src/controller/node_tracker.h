@@ -19,7 +19,11 @@ class NodeTracker {
   const ReportTable& reports() const { return reports_; }
 
   // Returns the id that the request's token already has, or a new one.
+  // Returns kNoNode if the node does not support the cluster's feature version.
   NodeId AdmitNode(const pb::JoinRequest& request);
+
+  // Raises it to the newest version that every member supports, including those that are down.
+  void RaiseFeatureVersion();
 
   // Returns true if the report changed a node or a group in the map. Ignores a report that a later
   // one has overtaken.

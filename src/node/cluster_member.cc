@@ -263,6 +263,9 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
 }
 
 void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
+  const Status status =
+      options_.feature_versions.CheckClusterVersion(copy_.map().settings().feature_version());
+  if (!status.ok()) return options_.on_fatal_error(status);
   AdoptRecords(change);
   writer_.OnMapChanged(change, is_snapshot);
   replicas_.OnMapChanged(change);

@@ -55,6 +55,7 @@ class StatusBuilder {
       if (IsClusterMember(node)) AddNode(node);
     }
     status_.set_balancer_enabled(map_.settings().balancer_enabled());
+    status_.set_feature_version(map_.settings().feature_version());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
     status_.set_partial_counters(!leaderless_shards_.empty());
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty());

@@ -36,6 +36,8 @@ void Joiner::SendRequests() {
   pb::NodeMessage message;
   message.mutable_join_request()->set_token(token_);
   message.mutable_join_request()->set_address(options_.address.ToString());
+  message.mutable_join_request()->set_oldest_feature_version(options_.feature_versions.oldest);
+  message.mutable_join_request()->set_newest_feature_version(options_.feature_versions.newest);
   std::string header;
   AppendEnvelope({}, header);
   for (const Address& seed : seeds_.TakeNextAddresses()) {
@@ -61,6 +63,9 @@ void Joiner::HandleMessage(const Address& sender, std::string_view message) {
     return;
   }
   retry_timer_.Cancel();
+  const Status version_status =
+      options_.feature_versions.CheckClusterVersion(parsed.join_reply().feature_version());
+  if (!version_status.ok()) return options_.on_fatal_error(version_status);
   pb::NodeIdentity identity;
   identity.set_node(parsed.join_reply().node());
   *identity.mutable_cluster() = parsed.join_reply().cluster();

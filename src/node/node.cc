@@ -49,6 +49,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeRuntime& runtime, NodeOption
 
 Status Node::Recover() {
   RIDGEWAY_ASSIGN_OR_RETURN(stored_map, LoadMapOrEmpty(runtime_.file_system));
+  RIDGEWAY_RETURN_IF_ERROR(
+      options_.feature_versions.CheckClusterVersion(stored_map.settings().feature_version()));
   const std::vector<Address> known_addresses = GetMemberAddresses(stored_map);
   seeds_ = std::make_unique<SeedList>(runtime_.loop, options_, known_addresses);
 

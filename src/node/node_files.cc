@@ -14,11 +14,16 @@
 namespace ridgeway {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kMapFormatVersion = 1;
+// Both have the same contents. Release 0.1.0 would misread this release's log entries, and the
+// second version makes it refuse the directory.
+constexpr uint32_t kFirstIdentityFormatVersion = 1;
+constexpr uint32_t kIdentityFormatVersion = 2;
 
 template <typename Message>
-Result<Message> LoadMessage(FileSystem& file_system, const std::string& name) {
-  const Result<std::string> bytes = ReadAtomicFile(file_system, name, kFormatVersion);
+Result<Message> LoadMessage(FileSystem& file_system, const std::string& name,
+                            uint32_t format_version) {
+  const Result<std::string> bytes = ReadAtomicFile(file_system, name, format_version);
   if (!bytes.ok()) return bytes.status();
   Message message;
   if (message.ParseFromString(*bytes)) return message;
@@ -71,16 +76,26 @@ Status BootstrapCluster(FileSystem& file_system, const BootstrapOptions& options
 }
 
 Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system) {
-  return LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName);
+  auto identity =
+      LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, kIdentityFormatVersion);
+  if (identity.code() != ErrorCode::kVersionMismatch) return identity;
+  auto first_identity =
+      LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, kFirstIdentityFormatVersion);
+  if (!first_identity.ok()) return identity;
+  // A node must start on a full disk, and tries again at its next start.
+  const Status status = SaveIdentity(file_system, *first_identity);
+  if (!status.ok() && status.code() != ErrorCode::kNoSpace) return status;
+  return first_identity;
 }
 
 Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity) {
-  return WriteAtomicFile(file_system, kIdentityFileName, kFormatVersion,
+  return WriteAtomicFile(file_system, kIdentityFileName, kIdentityFormatVersion,
                          identity.SerializeAsString());
 }
 
 Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
-  const Result<pb::MapDelta> snapshot = LoadMessage<pb::MapDelta>(file_system, kClusterMapFileName);
+  const Result<pb::MapDelta> snapshot =
+      LoadMessage<pb::MapDelta>(file_system, kClusterMapFileName, kMapFormatVersion);
   if (!snapshot.ok()) return snapshot.status();
   ClusterMap map;
   map.ApplyDelta(*snapshot);
@@ -88,7 +103,7 @@ Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
 }
 
 Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
-  return WriteAtomicFile(file_system, kClusterMapFileName, kFormatVersion,
+  return WriteAtomicFile(file_system, kClusterMapFileName, kMapFormatVersion,
                          snapshot.SerializeAsString());
 }
 

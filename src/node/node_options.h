@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/feature_version.h"
 #include "controller/balancer/options.h"
 #include "protocol/cluster_map.pb.h"
 #include "raft/host.h"
@@ -33,6 +34,7 @@ struct ProcessUsage {
 struct NodeOptions {
   Address address;  // As advertised.
   std::string failure_domain;
+  FeatureVersionRange feature_versions;  // Tests change it, to act as another release.
   pb::NodeProcess process;
   uint64_t memory_limit_bytes = 0;     // 0: no limit.
   uint64_t max_retry_bytes = 1 << 30;  // Of the retry tables of all replicas together.

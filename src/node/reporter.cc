@@ -58,6 +58,8 @@ pb::NodeReport Reporter::CreateReport() const {
   report.set_address(dependencies_.options.address.ToString());
   report.set_failure_domain(dependencies_.options.failure_domain);
   *report.mutable_process() = dependencies_.options.process;
+  report.mutable_process()->set_newest_feature_version(
+      dependencies_.options.feature_versions.newest);
   *report.mutable_load() = dependencies_.monitor.load();
   report.set_stopping(is_stopping_);
   for (const auto& [id, member] : dependencies_.replicas.members()) {

@@ -99,7 +99,7 @@ bool DatagramServer::ProcessDatagram(size_t index) {
 
   ClientOrigin origin = CreateOrigin(index, ticket->session_key);
   const AccessControl::KnownCredential* credential = ticket->credential;
-  if (ticket->is_key_retired ||
+  if (ticket->is_key_retired || !FeatureVersionRange().Contains(header->feature_version) ||
       access_control_.GetWallTime(batch_time_) >= header->ticket.session.expires_at_s * 1s ||
       (credential != nullptr && credential->is_revoked)) {
     SendReply(origin, DatagramType::kTicketRejected, {});

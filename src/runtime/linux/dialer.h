@@ -14,7 +14,7 @@ struct ConnectionError {
   enum class Kind : uint8_t {
     kGracefulClose,
     kReset,           // Refused, reset, or closed without notice: the process is probably gone.
-    kAuthentication,  // One end rejected the other's credentials.
+    kAuthentication,  // One end rejected the other's credentials or feature version.
     kOther,           // A timeout, an unreachable network or a protocol violation.
   };
 
@@ -22,6 +22,7 @@ struct ConnectionError {
 
   Kind kind = Kind::kOther;
   std::string message;
+  ErrorCode rejection_code = ErrorCode::kPermissionDenied;  // For kAuthentication.
 };
 
 struct DialOptions {

@@ -46,7 +46,7 @@ inline void AddRevokedNodes(ByteReader body, CertificateVerifier& verifier) {
 
 // For ClientTransport::Handler::OnAuthenticationFailure.
 inline Status MakeAuthenticationStatus(const Address& node, const ConnectionError& error) {
-  return Status(ErrorCode::kPermissionDenied,
+  return Status(error.rejection_code,
                 "cannot authenticate with node " + node.ToString() + ": " + error.message);
 }
 

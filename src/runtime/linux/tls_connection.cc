@@ -1,9 +1,11 @@
 #include "runtime/linux/tls_connection.h"
 
+#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <sys/epoll.h>
 
+#include "base/feature_version.h"
 #include "protocol/frame.h"
 #include "runtime/linux/socket.h"
 #include "runtime/peer_network.h"
@@ -214,6 +216,13 @@ void TlsConnection::WatchSocket(uint32_t events) {
 ConnectionError TlsConnection::DescribeFailure(int ssl_error) const {
   if (ssl_error == SSL_ERROR_ZERO_RETURN) {
     return {ConnectionError::Kind::kGracefulClose, "closed by the other end"};
+  }
+  if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
+    ERR_clear_error();
+    return {ConnectionError::Kind::kAuthentication,
+            fmt::format("version mismatch: its release does not support our feature version {}",
+                        kFeatureVersion),
+            ErrorCode::kVersionMismatch};
   }
   if (std::optional<std::string> message = DescribeAuthenticationFailure(*session_)) {
     ERR_clear_error();

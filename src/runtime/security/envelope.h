@@ -7,6 +7,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/feature_version.h"
 #include "base/ids.h"
 #include "protocol/frame.h"
 #include "runtime/security/aead.h"
@@ -43,7 +44,7 @@ enum class DatagramType : uint8_t {
   kPing = 3,
   kReplyFrame = 129,
   kIdentityRequired = 130,  // The node does not know the ticket's credential id.
-  kTicketRejected = 131,    // The ticket is authentic, but expired, revoked or of a retired key.
+  kTicketRejected = 131,    // The client must fetch a new ticket, which fails with the cause.
   kPong = 132,
 };
 
@@ -51,7 +52,7 @@ struct RequestHeader {
   uint8_t version = kEnvelopeVersion;
   DatagramType type = DatagramType::kRequestFrame;
   uint8_t is_write = 0;  // Selects the receive queue, together with `destination`.
-  uint8_t reserved = 0;
+  uint8_t feature_version = kFeatureVersion;  // That of the payload.
   GroupId destination = 0;
   Ticket ticket;
   Nonce nonce{};

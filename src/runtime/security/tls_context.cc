@@ -4,27 +4,34 @@
 #include <openssl/err.h>
 
 #include "base/check.h"
+#include "base/feature_version.h"
 #include "runtime/security/identity.h"
 
 namespace ridgeway {
 namespace {
 
-// In the ALPN wire format: a length byte, then the name.
-constexpr std::string_view kClientProtocol = "\x11ridgeway-client/1";
-constexpr std::string_view kPeerProtocol = "\x0fridgeway-peer/1";
+constexpr std::string_view kClientProtocol = "ridgeway-client/";
+constexpr std::string_view kPeerProtocol = "ridgeway-peer/";
+
+// Returns the names for the feature versions from kFeatureVersion down to `oldest_version`, in the
+// ALPN wire format: a length byte before each.
+std::string EncodeProtocols(std::string_view protocol, int oldest_version) {
+  std::string names;
+  for (int version = kFeatureVersion; version >= oldest_version; --version) {
+    const std::string name = fmt::format("{}{}", protocol, version);
+    names += static_cast<char>(name.size()) + name;
+  }
+  return names;
+}
 
 int SelectProtocol(SSL* /*session*/, const unsigned char** selected, unsigned char* selected_size,
                    const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
-  const std::string_view offer(reinterpret_cast<const char*>(offered), offered_size);
-  for (const std::string_view protocol : {kClientProtocol, kPeerProtocol}) {
-    for (size_t offset = 0; offset < offer.size(); offset += offered[offset] + 1) {
-      if (!offer.substr(offset).starts_with(protocol)) continue;
-      *selected = offered + offset + 1;
-      *selected_size = offered[offset];
-      return SSL_TLSEXT_ERR_OK;
-    }
-  }
-  return SSL_TLSEXT_ERR_ALERT_FATAL;
+  static const std::string supported = EncodeProtocols(kClientProtocol, kOldestFeatureVersion) +
+                                       EncodeProtocols(kPeerProtocol, kOldestFeatureVersion);
+  const int result =
+      SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                            AsBytes(supported.data()), supported.size(), offered, offered_size);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
 int VerifyChain(X509_STORE_CTX* store, void* verifier) {
@@ -100,7 +107,9 @@ OpenSslPointer<SSL> TlsContext::CreateServerSession() const {
 OpenSslPointer<SSL> TlsContext::CreateClientSession(StreamProtocol protocol) const {
   OpenSslPointer<SSL> session = CreateSession();
   SSL_set_connect_state(session.get());
-  const std::string_view name = protocol == StreamProtocol::kPeer ? kPeerProtocol : kClientProtocol;
+  const std::string name = protocol == StreamProtocol::kPeer
+                               ? EncodeProtocols(kPeerProtocol, kOldestFeatureVersion)
+                               : EncodeProtocols(kClientProtocol, kFeatureVersion);
   RIDGEWAY_CHECK(SSL_set_alpn_protos(session.get(), AsBytes(name.data()), name.size()) == 0);
   return session;
 }
@@ -116,7 +125,7 @@ Result<RemoteParty> AuthorizeRemoteParty(const SSL& session) {
   Result<Identity> identity = ReadIdentityExtension(*certificate);
   if (!identity.ok()) return identity.status();
   const bool is_peer =
-      std::string_view(reinterpret_cast<const char*>(name), name_size) == kPeerProtocol.substr(1);
+      std::string_view(reinterpret_cast<const char*>(name), name_size).starts_with(kPeerProtocol);
   if ((is_peer || SSL_is_server(&session) == 0) && identity->principal.role != Role::kNode) {
     return Status(ErrorCode::kPermissionDenied,
                   fmt::format("the credentials of {} do not have the node role",
@@ -148,8 +157,7 @@ std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
     case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
     case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
       return "it rejected our credentials as invalid";
-    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
-      return "it does not support our protocol version";
+
     default:
       return std::nullopt;
   }

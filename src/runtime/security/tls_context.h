@@ -10,7 +10,7 @@
 
 namespace ridgeway {
 
-// Negotiated by ALPN, whose protocol names also carry the format version of the stream.
+// Negotiated by ALPN, whose protocol names also carry the feature version.
 enum class StreamProtocol : uint8_t { kClient, kPeer };
 
 // Mutual TLS 1.3 with one holder's credentials. Thread-safe.

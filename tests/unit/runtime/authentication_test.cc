@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/linux/receive_batch.h"
+#include "runtime/linux/stream_message.h"
 #include "runtime/security/envelope.h"
 #include "unit/runtime/loopback.h"
 
@@ -122,6 +123,27 @@ TEST_F(AuthenticationTest, CertificateOfAnUnknownAuthorityIsRejected) {
   authority = *CertificateAuthority::Create();
   options.credentials.authorities_pem = MakeClientOptions().credentials.authorities_pem;
   EXPECT_THAT(WaitForRejection(StartClient(options), StartNode()), HasSubstr("does not trust"));
+}
+
+TEST_F(AuthenticationTest, UnsupportedFeatureVersionIsAVersionMismatch) {
+  struct Handler final : TlsConnection::Handler {
+    void OnClosed(TlsConnection& /*connection*/, const ConnectionError& cause) override {
+      error = cause;
+    }
+    std::optional<ConnectionError> error;
+  };
+  const TlsContext context = *TlsContext::Create(MakeNodeOptions().credentials);
+  for (const std::string_view name :
+       {"\x11ridgeway-client/1", "\x13ridgeway-client/200", "\x0fridgeway-peer/1"}) {
+    OpenSslPointer<SSL> session = context.CreateClientSession(StreamProtocol::kClient);
+    ASSERT_EQ(SSL_set_alpn_protos(session.get(), AsBytes(name.data()), name.size()), 0);
+    Handler handler;
+    TlsConnection connection(*loop, std::move(session), handler);
+    connection.Connect(StartNode().address, {});
+    ASSERT_TRUE(loop->RunUntil([&] { return handler.error.has_value(); }, 30s));
+    EXPECT_EQ(handler.error->kind, ConnectionError::Kind::kAuthentication);
+    EXPECT_EQ(MakeAuthenticationStatus({}, *handler.error).code(), ErrorCode::kVersionMismatch);
+  }
 }
 
 TEST_F(AuthenticationTest, ExpiredCertificateIsRejected) {
