@@ -64,10 +64,6 @@ struct Options {
 
   // Paces each snapshot that is sent to a follower.
   uint64_t snapshot_bytes_per_second = 200 << 20;
-
-  // The entries that one group applies before it yields to the others, counting 40 bytes of
-  // overhead for each. A group with a backlog gets up to four times as much.
-  size_t apply_turn_bytes = 4 << 10;
 };
 
 }  // namespace ridgeway::raft

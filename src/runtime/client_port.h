@@ -38,9 +38,9 @@ class ClientPort {
 
   virtual void SetHandler(Handler* handler) = 0;
 
-  // Gives `destination` its own kernel receive queue. One loop iteration delivers a bounded batch
-  // from each queue, so a flood for one shard neither delays nor displaces another's datagrams.
-  // Destinations without a queue share one.
+  // Gives `destination` its own kernel receive queue. Each queue is read by its own Job, so a flood
+  // for one shard neither delays nor displaces another's datagrams. Destinations without a queue
+  // share one.
   virtual void OpenQueue(GroupId destination) = 0;
   virtual void CloseQueue(GroupId destination) = 0;
 

@@ -7,10 +7,10 @@
 #include <utility>
 
 #include "base/time.h"
+#include "runtime/job_scheduler.h"
+#include "runtime/task.h"
 
 namespace ridgeway {
-
-using Task = absl::AnyInvocable<void()>;
 
 // Work in one lane runs in submission order. A lane never waits for another.
 enum class BackgroundLane : uint8_t {
@@ -29,8 +29,9 @@ constexpr BackgroundLane GetOrderingLane(BackgroundLane lane) {
 // The clock, the randomness and the scheduler of one single-threaded process. Protocol code uses no
 // other source of time, randomness or concurrency, so one seed reproduces a simulated run.
 //
-// One iteration polls the network, runs the handlers, due timers and yielded tasks, runs the
-// deferred tasks, and then flushes all queued network output.
+// One iteration polls the network, and runs the handlers, the due timers and the yielded tasks.
+// Then it runs slices of the ready jobs, for about kSliceLength. After the first part, and after
+// each slice, it runs the deferred tasks and flushes all queued network output.
 class EventLoop {
  public:
   using TimerId = uint64_t;  // Never 0.
@@ -54,8 +55,14 @@ class EventLoop {
   // Runs `task` later in this iteration, before the output is flushed.
   virtual void Defer(Task task) = 0;
 
-  // Runs `task` in the next iteration, which does not sleep. Slices of long work use this.
+  // Runs `task` in the next iteration, which does not sleep.
   virtual void Yield(Task task) = 0;
+
+  // Work whose amount depends on the clients runs as a Job of this scheduler.
+  virtual JobScheduler& GetScheduler() = 0;
+
+  // For a job whose steps vary in length: returns true if its slice has time for another step.
+  virtual bool HasSliceTimeLeft() = 0;
 
   // Runs `work` on the thread of `lane`, then `done` on the loop. Both are destroyed on the loop.
   virtual void RunInBackground(BackgroundLane lane, Task work, Task done) = 0;
@@ -81,19 +88,52 @@ class Timer {
   // Replaces the pending task, if any.
   void Start(Duration delay, Task task) {
     Cancel();
-    id_ = loop_.StartTimer(delay, [this, task = std::move(task)]() mutable {
+    task_ = std::move(task);
+    const auto run_task = [this] {
       id_ = 0;
-      task();
-    });
+      std::exchange(task_, nullptr)();
+    };
+    id_ = loop_.StartTimer(delay, Task(run_task, task_.type()));
   }
 
   void Cancel() {
-    if (id_ != 0) loop_.CancelTimer(std::exchange(id_, 0));
+    if (id_ == 0) return;
+    loop_.CancelTimer(std::exchange(id_, 0));
+    const Task cancelled_task = std::exchange(task_, nullptr);  // It may own this timer.
   }
 
  private:
   EventLoop& loop_;
   EventLoop::TimerId id_ = 0;
+  Task task_;
+};
+
+// A task that runs once, as a deferred task, however often it was scheduled before that. The
+// destructor cancels it. Scheduling allocates nothing.
+class DeferredTask {
+ public:
+  DeferredTask(EventLoop& loop, Task task)
+      : loop_(loop), state_(std::make_shared<State>(State{std::move(task)})) {}
+  DeferredTask(const DeferredTask&) = delete;
+  DeferredTask& operator=(const DeferredTask&) = delete;
+  ~DeferredTask() { state_->is_scheduled = false; }
+
+  void Schedule() {
+    if (std::exchange(state_->is_scheduled, true)) return;
+    auto run_task = [state = state_] {
+      if (std::exchange(state->is_scheduled, false)) state->task();
+    };
+    loop_.Defer(Task(std::move(run_task), state_->task.type()));
+  }
+
+ private:
+  struct State {
+    Task task;
+    bool is_scheduled = false;
+  };
+
+  EventLoop& loop_;
+  std::shared_ptr<State> state_;
 };
 
 // Makes callbacks safe to run after their owner is gone: a callback from Wrap does nothing once the

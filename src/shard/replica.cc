@@ -49,8 +49,8 @@ struct Replica::Components {
         responder(context, admission),
         read_barrier(group),
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
-        lookups(context, responder, resolver),
-        scans(context, responder, resolver),
+        lookups(context, responder, resolver, WorkClass::kLookup),
+        scans(context, responder, resolver, WorkClass::kScan),
         watermark_clock(context),
         load(context),
         cuts(node.loop),
@@ -70,6 +70,7 @@ struct Replica::Components {
 
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
+    if (!reader.ok()) return ReportUnknownEntry();
     admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
     while (!reader.empty()) {
       for (const auto& write : batch_reader.ReadGroup(reader, header, state)) {

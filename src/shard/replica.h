@@ -20,7 +20,7 @@ struct ShardState;
 using CutCallback = absl::AnyInvocable<void(Result<pb::CutReply>)>;
 
 // One replica of a shard. Its calls are pb::ShardRequest and pb::ShardReply. It schedules its own
-// bounded turns on the event loop, and may be destroyed between any two events.
+// jobs on the event loop, and may be destroyed between any two events.
 class Replica final : public raft::StateMachine, public raft::CallHandler {
  public:
   // `context` and `group` outlive the replica. The constructor does not call `group`.

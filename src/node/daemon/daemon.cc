@@ -101,6 +101,7 @@ class Daemon {
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
+    loop_->SetMonitor(&slice_monitor_);
     loop_->EnableBatching(config_.batching_interval_us * 1us);
     RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());
@@ -242,7 +243,8 @@ class Daemon {
 
   std::future<DaemonMetrics> RequestMetrics() {
     std::packaged_task<DaemonMetrics()> task([this] {
-      return DaemonMetrics{node_->GetMetrics(), endpoint_->GetStatistics()};
+      return DaemonMetrics{node_->GetMetrics(), endpoint_->GetStatistics(),
+                           slice_monitor_.histograms()};
     });
     std::future<DaemonMetrics> future = task.get_future();
     loop_->Post(std::move(task));
@@ -272,6 +274,7 @@ class Daemon {
   const NodeConfig& config_;
   Credentials credentials_;
   std::unique_ptr<FileSystem> file_system_;
+  SliceMonitor slice_monitor_;
   std::unique_ptr<LinuxEventLoop> loop_;
   std::unique_ptr<NodeEndpoint> endpoint_;
   std::unique_ptr<Node> node_;

@@ -4,12 +4,14 @@
 
 #include "node/node_metrics.h"
 #include "runtime/linux/node_endpoint.h"
+#include "runtime/linux/slice_monitor.h"
 
 namespace ridgeway {
 
 struct DaemonMetrics {
   NodeMetrics node;
   NodeEndpointStatistics endpoint;
+  SliceHistograms slices;
 };
 
 // In the Prometheus text format. No label holds a user's text.

@@ -6,19 +6,13 @@
 #include "base/errors.h"
 
 namespace ridgeway::raft {
-namespace {
-
-// A turn grows with the backlog, so that apply keeps up when loop iterations are long.
-constexpr size_t kBacklogTurnCount = 16;
-constexpr size_t kMaxTurnFactor = 4;
-
-}  // namespace
 
 HostedReplica::HostedReplica(HostContext& host, GroupId id, const PersistentState& persistent)
     : ReplicaEnvironment(host, id),
       consensus_(host.node, id, host.options, *this, persistent),
       state_machine_(host.handler.CreateStateMachine(id, *this)),
-      snapshots_(host, consensus_, state_machine_, [this] { UpdateConsensus(); }) {
+      snapshots_(host, consensus_, state_machine_, [this] { UpdateConsensus(); }),
+      apply_job_(host.loop.GetScheduler(), WorkClass::kApply, id, [this] { return ApplySlice(); }) {
   UpdateConsensus();
 }
 
@@ -67,12 +61,12 @@ void HostedReplica::Tick(bool is_pinning) {
 TimePoint HostedReplica::Flush() {
   // What the state machine proposes or requests in these calls is sent by this same flush.
   ReportLeadership();
-  ApplyTurn();
-  ReportLeadership();
+
   ReportReads();
   is_flush_scheduled_ = false;
   UpdateConditions();
   consensus_.Flush();
+  if (CanApply()) apply_job_.Wake();
   snapshots_.CancelObsoleteTransfers();
   ReportReads();
   ReportGroupChange();
@@ -152,27 +146,20 @@ void HostedReplica::UpdateConditions() {
   conditions.suspicion_time = GetHost().suspicion_time;
 }
 
-void HostedReplica::ApplyTurn() {
-  const ReplicaState& state = GetState();
-  LogIndex& applied_index = consensus_.GetConditions().applied_index;
-  if (is_apply_yielded_ || applied_index >= state.commit_index || !snapshots_.HasState()) return;
-  const EntryCache& cache = state.log.GetCache();
-  const size_t base_bytes = GetHost().options.apply_turn_bytes;
-  const size_t budget_bytes = std::clamp(cache.GetBytesAfter(applied_index) / kBacklogTurnCount,
-                                         base_bytes, kMaxTurnFactor * base_bytes);
-  size_t turn_bytes = 0;
-  while (applied_index < state.commit_index && turn_bytes < budget_bytes) {
-    const EntryView entry = cache.GetEntry(++applied_index);
-    turn_bytes += EntryCache::GetCost(entry);
+bool HostedReplica::CanApply() const {
+  return GetAppliedIndex() < GetState().commit_index && snapshots_.HasState();
+}
+
+bool HostedReplica::ApplySlice() {
+  ReportLeadership();
+  LogIndex& applied_index = UpdateConsensus().GetConditions().applied_index;
+  for (bool is_first = true; CanApply() && (is_first || GetHost().loop.HasSliceTimeLeft());
+       is_first = false) {
+    const EntryView entry = GetState().log.GetCache().GetEntry(++applied_index);
+    snapshots_.CountAppliedBytes(EntryCache::GetCost(entry));
     if (entry.type == EntryType::kCommand) state_machine_.Apply(applied_index, entry.data);
   }
-  snapshots_.CountAppliedBytes(turn_bytes);
-  if (applied_index >= state.commit_index) return;
-  is_apply_yielded_ = true;
-  GetHost().loop.Yield(guard_.Wrap([this] {
-    is_apply_yielded_ = false;
-    UpdateConsensus();
-  }));
+  return CanApply();
 }
 
 void HostedReplica::ReportLeadership() {

@@ -50,7 +50,8 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Leader* FindStartedLeader();
   size_t GetStalledBytes() const;
   void UpdateConditions();
-  void ApplyTurn();
+  bool CanApply() const;
+  bool ApplySlice();
   void ReportLeadership();
   void ReportReads();
   void ReportGroupChange();
@@ -60,9 +61,10 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   uint64_t leading_term_ = 0;
   NodeId reported_leader_ = kNoNode;
   bool is_flush_scheduled_ = false;
-  bool is_apply_yielded_ = false;
+
   StateMachine& state_machine_;
   ReplicaSnapshots snapshots_;
+  Job apply_job_;
   CallbackGuard guard_;
 };
 

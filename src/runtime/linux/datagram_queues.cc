@@ -23,9 +23,6 @@ void LogSteeringFailure(const Status& status) {
 
 }  // namespace
 
-DatagramQueues::DatagramQueues(LinuxEventLoop& loop, ReadableCallback on_readable)
-    : loop_(loop), on_readable_(std::move(on_readable)) {}
-
 DatagramQueues::~DatagramQueues() {
   for (const Queue& queue : queues_) loop_.Unwatch(queue.socket.get());
 }
@@ -35,7 +32,8 @@ Status DatagramQueues::Bind(const Address& address) {
   RIDGEWAY_RETURN_IF_ERROR(AddSocket());
   // The second socket forms the group. With the program attached, a foreign socket that joins the
   // group later receives nothing.
-  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  RIDGEWAY_RETURN_IF_ERROR(AssignSocket(kPeerQueue, /*is_write=*/false));
+  loop_.Unwatch(GetPeerSocket().get());
   LogSteeringFailure(AttachSteeringProgram());
   if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
       size_bytes < kSocketBufferBytes) {
@@ -65,8 +63,7 @@ Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
   while (index < queues_.size() && queues_[index].destination) ++index;
   if (index == kMaxQueueCount) return {};
   if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());
-  queues_[index].destination = destination;
-  queues_[index].is_write = is_write;
+  queues_[index].Assign(destination, is_write);
   return {};
 }
 

@@ -1,14 +1,17 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 
 #include "base/ids.h"
 #include "runtime/linux/linux_event_loop.h"
 #include "runtime/linux/socket.h"
+#include "runtime/receive_queue.h"
 
 namespace ridgeway {
+
+// The destination of datagrams between nodes.
+inline constexpr GroupId kPeerQueue = 0xfefefefe;
 
 // UDP sockets on one port (SO_REUSEPORT). A classic BPF program picks the socket by the request
 // header: each destination has one for reads and one for writes, so that a flood of either does not
@@ -16,10 +19,16 @@ namespace ridgeway {
 // order of binding and renumbers them on close, so a socket is reused and never closed.
 class DatagramQueues {
  public:
-  // Gets the socket, and its destination unless it is the shared one.
-  using ReadableCallback = std::function<void(const Descriptor&, std::optional<GroupId>)>;
+  // Holds one batch at a time, for all sockets. See DatagramSource.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    virtual DatagramSource::Batch ReadBatch(const Descriptor& socket, size_t max_count) = 0;
+    virtual void DeliverBatch() = 0;
+    virtual void DiscardBatch() = 0;
+  };
 
-  DatagramQueues(LinuxEventLoop& loop, ReadableCallback on_readable);
+  DatagramQueues(LinuxEventLoop& loop, Receiver& receiver) : loop_(loop), receiver_(receiver) {}
   ~DatagramQueues();
 
   // Fails with unavailable if any other socket has the port.
@@ -31,16 +40,34 @@ class DatagramQueues {
 
   const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
 
+  // Gets the datagrams for kPeerQueue. The caller watches it.
+  const Descriptor& GetPeerSocket() const { return queues_[1].socket; }
+
  private:
-  struct Queue final : LinuxEventLoop::Watcher {
+  struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
     Queue(DatagramQueues& queues, Descriptor descriptor)
-        : owner(queues), socket(std::move(descriptor)) {}
-    void OnReady(uint32_t /*events*/) override { owner.on_readable_(socket, destination); }
+        : owner(queues), socket(std::move(descriptor)) {
+      Assign(std::nullopt, false);
+    }
+
+    void Assign(std::optional<GroupId> new_destination, bool is_for_writes) {
+      destination = new_destination;
+      is_write = is_for_writes;
+      reader.emplace(owner.loop_, *this, destination.value_or(kNodeService), is_write);
+    }
+
+    void OnReady(uint32_t /*events*/) override { reader->OnReadable(); }
+    Batch ReadBatch(size_t max_count) override {
+      return owner.receiver_.ReadBatch(socket, max_count);
+    }
+    void DeliverBatch() override { owner.receiver_.DeliverBatch(); }
+    void DiscardBatch() override { owner.receiver_.DiscardBatch(); }
 
     DatagramQueues& owner;
     Descriptor socket;
     std::optional<GroupId> destination;
     bool is_write = false;
+    std::optional<ReceiveQueue> reader;
   };
 
   Status AssignSocket(GroupId destination, bool is_write);
@@ -48,7 +75,7 @@ class DatagramQueues {
   Status AttachSteeringProgram();
 
   LinuxEventLoop& loop_;
-  const ReadableCallback on_readable_;
+  Receiver& receiver_;
   Address address_;
   std::deque<Queue> queues_;
 };

@@ -8,19 +8,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kDatagramsPerQueueAndIteration = 32;
 constexpr size_t kMaxParkedFrameCount = 1024;
-
-// The senders of older datagrams have sent them again. Dropping one unopened costs a tenth of
-// serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
-constexpr Duration kStaleQueueDelay = 200ms;
-constexpr size_t kMaxDroppedBatchCount = 16;  // In one iteration, for the other queues' sake.
-
-// A request takes several iterations, each as long as the overloaded queue's batch. So that batch
-// is small while another shard of the node has clients, at some cost in its own throughput.
-constexpr Duration kOverloadQueueDelay = 20ms;
-constexpr Duration kContentionDuration = 100ms;
-constexpr size_t kThrottledDatagramCount = 8;
 
 // The kernel stamps datagrams with the wall clock. This bounds the effect of a clock step.
 constexpr Duration kMaxQueueDelay = 10s;
@@ -40,8 +28,8 @@ DatagramServer::DatagramServer(LinuxEventLoop& loop, AccessControl& access_contr
       access_control_(access_control),
       handler_(handler),
       statistics_(statistics),
-      queues_(loop, std::bind_front(&DatagramServer::ReceiveDatagrams, this)),
-      received_(kDatagramsPerQueueAndIteration, kMaxDatagramBytes),
+      queues_(loop, *this),
+      received_(ReceiveQueue::kBatchSize, kMaxDatagramBytes),
       next_train_id_(loop.DrawRandom()) {}
 
 Status DatagramServer::Bind(const Address& address) {
@@ -50,41 +38,20 @@ Status DatagramServer::Bind(const Address& address) {
   return {};
 }
 
-void DatagramServer::ReceiveDatagrams(const Descriptor& socket,
-                                      std::optional<GroupId> destination) {
-  const bool is_throttled = overloaded_socket_ == &socket && batch_time_ < contended_until_;
-  const size_t limit = is_throttled ? kThrottledDatagramCount : kDatagramsPerQueueAndIteration;
-  size_t count = ReceiveNextBatch(socket, limit);
-  // A batch that is not full has emptied the queue, and is served whatever its age.
-  const auto get_backlog_delay = [&] {
-    return count == limit ? batch_time_ - GetArrivalTime(count - 1) : Duration::zero();
-  };
-  for (size_t index = 0; index < kMaxDroppedBatchCount && get_backlog_delay() > kStaleQueueDelay;
-       ++index) {
-    statistics_.stale_datagram_count += count;
-    count = ReceiveNextBatch(socket, limit);
-  }
-  if (get_backlog_delay() > kOverloadQueueDelay) {
-    overloaded_socket_ = &socket;
-    overloaded_destination_ = destination;
-  } else if (overloaded_socket_ == &socket) {
-    overloaded_socket_ = nullptr;
-  } else if (destination && destination != overloaded_destination_) {
-    contended_until_ = batch_time_ + kContentionDuration;
-  }
-  loop_.CountArrivals(count);
-  if (count == limit) loop_.ReportBacklog();
-  for (size_t index = 0; index < count; ++index) {
-    if (!ProcessDatagram(index)) ++statistics_.rejected_datagram_count;
-  }
-}
-
-size_t DatagramServer::ReceiveNextBatch(const Descriptor& socket, size_t limit) {
-  const size_t count = received_.Receive(socket, 0, limit);
-  statistics_.received_datagram_count += count;
+DatagramSource::Batch DatagramServer::ReadBatch(const Descriptor& socket, size_t max_count) {
+  batch_size_ = received_.Receive(socket, 0, max_count);
+  if (batch_size_ == 0) return {};
+  statistics_.received_datagram_count += batch_size_;
   batch_time_ = loop_.Now();
   batch_wall_time_ = Duration(loop_.GetWallTimeNs());
-  return count;
+  return {batch_size_, batch_time_ - GetArrivalTime(batch_size_ - 1)};
+}
+
+void DatagramServer::DeliverBatch() {
+  loop_.CountArrivals(batch_size_);
+  for (size_t index = 0; index < batch_size_; ++index) {
+    if (!ProcessDatagram(index)) ++statistics_.rejected_datagram_count;
+  }
 }
 
 // Returns false if the datagram is rejected.

@@ -14,7 +14,7 @@
 namespace ridgeway {
 
 // The UDP half of a node's ClientPort. A datagram that fails authentication gets no reply.
-class DatagramServer {
+class DatagramServer final : private DatagramQueues::Receiver {
  public:
   DatagramServer(LinuxEventLoop& loop, AccessControl& access_control, ClientPort::Handler& handler,
                  NodeEndpointStatistics& statistics);
@@ -36,8 +36,9 @@ class DatagramServer {
     TimePoint arrival;
   };
 
-  void ReceiveDatagrams(const Descriptor& socket, std::optional<GroupId> destination);
-  size_t ReceiveNextBatch(const Descriptor& socket, size_t limit);
+  DatagramSource::Batch ReadBatch(const Descriptor& socket, size_t max_count) override;
+  void DeliverBatch() override;
+  void DiscardBatch() override { statistics_.stale_datagram_count += batch_size_; }
   bool ProcessDatagram(size_t index);
   void ParkFrame(ParkedFrame frame);
   ClientOrigin CreateOrigin(size_t index, const SecretKey& session_key);
@@ -54,9 +55,7 @@ class DatagramServer {
   PayloadBuffer payload_{};
   NonceSequence nonces_{NonceSequence::Direction::kReply};
   uint32_t next_train_id_;
-  const Descriptor* overloaded_socket_ = nullptr;
-  std::optional<GroupId> overloaded_destination_;
-  TimePoint contended_until_;  // Until then, a queue that is not overloaded counts as active.
+  size_t batch_size_ = 0;
   TimePoint batch_time_;
   Duration batch_wall_time_{};
   std::deque<ParkedFrame> parked_frames_;

@@ -13,8 +13,10 @@
 
 #include "base/check.h"
 #include "base/descriptor.h"
+#include "base/prefetch.h"
 #include "runtime/linux/background_thread.h"
 #include "runtime/linux/batch_pacer.h"
+#include "runtime/linux/slice_monitor.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/timer_queue.h"
 
@@ -67,7 +69,11 @@ class EpollEventLoop final : public LinuxEventLoop {
     return Watch(wakeup_.get(), EPOLLIN | EPOLLET, &wakeup_watcher_);
   }
 
-  TimePoint Now() const override { return std::chrono::steady_clock::now(); }
+  TimePoint Now() const override {
+    if (!is_running_tasks_) return std::chrono::steady_clock::now();
+    if (!task_time_) task_time_ = std::chrono::steady_clock::now();
+    return *task_time_;
+  }
 
   int64_t GetWallTimeNs() const override {
     return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -82,6 +88,14 @@ class EpollEventLoop final : public LinuxEventLoop {
   void CancelTimer(TimerId timer) override { timers_.Cancel(timer); }
   void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
   void Yield(Task task) override { yielded_tasks_.push_back(std::move(task)); }
+
+  JobScheduler& GetScheduler() override { return scheduler_; }
+  void SetMonitor(SliceMonitor* monitor) override { monitor_ = monitor; }
+
+  bool HasSliceTimeLeft() override {
+    task_time_.reset();
+    return Now() < task_start_time_ + kSliceLength;
+  }
 
   void RunInBackground(BackgroundLane lane, Task work, Task done) override {
     std::unique_ptr<BackgroundThread>& thread =
@@ -104,21 +118,21 @@ class EpollEventLoop final : public LinuxEventLoop {
 
   void RunOnce(Duration max_wait) override {
     const int event_count = PollEvents(max_wait);
+
+    is_running_tasks_ = true;
     due_yielded_tasks_.swap(yielded_tasks_);
     for (int index = 0; index < event_count; ++index)
-      __builtin_prefetch(GetWatch(events_[index]).watcher);
+      PrefetchLine(GetWatch(events_[index]).watcher);
     for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
-    if (!ShouldPostponeTimers(event_count)) timers_.RunDueTimers(Now());
-    RunAndClear(due_yielded_tasks_);
-    while (!deferred_tasks_.empty()) {
-      running_tasks_.swap(deferred_tasks_);
-      RunAndClear(running_tasks_);
+    if (!ShouldPostponeTimers(event_count)) {
+      const TimePoint now = Now();
+      while (Task task = timers_.TakeDueTask(now)) RunEvent(task);
     }
-    // By index, because a flusher may request or cancel a flush.
-    for (size_t index = 0; index < flushers_.size(); ++index) {
-      if (flushers_[index] != nullptr) flushers_[index]->Flush();
-    }
-    flushers_.clear();
+    RunEventsAndClear(due_yielded_tasks_);
+    RunDeferredTasks([this](Task& task) { RunEvent(task); });
+    if (FlushOutput()) FinishEvent(typeid(Flusher));
+    RunSlices();
+    is_running_tasks_ = false;
   }
 
   void Post(Task task) override {
@@ -182,9 +196,62 @@ class EpollEventLoop final : public LinuxEventLoop {
     uint32_t generation = 0;  // Rejects a fetched event of a descriptor that was since reused.
   };
 
-  static void RunAndClear(std::vector<Task>& tasks) {
-    for (Task& task : tasks) task();
+  // Returns the time since the end of the previous task or slice.
+  Duration FinishTask() {
+    task_time_.reset();
+    return Now() - std::exchange(task_start_time_, Now());
+  }
+
+  void FinishEvent(const std::type_info& type) {
+    if (monitor_ == nullptr) return task_time_.reset();
+    const Duration length = FinishTask();
+    monitor_->RecordEvent(type, length, Now());
+  }
+
+  void RunEvent(Task& task) {
+    const std::type_info& type = task.type();
+    std::exchange(task, nullptr)();  // Its destructor may be the longer part.
+    FinishEvent(type);
+  }
+
+  void RunEventsAndClear(std::vector<Task>& tasks) {
+    for (Task& task : tasks) RunEvent(task);
     tasks.clear();
+  }
+
+  void RunDeferredTasks(absl::FunctionRef<void(Task&)> run_task) {
+    while (!deferred_tasks_.empty()) {
+      running_tasks_.swap(deferred_tasks_);
+      for (Task& task : running_tasks_) run_task(task);
+      running_tasks_.clear();
+    }
+  }
+
+  // Returns false if there was no output.
+  bool FlushOutput() {
+    if (flushers_.empty()) return false;
+    // By index, because a flusher may request or cancel a flush.
+    for (size_t index = 0; index < flushers_.size(); ++index) {
+      if (flushers_[index] != nullptr) flushers_[index]->Flush();
+    }
+    flushers_.clear();
+    return true;
+  }
+
+  // A job is also charged for sending its output, which is most of its cost.
+  void RunSlices() {
+    if (!scheduler_.HasReadyJobs()) return;
+    FinishTask();
+    const TimePoint end_time = Now() + kSliceLength;
+    do {
+      scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
+        RunDeferredTasks([](Task& task) { task(); });
+        FlushOutput();
+        const Duration length = FinishTask();
+        if (monitor_ != nullptr) monitor_->RecordSlice(work_class, group, length, Now());
+        return length;
+      });
+    } while (scheduler_.HasReadyJobs() && Now() < end_time);
   }
 
   // More descriptors are ready, and their replies would cancel many of the due timers. Running
@@ -197,7 +264,10 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   Duration GetSleepTime(Duration max_wait) {
-    if (!yielded_tasks_.empty() || !deferred_tasks_.empty() || !flushers_.empty()) return 0ns;
+    if (!yielded_tasks_.empty() || !deferred_tasks_.empty() || !flushers_.empty() ||
+        scheduler_.HasReadyJobs()) {
+      return 0ns;
+    }
     return std::clamp(std::min(max_wait, timers_.GetNextDeadline() - Now()), 0ns, kMaxSleep);
   }
 
@@ -216,6 +286,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     has_backlog_ = event_count == kMaxEventsPerIteration;
     const TimePoint now = Now();
     pacer_.RecordPoll(now);
+    task_time_ = task_start_time_ = now;
     if (now - start_time >= kMinBatchingSleep) busy_since_ = now;
     return event_count;
   }
@@ -246,7 +317,10 @@ class EpollEventLoop final : public LinuxEventLoop {
 
   void Dispatch(const epoll_event& event) {
     const WatchSlot slot = GetWatch(event);
-    if (slot.generation == event.data.u64 >> 32) slot.watcher->OnReady(event.events);
+    if (slot.generation != event.data.u64 >> 32) return;
+    const std::type_info& type = typeid(*slot.watcher);
+    slot.watcher->OnReady(event.events);
+    FinishEvent(type);
   }
 
   void RunPostedTasks() {
@@ -254,7 +328,7 @@ class EpollEventLoop final : public LinuxEventLoop {
       const std::lock_guard lock(posted_mutex_);
       running_tasks_.swap(posted_tasks_);
     }
-    RunAndClear(running_tasks_);
+    RunEventsAndClear(running_tasks_);
   }
 
   const pid_t process_id_ = getpid();
@@ -272,6 +346,11 @@ class EpollEventLoop final : public LinuxEventLoop {
   std::mt19937_64 random_ = CreateRandomGenerator();
   BatchPacer pacer_;
   bool has_backlog_ = false;  // The last poll left input unread.
+  SliceMonitor* monitor_ = nullptr;
+  bool is_running_tasks_ = false;
+  mutable std::optional<TimePoint> task_time_;  // The clock is read at most once for each task.
+  TimePoint task_start_time_;
+  JobScheduler scheduler_;
   TimerQueue timers_;
   std::vector<Flusher*> flushers_;
   std::vector<Task> deferred_tasks_;

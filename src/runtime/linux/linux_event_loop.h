@@ -11,6 +11,8 @@
 
 namespace ridgeway {
 
+class SliceMonitor;
+
 // The EventLoop of a real process, on epoll. Only Post and Stop are thread-safe. The loop may move
 // between threads while it is not running. It must outlive everything that was created on it, and
 // it starts the thread of a background lane on first use.
@@ -53,6 +55,9 @@ class LinuxEventLoop : public EventLoop {
 
   // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
   virtual void ReportBacklog() = 0;
+
+  // Reports each task and slice to `monitor`, which outlives the loop's runs.
+  virtual void SetMonitor(SliceMonitor* monitor) = 0;
 
   // Makes the current or the next Run return. Thread-safe.
   void Stop();

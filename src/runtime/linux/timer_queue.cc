@@ -46,13 +46,11 @@ TimePoint TimerQueue::GetNextDeadline() {
   return heap_.empty() ? TimePoint::max() : heap_.front().deadline;
 }
 
-void TimerQueue::RunDueTimers(TimePoint now) {
-  // A timer that a task starts has a deadline of `now` or later, which the comparison excludes.
-  while (GetNextDeadline() < now) {
-    const EventLoop::TimerId timer = heap_.front().timer;
-    PopHeap();
-    TakeTask(timer)();
-  }
+Task TimerQueue::TakeDueTask(TimePoint now) {
+  if (GetNextDeadline() >= now) return nullptr;
+  const EventLoop::TimerId timer = heap_.front().timer;
+  PopHeap();
+  return TakeTask(timer);
 }
 
 void TimerQueue::Clear() {

@@ -17,8 +17,9 @@ class TimerQueue {
   // Returns TimePoint::max() if there is no timer.
   TimePoint GetNextDeadline();
 
-  // Runs the timers that are due at `now`, except those that they start.
-  void RunDueTimers(TimePoint now);
+  // Removes the first timer whose deadline is before `now`, and returns its task, or else null. A
+  // timer that is started at `now` or later is never due.
+  Task TakeDueTask(TimePoint now);
 
   // Destroys all tasks. Their destructors may call Cancel.
   void Clear();

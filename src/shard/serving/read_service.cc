@@ -9,10 +9,8 @@ namespace {
 constexpr size_t kMaxFrameCount = 16384;
 constexpr size_t kMaxQueuedBytes = 8 << 20;
 constexpr size_t kMaxSpareBufferCount = 512;
-// In lookups: about 100 us, after which the other shards of the node get their turn.
-constexpr size_t kTurnCost = 128;
-constexpr size_t kRejectedFramesPerTurn = 8;
-constexpr size_t kScannedEntriesPerLookup = 8;
+// The reply to a frame is a datagram, which costs about 5 us to send.
+constexpr size_t kMaxFramesPerSlice = 16;
 
 TimePoint GetDeadline(TimePoint arrival, const Request& request) {
   return arrival + std::chrono::milliseconds(request.timeout_ms);
@@ -21,7 +19,7 @@ TimePoint GetDeadline(TimePoint arrival, const Request& request) {
 }  // namespace
 
 ReadService::ReadService(const ShardContext& context, Responder& responder,
-                         StatusResolver& resolver)
+                         StatusResolver& resolver, WorkClass work_class)
     : context_(context),
       responder_(responder),
       in_doubt_reads_(
@@ -30,8 +28,10 @@ ReadService::ReadService(const ShardContext& context, Responder& responder,
             frames_.push_front(MakeFrame(origin, bytes, arrival));
             frames_.front().confirmed_at = context_.loop.Now();
             ++confirmed_count_;
-            ScheduleTurn(/*in_next_iteration=*/false);
-          }) {}
+            job_.Wake();
+          }),
+      job_(context.loop.GetScheduler(), work_class, context.state.shard(),
+           [this] { return RunSlice(); }) {}
 
 ReadService::Frame ReadService::MakeFrame(const ClientOrigin& origin, std::string_view bytes,
                                           TimePoint arrival) {
@@ -63,7 +63,7 @@ void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
   while (confirmed_count_ < frames_.size() && frames_[confirmed_count_].ticket <= ticket) {
     frames_[confirmed_count_++].confirmed_at = now;
   }
-  ScheduleTurn(/*in_next_iteration=*/false);
+  if (HasWork()) job_.Wake();
 }
 
 void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
@@ -73,13 +73,13 @@ void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
     failed_frames_.push_back(std::move(*last));
   }
   frames_.erase(first, last);
-  ScheduleTurn(/*in_next_iteration=*/false);
+  if (HasWork()) job_.Wake();
 }
 
-// A shard without a majority fails thousands of frames at once. Rejecting them all in one iteration
+// A shard without a majority fails thousands of frames at once. Rejecting them all in one slice
 // would stall the node's other shards.
 void ReadService::RejectFailedFrames() {
-  for (size_t count = 0; count < kRejectedFramesPerTurn && !failed_frames_.empty(); ++count) {
+  for (size_t count = 0; count < kMaxFramesPerSlice && !failed_frames_.empty(); ++count) {
     const Frame& frame = failed_frames_.front();
     responder_.RejectFrame(frame.origin, frame.bytes, Disposition::kNotLeader);
     queued_bytes_ -= frame.bytes.size();
@@ -87,18 +87,10 @@ void ReadService::RejectFailedFrames() {
   }
 }
 
-void ReadService::ScheduleTurn(bool in_next_iteration) {
-  if (confirmed_count_ == 0 && failed_frames_.empty()) return;
-  if (std::exchange(is_turn_scheduled_, true)) return;
-  Task turn = guard_.Wrap([this] { RunTurn(); });
-  in_next_iteration ? context_.loop.Yield(std::move(turn)) : context_.loop.Defer(std::move(turn));
-}
-
-void ReadService::RunTurn() {
-  is_turn_scheduled_ = false;
+bool ReadService::RunSlice() {
   RejectFailedFrames();
-  for (size_t cost = 0; cost < kTurnCost && confirmed_count_ > 0;) cost += ServeBatch();
-  ScheduleTurn(/*in_next_iteration=*/true);
+  if (confirmed_count_ > 0) ServeBatch();
+  return HasWork();
 }
 
 // Fills `batch_` from the confirmed frames. A scan ends the batch.
@@ -106,7 +98,8 @@ size_t ReadService::DecodeBatch() {
   const TimePoint now = context_.loop.Now();
   size_t read_count = 0;
   size_t frame_index = 0;
-  for (size_t attempt = 0; attempt < kBatchSize && frame_index < confirmed_count_; ++attempt) {
+  const size_t frame_count = std::min(confirmed_count_, kMaxFramesPerSlice);
+  for (size_t attempt = 0; attempt < kBatchSize && frame_index < frame_count; ++attempt) {
     Frame& frame = frames_[frame_index];
     const std::string_view input = std::string_view(frame.bytes).substr(frame.offset);
     if (frame.origin.connection_id != 0 && (attempt == 0 || frame.offset == 0) &&
@@ -131,7 +124,7 @@ size_t ReadService::DecodeBatch() {
   return read_count;
 }
 
-size_t ReadService::ServeBatch() {
+void ReadService::ServeBatch() {
   const std::span reads(batch_.data(), DecodeBatch());
   std::array<EntrySlot*, kBatchSize> slots;
   size_t slot_count = 0;
@@ -141,16 +134,14 @@ size_t ReadService::ServeBatch() {
   }
   LookUpPaths(context_.state.space, {slots.data(), slot_count});
 
-  size_t cost = reads.size() + 1;
   for (Read& read : reads) {
     if (read.request.operation == Operation::kLookup) {
       ServeLookup(read);
     } else {
-      cost += ServeScan(read);
+      ServeScan(read);
     }
   }
   ReleaseServedFrames();
-  return cost;
 }
 
 void ReadService::ServeLookup(const Read& read) {
@@ -165,26 +156,23 @@ void ReadService::ServeLookup(const Read& read) {
   Answer(read, slot.parent, {.entry = payload_});
 }
 
-size_t ReadService::ServeScan(const Read& read) {
+void ReadService::ServeScan(const Read& read) {
   ++context_.metrics.page_count;
   const Namespace& space = context_.state.space;
   const ScanCursor& cursor = read.request.cursor;
   const Resolution resolution = space.Resolve({read.request.path, cursor.hash});
   Reply reply{.error = resolution.error};
-  size_t visited_count = 0;
   if (resolution.found()) {
     if (cursor.directory_id != 0 && cursor.directory_id != resolution.directory_id) {
       reply = {.error = ErrorCode::kNotFound,
                .payload = "the directory was replaced while it was listed"};
     } else {
       payload_.clear();
-      visited_count = ScanPage(space, GetOwnedRange(resolution), resolution.directory_id,
-                               read.request, payload_);
+      ScanPage(space, GetOwnedRange(resolution), resolution.directory_id, read.request, payload_);
       reply.payload = payload_;
     }
   }
   Answer(read, resolution, reply);
-  return visited_count / kScannedEntriesPerLookup;
 }
 
 void ReadService::Answer(const Read& read, const Resolution& resolution, Reply reply) {

@@ -13,7 +13,8 @@ namespace ridgeway {
 // started after its arrival; ownership and intents are checked after that wait.
 class ReadService {
  public:
-  ReadService(const ShardContext& context, Responder& responder, StatusResolver& resolver);
+  ReadService(const ShardContext& context, Responder& responder, StatusResolver& resolver,
+              WorkClass work_class);
 
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
 
@@ -21,7 +22,7 @@ class ReadService {
   void OnReadsFailed(raft::ReadTicket ticket);
   void OnIntentsResolved() { in_doubt_reads_.OnIntentsResolved(); }
 
-  // How long confirmed frames have been waiting for a turn.
+  // How long confirmed frames have been waiting for a slice.
   Duration GetBacklogDelay(TimePoint now) const;
 
  private:
@@ -45,13 +46,12 @@ class ReadService {
   };
 
   Frame MakeFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
-  void ScheduleTurn(bool in_next_iteration);
-  void RunTurn();
+  bool HasWork() const { return confirmed_count_ > 0 || !failed_frames_.empty(); }
+  bool RunSlice();
   void RejectFailedFrames();
 
-  // Each returns its cost in lookups.
-  size_t ServeBatch();
-  size_t ServeScan(const Read& read);
+  void ServeBatch();
+  void ServeScan(const Read& read);
 
   size_t DecodeBatch();
   void ServeLookup(const Read& read);
@@ -67,11 +67,10 @@ class ReadService {
   size_t confirmed_count_ = 0;
   size_t queued_bytes_ = 0;
   std::vector<std::string> spare_buffers_;
-  bool is_turn_scheduled_ = false;
 
   std::array<Read, kBatchSize> batch_;
   std::string payload_;
-  CallbackGuard guard_;
+  Job job_;
 };
 
 }  // namespace ridgeway

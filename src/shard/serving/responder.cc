@@ -181,11 +181,7 @@ bool Responder::AcceptLongPathFrame(const ClientOrigin& origin, std::string_view
 void Responder::StartReply(const ClientOrigin& origin, size_t reply_bytes) {
   if (frame_.size() + reply_bytes > kTargetFrameBytes || !(origin == origin_)) Flush();
   origin_ = origin;
-  if (std::exchange(is_flush_scheduled_, true)) return;
-  context_.loop.Defer(guard_.Wrap([this] {
-    is_flush_scheduled_ = false;
-    Flush();
-  }));
+  flush_task_.Schedule();
 }
 
 void Responder::Flush() {

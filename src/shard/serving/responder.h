@@ -9,7 +9,7 @@
 namespace ridgeway {
 
 // Builds a replica's replies, with their route corrections. Consecutive replies to one origin share
-// a frame, which leaves before the loop iteration ends.
+// a frame, which leaves when the task or the slice ends.
 class Responder {
  public:
   Responder(const ShardContext& context, Admission& admission)
@@ -52,8 +52,7 @@ class Responder {
   ClientOrigin origin_;
   std::string frame_;
   std::string feed_routes_;
-  bool is_flush_scheduled_ = false;
-  CallbackGuard guard_;
+  DeferredTask flush_task_{context_.loop, [this] { Flush(); }};
 };
 
 }  // namespace ridgeway

@@ -7,8 +7,8 @@
 namespace ridgeway {
 namespace {
 
-// One log entry is applied without a break, so its size bounds a turn: about 100 writes.
-constexpr size_t kTargetBatchBytes = 12 << 10;
+// One log entry is applied without a break, so its size bounds a slice: about 32 writes.
+constexpr size_t kTargetBatchBytes = 4 << 10;
 // About 8,000 writes, or a client's timeout of work. Beyond it a queue adds delay, duplicates and
 // several copies of itself in buffers, and no throughput.
 constexpr size_t kMaxUnappliedBytes = 1 << 20;
@@ -150,11 +150,7 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
   if (has_destination) destination.AppendTo(batch_);
   proposed_.emplace_back(waiter).proposed_at = batch_time_;
   if (GetLogDelay() >= kMinBacklogDelay) backlog_keys_.insert(waiter.key);
-  if (std::exchange(is_flush_scheduled_, true)) return;
-  context_.loop.Defer(guard_.Wrap([this] {
-    is_flush_scheduled_ = false;
-    FlushBatch();
-  }));
+  flush_task_.Schedule();
 }
 
 void WriteService::FlushBatch() {

@@ -80,7 +80,6 @@ class WriteService {
   Duration queue_delay_{};  // Of the last frame.
   std::string batch_;
   WriteBatchHeader batch_header_;
-  bool is_flush_scheduled_ = false;
   TimePoint batch_time_;
   std::deque<Waiter> proposed_;
   absl::btree_set<WriteKey> backlog_keys_;  // The part of `proposed_` that joined a long queue.
@@ -88,7 +87,7 @@ class WriteService {
   size_t parked_bytes_ = 0;
   std::map<uint64_t, Waiter> in_transaction_;
   std::map<WriteKey, Attempt> preparing_;
-  CallbackGuard guard_;
+  DeferredTask flush_task_{context_.loop, [this] { FlushBatch(); }};
 };
 
 }  // namespace ridgeway

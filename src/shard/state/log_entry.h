@@ -17,7 +17,8 @@ struct WriteBatchHeader {
     kRefuseOnConflict = 1,
     kHasDestinations = 2,
     kIsNotLegacy = 4,
-    kHasRetryLimit = 8
+    kHasRetryLimit = 8,
+    kFirstUnknownFlag = 16
   };
 
   WriteEnvironment environment;
@@ -38,9 +39,10 @@ struct WriteBatchHeader {
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
   }
 
+  // Fails `reader` if the header has a flag of a later release.
   static WriteBatchHeader Decode(ByteReader& reader) {
     WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
-    const uint64_t flags = reader.ReadVarint();
+    const uint64_t flags = reader.ReadBoundedVarint(kFirstUnknownFlag - 1);
     environment.is_legacy = (flags & kIsNotLegacy) == 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,

@@ -9,6 +9,10 @@
 namespace ridgeway::simulation {
 namespace {
 
+constexpr Duration kReceiveCpuTime = 2us;
+constexpr Duration kReplyCpuTime = 7us;
+constexpr size_t kMaxQueuedDatagramCount = 8192;
+
 // Schedules `deliver` for each copy of `message` that arrives.
 template <typename Callback>
 void Transmit(Process& sender, const Message& message, TimePoint* connection_time,
@@ -93,6 +97,7 @@ void SimulatedPeerNetwork::ScheduleDisconnection(const Address& peer) {
 void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view frame) {
   RIDGEWAY_CHECK(frame.size() <=
                  (origin.connection_id == 0 ? kMaxReplyFrameBytes : kMaxStreamFrameBytes));
+  process_.GetLoop().ChargeCpuTime(kReplyCpuTime);
   uint64_t client_id = 0;
   std::memcpy(&client_id, origin.session.data(), sizeof(client_id));
   ClientEndpoint& client = process_.GetSimulator().GetClientEndpoint(client_id);
@@ -108,9 +113,36 @@ void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view fram
 void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origin,
                                   std::string frame) {
   SimulatedLoop& loop = process_.GetLoop();
-  loop.Dispatch([this, destination, origin, frame = std::move(frame), arrival = loop.Now()] {
-    if (handler_ != nullptr) handler_->OnClientFrame(destination, origin, frame, arrival);
-  });
+  const bool is_write = !frame.empty() && IsWrite(static_cast<Operation>(frame[0]));
+  Frame received{destination, origin, std::move(frame), loop.Now()};
+  if (origin.connection_id != 0) {
+    return loop.Dispatch([this, received = std::move(received)] { Deliver(received); });
+  }
+  Queue& queue =
+      queues_.try_emplace({destination, is_write}, *this, destination, is_write).first->second;
+  if (queue.frames.size() == kMaxQueuedDatagramCount) return;
+  queue.frames.push_back(std::move(received));
+  queue.reader.OnReadable();
+}
+
+void SimulatedClientPort::Deliver(const Frame& frame) {
+  process_.GetLoop().ChargeCpuTime(kReceiveCpuTime);
+  if (handler_ == nullptr) return;
+  handler_->OnClientFrame(frame.destination, frame.origin, frame.bytes, frame.arrival);
+}
+
+SimulatedClientPort::Queue::Queue(SimulatedClientPort& owner, GroupId destination, bool is_write)
+    : port(owner), reader(owner.process_.GetLoop(), *this, destination, is_write) {}
+
+DatagramSource::Batch SimulatedClientPort::Queue::ReadBatch(size_t max_count) {
+  batch_size = std::min(max_count, frames.size());
+  if (batch_size == 0) return {};
+  return {batch_size, port.process_.GetLoop().Now() - frames[batch_size - 1].arrival};
+}
+
+void SimulatedClientPort::Queue::DeliverBatch() {
+  for (size_t index = 0; index < batch_size; ++index) port.Deliver(frames[index]);
+  DiscardBatch();
 }
 
 void SimulatedClientTransport::Send(const Address& node, GroupId destination,

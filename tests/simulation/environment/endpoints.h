@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -10,6 +11,7 @@
 #include "runtime/client_port.h"
 #include "runtime/client_transport.h"
 #include "runtime/peer_network.h"
+#include "runtime/receive_queue.h"
 
 // The network interfaces of a simulated process. A message goes to whichever process runs on the
 // destination machine when it arrives.
@@ -45,7 +47,7 @@ struct ClientEndpoint {
   ClientTransport::Handler* handler = nullptr;
 };
 
-// Has no kernel queues: a simulated handler takes no time, so no frame waits behind another.
+// Models the kernel's receive queues, and charges the loop for each frame in either direction.
 class SimulatedClientPort final : public ClientPort {
  public:
   explicit SimulatedClientPort(Process& process) : process_(process) {}
@@ -60,9 +62,31 @@ class SimulatedClientPort final : public ClientPort {
   void SetCongested(bool is_congested) { is_congested_ = is_congested; }
 
  private:
+  struct Frame {
+    GroupId destination;
+    ClientOrigin origin;
+    std::string bytes;
+    TimePoint arrival;
+  };
+
+  struct Queue final : DatagramSource {
+    Queue(SimulatedClientPort& owner, GroupId destination, bool is_write);
+    Batch ReadBatch(size_t max_count) override;
+    void DeliverBatch() override;
+    void DiscardBatch() override { frames.erase(frames.begin(), frames.begin() + batch_size); }
+
+    SimulatedClientPort& port;
+    std::deque<Frame> frames;  // The batch comes first.
+    size_t batch_size = 0;
+    ReceiveQueue reader;
+  };
+
+  void Deliver(const Frame& frame);
+
   Process& process_;
   bool is_congested_ = false;
   Handler* handler_ = nullptr;
+  std::map<std::pair<GroupId, bool>, Queue> queues_;  // By destination and is_write.
 };
 
 class SimulatedClientTransport final : public ClientTransport {

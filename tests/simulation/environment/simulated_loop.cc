@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kWallTimeAtStart = 1'800'000'000s;
 constexpr Duration kIterationDuration = 20us;
+constexpr Duration kSliceOverhead = 1us;
+constexpr Duration kJobStepCpuTime = 10us;
 constexpr Duration kStallPollInterval = 10ms;
 constexpr Duration kMaxScanLatency = 1ms;
 
@@ -66,6 +68,30 @@ void SimulatedLoop::RunDeferredTasks() {
     task();
   }
   is_deferral_scheduled_ = false;
+}
+
+bool SimulatedLoop::HasSliceTimeLeft() {
+  ChargeCpuTime(kJobStepCpuTime);
+  return slice_cpu_time_ < kSliceLength;
+}
+
+void SimulatedLoop::ScheduleSlice() {
+  if (std::exchange(is_slice_scheduled_, true)) return;
+  StartTimer(std::max(slice_end_time_ - Now(), 0ns), [this] { RunSlice(); });
+}
+
+void SimulatedLoop::RunSlice() {
+  RunDeferredTasks();
+  if (job_scheduler_.HasReadyJobs() && !is_stopped_) {
+    slice_cpu_time_ = kSliceOverhead;
+    job_scheduler_.RunSlice([this](WorkClass /*work_class*/, GroupId /*group*/) {
+      RunDeferredTasks();
+      return slice_cpu_time_;
+    });
+    slice_end_time_ = Now() + slice_cpu_time_;
+  }
+  is_slice_scheduled_ = false;
+  if (job_scheduler_.HasReadyJobs()) ScheduleSlice();
 }
 
 void SimulatedLoop::StartJob(BackgroundLane lane) {

@@ -10,8 +10,8 @@
 
 namespace ridgeway::simulation {
 
-// The event loop of one process. Handlers take no virtual time. Background work runs in one step,
-// at the end of its latency.
+// The event loop of one process. Handlers take no virtual time, but each slice of a job delays the
+// next slice by what it was charged. Background work runs in one step, at the end of its latency.
 class SimulatedLoop final : public EventLoop {
  public:
   // The machine owns `disk` and `wall_clock_offset`.
@@ -25,6 +25,8 @@ class SimulatedLoop final : public EventLoop {
   void CancelTimer(TimerId timer) override { scheduler_.Cancel(timer); }
   void Defer(Task task) override;
   void Yield(Task task) override;
+  JobScheduler& GetScheduler() override { return job_scheduler_; }
+  bool HasSliceTimeLeft() override;
   void RunInBackground(BackgroundLane lane, Task work, Task done) override;
 
   // Alternates every 500 ms, so that each run covers both modes and the changes between them.
@@ -41,6 +43,9 @@ class SimulatedLoop final : public EventLoop {
       task();
     }
   }
+
+  // Adds to the cost of the running slice, if there is one.
+  void ChargeCpuTime(Duration cpu_time) { slice_cpu_time_ += cpu_time; }
 
   void Pause() { events_.is_paused = true; }
   void Resume() { scheduler_.ResumeGroup(events_); }
@@ -64,6 +69,8 @@ class SimulatedLoop final : public EventLoop {
     return jobs_.at(static_cast<size_t>(lane));
   }
   void RunDeferredTasks();
+  void ScheduleSlice();
+  void RunSlice();
   void StartJob(BackgroundLane lane);
   void FinishJob(BackgroundLane lane);
 
@@ -75,6 +82,10 @@ class SimulatedLoop final : public EventLoop {
   std::deque<Task> deferred_tasks_;
   bool is_deferral_scheduled_ = false;
   std::array<std::deque<BackgroundJob>, kLaneCount> jobs_;
+  JobScheduler job_scheduler_{[this] { ScheduleSlice(); }};
+  bool is_slice_scheduled_ = false;
+  Duration slice_cpu_time_{};
+  TimePoint slice_end_time_;
 };
 
 }  // namespace ridgeway::simulation

@@ -32,7 +32,7 @@ Options DrawOptions(uint64_t seed) {
   options.max_cached_bytes = random.DrawBetween(0, 4096);
   options.max_apply_backlog_bytes = random.DrawBetween(2048, 65536);
   options.min_snapshot_log_bytes = random.DrawBetween(2048, 65536);
-  options.apply_turn_bytes = 256;
+
   return options;
 }
 

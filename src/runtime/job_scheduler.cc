@@ -1,0 +1,48 @@
+#include "runtime/job_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ridgeway {
+namespace {
+
+// The inverse of a job's share of a busy loop. Answering a request costs up to four times as much
+// as receiving it. With equal shares, a loop would accept more than it answers, and spend its time
+// on refusals. With these, the excess stays in the kernel's queue, where dropping it is cheap.
+int GetCostFactor(WorkClass work_class) {
+  if (work_class == WorkClass::kLookup || work_class == WorkClass::kApply) return 1;
+  return work_class == WorkClass::kScan ? 4 : 8;
+}
+
+}  // namespace
+
+Job::~Job() {
+  if (is_ready_) std::erase(scheduler_.ready_jobs_, this);
+  if (scheduler_.running_job_ == this) scheduler_.running_job_ = nullptr;
+}
+
+void Job::Wake() {
+  if (std::exchange(is_ready_, true)) return;
+  virtual_time_ = std::max(virtual_time_, scheduler_.virtual_time_);
+  scheduler_.ready_jobs_.push_back(this);
+  if (scheduler_.ready_jobs_.size() == 1 && scheduler_.on_ready_) scheduler_.on_ready_();
+}
+
+void JobScheduler::RunSlice(FinishCallback finish) {
+  const auto position = std::ranges::min_element(ready_jobs_, {}, &Job::virtual_time_);
+  Job& job = **position;
+  ready_jobs_.erase(position);
+  job.is_ready_ = false;
+  virtual_time_ = job.virtual_time_;
+  running_job_ = &job;
+  const bool has_more = job.run_slice_();
+  const Duration cpu_time = finish(job.work_class_, job.group_);
+  if (std::exchange(running_job_, nullptr) == nullptr) return;  // `finish` destroyed the job.
+  // The limit keeps a pause of the whole process from counting against the job that it hit.
+  job.virtual_time_ += std::min(cpu_time, 10 * kSliceLength) * GetCostFactor(job.work_class_);
+  max_virtual_time_ = std::max(max_virtual_time_, job.virtual_time_);
+  if (has_more) job.Wake();
+  if (ready_jobs_.empty()) virtual_time_ = max_virtual_time_;  // An idle loop cancels all debts.
+}
+
+}  // namespace ridgeway

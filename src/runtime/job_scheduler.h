@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "runtime/task.h"
+
+namespace ridgeway {
+
+enum class WorkClass : uint8_t {
+  kEvent,       // Peer messages, timers and completions. They run between slices, and have no Job.
+  kReceive,     // Authenticating and queueing reads and control requests.
+  kWrite,       // Authenticating and proposing writes.
+  kLookup,      // Answering confirmed lookups.
+  kScan,        // Answering confirmed listings and walks.
+  kApply,       // Applying committed log entries, and answering their writes.
+  kBackground,  // Work that no request waits for.
+};
+inline constexpr std::array<std::string_view, 7> kWorkClassNames = {
+    "event", "receive", "write", "lookup", "scan", "apply", "background"};
+
+// The target length of a time slice. The event loop polls the network after this much work.
+inline constexpr Duration kSliceLength = 50us;
+
+class JobScheduler;
+
+// The work of one class for one group, which runs in time slices. A job may be destroyed at any
+// time, except inside its own `run_slice`.
+class Job {
+ public:
+  // Does about kSliceLength of work, and returns true if more remains.
+  using SliceCallback = absl::AnyInvocable<bool()>;
+
+  Job(JobScheduler& scheduler, WorkClass work_class, GroupId group, SliceCallback run_slice)
+      : scheduler_(scheduler),
+        work_class_(work_class),
+        group_(group),
+        run_slice_(std::move(run_slice)) {}
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job();
+
+  // Makes the scheduler run at least one more slice. Never runs it inside this call.
+  void Wake();
+
+ private:
+  friend class JobScheduler;
+
+  JobScheduler& scheduler_;
+  const WorkClass work_class_;
+  const GroupId group_;
+  bool is_ready_ = false;
+  Duration virtual_time_{};  // The job's CPU time, times the cost factor of its class.
+  SliceCallback run_slice_;
+};
+
+// Shares the CPU time of an event loop among its jobs, by start-time fair queueing: the ready job
+// with the least virtual time runs next. A job that was idle has no credit, but goes before the
+// jobs that are busy. So an overloaded shard delays another shard's request by one slice at each
+// step.
+class JobScheduler {
+ public:
+  // Completes the slice of a job with that class and group, and returns its CPU time.
+  using FinishCallback = absl::FunctionRef<Duration(WorkClass, GroupId)>;
+
+  // `on_ready`, if set, is called when a job becomes the only ready one.
+  explicit JobScheduler(Task on_ready = nullptr) : on_ready_(std::move(on_ready)) {}
+
+  bool HasReadyJobs() const { return !ready_jobs_.empty(); }
+
+  // Requires HasReadyJobs.
+  void RunSlice(FinishCallback finish);
+
+ private:
+  friend class Job;
+
+  Task on_ready_;
+  std::vector<Job*> ready_jobs_;  // In the order in which they became ready.
+  Job* running_job_ = nullptr;
+  Duration virtual_time_{};      // At the start of the last slice.
+  Duration max_virtual_time_{};  // Of any job.
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// A queue of request datagrams in the kernel, or in the simulator's model of it.
+class DatagramSource {
+ public:
+  struct Batch {
+    size_t datagram_count = 0;
+    Duration min_delay{};  // How long the newest datagram has waited in the queue.
+  };
+
+  virtual ~DatagramSource() = default;
+  // Removes up to `max_count` datagrams from the queue. One of the two calls below follows at once.
+  virtual Batch ReadBatch(size_t max_count) = 0;
+  virtual void DeliverBatch() = 0;
+  virtual void DiscardBatch() = 0;
+};
+
+// Reads a DatagramSource in time slices, so that a flood of one queue delays no other.
+class ReceiveQueue {
+ public:
+  static constexpr size_t kBatchSize = 32;
+
+  ReceiveQueue(EventLoop& loop, DatagramSource& source, GroupId destination, bool is_write)
+      : source_(source),
+        job_(loop.GetScheduler(), is_write ? WorkClass::kWrite : WorkClass::kReceive, destination,
+             [this] { return ReceiveSlice(); }) {}
+
+  void OnReadable() { job_.Wake(); }
+
+ private:
+  // The senders of older datagrams have sent them again. Dropping one unopened costs a tenth of
+  // serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
+  static constexpr Duration kMaxQueueDelay = 200ms;
+
+  bool ReceiveSlice() {
+    const DatagramSource::Batch batch = source_.ReadBatch(kBatchSize);
+    // A batch that is not full has emptied the queue, and is served whatever its delay.
+    const bool is_full = batch.datagram_count == kBatchSize;
+    is_full&& batch.min_delay > kMaxQueueDelay ? source_.DiscardBatch() : source_.DeliverBatch();
+    return is_full;
+  }
+
+  DatagramSource& source_;
+  Job job_;
+};
+
+}  // namespace ridgeway

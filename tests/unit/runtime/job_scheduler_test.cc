@@ -1,0 +1,76 @@
+#include "runtime/job_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <optional>
+
+namespace ridgeway {
+namespace {
+
+class JobSchedulerTest : public testing::Test {
+ protected:
+  // Returns the group of the job that ran.
+  GroupId RunSlice() {
+    GroupId running_group = 0;
+    scheduler_.RunSlice([&](WorkClass /*work_class*/, GroupId group) {
+      running_group = group;
+      cpu_times_[group] += slice_lengths_.at(group);
+      return slice_lengths_.at(group);
+    });
+    return running_group;
+  }
+
+  void RunSlices(int slice_count) {
+    for (int index = 0; index < slice_count; ++index) RunSlice();
+  }
+
+  JobScheduler scheduler_;
+  std::map<GroupId, Duration> slice_lengths_ = {{1, 100us}, {2, 10us}};
+  std::map<GroupId, Duration> cpu_times_;
+  Job busy_job_{scheduler_, WorkClass::kLookup, 1, [] { return true; }};
+};
+
+TEST_F(JobSchedulerTest, SharesCpuTimeAndNotSlices) {
+  Job other_job(scheduler_, WorkClass::kLookup, 2, [] { return true; });
+  busy_job_.Wake();
+  RunSlices(1000);
+  cpu_times_.clear();
+  other_job.Wake();  // Its idle time gives it no credit.
+  RunSlices(1100);
+  EXPECT_NEAR(ToSeconds(cpu_times_[1]) / ToSeconds(cpu_times_[2]), 1, 0.03);
+}
+
+TEST_F(JobSchedulerTest, BackgroundWorkGetsASmallShareAndDoesNotStarve) {
+  Job background_job(scheduler_, WorkClass::kBackground, 2, [] { return true; });
+  busy_job_.Wake();
+  background_job.Wake();
+  RunSlices(1000);
+  EXPECT_NEAR(ToSeconds(cpu_times_[1]) / ToSeconds(cpu_times_[2]), 8, 0.2);
+}
+
+TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
+  Job light_job(scheduler_, WorkClass::kReceive, 2, [] { return false; });
+  busy_job_.Wake();
+  for (int round = 0; round < 100; ++round) {
+    light_job.Wake();
+    EXPECT_TRUE(RunSlice() == 2 || RunSlice() == 2);
+    RunSlices(round % 3);
+  }
+}
+
+TEST_F(JobSchedulerTest, JobMayBeDestroyedWhileReadyOrWhileItsSliceFinishes) {
+  std::optional<Job> job;
+  job.emplace(scheduler_, WorkClass::kApply, 2, [] { return true; }).Wake();
+  job.emplace(scheduler_, WorkClass::kApply, 2, [] { return true; });
+  EXPECT_FALSE(scheduler_.HasReadyJobs());
+  job->Wake();
+  scheduler_.RunSlice([&](WorkClass /*work_class*/, GroupId /*group*/) {
+    job.reset();
+    return Duration(1us);
+  });
+  EXPECT_FALSE(scheduler_.HasReadyJobs());
+}
+
+}  // namespace
+}  // namespace ridgeway
