@@ -19,7 +19,9 @@ constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 constexpr char kRestoreReason[] = "a backup was restored";
 
-Status MakeUnknownRequestError() {
+Status MakeUnknownRequestError(const google::protobuf::MessageLite& request) {
+  if (request.ByteSizeLong() == 0)
+    return Status(ErrorCode::kInvalidArgument, "the request is empty");
   return Status(ErrorCode::kVersionMismatch,
                 "the controller's release does not know this kind of request");
 }
@@ -148,7 +150,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       balancer_.ObserveManualChange(request.record_event().manual_path());
       break;
     case pb::ControllerRequest::KIND_NOT_SET:
-      status = MakeUnknownRequestError();
+      status = MakeUnknownRequestError(request);
       break;
   }
   reply.set_error(static_cast<uint32_t>(status.code()));
@@ -206,7 +208,7 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       AddEvents(request.events(), *reply.mutable_events());
       return {};
     default:
-      return MakeUnknownRequestError();
+      return MakeUnknownRequestError(request);
   }
 }
 

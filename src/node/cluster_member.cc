@@ -244,6 +244,9 @@ void ClusterMember::RelayJoinRequest(const Address& joiner, const pb::JoinReques
 
 void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
   for (const pb::MapChange& record : change.changes()) {
+    const Status status =
+        options_.feature_versions.CheckClusterVersion(record.settings().feature_version());
+    if (!status.ok()) return options_.on_fatal_error(status);
     if (record.has_node()) {
       messenger_.SetMappedAddress(record.node().id(), record.node().address());
       if (record.node().id() == id() && record.node().lifecycle() == pb::NodeRecord::REMOVED) {
@@ -263,9 +266,6 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
 }
 
 void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
-  const Status status =
-      options_.feature_versions.CheckClusterVersion(copy_.map().settings().feature_version());
-  if (!status.ok()) return options_.on_fatal_error(status);
   AdoptRecords(change);
   writer_.OnMapChanged(change, is_snapshot);
   replicas_.OnMapChanged(change);

@@ -18,6 +18,8 @@ class MetricList {
   // The samples that follow carry the label `shard`. The controller is shard 0.
   void SelectGroup(GroupId group) { labels_ = {{"shard", std::to_string(group)}}; }
 
+  void SelectClass(std::string_view name) { labels_ = {{"class", std::string(name)}}; }
+
   void Add(const std::string& name, double value, const char* help) {
     const bool is_counter = name.ends_with("_total");
     prometheus::ClientMetric& sample = AddSample(
@@ -159,6 +161,11 @@ std::string FormatMetrics(const DaemonMetrics& metrics) {
   MetricList list;
   AddNodeMetrics(metrics.node, list);
   AddEndpointMetrics(metrics.endpoint, list);
+  for (size_t index = 0; index < kWorkClassNames.size(); ++index) {
+    list.SelectClass(kWorkClassNames[index]);
+    list.AddHistogram("slice_seconds", metrics.slices[index],
+                      "Time for which one task or slice kept the event loop.");
+  }
   for (const NodeMetrics::Group& group : metrics.node.groups) {
     list.SelectGroup(group.raft.group);
     AddRaftMetrics(group.raft, list);

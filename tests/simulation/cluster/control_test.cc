@@ -73,6 +73,9 @@ TEST_P(ControlTest, RefusesBadArguments) {
   EXPECT_EQ(Split("a", 2).code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(Migrate("/a", 9), ErrorCode::kInvalidArgument);
   EXPECT_EQ(cluster_->Control({}).code(), ErrorCode::kInvalidArgument);
+  pb::ControlRequest later_request;
+  pb::ControlRequest::GetReflection()->MutableUnknownFields(&later_request)->AddVarint(999, 1);
+  EXPECT_EQ(cluster_->Control(later_request).code(), ErrorCode::kVersionMismatch);
   EXPECT_EQ(
       cluster_->Send(0, kNodeService, {.operation = Operation::kControl, .payload = "\xff"})->error,
       ErrorCode::kInvalidArgument);
