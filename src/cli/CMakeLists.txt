@@ -3,7 +3,6 @@ find_package(nlohmann_json REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 ridgeway_add_library(cli ridgeway_client ridgeway_shard CLI11::CLI11 nlohmann_json::nlohmann_json
   simdjson::simdjson tomlplusplus::tomlplusplus ${CSV_LIBRARY} PkgConfig::zstd)

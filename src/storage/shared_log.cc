@@ -70,8 +70,7 @@ class SegmentedLog final : public SharedLog {
         manifest_(state.manifest),
         index_(std::move(state.index)),
         buffer_(index_, options.max_group_commit_bytes),
-        segments_(loop, file_system, options, manifest_, std::move(state.files),
-                  state.write_offset),
+        segments_(loop, file_system, options, manifest_, std::move(state.files), index_),
         synced_position_(state.position),
         reserve_file_(std::move(reserve_file)),
         space_policy_(options.reserve_bytes),
@@ -132,7 +131,8 @@ class SegmentedLog final : public SharedLog {
   }
 
   std::vector<GroupId> GetPinningGroups() const override {
-    if (GetRetainedBytes() <= max_retained_bytes_ && space_level_ == SpaceLevel::kAllWrites) {
+    if (segments_.GetOverheadBytes() <= max_retained_bytes_ &&
+        space_level_ == SpaceLevel::kAllWrites) {
       return {};
     }
     const wal::Generation oldest = segments_.GetOldestGeneration();

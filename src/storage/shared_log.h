@@ -66,10 +66,11 @@ struct RecoveredLog {
 
 struct SharedLogOptions {
   size_t block_bytes = 4096;  // The write alignment of a new log: a power of two, 128 to 65536.
-  uint64_t segment_bytes = 32 << 20;          // Segments start small and double up to this size.
+  uint64_t segment_bytes = 16 << 20;          // Segments start small and double up to this size.
   uint64_t max_retained_bytes = 1ULL << 30;   // See GetPinningGroups.
   size_t max_group_commit_bytes = 256 << 10;  // For each group; one larger record goes alone.
   uint64_t reserve_bytes = 64 << 20;          // See GetSpaceLevel.
+  uint64_t min_packing_bytes = 32 << 20;  // Full segments are packed while the log exceeds this.
 };
 
 // The write-ahead log of one node, shared by all its Raft groups.
@@ -140,7 +141,8 @@ class SharedLog {
                            size_t max_bytes, ReadCallback callback) = 0;
 
   // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
-  // Empty unless the segments in use exceed max_retained_bytes or the disk is nearly full.
+  // Empty unless the disk is nearly full, or the segments in use hold more than max_retained_bytes
+  // beside the data of live entries, which each group must bound by itself.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
 
   // The bytes that `group` has written and that are not durable yet.

@@ -15,24 +15,27 @@ constexpr std::array kLaneNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-sc
 
 }  // namespace
 
-std::thread StartThread(const char* name, Task body) {
+std::thread StartThread(const char* name, Task body, bool inherits_affinity) {
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread([name, body = std::move(body)]() mutable {
+  std::thread thread([name, inherits_affinity, body = std::move(body)]() mutable {
     pthread_setname_np(pthread_self(), name);
-    UnpinFromCore();
+    if (!inherits_affinity) UnpinFromCore();
     body();
   });
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
 }
 
+// A real-time log thread preempts a loop wherever it runs. On the core of its own loop, waking it
+// needs no interprocessor interrupt and no migration.
 BackgroundThread::BackgroundThread(LinuxEventLoop& loop, BackgroundLane lane)
     : loop_(loop),
-      thread_(StartThread(kLaneNames[static_cast<size_t>(lane)], [this, lane] { RunJobs(lane); })) {
-}
+      thread_(StartThread(
+          kLaneNames[static_cast<size_t>(lane)], [this, lane] { RunJobs(lane); },
+          lane == BackgroundLane::kLog && IsRealTimeThread())) {}
 
 BackgroundThread::~BackgroundThread() {
   {

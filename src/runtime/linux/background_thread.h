@@ -12,7 +12,8 @@ namespace ridgeway {
 class LinuxEventLoop;
 
 // Starts a thread that receives no signals. `name` is a literal of at most 15 characters.
-std::thread StartThread(const char* name, Task body);
+// Unless it `inherits_affinity` from the caller, it may use every core of the process.
+std::thread StartThread(const char* name, Task body, bool inherits_affinity = false);
 
 // The thread of one background lane. An unprivileged thread cannot raise its priority again, so a
 // second thread takes over the queue while it holds recovery work. Only one job runs at a time.

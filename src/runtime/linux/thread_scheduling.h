@@ -24,7 +24,7 @@ void PreemptEventLoops();
 bool IsRealTimeThread();
 
 // Binds the thread to the core at `core_index` among those that the process may use, modulo their
-// count. Threads from StartThread do not inherit this.
+// count. Threads from StartThread inherit this only on request.
 void PinToCore(size_t core_index);
 
 // Gives the thread the cores that the process had before any PinToCore.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <xxhash.h>
+#include <zstd.h>
 
 #include <array>
 #include <bit>
@@ -17,6 +18,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr std::string_view kSegmentPrefix = "log-";
+constexpr std::string_view kPackedInfix = ".packed-";
+constexpr int kCompressionLevel = 1;
 
 // Far below the range of the types, so that no increment overflows.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
@@ -40,16 +43,24 @@ FileIdentity ReadIdentity(ByteReader& reader) {
 
 }  // namespace
 
-std::string GetSegmentName(Generation generation) {
-  return fmt::format("{}{:016x}", kSegmentPrefix, generation);
+std::string GetSegmentName(Generation generation, uint32_t pack_count) {
+  const std::string name = fmt::format("{}{:016x}", kSegmentPrefix, generation);
+  return pack_count == 0 ? name : fmt::format("{}{}{}", name, kPackedInfix, pack_count);
 }
 
-std::optional<Generation> ParseSegmentName(std::string_view name) {
+std::optional<BatchLocation> ParseSegmentName(std::string_view name) {
   if (!name.starts_with(kSegmentPrefix)) return std::nullopt;
-  Generation generation = 0;
-  std::from_chars(name.data() + kSegmentPrefix.size(), name.data() + name.size(), generation, 16);
-  if (generation > kMaxCounter || name != GetSegmentName(generation)) return std::nullopt;
-  return generation;
+  BatchLocation location;
+  const char* end = name.data() + name.size();
+  std::from_chars(name.data() + kSegmentPrefix.size(), end, location.generation, 16);
+  if (const size_t offset = name.find(kPackedInfix); offset != std::string_view::npos) {
+    std::from_chars(name.data() + offset + kPackedInfix.size(), end, location.pack_count);
+  }
+  if (location.generation > kMaxCounter ||
+      name != GetSegmentName(location.generation, location.pack_count)) {
+    return std::nullopt;
+  }
+  return location;
 }
 
 bool IsValidBlockSize(size_t block_bytes) {
@@ -116,10 +127,33 @@ std::optional<std::string_view> GetBatchPayload(const BatchHeader& header, std::
   return payload;
 }
 
+void AppendPackedPayload(uint64_t commit_count, std::string_view records, std::string& output) {
+  AppendVarint(commit_count, output);
+  const size_t offset = output.size();
+  output.resize(offset + ZSTD_compressBound(records.size()));
+  const size_t frame_bytes = ZSTD_compress(output.data() + offset, output.size() - offset,
+                                           records.data(), records.size(), kCompressionLevel);
+  RIDGEWAY_CHECK(!ZSTD_isError(frame_bytes));
+  output.resize(offset + frame_bytes);
+}
+
+bool DecodePackedPayload(std::string_view bytes, PackedPayload& payload) {
+  ByteReader reader(bytes);
+  payload.commit_count = reader.ReadBoundedVarint(kMaxCounter);
+  const std::string_view frame = reader.remaining();
+  // The error values of zstd exceed the limit too.
+  const uint64_t record_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (!reader.ok() || record_bytes > std::numeric_limits<uint32_t>::max()) return false;
+  payload.records.resize(record_bytes);
+  return ZSTD_decompress(payload.records.data(), record_bytes, frame.data(), frame.size()) ==
+         record_bytes;
+}
+
 Status MakeCorruptionError(BatchLocation location, std::string_view cause) {
-  return Status(ErrorCode::kCorruption,
-                fmt::format("{} at offset {}: {}", GetSegmentName(location.generation),
-                            location.offset, cause));
+  return Status(
+      ErrorCode::kCorruption,
+      fmt::format("{} at offset {}: {}", GetSegmentName(location.generation, location.pack_count),
+                  location.offset, cause));
 }
 
 void AppendRecord(const Record& record, std::string& payload) {
@@ -134,7 +168,8 @@ void AppendRecord(const Record& record, std::string& payload) {
 }
 
 bool DecodeRecord(ByteReader& reader, Record& record) {
-  const uint64_t kind = reader.ReadBoundedVarint(static_cast<uint64_t>(RecordKind::kCheckpoint));
+  const uint64_t kind =
+      reader.ReadBoundedVarint(static_cast<uint64_t>(RecordKind::kDiscardEntries));
   record.kind = static_cast<RecordKind>(kind);
   record.group = reader.ReadBoundedVarint(std::numeric_limits<GroupId>::max());
   record.index = reader.ReadBoundedVarint(kMaxCounter);

@@ -19,9 +19,6 @@ inline constexpr Generation kFirstGeneration = 1;
 inline constexpr const char* kManifestName = "log.manifest";
 inline constexpr size_t kBatchHeaderBytes = 44;
 
-std::string GetSegmentName(Generation generation);
-std::optional<Generation> ParseSegmentName(std::string_view name);
-
 struct Manifest {
   uint64_t salt = 0;  // Random, so that no entry's data can imitate a batch header.
   uint32_t block_bytes = 0;
@@ -36,12 +33,19 @@ struct BatchLocation {
   Generation generation = 0;
   // Also the batch's synced offset: it is written only when all earlier batches are synced.
   uint64_t offset = 0;
+  // How often the segment has been packed. Each result is a new file, with other offsets.
+  uint32_t pack_count = 0;
 
   bool operator==(const BatchLocation&) const = default;
 };
 
+std::string GetSegmentName(Generation generation, uint32_t pack_count = 0);
+
+// Returns the location of the segment's first batch.
+std::optional<BatchLocation> ParseSegmentName(std::string_view name);
+
 struct BatchHeader {
-  uint64_t position = 0;             // Counts the batches of the log, from 1.
+  uint64_t position = 0;             // Counts the commits of the log, from 1.
   Generation oldest_generation = 0;  // Recovery needs no earlier segment.
   uint64_t payload_checksum = 0;
   uint32_t payload_bytes = 0;
@@ -60,6 +64,15 @@ std::optional<BatchHeader> DecodeBatchHeader(const Manifest& manifest, BatchLoca
                                              std::string_view bytes);
 std::optional<std::string_view> GetBatchPayload(const BatchHeader& header, std::string_view bytes);
 
+// The payload of a batch in a packed segment, which has the records of `commit_count` commits.
+struct PackedPayload {
+  uint64_t commit_count = 0;
+  std::string records;
+};
+
+void AppendPackedPayload(uint64_t commit_count, std::string_view records, std::string& output);
+bool DecodePackedPayload(std::string_view bytes, PackedPayload& payload);
+
 Status MakeCorruptionError(BatchLocation location, std::string_view cause);
 
 enum class RecordKind : uint8_t {
@@ -70,7 +83,8 @@ enum class RecordKind : uint8_t {
   kRemoveGroup = 5,
   kGroupMetadata = 6,
   kNodeMetadata = 7,
-  kCheckpoint = 8,  // `data` is a Checkpoint.
+  kCheckpoint = 8,      // `data` is a Checkpoint.
+  kDiscardEntries = 9,  // Replaces the entries that packing omitted. Keeps the base.
 };
 
 struct Record {

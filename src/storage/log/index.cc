@@ -14,10 +14,29 @@ void ClipFront(LogIndex first_index, Extent& extent) {
   extent.first_index = first_index;
 }
 
-bool AddEntry(BatchLocation location, const Record& record, GroupIndex& group) {
+std::vector<Extent> MergeExtents(const auto& extents, std::span<const MergedBatch> batches) {
+  std::vector<Extent> merged;
+  auto batch = batches.begin();
+  for (const Extent& extent : extents) {
+    while (batch->source_end_offset <= extent.location.offset) ++batch;
+    if (merged.empty() || merged.back().location != batch->location) {
+      merged.push_back({batch->location, extent.first_index});
+    }
+    merged.back().entry_count += extent.entry_count;
+    merged.back().data_bytes += extent.data_bytes;
+  }
+  return merged;
+}
+
+}  // namespace
+
+bool Index::AddEntry(BatchLocation location, const Record& record, GroupIndex& group) {
   if (record.index <= group.base_index) return false;
   std::deque<Extent>& extents = group.extents;
-  while (!extents.empty() && extents.back().first_index >= record.index) extents.pop_back();
+  while (!extents.empty() && extents.back().first_index >= record.index) {
+    CountAsDiscarded(extents.back());
+    extents.pop_back();
+  }
   if (!extents.empty()) {
     if (record.index > extents.back().GetEndIndex()) return false;
     extents.back().entry_count = record.index - extents.back().first_index;
@@ -27,19 +46,31 @@ bool AddEntry(BatchLocation location, const Record& record, GroupIndex& group) {
   }
   ++extents.back().entry_count;
   extents.back().data_bytes += record.data.size();
+  SegmentUsage& usage = usage_.try_emplace(usage_.end(), location.generation)->second;
+  usage.stored_bytes += record.data.size();
+  usage.live_bytes += record.data.size();
   return true;
 }
 
-void Compact(const Record& record, GroupIndex& group) {
+void Index::Compact(const Record& record, GroupIndex& group) {
   if (record.index < group.base_index) return;
   group.base_index = record.index;
   group.base_term = record.term;
   std::deque<Extent>& extents = group.extents;
-  while (!extents.empty() && extents.front().GetEndIndex() <= record.index + 1) extents.pop_front();
+  while (!extents.empty() && extents.front().GetEndIndex() <= record.index + 1) {
+    CountAsDiscarded(extents.front());
+    extents.pop_front();
+  }
   if (!extents.empty()) ClipFront(record.index + 1, extents.front());
 }
 
-}  // namespace
+void Index::DiscardEntries(GroupId group) {
+  for (const Extent& extent : std::exchange(groups_[group].extents, {})) CountAsDiscarded(extent);
+}
+
+void Index::CountAsDiscarded(const Extent& extent) {
+  usage_.at(extent.location.generation).live_bytes -= extent.data_bytes;
+}
 
 bool Index::ApplyBatch(BatchLocation location, std::string_view payload) {
   Record record;
@@ -57,13 +88,17 @@ bool Index::ApplyRecord(BatchLocation location, const Record& record) {
       groups_[record.group].hard_state = {record.term, record.tag, record.index};
       return true;
     case RecordKind::kReset:
-      groups_[record.group].extents.clear();
+      DiscardEntries(record.group);
       groups_[record.group].base_index = 0;
       [[fallthrough]];
     case RecordKind::kCompact:
       Compact(record, groups_[record.group]);
       return true;
+    case RecordKind::kDiscardEntries:
+      DiscardEntries(record.group);
+      return true;
     case RecordKind::kRemoveGroup:
+      DiscardEntries(record.group);
       groups_.erase(record.group);
       return true;
     case RecordKind::kGroupMetadata:
@@ -125,6 +160,33 @@ std::vector<GroupId> Index::GetGroupsWithEntriesUpTo(Generation generation) cons
     }
   }
   return ids;
+}
+
+SegmentUsage Index::GetUsage(Generation generation) const {
+  const auto found = usage_.find(generation);
+  return found == usage_.end() ? SegmentUsage() : found->second;
+}
+
+std::map<GroupId, uint64_t> Index::GetFirstLiveOffsets(Generation generation) const {
+  std::map<GroupId, uint64_t> offsets;
+  for (const GroupId id : GetGroupsWithEntriesUpTo(generation)) {
+    const BatchLocation first = groups_.at(id).extents.front().location;
+    offsets[id] = first.generation == generation ? first.offset : 0;
+  }
+  return offsets;
+}
+
+void Index::RelocateExtents(std::span<const MergedBatch> batches) {
+  const Generation generation = batches.front().location.generation;
+  SegmentUsage& usage = usage_[generation];
+  usage.stored_bytes = usage.live_bytes;
+  for (auto& [id, group] : groups_) {
+    const auto range =
+        std::ranges::equal_range(group.extents, generation, {},
+                                 [](const Extent& extent) { return extent.location.generation; });
+    const std::vector<Extent> merged = MergeExtents(range, batches);
+    group.extents.erase(std::ranges::copy(merged, range.begin()).out, range.end());
+  }
 }
 
 }  // namespace ridgeway::wal

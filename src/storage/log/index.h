@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,19 @@ struct Extent {
   uint32_t data_bytes = 0;  // An upper bound, once entries were discarded.
 
   LogIndex GetEndIndex() const { return first_index + entry_count; }
+};
+
+// A batch of a packed segment. It has the source's batches that no earlier one has, up to
+// `source_end_offset`.
+struct MergedBatch {
+  uint64_t source_end_offset = 0;
+  BatchLocation location;
+};
+
+// The bytes of entry data in one segment.
+struct SegmentUsage {
+  uint64_t stored_bytes = 0;
+  uint64_t live_bytes = 0;  // The part that is not discarded.
 };
 
 struct GroupIndex {
@@ -52,14 +66,29 @@ class Index {
 
   std::vector<GroupId> GetGroupsWithEntriesUpTo(Generation generation) const;
 
+  SegmentUsage GetUsage(Generation generation) const;
+  void EraseUsage(Generation obsolete_generation) { usage_.erase(obsolete_generation); }
+
+  // Returns, for each group, the offset in the segment `generation` before which all its entries
+  // are discarded. Omits the groups with no live entry up to the end of that segment.
+  std::map<GroupId, uint64_t> GetFirstLiveOffsets(Generation generation) const;
+
+  // Moves the extents of a segment to the `batches` that packing made of it.
+  void RelocateExtents(std::span<const MergedBatch> batches);
+
   const std::map<GroupId, GroupIndex>& GetGroups() const { return groups_; }
   const std::string& GetNodeMetadata() const { return node_metadata_; }
   const Checkpoint& GetCheckpoint() const { return checkpoint_; }
 
  private:
   bool ApplyRecord(BatchLocation location, const Record& record);
+  bool AddEntry(BatchLocation location, const Record& record, GroupIndex& group);
+  void Compact(const Record& record, GroupIndex& group);
+  void DiscardEntries(GroupId group);
+  void CountAsDiscarded(const Extent& extent);
 
   std::map<GroupId, GroupIndex> groups_;
+  std::map<Generation, SegmentUsage> usage_;
   std::string node_metadata_;
   Checkpoint checkpoint_;
 };

@@ -4,32 +4,30 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/errors.h"
 
 namespace ridgeway::wal {
 namespace {
 
-Status CheckNoLaterBatch(const Manifest& manifest, BatchLocation end, std::string_view contents) {
-  for (uint64_t offset = end.offset + manifest.block_bytes; offset < contents.size();
+// A longer read would delay the commits on the same disk.
+constexpr size_t kMinReadBytes = 256 << 10;
+
+Status CheckNoLaterBatch(SegmentReader& reader, const Manifest& manifest, const Segment& segment,
+                         uint64_t end_offset) {
+  for (uint64_t offset = end_offset + manifest.block_bytes; offset < segment.size_bytes;
        offset += manifest.block_bytes) {
-    if (DecodeBatchHeader(manifest, {end.generation, offset}, contents.substr(offset))) {
-      return MakeCorruptionError(end, fmt::format("damaged batch below synced offset {}", offset));
-    }
+    RIDGEWAY_ASSIGN_OR_RETURN(header, reader.ReadHeader(offset));
+    if (!header) continue;
+    return MakeCorruptionError(segment.GetLocation(end_offset),
+                               fmt::format("damaged batch below synced offset {}", offset));
   }
   return {};
 }
 
-Status ReadExtent(const Manifest& manifest, File& file, GroupId group, const Extent& extent,
+Status ReadExtent(SegmentReader& reader, GroupId group, const Extent& extent,
                   std::span<LogEntry> entries) {
-  const auto header = ReadBatchHeader(manifest, file, extent.location);
-  if (!header.ok()) return header.status();
-  const std::optional<BatchHeader>& fields = *header;
-  if (!fields) return MakeCorruptionError(extent.location, "header checksum mismatch");
-  const auto batch =
-      file.Read(extent.location.offset, GetBatchBytes(manifest, fields->payload_bytes));
-  if (!batch.ok()) return batch.status();
-  const auto payload = GetBatchPayload(*fields, *batch);
-  if (!payload) return MakeCorruptionError(extent.location, "payload checksum mismatch");
-  CopyEntries(*payload, [&](const Record& record) {
+  RIDGEWAY_ASSIGN_OR_RETURN(batch, reader.ReadBatch(extent.location.offset));
+  CopyEntries(batch.records, [&](const Record& record) {
     const uint64_t entry_offset = record.index - extent.first_index;
     return record.group == group && entry_offset < entries.size() ? &entries[entry_offset]
                                                                   : nullptr;
@@ -39,31 +37,47 @@ Status ReadExtent(const Manifest& manifest, File& file, GroupId group, const Ext
 
 }  // namespace
 
-Result<uint64_t> ScanSegment(const Manifest& manifest, const Segment& segment, BatchVisitor visit) {
-  const auto contents = segment.file->Read(0, segment.size_bytes);
-  if (!contents.ok()) return contents.status();
-  BatchLocation location{segment.generation, 0};
-  while (location.offset < contents->size()) {
-    const std::string_view bytes = std::string_view(*contents).substr(location.offset);
-    const auto header = DecodeBatchHeader(manifest, location, bytes);
-    if (!header) break;
-    const auto payload = GetBatchPayload(*header, bytes);
-    if (!payload) {
-      RIDGEWAY_COVER("log.incomplete_batch");
-      break;
-    }
-    RIDGEWAY_RETURN_IF_ERROR(visit(location, *header, *payload));
-    location.offset += GetBatchBytes(manifest, payload->size());
-  }
-  RIDGEWAY_RETURN_IF_ERROR(CheckNoLaterBatch(manifest, location, *contents));
-  return location.offset;
+SegmentReader::SegmentReader(const Manifest& manifest, const Segment& segment)
+    : manifest_(manifest), segment_(segment), reader_(segment.file, kMinReadBytes) {}
+
+Result<std::optional<BatchHeader>> SegmentReader::ReadHeader(uint64_t offset) {
+  RIDGEWAY_ASSIGN_OR_RETURN(block, reader_.Read(offset, manifest_.block_bytes));
+  return DecodeBatchHeader(manifest_, segment_.GetLocation(offset), block);
 }
 
-Result<std::optional<BatchHeader>> ReadBatchHeader(const Manifest& manifest, File& file,
-                                                   BatchLocation location) {
-  const auto block = file.Read(location.offset, manifest.block_bytes);
-  if (!block.ok()) return block.status();
-  return DecodeBatchHeader(manifest, location, *block);
+Result<Batch> SegmentReader::ReadBatch(uint64_t offset) {
+  const BatchLocation location = segment_.GetLocation(offset);
+  RIDGEWAY_ASSIGN_OR_RETURN(header, ReadHeader(offset));
+  if (!header) return MakeCorruptionError(location, "header checksum mismatch");
+  RIDGEWAY_ASSIGN_OR_RETURN(bytes,
+                            reader_.Read(offset, GetBatchBytes(manifest_, header->payload_bytes)));
+  const auto payload = GetBatchPayload(*header, bytes);
+  if (!payload) {
+    RIDGEWAY_COVER("log.incomplete_batch");
+    return MakeCorruptionError(location, "payload checksum mismatch");
+  }
+  if (location.pack_count == 0) return Batch{location, *header, 1, *payload};
+  if (!DecodePackedPayload(*payload, unpacked_)) {
+    return MakeCorruptionError(location, "malformed packed payload");
+  }
+  return Batch{location, *header, unpacked_.commit_count, unpacked_.records};
+}
+
+Result<uint64_t> ScanSegment(FileSystem& file_system, const Manifest& manifest,
+                             const Segment& segment, BatchVisitor visit) {
+  RIDGEWAY_ASSIGN_OR_RETURN(opened, OpenSegment(file_system, segment.GetLocation(0)));
+  SegmentReader reader(manifest, opened);
+  uint64_t offset = 0;
+  while (offset < segment.size_bytes) {
+    const Result<Batch> batch = reader.ReadBatch(offset);
+    // A packed segment is published whole, so it has no torn tail.
+    if (batch.code() == ErrorCode::kCorruption && segment.pack_count == 0) break;
+    if (!batch.ok()) return batch.status();
+    RIDGEWAY_RETURN_IF_ERROR(visit(*batch));
+    offset += GetBatchBytes(manifest, batch->header.payload_bytes);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckNoLaterBatch(reader, manifest, segment, offset));
+  return offset;
 }
 
 void CopyEntries(std::string_view payload,
@@ -82,15 +96,15 @@ Result<std::vector<LogEntry>> ReadExtents(FileSystem& file_system, const Manifes
                                           size_t max_bytes) {
   const LogIndex first_index = extents.front().first_index;
   std::vector<LogEntry> entries(extents.back().GetEndIndex() - first_index);
-  Segment segment;
+  Generation generation = 0;
+  std::unique_ptr<SegmentReader> reader;
   for (const Extent& extent : extents) {
-    if (segment.generation != extent.location.generation) {
-      auto opened = OpenSegment(file_system, extent.location.generation);
-      if (!opened.ok()) return opened.status();
-      segment = std::move(*opened);
+    if (std::exchange(generation, extent.location.generation) != extent.location.generation) {
+      RIDGEWAY_ASSIGN_OR_RETURN(segment, OpenSegment(file_system, extent.location));
+      reader = std::make_unique<SegmentReader>(manifest, segment);
     }
     RIDGEWAY_RETURN_IF_ERROR(ReadExtent(
-        manifest, *segment.file, group, extent,
+        *reader, group, extent,
         std::span(entries).subspan(extent.first_index - first_index, extent.entry_count)));
   }
   size_t entry_count = 1;

@@ -5,22 +5,44 @@
 #include <span>
 #include <vector>
 
+#include "storage/buffered_reader.h"
 #include "storage/log/index.h"
-#include "storage/log/segment_pool.h"
+#include "storage/log/segment.h"
 
 // Blocking reads of segment files.
 namespace ridgeway::wal {
 
-using BatchVisitor =
-    absl::FunctionRef<Status(BatchLocation, const BatchHeader&, std::string_view payload)>;
+struct Batch {
+  BatchLocation location;
+  BatchHeader header;  // In a packed segment, it has the position of the last commit.
+  uint64_t commit_count = 1;
+  std::string_view records;
+};
+
+class SegmentReader {
+ public:
+  SegmentReader(const Manifest& manifest, const Segment& segment);
+
+  // Returns nothing if there is no valid header at `offset`.
+  Result<std::optional<BatchHeader>> ReadHeader(uint64_t offset);
+
+  // Fails with corruption if there is no valid batch at `offset`. The records are valid until the
+  // next call of either method.
+  Result<Batch> ReadBatch(uint64_t offset);
+
+ private:
+  const Manifest manifest_;
+  const Segment segment_;
+  BufferedReader reader_;
+  PackedPayload unpacked_;
+};
+
+using BatchVisitor = absl::FunctionRef<Status(const Batch&)>;
 
 // Visits the valid batches at the start of `segment`, and returns the offset after them. Fails with
 // corruption if a later batch proves that data at this offset had been synced.
-Result<uint64_t> ScanSegment(const Manifest& manifest, const Segment& segment, BatchVisitor visit);
-
-// Returns nothing if there is no valid header at `location`.
-Result<std::optional<BatchHeader>> ReadBatchHeader(const Manifest& manifest, File& file,
-                                                   BatchLocation location);
+Result<uint64_t> ScanSegment(FileSystem& file_system, const Manifest& manifest,
+                             const Segment& segment, BatchVisitor visit);
 
 // Calls `find_output` for each entry record in `payload`, and copies the entry unless it returns
 // null. The last record with a live index is the live entry, so later copies overwrite earlier

@@ -32,12 +32,16 @@ class Recovery {
     const auto names = file_system_.ListFiles();
     if (!names.ok()) return names.status();
     for (const std::string& name : *names) {
-      const auto generation = ParseSegmentName(name);
-      if (!generation) continue;
-      auto segment = OpenSegment(file_system_, *generation);
+      const auto location = ParseSegmentName(name);
+      if (!location) continue;
+      auto segment = OpenSegment(file_system_, *location);
       if (!segment.ok()) return segment.status();
+      if (segment->pack_count > 0) segment->file.reset();  // There may be thousands.
       segments_.push_back(std::move(*segment));
     }
+    std::ranges::sort(segments_, {}, [](const Segment& segment) {
+      return std::pair(segment.generation, segment.pack_count);
+    });
     return {};
   }
 
@@ -50,7 +54,7 @@ class Recovery {
       }
     }
     auto segment =
-        OpenSegment(file_system_, kFirstGeneration, FileSystem::OpenMode::kCreateOrTruncate);
+        OpenSegment(file_system_, {kFirstGeneration}, FileSystem::OpenMode::kCreateOrTruncate);
     if (!segment.ok()) return segment.status();
     segments_ = {std::move(*segment)};
     recovered_.is_new = true;
@@ -60,9 +64,10 @@ class Recovery {
   }
 
   Status Reopen() {
+    SeparatePackedSources();
     RIDGEWAY_RETURN_IF_ERROR(SeparateSpares());
     RIDGEWAY_RETURN_IF_ERROR(SeparateObsoleteSegments());
-    for (const Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
+    for (Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
     RIDGEWAY_RETURN_IF_ERROR(LoadGroups());
     // After a process crash, what was just read may exist only in the page cache.
     RIDGEWAY_RETURN_IF_ERROR(segments_.back().file->Sync());
@@ -71,12 +76,30 @@ class Recovery {
     return WriteBootBatch();
   }
 
+  void MarkObsolete(size_t segment_index) {
+    const auto segment = segments_.begin() + static_cast<ptrdiff_t>(segment_index);
+    state_.files.obsolete.emplace_back(std::move(*segment)).file.reset();
+    segments_.erase(segment);
+  }
+
+  // A crash may leave a segment beside the result of packing it.
+  void SeparatePackedSources() {
+    for (size_t index = segments_.size(); index > 1; --index) {
+      if (segments_[index - 2].generation == segments_[index - 1].generation)
+        MarkObsolete(index - 2);
+    }
+  }
+
   // A spare has no batch of its own generation.
   Status SeparateSpares() {
     std::deque<Segment>& spares = state_.files.spares;
     while (!segments_.empty()) {
       const Segment& segment = segments_.back();
-      const auto header = ReadBatchHeader(state_.manifest, *segment.file, {segment.generation, 0});
+      // Only a segment that has a successor with a synced batch is packed.
+      if (segment.pack_count > 0) {
+        return MakeCorruptionError({segment.generation + 1}, "the segment is missing or damaged");
+      }
+      const auto header = SegmentReader(state_.manifest, segment).ReadHeader(0);
       if (!header.ok()) return header.status();
       if (header->has_value()) break;
       spares.push_front(segment);
@@ -94,11 +117,12 @@ class Recovery {
   // Returns the oldest generation that the last batch of `segment` needs, or 0 if it has no batch.
   Result<Generation> FindOldestGeneration(const Segment& segment) const {
     Generation oldest_generation = 0;
-    const auto record_generation = [&](BatchLocation, const BatchHeader& header, std::string_view) {
-      oldest_generation = header.oldest_generation;
+    const auto record_generation = [&](const Batch& batch) {
+      oldest_generation = batch.header.oldest_generation;
       return Status();
     };
-    RIDGEWAY_RETURN_IF_ERROR(ScanSegment(state_.manifest, segment, record_generation).status());
+    RIDGEWAY_RETURN_IF_ERROR(
+        ScanSegment(file_system_, state_.manifest, segment, record_generation).status());
     return oldest_generation;
   }
 
@@ -113,31 +137,32 @@ class Recovery {
       oldest = FindOldestGeneration(segments_[segments_.size() - 2]);
     }
     if (!oldest.ok()) return oldest.status();
-    while (segments_.size() > 1 && segments_.front().generation < *oldest) {
-      state_.files.obsolete.push_back({segments_.front().generation, segments_.front().size_bytes});
-      segments_.pop_front();
-    }
+    while (segments_.size() > 1 && segments_.front().generation < *oldest) MarkObsolete(0);
     if (segments_.front().generation == *oldest) return {};
     return MakeCorruptionError({*oldest, 0}, "the oldest segment in use is missing");
   }
 
-  Status ReplaySegment(const Segment& segment) {
-    const auto end_offset = ScanSegment(
-        state_.manifest, segment,
-        [&](BatchLocation location, const BatchHeader& header, std::string_view payload) {
-          if (state_.position != 0 && header.position != state_.position + 1) {
-            return MakeCorruptionError(location, fmt::format("position is {}, expected {}",
-                                                             header.position, state_.position + 1));
-          }
-          state_.position = header.position;
-          if (state_.index.ApplyBatch(location, payload)) return Status();
-          return MakeCorruptionError(location, "malformed record");
-        });
+  Status ReplayBatch(const Batch& batch) {
+    const uint64_t expected_position = state_.position + batch.commit_count;
+    if (state_.position != 0 && batch.header.position != expected_position) {
+      return MakeCorruptionError(
+          batch.location,
+          fmt::format("position is {}, expected {}", batch.header.position, expected_position));
+    }
+    state_.position = batch.header.position;
+    replayed_records_.emplace_back(batch.records);
+    if (state_.index.ApplyBatch(batch.location, batch.records)) return {};
+    return MakeCorruptionError(batch.location, "malformed record");
+  }
+
+  Status ReplaySegment(Segment& segment) {
+    const auto end_offset = ScanSegment(file_system_, state_.manifest, segment,
+                                        [&](const Batch& batch) { return ReplayBatch(batch); });
     if (!end_offset.ok()) return end_offset.status();
-    state_.write_offset = *end_offset;
+    segment.end_offset = *end_offset;
     if (*end_offset == 0) return CheckEmptySegment(segment);
     const Checkpoint& checkpoint = state_.index.GetCheckpoint();
-    if (segment.size_bytes < checkpoint.prewritten_bytes) {
+    if (segment.pack_count == 0 && segment.size_bytes < checkpoint.prewritten_bytes) {
       return MakeCorruptionError({segment.generation, segment.size_bytes}, "the file is truncated");
     }
     recovered_.has_same_files = checkpoint.segment_identity == segment.identity;
@@ -146,17 +171,15 @@ class Recovery {
 
   // Only the newest segment can lack a complete batch, and its first header must follow the others.
   Status CheckEmptySegment(const Segment& segment) const {
-    const BatchLocation location{segment.generation, 0};
-    const auto header = ReadBatchHeader(state_.manifest, *segment.file, location);
+    Status error =
+        MakeCorruptionError(segment.GetLocation(0), "a synced batch is missing or damaged");
+    if (&segment != &segments_.back()) return error;
+    const auto header = SegmentReader(state_.manifest, segment).ReadHeader(0);
     if (!header.ok()) return header.status();
-    if (&segment == &segments_.back() &&
-        header->value_or(BatchHeader()).position == state_.position + 1) {
-      return {};
-    }
-    return MakeCorruptionError(location, "a synced batch is missing or damaged");
+    return header->value_or(BatchHeader()).position == state_.position + 1 ? Status() : error;
   }
 
-  // A second pass, so that entries which were discarded later never take memory.
+  // A second pass, because only the whole log tells which entries are live.
   Status LoadGroups() {
     recovered_.node_metadata = state_.index.GetNodeMetadata();
     for (const auto& [id, group] : state_.index.GetGroups()) {
@@ -170,12 +193,9 @@ class Recovery {
       }
       output.entries.resize(group.GetLastIndex() - group.base_index);
     }
-    const auto copy_entries = [&](BatchLocation, const BatchHeader&, std::string_view payload) {
-      CopyEntries(payload, [&](const Record& record) { return FindEntry(record); });
-      return Status();
-    };
-    for (const Segment& segment : segments_) {
-      RIDGEWAY_RETURN_IF_ERROR(ScanSegment(state_.manifest, segment, copy_entries).status());
+    for (; !replayed_records_.empty(); replayed_records_.pop_front()) {
+      CopyEntries(replayed_records_.front(),
+                  [&](const Record& record) { return FindEntry(record); });
     }
     return {};
   }
@@ -192,7 +212,7 @@ class Recovery {
   Status WriteBootBatch() {
     Segment& segment = segments_.back();
     const Checkpoint& previous = state_.index.GetCheckpoint();
-    const BatchLocation location{segment.generation, state_.write_offset};
+    const BatchLocation location{segment.generation, segment.end_offset};
     recovered_.boot_count = previous.boot_count + 1;
     recovered_.synced_position = state_.position;
 
@@ -213,14 +233,15 @@ class Recovery {
     RIDGEWAY_RETURN_IF_ERROR(segment.file->Write(location.offset, batch));
     RIDGEWAY_RETURN_IF_ERROR(segment.file->Sync());
     RIDGEWAY_CHECK(state_.index.ApplyBatch(location, payload));
-    state_.write_offset += batch.size();
-    segment.size_bytes = std::max(segment.size_bytes, state_.write_offset);
+    segment.end_offset += batch.size();
+    segment.size_bytes = std::max(segment.size_bytes, segment.end_offset);
     return {};
   }
 
   FileSystem& file_system_;
   RecoveredLog& recovered_;
   LogState state_;
+  std::deque<std::string> replayed_records_;  // Of each batch.
   std::deque<Segment>& segments_ = state_.files.in_use;
 };
 

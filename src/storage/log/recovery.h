@@ -10,7 +10,6 @@ struct LogState {
   Manifest manifest;
   SegmentFiles files;
   Index index;
-  uint64_t write_offset = 0;  // In the last segment in use.
   uint64_t position = 0;
 };
 

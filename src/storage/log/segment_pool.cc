@@ -11,7 +11,11 @@ namespace ridgeway::wal {
 namespace {
 
 constexpr uint64_t kMinSegmentBytes = 256 << 10;
-constexpr uint64_t kZeroFillChunkBytes = 1 << 20;
+constexpr uint64_t kZeroFillChunkBytes = 256 << 10;
+constexpr size_t kMaxSpareCount = 4;
+
+// A segment counts as at least this fraction of segment_bytes, which bounds the number of files.
+constexpr uint64_t kMaxPackingRatio = 16;
 constexpr Duration kRetryDelay = 1s;
 
 uint64_t SumSizes(const std::deque<Segment>& segments) {
@@ -32,7 +36,7 @@ Status FillWithZeros(File& file, uint64_t size_bytes) {
 }
 
 Result<Segment> CreateSpare(FileSystem& file_system, Generation generation, uint64_t size_bytes) {
-  auto segment = OpenSegment(file_system, generation, FileSystem::OpenMode::kCreateOrTruncate);
+  auto segment = OpenSegment(file_system, {generation}, FileSystem::OpenMode::kCreateOrTruncate);
   if (!segment.ok()) return segment;
   if (Status status = FillWithZeros(*segment->file, size_bytes); !status.ok()) {
     // If the removal fails too, the next recovery adopts the file as a spare.
@@ -49,54 +53,44 @@ Result<Segment> Recycle(FileSystem& file_system, Generation old_generation, Gene
       file_system.Rename(GetSegmentName(old_generation), GetSegmentName(generation)));
   RIDGEWAY_RETURN_IF_ERROR(file_system.SyncDirectory());
   RIDGEWAY_COVER("log.segment_recycled");
-  return OpenSegment(file_system, generation);
+  return OpenSegment(file_system, {generation});
 }
 
 }  // namespace
 
-Result<Segment> OpenSegment(FileSystem& file_system, Generation generation,
-                            FileSystem::OpenMode mode) {
-  auto file = file_system.Open(GetSegmentName(generation), mode);
-  if (!file.ok()) return file.status();
-  (*file)->PreferDirectIo();
-  const auto size_bytes = (*file)->GetSize();
-  if (!size_bytes.ok()) return size_bytes.status();
-  const auto identity = (*file)->GetIdentity();
-  if (!identity.ok()) return identity.status();
-  return Segment{generation, *size_bytes, *identity, std::move(*file)};
-}
-
 SegmentPool::SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
-                         const Manifest& manifest, SegmentFiles files, uint64_t write_offset)
+                         const Manifest& manifest, SegmentFiles files, Index& index)
     : loop_(loop),
       file_system_(file_system),
       options_(options),
       manifest_(manifest),
       files_(std::move(files)),
-      write_offset_(write_offset),
+      index_(index),
       synced_generation_(GetCurrentSegment().generation),
       retry_timer_(loop) {}
 
 bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
-  if (files_.spares.empty() || write_offset_ + batch_bytes <= GetRotationOffset()) return false;
+  if (files_.spares.empty() || GetCurrentSegment().end_offset + batch_bytes <= GetRotationOffset())
+    return false;
   files_.in_use.back().file.reset();
   files_.in_use.push_back(std::move(files_.spares.front()));
   files_.spares.pop_front();
-  write_offset_ = 0;
   return true;
 }
 
 BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
   Segment& segment = files_.in_use.back();
-  const BatchLocation location{segment.generation, write_offset_};
-  write_offset_ += batch_bytes;
-  segment.size_bytes = std::max(segment.size_bytes, write_offset_);
+  const BatchLocation location{segment.generation, segment.end_offset};
+  segment.end_offset += batch_bytes;
+  segment.size_bytes = std::max(segment.size_bytes, segment.end_offset);
   return location;
 }
 
 void SegmentPool::OnBatchSynced(Generation oldest_generation) {
+  is_packing_check_due_ |= synced_generation_ != GetCurrentSegment().generation;
   synced_generation_ = GetCurrentSegment().generation;
   while (files_.in_use.front().generation < oldest_generation) {
+    index_.EraseUsage(files_.in_use.front().generation);
     files_.obsolete.push_back(std::move(files_.in_use.front()));
     files_.in_use.pop_front();
   }
@@ -105,46 +99,93 @@ void SegmentPool::OnBatchSynced(Generation oldest_generation) {
 
 uint64_t SegmentPool::GetRetainedBytes() const { return SumSizes(files_.in_use); }
 
+uint64_t SegmentPool::GetOverheadBytes() const {
+  uint64_t total_bytes = 0;
+  for (const Segment& segment : files_.in_use) {
+    const uint64_t size_bytes =
+        std::max(segment.size_bytes, options_.segment_bytes / kMaxPackingRatio);
+    total_bytes +=
+        size_bytes - std::min(size_bytes, index_.GetUsage(segment.generation).live_bytes);
+  }
+  return total_bytes;
+}
+
 uint64_t SegmentPool::GetTotalBytes() const {
   return SumSizes(files_.obsolete) + SumSizes(files_.in_use) + SumSizes(files_.spares);
 }
 
 uint64_t SegmentPool::GetUnwrittenBytes() const {
-  return GetCurrentSegment().size_bytes - write_offset_ + SumSizes(files_.spares);
+  return GetCurrentSegment().size_bytes - GetCurrentSegment().end_offset + SumSizes(files_.spares);
 }
 
 void SegmentPool::SetSurplusBytes(uint64_t surplus_bytes) {
   surplus_bytes_ = surplus_bytes;
+  is_packing_check_due_ = true;
   Maintain();
 }
 
 void SegmentPool::Maintain() {
   if (is_busy_) return;
   FileSystem* file_system = &file_system_;
-  const auto remove_segment = [&](Generation generation) {
-    RunStep([=] { return file_system->Remove(GetSegmentName(generation)); });
+  const auto remove_segment = [&](const Segment& segment) {
+    RunStep([file_system, name = segment.GetName()] { return file_system->Remove(name); });
   };
-  if (!files_.obsolete.empty()) {
+  // The source of `packer_` may have become obsolete, and must not be overwritten yet.
+  if (!files_.obsolete.empty() && packer_ == nullptr) {
     const Segment segment = std::move(files_.obsolete.front());
     files_.obsolete.pop_front();
-    if (!ShouldRecycle(segment)) return remove_segment(segment.generation);
+    if (!ShouldRecycle(segment)) return remove_segment(segment);
     AddSpare([file_system, old_generation = segment.generation](Generation generation) {
       return Recycle(*file_system, old_generation, generation);
     });
-  } else if (files_.spares.empty() && write_offset_ >= GetRotationOffset() / 4) {
+  } else if (files_.spares.empty() && GetCurrentSegment().end_offset >= GetRotationOffset() / 4) {
     AddSpare([file_system, size_bytes = ChooseSpareBytes()](Generation generation) {
       return CreateSpare(*file_system, generation, size_bytes);
     });
   } else if (IsNearlyFull() && files_.spares.size() > 1) {
-    remove_segment(files_.spares.back().generation);
+    remove_segment(files_.spares.back());
     files_.spares.pop_back();
   } else if (manifest_.started_generation < synced_generation_ && !IsNearlyFull()) {
     manifest_.started_generation = synced_generation_;
     RunStep([file_system, manifest = manifest_] { return WriteManifest(*file_system, manifest); });
+  } else if (packer_ != nullptr || StartPacking()) {
+    RunStep([packer = packer_] { return packer->PackNextBatch(); },
+            [this](const Status& status) {
+              if (!status.ok() || packer_->IsComplete()) FinishPacking(status);
+            });
   }
 }
 
-void SegmentPool::RunStep(absl::AnyInvocable<Status()> step, Task on_success) {
+// The newest segment goes first, because it frees a spare and its entries stay live the longest.
+bool SegmentPool::StartPacking() {
+  if (!std::exchange(is_packing_check_due_, false)) return false;
+  if (GetRetainedBytes() <= options_.min_packing_bytes) return false;
+  const auto source = std::find_if(files_.in_use.rbegin(), files_.in_use.rend(),
+                                   [&](const Segment& segment) { return ShouldPack(segment); });
+  if (source == files_.in_use.rend()) return false;
+  packer_ = std::make_shared<SegmentPacker>(file_system_, manifest_, index_, *source,
+                                            options_.max_group_commit_bytes);
+  return true;
+}
+
+// Reads that are queued for the source run before the step that removes or recycles it.
+void SegmentPool::FinishPacking(const Status& status) {
+  const std::shared_ptr<SegmentPacker> packer = std::move(packer_);
+  Segment segment = packer->GetPackedSegment();
+  is_packing_check_due_ = true;
+  const auto source = std::ranges::find(files_.in_use, segment.generation, &Segment::generation);
+  if (source != files_.in_use.end()) source->is_damaged = status.code() == ErrorCode::kCorruption;
+  if (!status.ok()) return;
+  if (source != files_.in_use.end()) {
+    RIDGEWAY_COVER("log.segment_packed");
+    index_.RelocateExtents(packer->GetMergedBatches());
+    std::swap(*source, segment);
+  }
+  files_.obsolete.push_back(std::move(segment));
+}
+
+void SegmentPool::RunStep(absl::AnyInvocable<Status()> step,
+                          absl::AnyInvocable<void(const Status&)> done) {
   is_busy_ = true;
   auto status = std::make_shared<Status>();
   const auto resume = [this] {
@@ -153,11 +194,9 @@ void SegmentPool::RunStep(absl::AnyInvocable<Status()> step, Task on_success) {
   };
   loop_.RunInBackground(
       BackgroundLane::kBulk, [status, step = std::move(step)]() mutable { *status = step(); },
-      guard_.Wrap([this, status, resume, on_success = std::move(on_success)]() mutable {
-        if (status->ok()) {
-          on_success();
-          return resume();
-        }
+      guard_.Wrap([this, status, resume, done = std::move(done)]() mutable {
+        if (done) done(*status);
+        if (status->ok()) return resume();
         // No step holds data, and a disk that is broken fails the next commit too.
         spdlog::warn("event=log_maintenance_failed error=[{}]", status->ToString());
         retry_timer_.Start(kRetryDelay, resume);
@@ -175,7 +214,9 @@ void SegmentPool::AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepa
         if (segment.ok()) *spare = std::move(*segment);
         return segment.status();
       },
-      [this, spare] { files_.spares.push_back(std::move(*spare)); });
+      [this, spare](const Status& status) {
+        if (status.ok()) files_.spares.push_back(std::move(*spare));
+      });
 }
 
 uint64_t SegmentPool::GetRotationOffset() const {
@@ -190,13 +231,22 @@ uint64_t SegmentPool::ChooseSpareBytes() const {
   return size_bytes - size_bytes % manifest_.block_bytes;
 }
 
+// Each repetition at least halves a segment, so together they write less than the first packing.
+bool SegmentPool::ShouldPack(const Segment& segment) const {
+  if (segment.generation >= synced_generation_ || segment.is_damaged ||
+      segment.end_offset > surplus_bytes_) {
+    return false;
+  }
+  const SegmentUsage usage = index_.GetUsage(segment.generation);
+  return segment.pack_count == 0 || usage.live_bytes < usage.stored_bytes / 2;
+}
+
 bool SegmentPool::ShouldRecycle(const Segment& segment) const {
+  if (segment.pack_count > 0) return false;
   if (IsNearlyFull()) return files_.spares.empty();
   const bool has_regular_size = segment.size_bytes >= options_.segment_bytes / 2 &&
                                 segment.size_bytes <= 2 * options_.segment_bytes;
-  // Snapshots free many segments at once, and the log needs as many again before the next ones.
-  return has_regular_size &&
-         (files_.spares.empty() || SumSizes(files_.spares) < options_.max_retained_bytes);
+  return has_regular_size && files_.spares.size() < kMaxSpareCount;
 }
 
 }  // namespace ridgeway::wal

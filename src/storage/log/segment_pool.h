@@ -4,35 +4,24 @@
 #include <memory>
 #include <vector>
 
-#include "storage/log/format.h"
+#include "storage/log/segment_packer.h"
 #include "storage/shared_log.h"
 
 namespace ridgeway::wal {
 
-struct Segment {
-  Generation generation = 0;
-  uint64_t size_bytes = 0;
-  FileIdentity identity;
-  std::shared_ptr<File> file;  // Null once the segment is no longer written.
-};
-
-// Blocks.
-Result<Segment> OpenSegment(FileSystem& file_system, Generation generation,
-                            FileSystem::OpenMode mode = FileSystem::OpenMode::kExisting);
-
-// Each in the order of generations.
+// `in_use` and `spares` are in the order of generations.
 struct SegmentFiles {
   std::deque<Segment> obsolete;
   std::deque<Segment> in_use;  // Never empty. The last one is being written.
   std::deque<Segment> spares;  // Synced, and already named for their future generations.
 };
 
-// Decides where each batch goes, and prepares spare segments on BackgroundLane::kBulk. A commit
-// never waits for that: without a spare, the current segment grows.
+// Decides where each batch goes. Prepares spare segments and packs full ones on
+// BackgroundLane::kBulk. A commit never waits for that: without a spare, the current segment grows.
 class SegmentPool {
  public:
   SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
-              const Manifest& manifest, SegmentFiles files, uint64_t write_offset);
+              const Manifest& manifest, SegmentFiles files, Index& index);
 
   // Starts the next segment if a batch of `batch_bytes` does not fit the current one and a spare is
   // ready. Returns true if it did.
@@ -48,6 +37,9 @@ class SegmentPool {
   Generation GetOldestGeneration() const { return files_.in_use.front().generation; }
   uint64_t GetRetainedBytes() const;
 
+  // The part of the segments in use that holds no live entry data.
+  uint64_t GetOverheadBytes() const;
+
   // See DiskUsage and SpacePolicy.
   uint64_t GetTotalBytes() const;
   uint64_t GetUnwrittenBytes() const;
@@ -58,12 +50,15 @@ class SegmentPool {
 
   // Runs one step of file work at a time.
   void Maintain();
-  void RunStep(
-      absl::AnyInvocable<Status()> step, Task on_success = [] {});
+  void RunStep(absl::AnyInvocable<Status()> step,
+               absl::AnyInvocable<void(const Status&)> done = {});
   void AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepare);
+  bool StartPacking();
+  void FinishPacking(const Status& status);
 
   uint64_t GetRotationOffset() const;
   uint64_t ChooseSpareBytes() const;
+  bool ShouldPack(const Segment& segment) const;
   bool ShouldRecycle(const Segment& segment) const;
 
   EventLoop& loop_;
@@ -71,10 +66,12 @@ class SegmentPool {
   const SharedLogOptions options_;
   Manifest manifest_;
   SegmentFiles files_;
-  uint64_t write_offset_;
+  Index& index_;
+  std::shared_ptr<SegmentPacker> packer_;  // Null unless a segment is being packed.
   Generation synced_generation_;
   uint64_t surplus_bytes_ = 0;
   bool is_busy_ = false;
+  bool is_packing_check_due_ = false;  // The check visits every segment, so most commits skip it.
   Timer retry_timer_;
   CallbackGuard guard_;
 };

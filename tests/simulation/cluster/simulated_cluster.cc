@@ -136,7 +136,10 @@ NodeOptions SimulatedCluster::CreateNodeOptions(size_t index, Process& process) 
           }};
   options.process.set_pid(++last_pid_);
   // Small, because the simulated disks are in memory.
-  options.log = {.block_bytes = 128, .segment_bytes = 256 << 10, .reserve_bytes = 1 << 20};
+  options.log = {.block_bytes = 128,
+                 .segment_bytes = 256 << 10,
+                 .reserve_bytes = 1 << 20,
+                 .min_packing_bytes = 0};
   if (options_.configure_node) options_.configure_node(index, options);
   return options;
 }

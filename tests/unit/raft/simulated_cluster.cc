@@ -16,10 +16,12 @@ class SimulatedCluster::Node final : private Transport,
   ~Node() override { cluster_.nodes_.erase(id_); }
 
   Status Start() {
-    const HostOptions options{
-        .node = id_,
-        .raft = cluster_.options_,
-        .log = {.block_bytes = 128, .segment_bytes = 32 << 10, .max_retained_bytes = 512 << 10}};
+    const HostOptions options{.node = id_,
+                              .raft = cluster_.options_,
+                              .log = {.block_bytes = 128,
+                                      .segment_bytes = 32 << 10,
+                                      .max_retained_bytes = 512 << 10,
+                                      .min_packing_bytes = 0}};
     auto opened = Host::Open(process_.GetLoop(), process_.GetFileSystem(), *this, *this, options);
     if (!opened.ok()) return opened.status();
     host = *std::move(opened);

@@ -94,10 +94,16 @@ class LogModel : public LogHarness {
   std::map<GroupId, std::map<LogSequence, RecoveredGroup>> histories_;
 };
 
-TEST(LogCrashTest, RecoversEveryAcknowledgedWrite) {
+// The parameter is SharedLogOptions::min_packing_bytes.
+class LogCrashTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Packing, LogCrashTest, testing::Values(0, 8192, UINT64_MAX));
+
+TEST_P(LogCrashTest, RecoversEveryAcknowledgedWrite) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     LogModel model(seed);
+    model.options.min_packing_bytes = GetParam();
     for (int round = 0; round < 20; ++round) {
       ASSERT_NO_FATAL_FAILURE(model.CrashAndVerify());
       const uint64_t write_count = model.simulator.GetRandom().DrawBelow(60);

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "storage/log/format.h"
+
+namespace ridgeway::wal {
+
+struct Segment {
+  std::string GetName() const { return GetSegmentName(generation, pack_count); }
+  BatchLocation GetLocation(uint64_t offset) const { return {generation, offset, pack_count}; }
+
+  Generation generation = 0;
+  uint32_t pack_count = 0;  // See BatchLocation.
+  uint64_t size_bytes = 0;
+  uint64_t end_offset = 0;  // After the last batch.
+  FileIdentity identity;
+  std::shared_ptr<File> file;  // Null once the segment is no longer written.
+  bool is_damaged = false;     // Packing has failed with corruption.
+};
+
+// Opens the segment that holds `location`. Blocks.
+Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
+                            FileSystem::OpenMode mode = FileSystem::OpenMode::kExisting);
+
+}  // namespace ridgeway::wal
