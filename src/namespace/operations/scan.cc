@@ -36,14 +36,14 @@ class PageScanner {
         {directory, cursor.hash, cursor.name}, last_hash,
         [&](const EntryKey& key, const StoredEntry& entry) {
           VisitEntry(key.name, entry);
-          if (!IsFull()) return true;
+          if (!IsFull() || IsLastEntry(key, last_hash)) return true;
           AppendPageContinuation(path_, {cursor.directory_id, key.hash, key.name, cursor.last_hash},
                                  page_);
           return finished = false;
         },
         [this](const StoredEntry& entry) { return CountEntry(entry.attributes); });
     // A full page must stay full while the scans of the ancestors end.
-    if (finished) reserved_bytes_ -= continuation_bytes;
+    if (!IsFull()) reserved_bytes_ -= continuation_bytes;
     return finished;
   }
 
@@ -55,6 +55,15 @@ class PageScanner {
     return remaining_entry_count_ == 0 || visited_count_ >= kMaxVisitedCount ||
            visited_count_ * request_.path.size() >= kMaxExpandedBytes ||
            page_.size() + reserved_bytes_ >= kPageBytes;
+  }
+
+  // Without this test, a full page would leave an empty continuation for each level of a chain of
+  // directories.
+  bool IsLastEntry(const EntryKey& key, NameHash last_hash) const {
+    bool is_last = true;
+    name_space_.tree().Scan(key, last_hash,
+                            [&](const EntryKey&, const StoredEntry&) { return is_last = false; });
+    return is_last;
   }
 
   bool IsSelected(const Entry& entry) const {

@@ -125,6 +125,20 @@ TEST_P(LargeChangeTest, MigrationCarriesBoundariesThatChangeDuringTheCopy) {
   test_.Create("/moved/renamed/file");
 }
 
+TEST(OversizedCommandTest, FailsWithTheLimitAndTheShardContinues) {
+  Scenario test;
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(kFirstShard);
+  pb::SplitRequest& split = *request.mutable_relay()->mutable_request()->mutable_split();
+  while (split.path().size() <= raft::kMaxCommandBytes)
+    split.mutable_path()->append(ExtendPath(""));
+  const Result<pb::ControlReply> reply = test.cluster().Control(request);
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(reply->relay().error(), static_cast<uint32_t>(kInvalidArgument));
+  EXPECT_THAT(reply->relay().message(), testing::HasSubstr("the limit is 16777216"));
+  test.Create("/file");
+}
+
 INSTANTIATE_TEST_SUITE_P(FixedSeeds, LargeChangeTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace

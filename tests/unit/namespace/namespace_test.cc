@@ -42,6 +42,7 @@ class NamespaceTest : public testing::Test {
     const Resolution resolution = space_.Resolve({path, cursor.hash});
     ASSERT_TRUE(resolution.found()) << path;
     std::string page;
+    ++page_count_;
     ScanPage(space_, GetOwnedRange(resolution), resolution.directory_id,
              {.operation = Operation::kWalk, .cursor = cursor}, page);
     EXPECT_LT(page.size(), kMaxReplyFrameBytes * 3 / 4);
@@ -66,7 +67,14 @@ class NamespaceTest : public testing::Test {
   Namespace space_{kFirstShard, 7};
   WriteExecutor executor_{space_};
   std::multiset<std::string> paths_;
+  size_t page_count_ = 0;
 };
+
+TEST_F(NamespaceTest, WalkOfAChainRequestsNoEmptyPages) {
+  for (std::string path = "/d"; path.size() < 2000; path += "/d") Add(Operation::kMkdir, path);
+  ExpectWalkReturnsEachPathOnce();
+  EXPECT_LT(page_count_, 30);
+}
 
 TEST_F(NamespaceTest, BatchOfLookupsMatchesSingleWalks) {
   const std::string long_directory = "/a/" + std::string(100, 'x');  // Too long to be cached.
