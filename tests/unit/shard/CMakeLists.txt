@@ -1,1 +1,5 @@
 ridgeway_add_test(shard ridgeway_shard ridgeway_simulation)
+
+add_executable(shard_state_benchmark shard_state_benchmark.cc)
+target_link_libraries(shard_state_benchmark
+  PRIVATE ridgeway_allocator ridgeway_shard ridgeway_bench benchmark::benchmark_main)
