@@ -1,67 +1,99 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/prefetch.h"
-#include "storage/entry_tree.h"
-#include "storage/tree/arena_pool.h"
+#include "storage/stored_entry.h"
 
 namespace ridgeway {
 
-// A direct-mapped cache of the entries of directories that are not delegated. It turns one step of
-// a path walk from a tree descent into one cache line.
+// A cache of the entries of directories that are not delegated. It turns one step of a path walk
+// from a tree descent into one cache miss.
+//
+// An entry is in one of two buckets. The primary bucket depends only on the name, so a walk loads
+// those of all components at once. The secondary bucket depends on the parent too, and takes the
+// names that many directories share.
 class DirectoryCache {
  public:
   struct Directory {
-    EntryId id = 0;
-    DirectoryKey children_key = 0;
+    EntryId id;
+    DirectoryKey children_key;
   };
 
-  DirectoryCache() { Resize(kMinSlotCount); }
+  DirectoryCache() { AddBucket(); }
 
-  const Directory* Find(const EntryKey& key) const {
-    const Slot& slot = GetSlot(key);
-    return slot.parent == key.directory && std::string_view(slot.name, slot.name_size) == key.name
-               ? &slot.directory
-               : nullptr;
+  const Directory* FindPrimary(const EntryKey& key) const {
+    return FindDirectory(GetPrimaryBucket(key.hash), key);
+  }
+  const Directory* FindSecondary(const EntryKey& key) const {
+    return FindDirectory(GetSecondaryBucket(key.directory, key.hash), key);
   }
 
-  void Prefetch(const EntryKey& key) const { PrefetchLine(&GetSlot(key)); }
+  void PrefetchPrimary(NameHash hash) const { PrefetchBucket(GetPrimaryBucket(hash)); }
+  void PrefetchSecondary(const EntryKey& key) const {
+    PrefetchBucket(GetSecondaryBucket(key.directory, key.hash));
+  }
 
-  // The cache grows with its misses, up to a size that depends on the tree's `entry_count`.
+  // The cache grows by linear hashing, a few buckets in each call, up to a size that depends on the
+  // tree's `entry_count`.
   void Insert(const EntryKey& key, const Directory& directory, uint64_t entry_count);
 
-  void Invalidate(const EntryKey& key) { GetSlot(key).parent = 0; }
+  void Invalidate(const EntryKey& key);
 
  private:
+  static constexpr unsigned kHashBitCount = 24;
+  static constexpr NameHash kHashMask = (1U << kHashBitCount) - 1;
+  static constexpr size_t kSegmentBucketCount = 1024;
+
+  // Has no initializers, so that the memory of a segment is touched only when it is used.
   struct alignas(kCacheLineBytes) Slot {
-    DirectoryKey parent = 0;  // No directory has key 0.
+    bool Matches(const EntryKey& key) const {
+      return parent == key.directory && std::string_view(name, name_size) == key.name;
+    }
+
+    DirectoryKey parent;  // 0 if the slot is empty.
     Directory directory;
-    uint8_t name_size = 0;
-    char name[39] = {};
+    NameHash hash : kHashBitCount;
+    uint32_t name_size : 8;
+    char name[36];  // A UUID fits.
   };
+  using Bucket = std::array<Slot, 2>;
 
-  // A chunk of full size is an arena, so that a large cache needs few TLB entries.
-  static constexpr size_t kChunkSlotCount = tree::kArenaBytes / sizeof(Slot);
-  static constexpr size_t kMaxChunkCount = 8;
-  static constexpr size_t kMinSlotCount = 16;
-
-  using Chunk = std::unique_ptr<Slot[], void (*)(void*)>;
-
-  Slot& GetSlot(const EntryKey& key) const {
-    const size_t index =
-        (key.hash ^ (key.directory * 0x9e3779b97f4a7c15 >> 32)) & (slot_count_ - 1);
-    return chunks_[index / kChunkSlotCount][index % kChunkSlotCount];
+  static const Directory* FindDirectory(const Bucket& bucket, const EntryKey& key) {
+    for (const Slot& slot : bucket) {
+      if (slot.Matches(key)) return &slot.directory;
+    }
+    return nullptr;
   }
 
-  static Chunk CreateChunk(size_t slot_count);
-  void Resize(size_t slot_count);
+  static void PrefetchBucket(const Bucket& bucket) {
+    PrefetchLine(&bucket.front());
+    PrefetchLine(&bucket.back());
+  }
 
-  std::vector<Chunk> chunks_;
-  size_t slot_count_ = 0;    // A power of two.
-  size_t insert_count_ = 0;  // Since the last resize.
+  Bucket& GetBucket(size_t hash) const {
+    size_t index = hash & index_mask_;
+    index &= index_mask_ >> (index >= bucket_count_);
+    return segments_[index / kSegmentBucketCount][index % kSegmentBucketCount];
+  }
+  Bucket& GetPrimaryBucket(NameHash hash) const { return GetBucket(hash); }
+  Bucket& GetSecondaryBucket(DirectoryKey parent, NameHash hash) const {
+    return GetBucket(hash ^ (parent * 0x9e3779b97f4a7c15 >> (64 - kHashBitCount)));
+  }
+
+  std::array<Slot*, 4> GetCandidateSlots(const EntryKey& key) const;
+  void AddSegment();
+  void AddBucket();
+
+  size_t bucket_count_ = 0;
+  size_t index_mask_ = 0;
+  std::vector<Bucket*> segments_;
+  std::vector<std::unique_ptr<void, void (*)(void*)>> allocations_;
+  size_t used_slot_count_ = 0;
+  size_t eviction_count_ = 0;
 };
 
 }  // namespace ridgeway

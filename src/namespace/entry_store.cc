@@ -53,9 +53,18 @@ void EntryStore::Put(const EntryKey& key, const StoredEntry& entry) {
   tree_.Put(key, entry);
 }
 
+void EntryStore::PutBatch(std::string_view batch) {
+  RIDGEWAY_CHECK(
+      tree_
+          .PutBatch(batch, [this](const EntryKey& key,
+                                  const StoredEntry&) { directory_cache_.Invalidate(key); })
+          .ok());
+}
+
 void EntryStore::Erase(const EntryKey& key) {
-  if (directory_cache_.Find(key) != nullptr) directory_cache_.Invalidate(key);
-  RIDGEWAY_CHECK(tree_.Erase(key));
+  const std::optional<EntryType> type = tree_.Erase(key);
+  RIDGEWAY_CHECK(type.has_value());
+  if (type == EntryType::kDirectory) directory_cache_.Invalidate(key);
 }
 
 void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries) {
@@ -70,17 +79,15 @@ void EntryStore::Reclaim(size_t max_entry_count) {
   for (; cost < max_entry_count && !stack.empty(); cost += kDirectoryCost) {
     const size_t index = stack.size() - 1;
     const EntryRange entries = stack[index];
-    bool finished = true;
-    tree_.EraseWhile({entries.directory, entries.range.first}, entries.range.last,
-                     [&](const EntryKey& key, const StoredEntry& entry) {
-                       if (cost++ >= max_entry_count) return finished = false;
-                       if (entry.attributes.is_directory() && !entry.delegated) {
-                         directory_cache_.Invalidate(key);
-                         stack.push_back({entry.children_key});
-                       }
-                       return true;
-                     });
-    if (finished) stack.erase(stack.begin() + static_cast<ptrdiff_t>(index));
+    const auto [erased_count, is_finished] =
+        tree_.EraseRange(entries.directory, entries.range, max_entry_count - cost,
+                         [&](const EntryKey& key, const StoredEntry& entry) {
+                           if (entry.delegated) return;
+                           directory_cache_.Invalidate(key);
+                           stack.push_back({entry.children_key});
+                         });
+    cost += erased_count;
+    if (is_finished) stack.erase(stack.begin() + static_cast<ptrdiff_t>(index));
   }
 }
 

@@ -36,6 +36,7 @@ class EntryStore {
   bool IsEmpty(const EntryRange& entries) const;
 
   void Put(const EntryKey& key, const StoredEntry& entry);
+  void PutBatch(std::string_view batch);  // The result of an EntryBatchBuilder.
   void Erase(const EntryKey& key);
 
   // Schedules unreachable entries for Reclaim.

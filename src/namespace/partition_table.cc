@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/path.h"
+#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -30,33 +31,45 @@ Partition& PartitionTable::Insert(Partition partition) {
   RIDGEWAY_CHECK(FindFragments(partition.directory_id, partition.range).empty());
   auto& stored = by_directory_[{partition.directory_id, partition.range.first}];
   stored = std::make_unique<Partition>(std::move(partition));
-  by_prefix_hash_[HashPrefixKey(stored->prefix)].push_back(stored.get());
-  ++filter_[GetFilterIndex(stored->prefix)];
+  by_prefix_hash_[HashPrefixKey(stored->prefix)].push_back(
+      {stored->range, stored->prefix, stored.get()});
+  const size_t filter_index = GetFilterIndex(stored->prefix);
+  filter_[filter_index] = ++filter_counts_[filter_index] > 0;
   return *stored;
 }
 
 Partition PartitionTable::Extract(Partition& partition) {
   const auto bucket = by_prefix_hash_.find(HashPrefixKey(partition.prefix));
-  bucket->second.erase(std::ranges::find(bucket->second, &partition));
+  bucket->second.erase(std::ranges::find(bucket->second, &partition, &IndexEntry::partition));
   if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
-  --filter_[GetFilterIndex(partition.prefix)];
+  const size_t filter_index = GetFilterIndex(partition.prefix);
+  filter_[filter_index] = --filter_counts_[filter_index] > 0;
   return std::move(
       *by_directory_.extract({partition.directory_id, partition.range.first}).mapped());
 }
 
 Partition* PartitionTable::FindByKey(const RouteKey& key) const {
   for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
-    const auto bucket = filter_[GetFilterIndex(prefix)] == 0
-                            ? by_prefix_hash_.end()
-                            : by_prefix_hash_.find(HashPrefixKey(prefix));
-    if (bucket != by_prefix_hash_.end()) {
-      const NameHash hash = GetFragmentHash(hash_seed_, key, prefix);
-      for (Partition* partition : bucket->second) {
-        if (partition->range.Contains(hash) && partition->prefix == prefix) return partition;
-      }
+    if (filter_[GetFilterIndex(prefix)]) {
+      if (Partition* partition = FindByPrefix(prefix, key)) return partition;
     }
     if (IsRootPath(prefix)) return nullptr;
   }
+}
+
+Partition* PartitionTable::FindByPrefix(std::string_view prefix, const RouteKey& key) const {
+  const auto bucket = by_prefix_hash_.find(HashPrefixKey(prefix));
+  if (bucket == by_prefix_hash_.end()) return nullptr;
+  const auto& entries = bucket->second;
+  const bool needs_hash = entries.size() > 1 || !entries[0].range.IsFull();
+  const NameHash hash = needs_hash ? GetFragmentHash(hash_seed_, key, prefix) : 0;
+  for (const IndexEntry& entry : entries) {
+    if (!entry.range.Contains(hash)) continue;
+    PrefetchLine(entry.partition);
+    PrefetchLine(&entry.partition->version);
+    if (entry.prefix == prefix) return entry.partition;
+  }
+  return nullptr;
 }
 
 Partition* PartitionTable::FindByDirectory(EntryId directory_id, NameHash hash) const {

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <bitset>
 #include <map>
 #include <string_view>
 #include <utility>
@@ -15,7 +16,7 @@
 namespace ridgeway {
 
 // The partitions that one shard owns, by directory and by prefix. A partition keeps its address
-// until it is extracted; its prefix, directory id and first hash change only outside the table.
+// until it is extracted; its prefix, directory id and range change only outside the table.
 class PartitionTable {
  public:
   explicit PartitionTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
@@ -37,13 +38,24 @@ class PartitionTable {
  private:
   static constexpr unsigned kFilterBitCount = 12;
 
+  // Repeats what FindByKey compares, which saves it a dependent cache miss.
+  struct IndexEntry {
+    HashRange range;
+    std::string_view prefix;
+    Partition* partition = nullptr;
+  };
+
   static size_t GetFilterIndex(std::string_view prefix);
+
+  Partition* FindByPrefix(std::string_view prefix, const RouteKey& key) const;
 
   uint64_t hash_seed_;
   std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
-  absl::flat_hash_map<size_t, absl::InlinedVector<Partition*, 2>> by_prefix_hash_;
-  // A counting filter of the prefixes, with which FindByKey skips most ancestors unhashed.
-  std::array<uint16_t, 1 << kFilterBitCount> filter_{};
+  absl::flat_hash_map<size_t, absl::InlinedVector<IndexEntry, 1>> by_prefix_hash_;
+  // A filter of the prefixes, with which FindByKey skips most ancestors unhashed, and the number of
+  // partitions for each of its bits.
+  std::bitset<1 << kFilterBitCount> filter_;
+  std::array<uint16_t, 1 << kFilterBitCount> filter_counts_{};
 };
 
 }  // namespace ridgeway

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,16 +49,27 @@ class EntryTree {
   // Inserts or replaces. Requires at most kMaxNameBytes and kMaxLocationCount.
   void Put(const EntryKey& key, const StoredEntry& entry);
 
-  // Returns false if `key` does not exist.
-  bool Erase(const EntryKey& key);
+  // Puts the entries of the result of an EntryBatchBuilder, and passes the directories among them
+  // to `visitor`. Fails as VisitEntryBatch does.
+  Status PutBatch(std::string_view batch, DirectoryVisitor visitor);
+
+  // Returns the type of the erased entry, or nothing if `key` does not exist.
+  std::optional<EntryType> Erase(const EntryKey& key);
 
   // Visits in order the entries of `after.directory` that sort after `after` and whose hash is at
   // most `last_hash`. `visitor` must not modify this copy, but may start another scan of it.
   void Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor,
             EntryFilter filter = AcceptAnyEntry) const;
 
-  // Like Scan, and erases each entry for which `visitor` returns true.
-  void EraseWhile(const EntryKey& after, NameHash last_hash, EntryVisitor visitor);
+  struct EraseResult {
+    size_t erased_count = 0;
+    bool is_finished = true;  // No entry of the range remains.
+  };
+
+  // Erases the first `max_count` entries of `directory` in `range`, and passes the directories
+  // among them to `visitor`, in order. Decodes no file.
+  EraseResult EraseRange(DirectoryKey directory, HashRange range, size_t max_count,
+                         DirectoryVisitor visitor);
 
   // Visits every entry in order.
   void ScanAll(EntryVisitor visitor) const;

@@ -43,6 +43,8 @@ struct EntryLookup {
 // The arguments are valid during the call. Returning false ends the scan.
 using EntryVisitor = absl::FunctionRef<bool(const EntryKey&, const StoredEntry&)>;
 
+using DirectoryVisitor = absl::FunctionRef<void(const EntryKey&, const StoredEntry&)>;
+
 // Sees each entry of a scan before its name is decoded. Returning false skips the visitor.
 using EntryFilter = absl::FunctionRef<bool(const StoredEntry&)>;
 

@@ -68,7 +68,7 @@ std::string* Migration::GetEffectBuffer(bool may_start_chunk) {
 }
 
 void Migration::QueueFullEffectChunk() {
-  if (effects_.size() >= kChunkBytes) effect_chunks_.push_back(std::exchange(effects_, {}));
+  if (effects_.size() >= kChunkBytes) effect_chunks_.emplace_back().swap(effects_);
 }
 
 void Migration::Advance() {

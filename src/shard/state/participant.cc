@@ -203,11 +203,7 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     state.space.RaiseIdBase(chunk.id_base());
   }
   EntryStore& store = state.space.store();
-  RIDGEWAY_CHECK(
-      VisitEntryBatch(chunk.entries(), [&](const EntryKey& key, const StoredEntry& entry) {
-        store.Put(key, entry);
-        return true;
-      }).ok());
+  store.PutBatch(chunk.entries());
   if (!chunk.has_prepare() || !IsBugInjected("lose_migration_tail")) {
     ReplayEffects(chunk.effects(), store);
   }

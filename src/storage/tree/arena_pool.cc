@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <mutex>
 #include <new>
+#include <utility>
 #include <vector>
 
 namespace ridgeway::tree {
@@ -22,6 +23,7 @@ struct ArenaPool {
   std::mutex mutex;
   std::condition_variable has_changed;
   std::vector<void*> spares;
+  std::vector<std::function<void()>> tasks;
   bool is_maintained = false;
 };
 
@@ -60,6 +62,14 @@ void* PopSpare(ArenaPool& pool) {
   return arena;
 }
 
+void RunNextTask(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+  std::function<void()> task = std::move(pool.tasks.back());
+  pool.tasks.pop_back();
+  lock.unlock();
+  std::exchange(task, nullptr)();
+  lock.lock();
+}
+
 }  // namespace
 
 void* AcquireArena() {
@@ -83,13 +93,27 @@ void ReleaseArena(void* arena) {
   munmap(arena, kArenaBytes);
 }
 
+void RunOnArenaThread(std::function<void()> task) {
+  ArenaPool& pool = GetPool();
+  std::unique_lock lock(pool.mutex);
+  if (!pool.is_maintained) {
+    lock.unlock();
+    return task();
+  }
+  pool.tasks.push_back(std::move(task));
+  lock.unlock();
+  pool.has_changed.notify_one();
+}
+
 void MaintainArenas() {
   ArenaPool& pool = GetPool();
   std::unique_lock lock(pool.mutex);
   pool.is_maintained = true;
   while (true) {
     bool is_idle = false;
-    if (pool.spares.size() > kIdleSpareCount) {
+    if (!pool.tasks.empty()) {
+      RunNextTask(pool, lock);
+    } else if (pool.spares.size() > kIdleSpareCount) {
       is_idle = pool.has_changed.wait_for(lock, kIdleDelay) == std::cv_status::timeout;
     } else {
       pool.has_changed.wait(lock);

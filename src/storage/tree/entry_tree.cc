@@ -1,6 +1,7 @@
 #include "storage/entry_tree.h"
 
 #include "storage/tree/arena_pool.h"
+#include "storage/tree/leaf_block.h"
 #include "storage/tree/leaf_builder.h"
 
 namespace ridgeway {
@@ -38,10 +39,7 @@ Cursor SeekAndPrefetch(const PageTree& pages, const EntryKey& key) {
 void EraseSlots(PageTree& pages, Cursor& cursor, size_t begin, size_t end) {
   const Leaf& leaf = *cursor.leaf;
   if (leaf.IsBase(begin - 1) && end == leaf.GetRunEnd(begin)) --begin;
-  LeafBuilder builder;
-  builder.CopySlots(leaf, 0, begin);
-  builder.CopySlots(leaf, end, leaf.slot_count);
-  pages.ReplaceLeaf(cursor, builder);
+  pages.ReplaceSlots(cursor, begin, end, LeafBuilder());
 }
 
 }  // namespace
@@ -55,9 +53,7 @@ uint64_t EntryTree::entry_count() const { return pages_.entry_count(); }
 
 uint64_t EntryTree::GetMemoryBytes() const { return pages_.memory_bytes(); }
 
-uint64_t EntryTree::GetArenaBytes() const {
-  return pages_.heap().GetArenaCount() * tree::kArenaBytes;
-}
+uint64_t EntryTree::GetArenaBytes() const { return pages_.GetArenaCount() * tree::kArenaBytes; }
 
 bool EntryTree::Find(const EntryKey& key, StoredEntry& entry) const {
   const Leaf* leaf = pages_.Seek(key).leaf;
@@ -70,13 +66,13 @@ void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
     return;
   }
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
-  std::array<size_t, kMaxBatchSize> slots;
+  std::array<uint64_t, kMaxBatchSize> slot_masks;
   for (size_t index = 0; index < lookups.size(); ++index) {
-    slots[index] = leaves[index]->PrefetchRecord(lookups[index]->key.hash);
+    slot_masks[index] = leaves[index]->PrefetchRecord(lookups[index]->key.hash);
   }
   for (size_t index = 0; index < lookups.size(); ++index) {
     auto& [key, exists, entry] = *lookups[index];
-    exists = leaves[index]->Find(key, slots[index], entry) || Find(key, entry);
+    exists = leaves[index]->Find(key, slot_masks[index], entry) || Find(key, entry);
   }
 }
 
@@ -84,7 +80,8 @@ void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
   if (entry_count() == 0) return;
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
   for (size_t index = 0; index < lookups.size(); ++index) {
-    PrefetchBytes(leaves[index], leaves[index]->size_bytes);
+    // The heap reads the header of the next block to resize a leaf.
+    PrefetchBytes(leaves[index], leaves[index]->size_bytes + 2 * kCacheLineBytes);
   }
 }
 
@@ -95,23 +92,38 @@ void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {
     cursor = pages_.Seek(key);
   }
   LeafBuilder builder;
-  if (const Leaf* leaf = cursor.leaf) {
-    const SlotPosition position = leaf->FindPosition(key);
-    builder.CopySlots(*leaf, 0, position.slot);
+  if (cursor.leaf == nullptr) {
     builder.AddEntry(key, entry);
-    builder.CopySlots(*leaf, position.slot + position.found, leaf->slot_count);
-  } else {
-    builder.AddEntry(key, entry);
+    return pages_.ReplaceSlots(cursor, 0, 0, builder);
   }
-  pages_.ReplaceLeaf(cursor, builder);
+  const auto [slot, found] = cursor.leaf->FindPosition(key);
+  const tree::RunBase base = cursor.leaf->GetBase(slot - (slot > 0));
+  base.directory == key.directory ? builder.AddRecord(base, key, entry)
+                                  : builder.AddEntry(key, entry);
+  pages_.ReplaceSlots(cursor, slot, slot + found, builder);
 }
 
-bool EntryTree::Erase(const EntryKey& key) {
+Status EntryTree::PutBatch(std::string_view batch, DirectoryVisitor visitor) {
+  StoredEntry buffer;
+  return tree::VisitLeaves(batch, [&](const Leaf& leaf) {
+    leaf.VisitDirectories(0, leaf.slot_count, visitor);
+    if (leaf.IsHalfFull() && tree::IsSorted(leaf) && pages_.InsertLeaf(leaf)) return true;
+    leaf.VisitSlots(0, leaf.slot_count, buffer, [&](const EntryKey& key, const StoredEntry& entry) {
+      Put(key, entry);
+      return true;
+    });
+    return true;
+  });
+}
+
+std::optional<EntryType> EntryTree::Erase(const EntryKey& key) {
   Cursor cursor = SeekAndPrefetch(pages_, key);
-  if (cursor.leaf == nullptr) return false;
-  const SlotPosition position = cursor.leaf->FindPosition(key);
-  if (position.found) EraseSlots(pages_, cursor, position.slot, position.slot + 1);
-  return position.found;
+  if (cursor.leaf == nullptr) return std::nullopt;
+  const auto [slot, found] = cursor.leaf->FindPosition(key);
+  if (!found) return std::nullopt;
+  const EntryType type = tree::DecodeRecordType(cursor.leaf->GetSlotData(slot));
+  EraseSlots(pages_, cursor, slot, slot + 1);
+  return type;
 }
 
 void EntryTree::Scan(const EntryKey& after, NameHash last_hash, EntryVisitor visitor,
@@ -126,21 +138,27 @@ void EntryTree::Scan(const EntryKey& after, NameHash last_hash, EntryVisitor vis
   }
 }
 
-void EntryTree::EraseWhile(const EntryKey& after, NameHash last_hash, EntryVisitor visitor) {
-  StoredEntry entry;
+EntryTree::EraseResult EntryTree::EraseRange(DirectoryKey directory, HashRange range,
+                                             size_t max_count, DirectoryVisitor visitor) {
+  const EntryKey after{directory, range.first};
+  EraseResult result;
   Cursor cursor = SeekAndPrefetch(pages_, after);
   while (cursor.leaf != nullptr) {
-    cursor.PrefetchNextLeaf(after.directory);
-    const SlotRange range = FindScanRange(*cursor.leaf, after, last_hash);
-    const size_t end = cursor.leaf->VisitSlots(range.begin, range.end, entry, visitor);
-    if (end > range.begin) EraseSlots(pages_, cursor, range.begin, end);
-    if (end < range.end || range.is_last) return;
-    if (end > range.begin) {
+    cursor.PrefetchNextLeaf(directory);
+    const SlotRange slots = FindScanRange(*cursor.leaf, after, range.last);
+    const size_t count = std::min(slots.end - slots.begin, max_count - result.erased_count);
+    const size_t end = slots.begin + count;
+    cursor.leaf->VisitDirectories(slots.begin, end, visitor);
+    if (count > 0) EraseSlots(pages_, cursor, slots.begin, end);
+    result = {result.erased_count + count, end == slots.end};
+    if (!result.is_finished || slots.is_last) break;
+    if (count > 0) {
       cursor = pages_.Seek(after);
     } else {
       cursor.AdvanceLeaf();
     }
   }
+  return result;
 }
 
 void EntryTree::ScanAll(EntryVisitor visitor) const {

@@ -1,16 +1,36 @@
 #include "storage/tree/leaf.h"
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 namespace ridgeway::tree {
 namespace {
 
-// Returns the first record slot at or after `slot` whose tag is `hash`, or the slot count. Runs are
-// ignored, because their directories are outside the index and would each cost a cache miss.
-size_t FindHash(const Leaf& leaf, size_t slot, NameHash hash) {
+// Returns a mask in which bit N is set if the tag of slot N is `tag`.
+uint64_t MatchTags(const Leaf& leaf, uint32_t tag) {
   const uint32_t* tags = leaf.tags();
-  for (;; ++slot) {
-    slot = std::find(tags + slot, tags + leaf.slot_count, hash) - tags;
-    if (slot == leaf.slot_count || !leaf.IsBase(slot)) return slot;
+  const size_t slot_count = leaf.slot_count;
+  uint64_t mask = 0;
+#ifdef __SSE2__
+  // A fixed count has no branch to mispredict. The bytes after the last tag are masked out.
+  if (leaf.size_bytes >= sizeof(Leaf) + kMaxLeafSlotCount * sizeof(tag)) {
+    const auto compare = [&](size_t slot) {
+      return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(tags + slot)),
+                             _mm_set1_epi32(static_cast<int>(tag)));
+    };
+#pragma GCC unroll 4
+    for (size_t slot = 0; slot < kMaxLeafSlotCount; slot += 16) {
+      const __m128i matches =
+          _mm_packs_epi16(_mm_packs_epi32(compare(slot), compare(slot + 4)),
+                          _mm_packs_epi32(compare(slot + 8), compare(slot + 12)));
+      mask |= static_cast<uint64_t>(_mm_movemask_epi8(matches)) << slot;
+    }
+    return mask & UINT64_MAX >> (kMaxLeafSlotCount - slot_count);
   }
+#endif
+  for (size_t slot = 0; slot < slot_count; ++slot) mask |= uint64_t{tags[slot] == tag} << slot;
+  return mask;
 }
 
 SlotPosition FindPositionInRun(const Leaf& leaf, size_t base_slot, const EntryKey& key) {
@@ -32,8 +52,9 @@ EntryKey Leaf::DecodeKey(size_t slot, NameBuffer& buffer) const {
   return {base.directory, tags()[slot], RecordReader(base, GetSlotData(slot)).DecodeName(buffer)};
 }
 
-bool Leaf::Find(const EntryKey& key, size_t slot, StoredEntry& entry) const {
-  for (; slot < slot_count; slot = FindHash(*this, slot + 1, key.hash)) {
+bool Leaf::Find(const EntryKey& key, uint64_t slot_mask, StoredEntry& entry) const {
+  for (; slot_mask != 0; slot_mask &= slot_mask - 1) {
+    const size_t slot = std::countr_zero(slot_mask);
     const RunBase base = GetBase(slot);
     if (base.directory != key.directory) continue;
     const RecordReader reader(base, GetSlotData(slot));
@@ -77,16 +98,28 @@ size_t Leaf::VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisit
   return end;
 }
 
-size_t Leaf::PrefetchRecord(NameHash hash) const {
-  const size_t slot = FindHash(*this, 0, hash);
-  if (slot == slot_count) return slot;
+void Leaf::VisitDirectories(size_t begin, size_t end, DirectoryVisitor visitor) const {
+  StoredEntry entry;
+  NameBuffer buffer;
+  for (size_t slot = begin; slot < end; ++slot) {
+    if (IsBase(slot) || DecodeRecordType(GetSlotData(slot)) != EntryType::kDirectory) continue;
+    RecordReader(GetBase(slot), GetSlotData(slot)).DecodeEntry(entry);
+    visitor(DecodeKey(slot, buffer), entry);
+  }
+}
+
+// Runs are ignored, because their directories are outside the index and would each cost a miss.
+uint64_t Leaf::PrefetchRecord(NameHash hash) const {
+  const uint64_t slot_mask = MatchTags(*this, hash) & ~base_mask;
+  if (slot_mask == 0) return 0;
+  const size_t slot = std::countr_zero(slot_mask);
   // The first and the last byte cover a typical slot, with no loop whose exit could be
   // mispredicted.
   for (const std::string_view contents : {GetSlotData(GetBaseSlot(slot)), GetSlotData(slot)}) {
     PrefetchLine(&contents.front());
     PrefetchLine(&contents.back());
   }
-  return slot;
+  return slot_mask;
 }
 
 }  // namespace ridgeway::tree

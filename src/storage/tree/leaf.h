@@ -58,6 +58,9 @@ struct Leaf : Page {
 
   size_t CountEntries() const { return slot_count - std::popcount(base_mask); }
   bool IsBase(size_t slot) const { return (base_mask >> slot & 1) != 0; }
+  bool IsHalfFull() const {
+    return slot_count >= kMaxLeafSlotCount / 2 || size_bytes >= kLeafSplitBytes / 2;
+  }
 
   // Returns the first slot of the run that contains `slot`.
   size_t GetBaseSlot(size_t slot) const {
@@ -91,8 +94,8 @@ struct Leaf : Page {
   EntryKey DecodeFirstKey(NameBuffer& buffer) const { return DecodeKey(1, buffer); }
   EntryKey DecodeLastKey(NameBuffer& buffer) const { return DecodeKey(slot_count - 1, buffer); }
 
-  // `slot` is the result of PrefetchRecord for the hash of `key`.
-  bool Find(const EntryKey& key, size_t slot, StoredEntry& entry) const;
+  // `slot_mask` is the result of PrefetchRecord for the hash of `key`.
+  bool Find(const EntryKey& key, uint64_t slot_mask, StoredEntry& entry) const;
 
   // If the directory of `key` has a run, the result is after its base and at most its end.
   SlotPosition FindPosition(const EntryKey& key) const;
@@ -105,13 +108,16 @@ struct Leaf : Page {
   size_t VisitSlots(size_t begin, size_t end, StoredEntry& entry, EntryVisitor visitor,
                     EntryFilter filter = AcceptAnyEntry) const;
 
+  // Visits the directories in the slots from `begin` up to `end`, and decodes no file.
+  void VisitDirectories(size_t begin, size_t end, DirectoryVisitor visitor) const;
+
   // These do not read the leaf, so they do not wait for it. They assume a typical size.
   void PrefetchIndex() const { PrefetchBytes(this, GetIndexBytes(kMaxLeafSlotCount * 7 / 8)); }
   void PrefetchContents() const { PrefetchBytes(this, kLeafSplitBytes * 3 / 4); }
 
-  // Reads the index, and starts to load the slots that Find needs for `hash`. Returns the first
-  // record slot with that hash, or the slot count.
-  size_t PrefetchRecord(NameHash hash) const;
+  // Reads the index, and starts to load the slots that Find needs for `hash`. Returns the mask of
+  // the record slots with that hash.
+  uint64_t PrefetchRecord(NameHash hash) const;
 
   uint64_t base_mask = 0;
 };

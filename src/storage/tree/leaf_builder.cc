@@ -6,34 +6,47 @@
 
 namespace ridgeway::tree {
 
-void LeafBuilder::Clear() {
-  slot_count_ = 0;
-  base_mask_ = 0;
-  offsets_[0] = 0;
+template <typename Source>
+void LeafBuilder::SlotIndex::AppendSlots(const Source& source, size_t begin, size_t end) {
+  if (begin >= end) return;
+  const size_t count = end - begin;
+  RIDGEWAY_CHECK(slot_count + count <= kMaxLeafSlotCount);
+  std::memmove(&tag_array[slot_count], source.tags() + begin, count * sizeof(uint32_t));
+  const uint16_t* source_offsets = source.offsets() + begin;
+  uint16_t* new_offsets = &offset_array[slot_count];
+  const int displacement = new_offsets[0] - source_offsets[0];
+  for (size_t index = 1; index <= count; ++index) {
+    new_offsets[index] = source_offsets[index] + displacement;
+  }
+  base_mask |= (source.base_mask >> begin & UINT64_MAX >> (64 - count)) << slot_count;
+  slot_count += count;
+}
+
+char* LeafBuilder::SlotIndex::WriteTo(Leaf& leaf) const {
+  leaf.slot_count = slot_count;
+  leaf.size_bytes = GetLeafBytes();
+  leaf.base_mask = base_mask;
+  char* output = reinterpret_cast<char*>(&leaf + 1);
+  output =
+      std::copy_n(reinterpret_cast<const char*>(tags()), slot_count * sizeof(uint32_t), output);
+  return std::copy_n(reinterpret_cast<const char*>(offsets()), (slot_count + 1) * sizeof(uint16_t),
+                     output);
 }
 
 void LeafBuilder::CopySlots(const Leaf& leaf, size_t begin, size_t end) {
-  if (begin >= end) return;
-  const size_t count = end - begin;
-  RIDGEWAY_CHECK(slot_count_ + count <= kMaxLeafSlotCount);
-  const uint16_t* source_offsets = leaf.offsets() + begin;
-  uint16_t* offsets = &offsets_[slot_count_];
-  std::memcpy(&tags_[slot_count_], leaf.tags() + begin, count * sizeof(uint32_t));
-  std::memcpy(&data_[offsets[0]], leaf.data() + source_offsets[0],
-              source_offsets[count] - source_offsets[0]);
-  const int displacement = offsets[0] - source_offsets[0];
-  for (size_t index = 1; index <= count; ++index) {
-    offsets[index] = source_offsets[index] + displacement;
-  }
-  base_mask_ |= (leaf.base_mask >> begin & UINT64_MAX >> (64 - count)) << slot_count_;
-  slot_count_ += count;
+  std::copy(leaf.data() + leaf.offsets()[begin], leaf.data() + leaf.offsets()[end], GetDataEnd());
+  index_.AppendSlots(leaf, begin, end);
 }
 
 void LeafBuilder::AddEntry(const EntryKey& key, const StoredEntry& entry) {
+  if (slot_count() == 0 || GetLastBase().directory != key.directory) AddBase(key, entry.attributes);
+  AddRecord(GetLastBase(), key, entry);
+}
+
+void LeafBuilder::AddRecord(const RunBase& base, const EntryKey& key, const StoredEntry& entry) {
   RIDGEWAY_CHECK(key.name.size() <= kMaxNameBytes);
   RIDGEWAY_CHECK(entry.attributes.locations.size() <= kMaxLocationCount);
-  if (slot_count_ == 0 || GetLastBase().directory != key.directory) AddBase(key, entry.attributes);
-  FinishSlot(key.hash, EncodeRecord(GetLastBase(), key.name, entry, &data_[offsets_[slot_count_]]));
+  FinishSlot(key.hash, EncodeRecord(base, key.name, entry, GetDataEnd()));
 }
 
 void LeafBuilder::AddEntries(const Leaf& leaf, size_t begin) {
@@ -46,40 +59,58 @@ void LeafBuilder::AddEntries(const Leaf& leaf, size_t begin) {
 }
 
 void LeafBuilder::WriteLeaf(Leaf& leaf) const {
-  leaf.slot_count = slot_count_;
-  leaf.size_bytes = GetSizeBytes();
-  leaf.base_mask = base_mask_;
-  char* output = reinterpret_cast<char*>(&leaf + 1);
-  const auto append = [&output](const auto& array, size_t count) {
-    std::memcpy(output, array.data(), count * sizeof(array[0]));
-    output += count * sizeof(array[0]);
-  };
-  append(tags_, slot_count_);
-  append(offsets_, slot_count_ + 1);
-  append(data_, offsets_[slot_count_]);
+  std::copy_n(data_.data(), index_.GetDataBytes(), index_.WriteTo(leaf));
+}
+
+size_t LeafBuilder::GetSplicedBytes(const Leaf& source, size_t begin, size_t end) const {
+  return source.size_bytes + slot_count() * kSlotIndexBytes + index_.GetDataBytes() -
+         (end - begin) * kSlotIndexBytes - (source.offsets()[end] - source.offsets()[begin]);
+}
+
+void LeafBuilder::SpliceLeaf(const Leaf& source, size_t begin, size_t end, Leaf& leaf) const {
+  // The index is assembled first, because the data may move over the index of `source`.
+  SlotIndex index;
+  index.AppendSlots(source, 0, begin);
+  index.AppendSlots(index_, 0, slot_count());
+  index.AppendSlots(source, end, source.slot_count);
+  const uint16_t* offsets = source.offsets();
+  const std::string_view head(source.data(), offsets[begin]);
+  const std::string_view tail(source.data() + offsets[end],
+                              source.data() + offsets[source.slot_count]);
+
+  char* const output = reinterpret_cast<char*>(&leaf) + Leaf::GetIndexBytes(index.slot_count);
+  // Whichever part could overwrite the other moves last.
+  const bool is_index_longer = index.slot_count > source.slot_count;
+  if (!is_index_longer) std::memmove(output, head.data(), head.size());
+  std::memmove(output + head.size() + index_.GetDataBytes(), tail.data(), tail.size());
+  if (is_index_longer) std::memmove(output, head.data(), head.size());
+  std::memcpy(output + head.size(), data_.data(), index_.GetDataBytes());
+  index.WriteTo(leaf);
 }
 
 RunBase LeafBuilder::GetLastBase() const {
-  const size_t slot = std::bit_width(base_mask_) - 1;
-  return Leaf::DecodeBase(tags_[slot], {&data_[offsets_[slot]], &data_[offsets_[slot + 1]]});
+  const size_t slot = std::bit_width(index_.base_mask) - 1;
+  return Leaf::DecodeBase(index_.tags()[slot],
+                          {&data_[index_.offsets()[slot]], &data_[index_.offsets()[slot + 1]]});
 }
 
 // The first entry of a run in hash order is a random sample of its directory, so it is a good base.
 void LeafBuilder::AddBase(const EntryKey& key, const Entry& attributes) {
-  char* output = &data_[offsets_[slot_count_]];
+  RIDGEWAY_CHECK(key.name.size() <= kMaxNameBytes);
+  char* output = GetDataEnd();
   output = StoreUnaligned<uint32_t>(key.directory >> 32, output);
   output = StoreUnaligned(attributes.id, output);
   output = StoreUnaligned(attributes.mtime_ns, output);
   NameBuffer buffer;
   output = std::ranges::copy(MakeNameTemplate(key.name, buffer), output).out;
   FinishSlot(static_cast<uint32_t>(key.directory), output);
-  base_mask_ |= uint64_t{1} << (slot_count_ - 1);
+  index_.base_mask |= uint64_t{1} << (slot_count() - 1);
 }
 
 void LeafBuilder::FinishSlot(uint32_t tag, const char* end) {
-  RIDGEWAY_CHECK(slot_count_ < kMaxLeafSlotCount);
-  tags_[slot_count_] = tag;
-  offsets_[++slot_count_] = end - data_.data();
+  RIDGEWAY_CHECK(slot_count() < kMaxLeafSlotCount);
+  index_.tag_array[index_.slot_count] = tag;
+  index_.offset_array[++index_.slot_count] = end - data_.data();
 }
 
 }  // namespace ridgeway::tree

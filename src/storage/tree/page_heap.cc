@@ -40,6 +40,13 @@ struct PageHeap::Block {
     return is_last ? nullptr : reinterpret_cast<Block*>(end);
   }
 
+  // Includes the lines of a free successor.
+  size_t CountAvailableLines() {
+    const Block* successor = GetSuccessor();
+    const bool is_free = successor != nullptr && successor->state == State::kFree;
+    return line_count + (is_free ? successor->line_count : 0);
+  }
+
   uint16_t line_count;
   uint16_t free_predecessor_line_count;  // 0 unless the adjacent lower block is free.
   State state : 8;
@@ -50,11 +57,18 @@ struct PageHeap::Block {
   Block* previous;
 };
 
+PageHeap::Block* PageHeap::GetBlock(void* page) {
+  return reinterpret_cast<Block*>(static_cast<char*>(page) - kHeaderBytes);
+}
+
+bool PageHeap::IsEvacuating(size_t arena_index) const {
+  return evacuation_cursor_ != nullptr && evacuation_cursor_->arena_index == arena_index;
+}
+
 void* PageHeap::Allocate(size_t page_bytes) {
   static_assert(offsetof(Block, next) == kHeaderBytes);
   const size_t block_bytes = GetBlockBytes(page_bytes);
   const size_t line_count = block_bytes / kCacheLineBytes;
-  const std::lock_guard lock(mutex_);
   Block* block = nullptr;
   if ((arena_count_ == 0 && malloc_bytes_ < kMallocLimitBytes) || line_count >= kFreeListCount) {
     block = new (operator new(block_bytes))
@@ -67,8 +81,7 @@ void* PageHeap::Allocate(size_t page_bytes) {
 }
 
 void PageHeap::Free(void* page) {
-  auto* block = reinterpret_cast<Block*>(static_cast<char*>(page) - kHeaderBytes);
-  const std::lock_guard lock(mutex_);
+  Block* block = GetBlock(page);
   if (block->state == Block::State::kMalloc) {
     malloc_bytes_ -= block->line_count * kCacheLineBytes;
     operator delete(block);
@@ -77,13 +90,23 @@ void PageHeap::Free(void* page) {
   }
 }
 
-size_t PageHeap::GetArenaCount() const {
-  const std::lock_guard lock(mutex_);
-  return arena_count_;
+bool PageHeap::CanResize(void* page, size_t page_bytes) const {
+  Block* block = GetBlock(page);
+  return block->state != Block::State::kMalloc && !IsEvacuating(block->arena_index) &&
+         GetBlockBytes(page_bytes) / kCacheLineBytes <= block->CountAvailableLines();
+}
+
+void PageHeap::Resize(void* page, size_t page_bytes) {
+  Block* block = GetBlock(page);
+  const size_t available_count = block->CountAvailableLines();
+  if (available_count > block->line_count) UnlinkFreeBlock(block->GetSuccessor());
+  arenas_[block->arena_index].allocated_line_count -= block->line_count;
+  allocated_line_count_ -= block->line_count;
+  block->line_count = available_count;
+  AllocateLines(block, GetBlockBytes(page_bytes) / kCacheLineBytes);
 }
 
 void* PageHeap::FindPageToEvacuate() {
-  const std::lock_guard lock(mutex_);
   if (evacuation_cursor_ == nullptr) {
     const std::optional<size_t> arena_index = ChooseArenaToEvacuate();
     if (!arena_index) return nullptr;
@@ -121,6 +144,12 @@ PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
   if (nonempty_list_mask_ >> line_count == 0) AddArena();
   Block* block = free_lists_[line_count + std::countr_zero(nonempty_list_mask_ >> line_count)];
   UnlinkFreeBlock(block);
+  AllocateLines(block, line_count);
+  return block;
+}
+
+// Allocates the first `line_count` lines of `block`, which is in no list, and frees the rest.
+void PageHeap::AllocateLines(Block* block, size_t line_count) {
   if (block->line_count > line_count) {
     LinkFreeBlock(block->GetLineAddress(line_count), block->line_count - line_count,
                   block->arena_index);
@@ -131,7 +160,6 @@ PageHeap::Block* PageHeap::AllocateFromArena(size_t line_count) {
   block->state = Block::State::kAllocated;
   arenas_[block->arena_index].allocated_line_count += line_count;
   allocated_line_count_ += line_count;
-  return block;
 }
 
 void PageHeap::FreeToArena(Block* block) {
@@ -139,7 +167,7 @@ void PageHeap::FreeToArena(Block* block) {
   size_t line_count = block->line_count;
   allocated_line_count_ -= line_count;
   const bool is_empty = (arenas_[arena_index].allocated_line_count -= line_count) == 0;
-  if (evacuation_cursor_ != nullptr && evacuation_cursor_->arena_index == arena_index) {
+  if (IsEvacuating(arena_index)) {
     block->state = Block::State::kFree;
     if (!is_empty) return;
     evacuation_cursor_ = nullptr;

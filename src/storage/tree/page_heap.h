@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -11,7 +10,7 @@
 
 namespace ridgeway::tree {
 
-// Allocates the variable-sized pages of one tree and its copies. Thread-safe.
+// Allocates the variable-sized pages of one tree and its copies. Not thread-safe.
 //
 // Pages come from 2 MiB arenas that the kernel backs with huge pages. The allocator is best-fit and
 // coalescing, because leaves grow in step and would strand memory in slabs of fixed size classes.
@@ -32,8 +31,7 @@ class PageHeap {
   // Requires that every page has been freed.
   ~PageHeap() = default;
 
-  // Returns the memory that a page of `page_bytes` occupies. A page may grow or shrink in place as
-  // long as this value stays the same.
+  // Returns the memory that a page of `page_bytes` occupies.
   static constexpr size_t GetBlockBytes(size_t page_bytes) {
     return (kHeaderBytes + page_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
   }
@@ -42,7 +40,11 @@ class PageHeap {
   void* Allocate(size_t page_bytes);
   void Free(void* page);
 
-  size_t GetArenaCount() const;
+  // Changes the size of `page` without moving it. Requires CanResize.
+  void Resize(void* page, size_t page_bytes);
+  bool CanResize(void* page, size_t page_bytes) const;
+
+  size_t GetArenaCount() const { return arena_count_; }
 
   // Returns a page that the caller should copy to a new allocation and free, or null if the heap is
   // compact. It returns the same page until that is freed.
@@ -59,7 +61,10 @@ class PageHeap {
   // List N holds the free blocks of N cache lines. The last list also holds all larger ones.
   static constexpr size_t kFreeListCount = 64;
 
+  static Block* GetBlock(void* page);
+  bool IsEvacuating(size_t arena_index) const;
   Block* AllocateFromArena(size_t line_count);
+  void AllocateLines(Block* block, size_t line_count);
   void FreeToArena(Block* block);
   void AddArena();
   void RemoveArena(size_t arena_index);
@@ -67,7 +72,6 @@ class PageHeap {
   void LinkFreeBlock(void* address, size_t line_count, size_t arena_index);
   void UnlinkFreeBlock(Block* block);
 
-  mutable std::mutex mutex_;
   uint64_t nonempty_list_mask_ = 0;
   std::array<Block*, kFreeListCount> free_lists_{};
   size_t malloc_bytes_ = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "storage/tree/arena_pool.h"
 #include "storage/tree/inner_page.h"
 #include "storage/tree/leaf_builder.h"
 
@@ -35,15 +36,52 @@ KeyPrefix ChooseSeparator(const EntryKey& left, const EntryKey& right) {
 
 }  // namespace
 
-PageTree::PageTree() : heap_(std::make_shared<PageHeap>()) {}
+// Inner pages have their own arenas, so that a descent needs few TLB and page-table entries.
+struct PageHeaps {
+  PageHeap& GetHeap(size_t height) { return height == 0 ? leaves : inner_pages; }
+
+  std::mutex mutex;
+  PageHeap leaves;
+  PageHeap inner_pages;
+};
+
+namespace {
+
+// If the result is false, no other thread can use `heaps` or one of their pages.
+bool HasOtherCopy(const std::shared_ptr<PageHeaps>& heaps) {
+  if (heaps.use_count() > 1) return true;
+  // use_count is a relaxed load. The fence pairs with the decrement by the last other copy.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return false;
+}
+
+// An atomic instruction waits for the cache misses of all earlier stores, so it is worth avoiding.
+std::unique_lock<std::mutex> LockHeaps(const std::shared_ptr<PageHeaps>& heaps) {
+  return HasOtherCopy(heaps) ? std::unique_lock(heaps->mutex) : std::unique_lock<std::mutex>();
+}
+
+void ReleasePage(const std::shared_ptr<PageHeaps>& heaps, Page* page, size_t height) {
+  if (page->IsShared() && page->reference_count.fetch_sub(1, std::memory_order_acq_rel) > 1) return;
+  if (height > 0) {
+    const std::span children(static_cast<InnerPage*>(page)->children.data(), page->slot_count);
+    for (const Page* child : children) PrefetchLine(child);
+    for (Page* child : children) ReleasePage(heaps, child, height - 1);
+  }
+  const auto lock = LockHeaps(heaps);
+  heaps->GetHeap(height).Free(page);
+}
+
+}  // namespace
+
+PageTree::PageTree() : heaps_(std::make_shared<PageHeaps>()) {}
 
 PageTree::PageTree(const PageTree& other) { *this = other; }
 
 PageTree& PageTree::operator=(const PageTree& other) {
   if (this == &other) return *this;
   if (other.root_ != nullptr) other.root_->AddReference();
-  if (root_ != nullptr) ReleasePage(root_, height_);
-  heap_ = other.heap_;
+  ReleaseRoot();
+  heaps_ = other.heaps_;
   root_ = other.root_;
   height_ = other.height_;
   entry_count_ = other.entry_count_;
@@ -51,38 +89,49 @@ PageTree& PageTree::operator=(const PageTree& other) {
   return *this;
 }
 
-PageTree::~PageTree() {
-  if (root_ != nullptr) ReleasePage(root_, height_);
+PageTree::~PageTree() { ReleaseRoot(); }
+
+// The last reference to the root of a large tree may take tens of milliseconds to release.
+void PageTree::ReleaseRoot() {
+  if (root_ == nullptr) return;
+  if (height_ < 2 || root_->IsShared()) return ReleasePage(heaps_, root_, height_);
+  RunOnArenaThread(
+      [heaps = heaps_, root = root_, height = height_] { ReleasePage(heaps, root, height); });
 }
 
-void PageTree::ReplaceLeaf(Cursor& cursor, const LeafBuilder& builder) {
+size_t PageTree::GetArenaCount() const {
+  const auto lock = LockHeaps(heaps_);
+  return heaps_->leaves.GetArenaCount() + heaps_->inner_pages.GetArenaCount();
+}
+
+void PageTree::ReplaceSlots(Cursor& cursor, size_t begin, size_t end, const LeafBuilder& builder) {
   if (root_ == nullptr) {
     root_ = CreateLeaf(builder);
     return;
   }
   UnsharePath(cursor);
-  const bool shrinks = builder.slot_count() < cursor.leaf->slot_count;
   Page*& link = GetLink(cursor, height_);
-  if (builder.slot_count() == 0) {
+  if (builder.slot_count() == 0 && end - begin == link->slot_count) {
     DetachPage(std::exchange(link, nullptr), 0);
   } else {
-    RewriteLeaf(link, builder);
+    SpliceLeaf(link, begin, end, builder);
   }
-  if (shrinks) Rebalance(cursor);
+  if (builder.slot_count() < end - begin) Rebalance(cursor);
 }
 
 void PageTree::SplitLeaf(Cursor& cursor) {
+  SplitLeafAt(cursor, std::max(cursor.leaf->slot_count / 2, 2));
+}
+
+void PageTree::SplitLeafAt(Cursor& cursor, size_t middle) {
   UnsharePath(cursor);
-  const Leaf& leaf = *cursor.leaf;
-  size_t middle = std::max(leaf.slot_count / 2, 2);
-  if (leaf.IsBase(middle - 1)) --middle;
+  if (cursor.leaf->IsBase(middle - 1)) --middle;
   LeafBuilder builder;
-  builder.AddEntries(leaf, middle);
+  builder.AddEntries(*cursor.leaf, middle);
   Leaf* right = CreateLeaf(builder);
   builder.Clear();
-  builder.CopySlots(leaf, 0, middle);
   Page*& link = GetLink(cursor, height_);
-  RewriteLeaf(link, builder);
+  SpliceLeaf(link, middle, link->slot_count, builder);
   cursor.leaf = static_cast<Leaf*>(link);
   NameBuffer buffer;
   InsertLeafAfter(cursor, right->DecodeFirstKey(buffer), right);
@@ -97,24 +146,43 @@ bool PageTree::AppendLeaf(const Leaf& leaf) {
     if (first_key <= cursor.leaf->DecodeLastKey(last_name)) return false;
     if (Cursor successor = cursor; successor.AdvanceLeaf()) return false;
   }
-  LeafBuilder builder;
-  builder.CopySlots(leaf, 0, leaf.slot_count);
   if (root_ == nullptr) {
-    root_ = CreateLeaf(builder);
+    root_ = CopyLeaf(leaf);
   } else {
     UnsharePath(cursor);
-    InsertLeafAfter(cursor, first_key, CreateLeaf(builder));
+    InsertLeafAfter(cursor, first_key, CopyLeaf(leaf));
   }
   return true;
 }
 
+bool PageTree::InsertLeaf(const Leaf& leaf) {
+  if (root_ == nullptr) return false;
+  NameBuffer first_name;
+  NameBuffer last_name;
+  const EntryKey first_key = leaf.DecodeFirstKey(first_name);
+  const EntryKey last_key = leaf.DecodeLastKey(last_name);
+  // After a split the gap is at an end of a leaf, so there are at most two iterations.
+  while (true) {
+    Cursor cursor = Seek(last_key);
+    const auto [slot, found] = cursor.leaf->FindPosition(last_key);
+    if (found || slot < 2 || cursor.leaf->FindPosition(first_key).slot != slot) return false;
+    if (slot == cursor.leaf->slot_count) {
+      UnsharePath(cursor);
+      InsertLeafAfter(cursor, first_key, CopyLeaf(leaf));
+      return true;
+    }
+    SplitLeafAt(cursor, slot);
+  }
+}
+
 bool PageTree::Compact(size_t max_page_count) {
   // Another copy could refer to any page, and its thread could free one that is read here.
-  if (heap_.use_count() > 1) return false;
+  if (HasOtherCopy(heaps_)) return false;
   for (size_t count = 0; count < max_page_count; ++count) {
-    auto* page = static_cast<Page*>(heap_->FindPageToEvacuate());
+    void* page = heaps_->leaves.FindPageToEvacuate();
+    if (page == nullptr) page = heaps_->inner_pages.FindPageToEvacuate();
     if (page == nullptr) return false;
-    RelocatePage(page);
+    RelocatePage(static_cast<Page*>(page));
   }
   return true;
 }
@@ -130,39 +198,40 @@ void PageTree::RelocatePage(Page* page) {
   NameBuffer buffer;
   Page*& link = GetLink(Seek(static_cast<const Leaf*>(first_leaf)->DecodeFirstKey(buffer)), depth);
   RIDGEWAY_CHECK(link == page && !page->IsShared());
-  void* copy = heap_->Allocate(page->size_bytes + kRecordPaddingBytes);
+  PageHeap& heap = heaps_->GetHeap(height_ - depth);
+  void* copy = heap.Allocate(page->size_bytes + kRecordPaddingBytes);
   link = static_cast<Page*>(std::memcpy(copy, page, page->size_bytes));
-  heap_->Free(page);
+  heap.Free(page);
 }
 
 Leaf* PageTree::CreateLeaf(const LeafBuilder& builder) {
-  auto* leaf = new (AllocatePage(builder.GetSizeBytes())) Leaf;
+  auto* leaf = new (AllocatePage(builder.GetSizeBytes(), 0)) Leaf;
   builder.WriteLeaf(*leaf);
   entry_count_ += leaf->CountEntries();
   return leaf;
 }
 
-InnerPage* PageTree::CreateInnerPage() { return new (AllocatePage(sizeof(InnerPage))) InnerPage; }
+Leaf* PageTree::CopyLeaf(const Leaf& leaf) {
+  void* copy = AllocatePage(leaf.size_bytes, 0);
+  entry_count_ += leaf.CountEntries();
+  RIDGEWAY_CHECK(!leaf.IsShared());
+  return static_cast<Leaf*>(std::memcpy(copy, &leaf, leaf.size_bytes));
+}
 
-void* PageTree::AllocatePage(size_t size_bytes) {
+InnerPage* PageTree::CreateInnerPage() {
+  return new (AllocatePage(sizeof(InnerPage), 1)) InnerPage;
+}
+
+void* PageTree::AllocatePage(size_t size_bytes, size_t height) {
   memory_bytes_ += GetAllocatedBytes(size_bytes);
-  return heap_->Allocate(size_bytes + kRecordPaddingBytes);
+  const auto lock = LockHeaps(heaps_);
+  return heaps_->GetHeap(height).Allocate(size_bytes + kRecordPaddingBytes);
 }
 
 void PageTree::DetachPage(Page* page, size_t height) {
   memory_bytes_ -= GetAllocatedBytes(page->size_bytes);
   if (height == 0) entry_count_ -= static_cast<Leaf*>(page)->CountEntries();
-  ReleasePage(page, height);
-}
-
-void PageTree::ReleasePage(Page* page, size_t height) {
-  if (page->reference_count.fetch_sub(1, std::memory_order_acq_rel) > 1) return;
-  if (height > 0) {
-    const std::span children(static_cast<InnerPage*>(page)->children.data(), page->slot_count);
-    for (const Page* child : children) PrefetchLine(child);
-    for (Page* child : children) ReleasePage(child, height - 1);
-  }
-  heap_->Free(page);
+  ReleasePage(heaps_, page, height);
 }
 
 Page*& PageTree::GetLink(const Cursor& cursor, size_t depth) {
@@ -188,18 +257,30 @@ void PageTree::UnsharePath(Cursor& cursor) {
   }
 }
 
-void PageTree::RewriteLeaf(Page*& link, const LeafBuilder& builder) {
-  auto* leaf = static_cast<Leaf*>(link);
-  if (leaf->IsShared() ||
-      GetAllocatedBytes(leaf->size_bytes) != GetAllocatedBytes(builder.GetSizeBytes())) {
-    // Freeing first lets the heap extend the old block, whose cache lines are already loaded.
-    DetachPage(leaf, 0);
-    link = CreateLeaf(builder);
-    return;
-  }
-  entry_count_ -= leaf->CountEntries();
-  builder.WriteLeaf(*leaf);
+void PageTree::SpliceLeaf(Page*& link, size_t begin, size_t end, const LeafBuilder& builder) {
+  auto& source = static_cast<Leaf&>(*link);
+  if (!source.IsShared() && SpliceInPlace(source, begin, end, builder)) return;
+  auto* leaf = new (AllocatePage(builder.GetSplicedBytes(source, begin, end), 0)) Leaf;
+  builder.SpliceLeaf(source, begin, end, *leaf);
   entry_count_ += leaf->CountEntries();
+  DetachPage(std::exchange(link, leaf), 0);
+}
+
+// Returns false if the block of `leaf` cannot have the new size.
+bool PageTree::SpliceInPlace(Leaf& leaf, size_t begin, size_t end, const LeafBuilder& builder) {
+  const size_t page_bytes = builder.GetSplicedBytes(leaf, begin, end) + kRecordPaddingBytes;
+  const size_t old_bytes = GetAllocatedBytes(leaf.size_bytes);
+  const size_t new_bytes = PageHeap::GetBlockBytes(page_bytes);
+  const auto lock = LockHeaps(heaps_);
+  PageHeap& heap = heaps_->leaves;
+  if (new_bytes != old_bytes && !heap.CanResize(&leaf, page_bytes)) return false;
+  if (new_bytes > old_bytes) heap.Resize(&leaf, page_bytes);
+  entry_count_ -= leaf.CountEntries();
+  builder.SpliceLeaf(leaf, begin, end, leaf);
+  entry_count_ += leaf.CountEntries();
+  if (new_bytes < old_bytes) heap.Resize(&leaf, page_bytes);
+  memory_bytes_ = memory_bytes_ - old_bytes + new_bytes;
+  return true;
 }
 
 void PageTree::InsertLeafAfter(const Cursor& cursor, const EntryKey& first_key, Leaf* leaf) {
@@ -238,7 +319,7 @@ bool PageTree::MergeLeaves(InnerPage& parent, size_t left_slot) {
   builder.CopySlots(*left, 0, left->slot_count);
   builder.AddEntries(*right, 0);
   DetachPage(right, 0);
-  RewriteLeaf(parent.children[left_slot], builder);
+  SpliceLeaf(parent.children[left_slot], 0, left->slot_count, builder);
   parent.RemoveSlot(left_slot + 1);
   return true;
 }

@@ -10,10 +10,10 @@
 namespace ridgeway::tree {
 
 class LeafBuilder;
-class PageHeap;
 struct InnerPage;
 struct Leaf;
 struct Page;
+struct PageHeaps;
 
 // The path from the root to one leaf. Any modification of the tree invalidates it.
 struct Cursor {
@@ -51,7 +51,7 @@ class PageTree {
 
   uint64_t entry_count() const { return entry_count_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
-  const PageHeap& heap() const { return *heap_; }
+  size_t GetArenaCount() const;
 
   // Returns the path to the only leaf that may contain `key`, without reading that leaf.
   Cursor Seek(const EntryKey& key) const;
@@ -62,9 +62,9 @@ class PageTree {
   // result. Requires a tree that is not empty.
   LeafBatch SeekMany(std::span<EntryLookup* const> lookups) const;
 
-  // Replaces the leaf at `cursor`, or creates the first leaf. An empty `builder` removes the leaf.
-  // A leaf that shrinks may be merged with a sibling.
-  void ReplaceLeaf(Cursor& cursor, const LeafBuilder& builder);
+  // Replaces the slots from `begin` up to `end` of the leaf at `cursor` with those of `builder`, or
+  // creates the first leaf. A leaf that shrinks may be removed, or merged with a sibling.
+  void ReplaceSlots(Cursor& cursor, size_t begin, size_t end, const LeafBuilder& builder);
 
   // Requires a leaf of at least two entries.
   void SplitLeaf(Cursor& cursor);
@@ -72,23 +72,32 @@ class PageTree {
   // Copies `leaf` to the end. Returns false unless its keys sort after every key of the tree.
   bool AppendLeaf(const Leaf& leaf);
 
+  // Copies the sorted `leaf` into a gap between the keys of the tree. Returns false, and changes no
+  // entry, if there is no such gap or if no key precedes it in the same leaf.
+  bool InsertLeaf(const Leaf& leaf);
+
   // See EntryTree::Compact.
   bool Compact(size_t max_page_count);
 
  private:
   Leaf* CreateLeaf(const LeafBuilder& builder);
+  Leaf* CopyLeaf(const Leaf& leaf);
   InnerPage* CreateInnerPage();
-  void* AllocatePage(size_t size_bytes);
+  void* AllocatePage(size_t size_bytes, size_t height);
 
   // Removes `page`, which is `height` levels above the leaves, from this copy and its accounting.
   void DetachPage(Page* page, size_t height);
-  void ReleasePage(Page* page, size_t height);
+  void ReleaseRoot();
 
   // Returns the pointer to the page at `depth` of `cursor`.
   Page*& GetLink(const Cursor& cursor, size_t depth);
   InnerPage* UnshareInnerPage(Page*& link, size_t height);
   void UnsharePath(Cursor& cursor);
-  void RewriteLeaf(Page*& link, const LeafBuilder& builder);
+  void SpliceLeaf(Page*& link, size_t begin, size_t end, const LeafBuilder& builder);
+  bool SpliceInPlace(Leaf& leaf, size_t begin, size_t end, const LeafBuilder& builder);
+
+  // The slots from `middle` on become a new leaf. Requires a record before `middle`.
+  void SplitLeafAt(Cursor& cursor, size_t middle);
 
   // Requires that the tree has no other copy.
   void RelocatePage(Page* page);
@@ -99,7 +108,7 @@ class PageTree {
   bool MergeInnerPages(InnerPage& parent, size_t left_slot, size_t height);
   void Rebalance(const Cursor& cursor);
 
-  std::shared_ptr<PageHeap> heap_;
+  std::shared_ptr<PageHeaps> heaps_;
   Page* root_ = nullptr;
   size_t height_ = 0;  // The number of levels of inner pages.
   uint64_t entry_count_ = 0;

@@ -54,6 +54,10 @@ uint64_t EncodeZigzag(int64_t value) { return static_cast<uint64_t>(value) << 1 
 uint64_t DecodeZigzag(uint64_t value) { return value >> 1 ^ -(value & 1); }
 uint32_t CountBytes(uint64_t value) { return (std::bit_width(value) + 7) / 8; }
 
+EntryType DecodeType(uint32_t header) {
+  return kIsDirectory.Decode(header) ? EntryType::kDirectory : EntryType::kFile;
+}
+
 // Writes `value` and advances `output`. Returns the width, encoded as `field`.
 uint32_t WriteInteger(BitField field, uint64_t value, char*& output) {
   const uint32_t width = std::min(CountBytes(value), field.GetMaxValue());
@@ -148,6 +152,10 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   return std::ranges::copy(packed.infix, output).out;
 }
 
+EntryType DecodeRecordType(std::string_view record) {
+  return DecodeType(LoadUnaligned<uint32_t>(record.data()));
+}
+
 RecordReader::RecordReader(const RunBase& base, std::string_view record)
     : header_(LoadUnaligned<uint32_t>(record.data())), name_template_(base.name_template) {
   const uint32_t header = header_;
@@ -187,7 +195,7 @@ bool RecordReader::IsValid() const {
 void RecordReader::DecodeEntry(StoredEntry& entry) const {
   Entry& attributes = entry.attributes;
   attributes.id = id_;
-  attributes.type = kIsDirectory.Decode(header_) ? EntryType::kDirectory : EntryType::kFile;
+  attributes.type = DecodeType(header_);
   attributes.size = size_;
   attributes.mtime_ns = static_cast<int64_t>(mtime_ns_);
   attributes.version = version_;

@@ -41,6 +41,8 @@ struct RunBase {
 char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry& entry,
                    char* output);
 
+EntryType DecodeRecordType(std::string_view record);
+
 // Parses one record. `record` and the template of `base` must outlive the reader.
 class RecordReader {
  public:

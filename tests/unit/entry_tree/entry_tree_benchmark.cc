@@ -162,7 +162,7 @@ void MeasureSerialize(benchmark::State& state) {
 BENCHMARK(MeasureSerialize)->Arg(0)->Arg(1)->Iterations(1);
 
 // The number of iterations is the size of one directory.
-void MeasureEraseWhile(benchmark::State& state) {
+void MeasureEraseRange(benchmark::State& state) {
   EntryTree tree;
   StoredEntry entry;
   for (int64_t index = 0; index < state.max_iterations; ++index) {
@@ -172,12 +172,11 @@ void MeasureEraseWhile(benchmark::State& state) {
   }
   state.counters["page_bytes"] = static_cast<double>(tree.GetMemoryBytes()) / tree.entry_count();
   while (state.KeepRunningBatch(state.max_iterations)) {
-    tree.EraseWhile({kRootId}, kMaxNameHash,
-                    [](const EntryKey&, const StoredEntry&) { return true; });
+    tree.EraseRange(kRootId, {}, SIZE_MAX, [](const EntryKey&, const StoredEntry&) {});
   }
   RIDGEWAY_CHECK(tree.entry_count() == 0);
 }
-BENCHMARK(MeasureEraseWhile)->Iterations(6'000'000);
+BENCHMARK(MeasureEraseRange)->Iterations(6'000'000);
 
 }  // namespace
 }  // namespace ridgeway

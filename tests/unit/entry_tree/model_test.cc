@@ -11,6 +11,8 @@ namespace {
 
 class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
  protected:
+  using Items = std::vector<std::pair<ModelKey, StoredEntry>>;
+
   // Returns an existing key three times out of four.
   ModelKey DrawLikelyKey() {
     ModelKey key = random_.DrawKey();
@@ -33,29 +35,63 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   }
 
   void CheckRange(ModelKey after, bool erases) {
+    if (erases) std::get<2>(after).clear();
     if (random_.DrawBelow(4) == 0) after = {std::get<0>(after), 0, ""};
     const NameHash last_hash = random_.DrawBelow(2) ? kMaxNameHash : std::get<1>(random_.DrawKey());
     const size_t limit = random_.DrawBelow(random_.DrawBelow(10) == 0 ? 500 : 10);
-    std::vector<std::pair<ModelKey, StoredEntry>> expected;
+    Items expected;
     for (auto next = model_.upper_bound(after);
          next != model_.end() && std::get<0>(next->first) == std::get<0>(after) &&
          std::get<1>(next->first) <= last_hash && expected.size() <= limit;
          ++next) {
       expected.emplace_back(*next);
     }
-    std::vector<std::pair<ModelKey, StoredEntry>> visited;
-    const auto visitor = [&](const EntryKey& key, const StoredEntry& entry) {
+    if (erases) return CheckEraseRange(after, last_hash, limit, expected);
+    Items visited;
+    tree_.Scan(ToEntryKey(after), last_hash, [&](const EntryKey& key, const StoredEntry& entry) {
       visited.emplace_back(ToModelKey(key), entry);
-      if (visited.size() > limit) return false;
-      if (erases) model_.erase(ToModelKey(key));
-      return true;
-    };
-    if (erases) {
-      tree_.EraseWhile(ToEntryKey(after), last_hash, visitor);
-    } else {
-      tree_.Scan(ToEntryKey(after), last_hash, visitor);
-    }
+      return visited.size() <= limit;
+    });
     ASSERT_TRUE(visited == expected);
+  }
+
+  // `expected` has the first `limit` + 1 entries of the range.
+  void CheckEraseRange(const ModelKey& first, NameHash last_hash, size_t limit, Items expected) {
+    Items directories;
+    const auto result = tree_.EraseRange(std::get<0>(first), {std::get<1>(first), last_hash}, limit,
+                                         [&](const EntryKey& key, const StoredEntry& entry) {
+                                           directories.emplace_back(ToModelKey(key), entry);
+                                         });
+    ASSERT_EQ(result.is_finished, expected.size() <= limit);
+    expected.resize(std::min(expected.size(), limit));
+    ASSERT_EQ(result.erased_count, expected.size());
+    for (const auto& [key, entry] : expected) model_.erase(key);
+    std::erase_if(expected,
+                  [](const auto& item) { return !item.second.attributes.is_directory(); });
+    ASSERT_TRUE(directories == expected);
+  }
+
+  // The keys are adjacent to each other. They may include an existing key, or be out of order.
+  void PutBatch(ModelKey key) {
+    EntryBatchBuilder batch;
+    const bool varies_name = std::get<2>(key).size() < 100 && random_.DrawBelow(2) == 0;
+    const int hash_step = random_.DrawBelow(8) == 0 ? -1 : 1;
+    size_t directory_count = 0;
+    for (size_t count = random_.DrawBelow(150); count > 0; --count) {
+      const StoredEntry& entry = model_[key] = random_.DrawEntry();
+      batch.Add(ToEntryKey(key), entry);
+      directory_count += entry.attributes.is_directory();
+      if (varies_name) {
+        std::get<2>(key) += 'x';
+      } else {
+        std::get<1>(key) += hash_step;
+      }
+    }
+    ASSERT_TRUE(tree_
+                    .PutBatch(batch.Finish(),
+                              [&](const EntryKey&, const StoredEntry&) { --directory_count; })
+                    .ok());
+    ASSERT_EQ(directory_count, 0);
   }
 
   void ApplyOperation(uint64_t insert_percent) {
@@ -63,7 +99,7 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
     const ModelKey key = DrawLikelyKey();
     const uint64_t choice = random_.DrawBelow(100);
     if (choice < 50) {
-      ASSERT_EQ(tree_.Erase(ToEntryKey(key)), model_.erase(key) == 1);
+      ASSERT_EQ(tree_.Erase(ToEntryKey(key)).has_value(), model_.erase(key) == 1);
     } else if (choice < 65) {
       tree_.Put(ToEntryKey(key), model_[key] = random_.DrawEntry());
     } else if (choice < 90) {
@@ -92,6 +128,19 @@ TEST_P(EntryTreeModelTest, MatchesMapWhileGrowingAndShrinking) {
   EXPECT_EQ(tree_.entry_count(), 0);
   EXPECT_EQ(tree_.GetMemoryBytes(), 0);
   for (const auto& [tree, model] : snapshots) EXPECT_TRUE(MatchesModel(tree, model));
+}
+
+TEST_P(EntryTreeModelTest, MatchesMapAfterBatches) {
+  for (int round = 0; round < 10; ++round) {
+    const std::pair snapshot(tree_, model_);
+    for (int step = 0; step < 30; ++step) {
+      ASSERT_NO_FATAL_FAILURE(PutBatch(DrawLikelyKey()));
+      for (int count = 0; count < 50; ++count) ASSERT_NO_FATAL_FAILURE(ApplyOperation(30));
+    }
+    ASSERT_TRUE(MatchesModel(tree_, model_));
+    ASSERT_TRUE(MatchesModel(snapshot.first, snapshot.second));
+  }
+  EXPECT_TRUE(MatchesModel(LoadTree(SerializeTree(tree_, 10000)), model_));
 }
 
 INSTANTIATE_TEST_SUITE_P(KeySpaces, EntryTreeModelTest,

@@ -25,6 +25,11 @@ TEST(PageHeapTest, PagesDoNotOverlapAndEmptyArenasAreReleased) {
     free_page(index);
     const size_t page_bytes = 24 + random() % 4200;
     pages[index] = {static_cast<uint8_t*>(heap.Allocate(page_bytes)), page_bytes};
+    const size_t new_bytes = page_bytes * (75 + random() % 50) / 100;
+    if (heap.CanResize(pages[index].data(), new_bytes)) {
+      heap.Resize(pages[index].data(), new_bytes);
+      pages[index] = {pages[index].data(), new_bytes};
+    }
     std::ranges::fill(pages[index], static_cast<uint8_t>(index));
   }
 #ifndef ABSL_HAVE_ADDRESS_SANITIZER

@@ -65,7 +65,9 @@ class SampleNamespace {
     tree.Put(MakeKey(index, name_), entry_);
   }
 
-  bool EraseEntry(uint64_t index, EntryTree& tree) { return tree.Erase(MakeKey(index, name_)); }
+  bool EraseEntry(uint64_t index, EntryTree& tree) {
+    return tree.Erase(MakeKey(index, name_)).has_value();
+  }
 
  private:
   static constexpr std::string_view kWords[] = {

@@ -9,8 +9,7 @@ namespace ridgeway {
 namespace {
 
 void EraseDirectory(EntryTree& tree, DirectoryKey directory) {
-  tree.EraseWhile({.directory = directory}, kMaxNameHash,
-                  [](const EntryKey&, const StoredEntry&) { return true; });
+  tree.EraseRange(directory, {}, SIZE_MAX, [](const EntryKey&, const StoredEntry&) {});
 }
 
 TEST(EntryTreeSnapshotTest, CopiesAreReadModifiedAndDestroyedOnOtherThreads) {
@@ -53,14 +52,15 @@ TEST(EntryTreeSnapshotTest, EraseVisitorMayScanAndCopyTheTree) {
   Model model;
   RandomEntries(3, {.directory_count = 1}).PutEntries(300, tree, model);
   std::vector<EntryTree> copies;
-  tree.EraseWhile({}, kMaxNameHash, [&](const EntryKey& key, const StoredEntry& entry) {
+  tree.EraseRange(0, {}, SIZE_MAX, [&](const EntryKey& key, const StoredEntry& entry) {
     tree.Scan(key, kMaxNameHash, [](const EntryKey&, const StoredEntry&) { return true; });
     copies.push_back(tree);
     EXPECT_TRUE(model.at(ToModelKey(key)) == entry);
-    return true;
   });
   EXPECT_EQ(tree.entry_count(), 0);
-  ASSERT_EQ(copies.size(), model.size());
+  ASSERT_EQ(copies.size(), std::ranges::count_if(model, [](const auto& item) {
+              return item.second.attributes.is_directory();
+            }));
   EXPECT_TRUE(MatchesModel(copies.front(), model));
 }
 

@@ -76,7 +76,8 @@ class Dataset {
 
   ClientId DrawClient() { return {1, bench::MixBits(random_.DrawBelow(kClientCount))}; }
 
-  void AppendWrite(Operation operation, std::string_view path, ClientId client, std::string& batch) {
+  void AppendWrite(Operation operation, std::string_view path, ClientId client,
+                   std::string& batch) {
     const CreateOptions options = bench::MakeCreateOptions(model_.GetAttributeKey(path));
     Request request{.operation = operation, .path = path};
     request.write_id.client = client;
@@ -246,9 +247,7 @@ void MeasureMigration(benchmark::State& state) {
       }
     });
     const double import_ns = MeasureNs([&] {
-      for (const std::string& chunk : chunks) {
-        (void)VisitEntryBatch(chunk, [&](const EntryKey& key, const StoredEntry& entry) { store.Put(key, entry); return true; });
-      }
+      for (const std::string& chunk : chunks) store.PutBatch(chunk);
     });
     const double entry_count = store.tree().entry_count();
     state.counters["page_bytes"] = store.tree().GetMemoryBytes() / entry_count;
