@@ -48,7 +48,12 @@ At the limit a rename was simply refused, and its client retried. With 32 writer
 merged, 7 timed out after 10 s, although about 28 renames a second succeeded. A client's backoff grows with its wait, so each
 free partition went to the newest rename. Waiting in a queue would keep the sources locked, and so starve backups. The
 leader now remembers the order of the refused directories instead. In the scenario test, 34 of 768 renames time out without
-that, and none with it.
+that, and none with it. On the real cluster none failed in two runs, and the slowest took 3.6 and 1.6 s.
+
+At the limit, with those retries, a shard merges only 10 to 40 boundaries a second, against about 100 without them. In a
+profile, 57% of its leader's CPU time went to reports for the controller, which visit every partition after each route change.
+18 points were a load report that `Reporter::OnMapChanged` built and discarded, and are gone. A log of route changes would
+remove most of the rest.
 
 ## The balancer had the same leak
 

@@ -38,10 +38,13 @@ void Reporter::OnMapChanged() {
     dependencies_.replicas.TrustMap();
   }
   // The controller ignores a route delta against an old map, so it is computed again.
-  if ((awaits_routes_ && std::ranges::any_of(CreateReport().groups(),
-                                             [this](const pb::GroupReport& group) {
-                                               return HasUnreportedRoutes(group);
-                                             })) ||
+  const auto has_unreported_routes = [this](const auto& item) {
+    const auto& [id, member] = item;
+    return member->replica != nullptr && member->group->IsLeader() &&
+           HasUnreportedRoutes(id, member->replica->GetSummary());
+  };
+  if ((awaits_routes_ &&
+       std::ranges::any_of(dependencies_.replicas.members(), has_unreported_routes)) ||
       !is_controller_reachable_) {
     ReportSoon();
   }
@@ -84,9 +87,8 @@ pb::NodeReport Reporter::CreateReport() const {
   return report;
 }
 
-bool Reporter::HasUnreportedRoutes(const pb::GroupReport& group) const {
-  return group.has_summary() &&
-         group.summary().route_version() + 1 > dependencies_.map.GetRouteVersion(group.group());
+bool Reporter::HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const {
+  return summary.route_version() + 1 > dependencies_.map.GetRouteVersion(shard);
 }
 
 void Reporter::ScheduleReport() {
@@ -104,7 +106,7 @@ pb::ReportBatch Reporter::CreateBatch(bool may_omit_report) {
   std::string content = SerializeStableContent(report);
   awaits_routes_ = false;
   for (pb::GroupReport& group : *report.mutable_groups()) {
-    if (!HasUnreportedRoutes(group)) continue;
+    if (!group.has_summary() || !HasUnreportedRoutes(group.group(), group.summary())) continue;
     awaits_routes_ = true;
     *group.mutable_routes() = dependencies_.map.DiffRoutes(
         group.group(), group.summary().route_version() + 1,

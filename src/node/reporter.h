@@ -46,7 +46,7 @@ class Reporter {
   bool IsControllerReachable() const { return is_controller_reachable_; }
 
  private:
-  bool HasUnreportedRoutes(const pb::GroupReport& group) const;
+  bool HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const;
   void ScheduleReport();
   pb::ReportBatch CreateBatch(bool may_omit_report);
   void SendReport(bool is_direct);
