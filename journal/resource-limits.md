@@ -17,7 +17,7 @@ Release 0.1.0 refused creates near a limit, and bounded little else. Scripts aga
 | One constant for each shard | Too large for a node of 128 MiB, or too small for a million clients |
 | The leader logs the limit with each batch, and apply checks it | Chosen. A batch of 0.1.0 has no limit, so it replays as before |
 
-A client's quota is half of the unused part of the first half of the table, and at least 512 bytes. Killed clients therefore leave
+A client's quota is a sixteenth of the unused part of the first half of the table, and at least 512 bytes. Killed clients therefore leave
 less and less behind. New clients are admitted up to seven eighths. The node divides its budget among its shards every 125 ms; a
 shard may use what the others do not, and always half of an equal share, so the sum can exceed the budget for a while.
 
@@ -27,8 +27,15 @@ collects releases for 20 ms, because a commit for each would delay the client's 
 the watermark passes it, since a delayed duplicate could otherwise execute again.
 
 Failure: deleting 400 files of 1,024 locations through a table of 256 KiB timed out in the simulator. About three results fitted in
-each round, and the client's backoff grew with every round. Now the end of a write resends the oldest waiting write at once. These
-retries take no token of the retry budget, for the same reason.
+each round, and the client's backoff grew with every round. Resending the oldest write whenever one ended still took 8 s for 6,000
+large deletes on a real cluster. Now the end of a write resends the two oldest waiting writes, and a refusal does not shrink the window:
+0.7 to 0.8 s.
+
+Second failure, on full nodes of 160 MiB: a batch that deleted 6,000 files of 500 locations ended with about 1,000 timeouts in half of
+the runs, and the resident size peaked at up to 174 MiB. The quota was then half of the unused part, so 5 MB of replies were queued at once
+and the node closed the connection. The lost writes then went at 8 a second: each retransmission spent a token to ask a follower, and
+did not get it back when the leader answered. Release 0.1.0 has that fault too. The token now lasts until the answer.
+With both fixes, the peak was 153 MiB in three runs.
 
 Nanoseconds for each write in a loop over the table alone, the best of four alternating runs on a heavily loaded machine (the worst
 were up to three times these):

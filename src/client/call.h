@@ -46,8 +46,9 @@ struct Call {
     ShardChannel* channel = nullptr;
     uint64_t serial = 0;  // Identifies the binding in request ids. 0 until the first attempt.
     uint32_t attempt_count = 0;
-    uint32_t failure_count = 0;          // Attempts that ended without a final reply.
-    bool needs_token = false;            // The last attempt is a congestion signal.
+    uint32_t failure_count = 0;  // Attempts that ended without a final reply.
+    bool needs_token = false;    // The last attempt is a congestion signal.
+    bool holds_token = false;    // Of the retry budget. It lasts while the call follows hints.
     Target target = Target::kPreferred;  // Of the next attempt.
     bool was_hinted = false;             // No attempt was lost since the last hint.
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.

@@ -29,6 +29,9 @@ constexpr Duration kMaxWritePacingInterval = 500ms;
 // Three timeouts at the leader, and a follower's report after each: more than a checkpoint's start.
 constexpr uint32_t kMinPacedFailureCount = 6;
 
+// A write that waits for space is resent when an older write ends, or else after this delay.
+constexpr Duration kSpaceRetryDelay = 500ms;
+
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
 }
@@ -206,6 +209,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   ++call.binding.failure_count;
   const Duration retry_after = std::chrono::microseconds(reply.retry_after_us);
   call.binding.waits_for_space = reply.error == ErrorCode::kNoSpace;
+  if (call.binding.waits_for_space) return WaitForSpace(call);
   if (reply.disposition == Disposition::kOverloaded) return OnOverloaded(call, retry_after);
   OnNotLeader(call, node, names_leader, retry_after);
 }
@@ -219,7 +223,7 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   }
   channel.GetLane(call.GetLane()).window.OnAnswer();
   channel.GetLane(call.GetLane()).pacer.OnAnswer(reply.busy);
-  channel.retry_budget.OnAnswer(call.binding.needs_token, now);
+  channel.retry_budget.OnAnswer(call.binding.needs_token || call.binding.holds_token, now);
   // A follower too redirects a fenced write.
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner) {
     channel.replicas.OnWriteAnswered(node);
@@ -240,14 +244,33 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   RetryCall(call, is_immediate ? Duration::zero() : DrawBackoff(call.progress.started_at));
 }
 
-// The oldest remaining write frees the results before it, so it need not wait for space any longer.
+// A write that has ended frees the space of its result. Resending two waiting writes for it, oldest
+// first, lets the number in flight grow until it fills the client's quota.
 void Dispatcher::OnWriteEnded(ShardChannel& channel, const Call& call) {
   if (channel.writes_in_doubt.empty()) return sender_.ReleaseResultsIfIdle(channel, call.path);
-  Call& oldest = channel.writes_in_doubt.front();
-  if (oldest.progress.state == State::kBackingOff && oldest.binding.waits_for_space &&
-      oldest.request.write_id.lowest_sequence != oldest.request.write_id.sequence) {
-    RetryCall(oldest, Duration::zero());
+  if (!channel.has_waiting_writes) return;
+  const uint64_t lowest_sequence = channel.writes_in_doubt.front().request.write_id.sequence;
+  int resent_count = 0;
+  for (Call& write : channel.writes_in_doubt) {
+    if (write.progress.state != State::kBackingOff || !write.binding.waits_for_space) continue;
+    if (++resent_count > 2 || write.request.write_id.lowest_sequence == lowest_sequence) return;
+    RetryCall(write, Duration::zero());
   }
+  channel.has_waiting_writes = false;
+}
+
+// The shard has answered promptly, so neither the window nor the retry budget shrinks.
+void Dispatcher::WaitForSpace(Call& call) {
+  Call::Binding& binding = call.binding;
+  ShardChannel& channel = *binding.channel;
+  channel.has_waiting_writes = true;
+  binding.needs_token = false;
+  if (std::exchange(binding.holds_token, false)) {
+    channel.retry_budget.OnAnswer(/*used_token=*/true, loop_.Now());
+  }
+  const bool follows_older_write = call.IsInDoubt() && &channel.writes_in_doubt.front() != &call;
+  RetryCall(call,
+            DrawBackoff(binding.first_sent_at) + (follows_older_write ? kSpaceRetryDelay : 0s));
 }
 
 void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
@@ -269,6 +292,7 @@ void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
       binding.channel->GetLane(Lane::kWrite)
           .pacer.OnLoss(leader_delay / 2, kMaxWritePacingInterval);
     }
+    binding.holds_token = false;
     return RetryCall(call, leader_delay);
   }
   // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one
@@ -281,7 +305,7 @@ void Dispatcher::OnOverloaded(Call& call, Duration retry_after) {
   ++statistics_.overloaded_count;
   Call::Binding& binding = call.binding;
   binding.channel->GetLane(call.GetLane()).window.OnCongestion(binding.sent_at, loop_.Now());
-  binding.needs_token = !binding.waits_for_space;
+  binding.needs_token = true;
   RetryCall(call, retry_after + DrawBackoff(binding.first_sent_at));
 }
 

@@ -45,6 +45,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
+  void WaitForSpace(Call& call);
   void OnNotLeader(Call& call, const Address& node, bool names_leader, Duration leader_delay);
   void OnOverloaded(Call& call, Duration retry_after);
   void ScheduleBacklog(TimePoint now);

@@ -163,6 +163,7 @@ Call* FrameSender::DequeueCall(ShardChannel& channel, ShardChannel::LaneState& l
   // In a long overload the oldest call is always about to expire, so its answer would be wasted.
   Call& call = lane.pacer.IsActive() ? queue.back() : queue.front();
   call.queue_hook.unlink();
+  call.binding.holds_token |= sends_retry;
   lane.window.Acquire();
   return &call;
 }

@@ -36,6 +36,7 @@ struct ShardChannel {
   uint64_t next_sequence = 1;
   uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
   bool is_out_of_space = false;        // A create sends kCheckSpace first.
+  bool has_waiting_writes = false;     // Some write may have Binding::waits_for_space.
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
   // In the order of Lane. A page is up to 64 KiB, so its window is small.
   std::array<LaneState, kLaneCount> lanes{LaneState{{256, 4096}}, LaneState{{256, 4096}},

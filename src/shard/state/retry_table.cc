@@ -43,11 +43,11 @@ RetryTable::Client* RetryTable::Observe(const WriteId& id, uint64_t max_bytes) {
   return client;
 }
 
-// Batches share the first half of the table, and each may take half of what is left of that.
+// Batches share the first half of the table, and each may take a sixteenth of its unused part.
 bool RetryTable::HasSpace(const Client& client, const WriteId& id, uint64_t max_bytes) const {
   if (bytes_ >= max_bytes || id.sequence - client.lowest_sequence >= kSequenceWindow) return false;
   const uint64_t unused_bytes = max_bytes / 2 - std::min(bytes_, max_bytes / 2);
-  const uint64_t quota_bytes = std::max(unused_bytes / 2, kMinRetryQuotaBytes);
+  const uint64_t quota_bytes = std::max(unused_bytes / 16, kMinRetryQuotaBytes);
   if (id.sequence == client.lowest_sequence || client.records.GetBytes() < quota_bytes) return true;
   // The client cannot release the records above a write that it still waits for.
   return bytes_ < max_bytes / 4 * 3 && client.records.GetBytesBelow(id.sequence) < quota_bytes;

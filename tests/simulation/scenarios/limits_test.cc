@@ -93,6 +93,17 @@ TEST_F(RetryLimitTest, BatchWhoseResultsExceedTheLimitCompletes) {
   EXPECT_LE(GetRetryBytes(), kMaxRetryBytes);
 }
 
+// A retransmission that is told to wait for space must not use up the client's retry budget.
+TEST_F(RetryLimitTest, BatchThatWaitsForSpaceSurvivesLostReplies) {
+  const std::vector<std::string> paths = MakePaths("/", 400);
+  ASSERT_THAT(CreateMany(test_, paths, 200), ElementsAre(kOk));
+  Network& network = test_.simulator().GetNetwork();
+  Machine& leader = test_.GetLeaderMachine(1);
+  network.BlockOneWay(leader.GetAddress(), test_.client_address());
+  leader.GetProcess()->GetLoop().StartTimer(600ms, [&] { network.Heal(); });
+  EXPECT_THAT(DeleteMany(test_, paths), ElementsAre(kOk));
+}
+
 // Creates files below "/a" until a create fails, and returns the last batch's codes.
 std::set<ErrorCode> FillDirectory(Scenario& test) {
   test.Mkdir("/a");
