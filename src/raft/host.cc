@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "raft/hosting/replica_directory.h"
+#include "raft/hosting/snapshot_scheduler.h"
 #include "storage/atomic_file.h"
 
 namespace ridgeway::raft {
@@ -52,7 +53,6 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void Tick();
   void DetectLoopDelay();
   void ScheduleWakeUp(TimePoint deadline);
-  void StartDueSnapshot(const std::vector<GroupId>& pinning_groups);
   void SendStamps();
   void AdvanceHandover();
 
@@ -70,7 +70,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   bool was_last_tick_delayed_ = false;
   Timer wake_up_timer_{loop};
   TimePoint wake_up_time_;
-  GroupId last_snapshot_group_ = 0;
+  SnapshotScheduler snapshot_scheduler_{file_system, directory_};
 
   std::vector<Task> handover_callbacks_;
   TimePoint handover_deadline_;
@@ -184,7 +184,7 @@ void HostImpl::Tick() {
   for (auto& [id, replica] : directory_.GetReplicas()) {
     replica.Tick(std::ranges::binary_search(pinning_groups, id));
   }
-  StartDueSnapshot(pinning_groups);
+  snapshot_scheduler_.Tick(pinning_groups);
   witness.SaveIfDue();
   if (++tick_count_ % kTicksPerStamp == 0) SendStamps();
   if (is_stopping) AdvanceHandover();
@@ -209,22 +209,6 @@ void HostImpl::ScheduleWakeUp(TimePoint deadline) {
   wake_up_timer_.Start(std::max(deadline - loop.Now(), Duration::zero()), [this] {
     for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus();
   });
-}
-
-// One snapshot is written at a time, and the groups take turns.
-void HostImpl::StartDueSnapshot(const std::vector<GroupId>& pinning_groups) {
-  auto& replicas = directory_.GetReplicas();
-  HostedReplica* last_writer = directory_.FindReplica(last_snapshot_group_);
-  if (last_writer != nullptr && last_writer->GetSnapshots().IsWriting()) return;
-  auto next = replicas.upper_bound(last_snapshot_group_);
-  for (size_t count = 0; count < replicas.size(); ++count, ++next) {
-    if (next == replicas.end()) next = replicas.begin();
-    ReplicaSnapshots& snapshots = next->second.GetSnapshots();
-    snapshots.WriteIfDue(std::ranges::binary_search(pinning_groups, next->first));
-    if (!snapshots.IsWriting()) continue;
-    last_snapshot_group_ = next->first;
-    return;
-  }
 }
 
 void HostImpl::SendStamps() {

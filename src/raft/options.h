@@ -57,10 +57,11 @@ struct Options {
   // unapplied (about 10 ms of work), a follower declines transfers and campaigns after the others.
   size_t max_candidate_backlog_bytes = 1 << 20;
 
-  // A group takes a snapshot once its log exceeds both min_snapshot_log_bytes and its last
-  // snapshot's size times snapshot_log_ratio, times a random factor from 1 to 1.5.
+  // A snapshot is due once a group's log exceeds both min_snapshot_log_bytes and the size of its
+  // state times snapshot_log_ratio, times a random factor from 1 to 1.25. A larger ratio saves disk
+  // writes, and costs disk space and replay time at a restart.
   uint64_t min_snapshot_log_bytes = 16 << 20;
-  double snapshot_log_ratio = 0.25;
+  double snapshot_log_ratio = 0.5;
 
   // Paces each snapshot that is sent to a follower.
   uint64_t snapshot_bytes_per_second = 200 << 20;

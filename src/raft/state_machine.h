@@ -18,7 +18,8 @@ class SnapshotSource {
  public:
   virtual ~SnapshotSource() = default;
 
-  // Replaces `block` with the next block, of about 1 MiB. Returns false after the last one.
+  // Replaces `block` with the next block, and returns false after the last one. The event loop
+  // encrypts a block in one slice, so a block should have at most about 128 KiB.
   virtual Result<bool> ReadBlock(std::string& block) = 0;
 };
 

@@ -45,7 +45,8 @@ class File {
 };
 
 // One flat directory: a node's data directory. Creation, renaming and removal are durable only
-// after SyncDirectory. Thread-safe.
+// after SyncDirectory. A file that is removed or replaced loses its contents even while it is open.
+// Thread-safe.
 class FileSystem {
  public:
   enum class OpenMode : uint8_t { kExisting, kCreateOrTruncate };
@@ -64,6 +65,12 @@ class FileSystem {
 
   virtual Status SyncDirectory() = 0;
   virtual Result<uint64_t> GetFreeBytes() = 0;
+
+  // An advisory lock that the nodes with a data directory on one storage device share, and that a
+  // process exit releases. Neither method blocks, and only the event loop calls them. TryLockDevice
+  // returns false only if another node holds the lock.
+  virtual bool TryLockDevice() = 0;
+  virtual void UnlockDevice() = 0;
 };
 
 }  // namespace ridgeway

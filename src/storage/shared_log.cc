@@ -27,6 +27,12 @@ constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 constexpr int kBatchingIntervalsPerCommit = 10;
 constexpr size_t kFullCommitBytes = 64 << 10;
 
+// At most one of this many commits waits for a step of bulk I/O. The limit on the delay keeps
+// snapshots ahead of the log on a disk that is always slow.
+constexpr int kCommitsPerBulkStep = 2;
+constexpr Duration kMaxBulkIoDelay = 4ms;
+constexpr Duration kMinIdleTime = 20ms;
+
 // The one batch in flight. The log lane owns it from submission to completion.
 struct Commit {
   void Run() {
@@ -114,6 +120,14 @@ class SegmentedLog final : public SharedLog {
     return Write({.kind = RecordKind::kNodeMetadata, .data = metadata});
   }
 
+  void CommitNow() override {
+    if (commit_timer_.IsRunning()) {
+      commit_timer_.Cancel();
+      loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
+    }
+    is_commit_urgent_ = !buffer_.IsEmpty();
+  }
+
   void ReadEntries(GroupId group, LogIndex first_index, LogIndex last_index, size_t max_bytes,
                    ReadCallback callback) override {
     auto result = std::make_shared<Result<std::vector<LogEntry>>>(Status(
@@ -154,6 +168,11 @@ class SegmentedLog final : public SharedLog {
     return now - buffer_.GetOldestWriteTime().value_or(now);
   }
 
+  Duration GetBulkIoDelay() const override {
+    if (!is_committing_ && loop_.Now() >= commit_start_time_ + kMinIdleTime) return 0ns;
+    return std::min(kCommitsPerBulkStep * last_commit_latency_, kMaxBulkIoDelay);
+  }
+
  private:
   LogSequence Write(const wal::Record& record) {
     RIDGEWAY_CHECK(handler_ != nullptr);
@@ -169,7 +188,7 @@ class SegmentedLog final : public SharedLog {
   bool DelayCommit() {
     const Duration interval = kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
     const Duration delay = commit_start_time_ + interval - loop_.Now();
-    if (delay <= 0ns || payload_bytes_ >= kFullCommitBytes) return false;
+    if (delay <= 0ns || is_commit_urgent_ || payload_bytes_ >= kFullCommitBytes) return false;
     RIDGEWAY_COVER("log.commit_delayed");
     is_committing_ = true;
     commit_timer_.Start(delay, [this] { StartCommit(); });
@@ -178,6 +197,7 @@ class SegmentedLog final : public SharedLog {
 
   void StartCommit() {
     is_committing_ = true;
+    is_commit_urgent_ = false;
     commit_start_time_ = loop_.Now();
     std::string& batch = commit_->batch;
     batch.assign(wal::kBatchHeaderBytes, '\0');
@@ -224,7 +244,8 @@ class SegmentedLog final : public SharedLog {
       return;
     }
     if (!commit_->status.ok()) return handler_->OnLogFailure(commit_->status);
-    commit_latency_.Record(loop_.Now() - commit_start_time_);
+    last_commit_latency_ = loop_.Now() - commit_start_time_;
+    commit_latency_.Record(last_commit_latency_);
 
     std::string& batch = commit_->batch;
     RIDGEWAY_CHECK(index_.ApplyBatch(
@@ -295,9 +316,11 @@ class SegmentedLog final : public SharedLog {
   bool is_waiting_for_space_ = false;
 
   bool is_committing_ = false;  // Stays true after a failure.
+  bool is_commit_urgent_ = false;
   std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
   size_t payload_bytes_ = 0;  // Of the current commit, or else of the last one.
   TimePoint commit_start_time_;
+  Duration last_commit_latency_{};
   LatencyHistogram commit_latency_;
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 

@@ -133,6 +133,10 @@ class SharedLog {
   virtual LogSequence SetGroupMetadata(GroupId group, std::string_view metadata) = 0;
   virtual LogSequence SetNodeMetadata(std::string_view metadata) = 0;
 
+  // Commits the writes made so far without the delay with which a loaded loop batches them: at the
+  // end of this loop iteration, or directly after the commit in flight.
+  virtual void CommitNow() = 0;
+
   // Reads, on BackgroundLane::kRecovery, consecutive entries from `first_index` to at most
   // `last_index`, as they are durable at the time of the call. Returns at least one entry, and
   // stops after about `max_bytes`. Fails with not_found if `first_index` is compacted or not
@@ -162,6 +166,10 @@ class SharedLog {
 
   // The time to write and sync each batch since the log was opened.
   virtual const LatencyHistogram& GetCommitLatency() const = 0;
+
+  // The delay between two steps of bulk I/O, such as the blocks of a snapshot, that leaves the disk
+  // to the commits. It grows with their latency, and is zero while the log is idle.
+  virtual Duration GetBulkIoDelay() const = 0;
 
   // The client writes that the disk has space for; callers must refuse the others. Growth stops
   // when the free space falls to reserve_bytes plus what snapshots need. On a disk with no free

@@ -16,6 +16,9 @@ constexpr size_t kPreambleBytes = kMagic.size() + 2 * sizeof(uint32_t);
 constexpr size_t kFramePrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr uint32_t kEndMarker = 0xffffffff;  // The length field of the last frame.
 constexpr uint64_t kSyncIntervalBytes = 2 << 20;
+constexpr size_t kWriteBytes = 512
+                               << 10;  // A longer write would delay the commits on the same disk.
+constexpr size_t kReadBytes = 1 << 20;
 
 // Chained, so that a missing, repeated or misplaced frame is detected.
 uint64_t ComputeChecksum(uint64_t previous_checksum, uint32_t length_field,
@@ -27,10 +30,11 @@ uint64_t ComputeChecksum(uint64_t previous_checksum, uint32_t length_field,
 
 SnapshotWriter::SnapshotWriter(FileSystem& file_system, std::string name,
                                std::unique_ptr<File> file)
-    : file_system_(file_system),
-      name_(std::move(name)),
-      file_(std::move(file)),
-      offset_(kPreambleBytes) {}
+    : file_system_(file_system), name_(std::move(name)), file_(std::move(file)), buffer_(kMagic) {
+  // The complement tells a damaged version field from a newer format.
+  AppendFixed(kFormatVersion, buffer_);
+  AppendFixed(~kFormatVersion, buffer_);
+}
 
 Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::Create(FileSystem& file_system,
                                                                std::string name,
@@ -38,11 +42,7 @@ Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::Create(FileSystem& file_
   auto file =
       file_system.Open(name + kTemporaryFileSuffix, FileSystem::OpenMode::kCreateOrTruncate);
   if (!file.ok()) return file.status();
-  // The complement tells a damaged version field from a newer format.
-  std::string preamble(kMagic);
-  AppendFixed(kFormatVersion, preamble);
-  AppendFixed(~kFormatVersion, preamble);
-  RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, preamble));
+  (*file)->PreferDirectIo();
   std::unique_ptr<SnapshotWriter> writer(
       new SnapshotWriter(file_system, std::move(name), std::move(*file)));
   RIDGEWAY_RETURN_IF_ERROR(writer->AppendBlock(header));
@@ -55,14 +55,17 @@ Status SnapshotWriter::AppendBlock(std::string_view block) {
                   fmt::format("{}: a block of {} bytes exceeds the limit of {}", name_,
                               block.size(), kMaxSnapshotBlockBytes));
   }
-  RIDGEWAY_RETURN_IF_ERROR(WriteFrame(block.size(), block));
+  AppendFrame(block.size(), block);
+  if (buffer_.size() < kWriteBytes) return {};
+  RIDGEWAY_RETURN_IF_ERROR(WriteBuffer(buffer_.size() - buffer_.size() % kWriteBytes));
   if (offset_ - synced_offset_ < kSyncIntervalBytes) return {};
   synced_offset_ = offset_;
   return file_->Sync();
 }
 
 Status SnapshotWriter::Publish() {
-  RIDGEWAY_RETURN_IF_ERROR(WriteFrame(kEndMarker, ""));
+  AppendFrame(kEndMarker, "");
+  RIDGEWAY_RETURN_IF_ERROR(WriteBuffer(buffer_.size()));
   return PublishFile(file_system_, *file_, name_);
 }
 
@@ -71,38 +74,43 @@ Status SnapshotWriter::Abandon() {
   return file_system_.Remove(name_ + kTemporaryFileSuffix);
 }
 
-Status SnapshotWriter::WriteFrame(uint32_t length_field, std::string_view payload) {
+void SnapshotWriter::AppendFrame(uint32_t length_field, std::string_view payload) {
   RIDGEWAY_CHECK(file_ != nullptr);
   previous_checksum_ = ComputeChecksum(previous_checksum_, length_field, payload);
-  std::string prefix;
-  AppendFixed(length_field, prefix);
-  AppendFixed(previous_checksum_, prefix);
-  for (const std::string_view part : {std::string_view(prefix), payload}) {
-    if (!part.empty()) RIDGEWAY_RETURN_IF_ERROR(file_->Write(offset_, part));
-    offset_ += part.size();
-  }
+  AppendFixed(length_field, buffer_);
+  AppendFixed(previous_checksum_, buffer_);
+  buffer_.append(payload);
+}
+
+Status SnapshotWriter::WriteBuffer(size_t byte_count) {
+  RIDGEWAY_RETURN_IF_ERROR(file_->Write(offset_, std::string_view(buffer_).substr(0, byte_count)));
+  buffer_.erase(0, byte_count);
+  offset_ += byte_count;
   return {};
 }
 
 SnapshotReader::SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes)
-    : name_(std::move(name)), file_(std::move(file)), size_bytes_(size_bytes) {}
+    : name_(std::move(name)), file_(std::move(file), kReadBytes), size_bytes_(size_bytes) {}
 
 Result<std::unique_ptr<SnapshotReader>> SnapshotReader::Open(FileSystem& file_system,
                                                              const std::string& name) {
   auto file = file_system.Open(name, FileSystem::OpenMode::kExisting);
   if (!file.ok()) return file.status();
+  (*file)->PreferDirectIo();
   const auto size_bytes = (*file)->GetSize();
   if (!size_bytes.ok()) return size_bytes.status();
   std::unique_ptr<SnapshotReader> reader(new SnapshotReader(name, std::move(*file), *size_bytes));
   RIDGEWAY_RETURN_IF_ERROR(reader->ReadPreamble());
-  const auto has_header = reader->ReadBlock(reader->header_);
+  std::string_view header;
+  const auto has_header = reader->ReadBlock(header);
   if (!has_header.ok()) return has_header.status();
   if (!*has_header) return reader->MakeCorruptionError("missing header");
+  reader->header_ = header;
   return reader;
 }
 
-Result<bool> SnapshotReader::ReadBlock(std::string& block) {
-  const auto prefix = file_->Read(offset_, kFramePrefixBytes);
+Result<bool> SnapshotReader::ReadBlock(std::string_view& block) {
+  const auto prefix = file_.Read(offset_, kFramePrefixBytes);
   if (!prefix.ok()) return prefix.status();
   ByteReader reader(*prefix);
   const auto length_field = reader.ReadFixed<uint32_t>();
@@ -113,7 +121,7 @@ Result<bool> SnapshotReader::ReadBlock(std::string& block) {
   if (!reader.ok() || end_offset > size_bytes_ || payload_bytes > kMaxSnapshotBlockBytes) {
     return MakeCorruptionError("truncated frame");
   }
-  auto payload = file_->Read(offset_ + kFramePrefixBytes, payload_bytes);
+  auto payload = file_.Read(offset_ + kFramePrefixBytes, payload_bytes);
   if (!payload.ok()) return payload.status();
   if (checksum != ComputeChecksum(previous_checksum_, length_field, *payload)) {
     return MakeCorruptionError("checksum mismatch");
@@ -122,14 +130,14 @@ Result<bool> SnapshotReader::ReadBlock(std::string& block) {
     if (end_offset != size_bytes_) return MakeCorruptionError("data after the last frame");
     return false;
   }
-  block = std::move(*payload);
+  block = *payload;
   offset_ = end_offset;
   previous_checksum_ = checksum;
   return true;
 }
 
 Status SnapshotReader::ReadPreamble() {
-  const auto preamble = file_->Read(0, kPreambleBytes);
+  const auto preamble = file_.Read(0, kPreambleBytes);
   if (!preamble.ok()) return preamble.status();
   ByteReader reader(*preamble);
   const std::string_view magic = reader.ReadRaw(kMagic.size());

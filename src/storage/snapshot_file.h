@@ -7,6 +7,7 @@
 
 #include "ridgeway/status.h"
 #include "runtime/file_system.h"
+#include "storage/buffered_reader.h"
 
 // A snapshot file is an opaque header and a sequence of opaque blocks, each with a checksum. All
 // methods block, so after start-up they run in the background, on one thread at a time. Destructors
@@ -22,8 +23,8 @@ class SnapshotWriter {
   static Result<std::unique_ptr<SnapshotWriter>> Create(FileSystem& file_system, std::string name,
                                                         std::string_view header);
 
-  // Syncs every few MiB, so that no large flush stalls the log's syncs on the same disk. After a
-  // failure, only Abandon is valid.
+  // Buffers the block. Syncs every few MiB, so that no large flush stalls the log's syncs on the
+  // same disk. After a failure, only Abandon is valid.
   Status AppendBlock(std::string_view block);
 
   // Durably and atomically replaces the file `name` that was given to Create.
@@ -32,22 +33,24 @@ class SnapshotWriter {
   // Removes the temporary file.
   Status Abandon();
 
+  // The bytes that have left the buffer.
   uint64_t GetSizeBytes() const { return offset_; }
 
  private:
   SnapshotWriter(FileSystem& file_system, std::string name, std::unique_ptr<File> file);
 
-  Status WriteFrame(uint32_t length_field, std::string_view payload);
+  void AppendFrame(uint32_t length_field, std::string_view payload);
+  Status WriteBuffer(size_t byte_count);
 
   FileSystem& file_system_;
   std::string name_;
   std::unique_ptr<File> file_;
-  uint64_t offset_ = 0;
+  std::string buffer_;
+  uint64_t offset_ = 0;  // Of `buffer_` in the file.
   uint64_t synced_offset_ = 0;
   uint64_t previous_checksum_ = 0;
 };
 
-// An open reader keeps reading the same snapshot after its file is replaced or removed.
 class SnapshotReader {
  public:
   // Fails with not_found, corruption or version_mismatch.
@@ -57,9 +60,9 @@ class SnapshotReader {
   const std::string& GetHeader() const { return header_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
 
-  // Replaces `block` with the next block. Returns false after the last one. Fails with corruption
-  // if the file is damaged or truncated.
-  Result<bool> ReadBlock(std::string& block);
+  // Sets `block` to the next block, which is valid until the next call. Returns false after the
+  // last one. Fails with corruption if the file is damaged or truncated.
+  Result<bool> ReadBlock(std::string_view& block);
 
  private:
   SnapshotReader(std::string name, std::unique_ptr<File> file, uint64_t size_bytes);
@@ -68,7 +71,7 @@ class SnapshotReader {
   Status MakeCorruptionError(std::string_view cause) const;
 
   std::string name_;
-  std::unique_ptr<File> file_;
+  BufferedReader file_;
   uint64_t size_bytes_;
   std::string header_;
   uint64_t offset_ = 0;

@@ -79,7 +79,7 @@ bool RunSnapshot(std::string_view input) {
   WriteFile(disk, kSnapshotName, input);
   const auto reader = SnapshotReader::Open(disk, kSnapshotName);
   if (!reader.ok()) return false;
-  for (std::string block;;) {
+  for (std::string_view block;;) {
     const auto has_block = (*reader)->ReadBlock(block);
     if (!has_block.ok() || !*has_block) return has_block.ok();
     RIDGEWAY_CHECK(block.size() < input.size());

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
+constexpr double kOverdueFactor = 4;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
       state_(consensus.GetState()),
       state_machine_(state_machine),
       on_changed_(std::move(on_changed)),
-      store_(host.loop, host.file_system, host.options, state_.group, *this) {
+      store_(host.loop, host.file_system, *host.log, host.options, state_.group, *this) {
   RestartLogCount();
 }
 
@@ -35,24 +36,26 @@ ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
   return {total_bytes - temporary_bytes, temporary_bytes};
 }
 
-bool ReplicaSnapshots::IsWriteDue() const {
-  if (host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites &&
-      state_machine_.EstimateSnapshotBytes() < saved_state_bytes_ / 8 * 7) {
-    return true;
+ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) const {
+  if (!store_.IsIdle() || !HasState() || pending_base_ || host_.loop.Now() < next_write_time_ ||
+      state_.conditions.applied_index <= state_.log.GetBase().index) {
+    return Urgency::kNone;
+  }
+  const uint64_t state_bytes = state_machine_.EstimateSnapshotBytes();
+  const bool is_disk_nearly_full = host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites;
+  if (is_pinning || (is_disk_nearly_full && state_bytes < saved_state_bytes_ / 8 * 7)) {
+    return Urgency::kOverdue;
   }
   const double threshold_bytes =
       threshold_factor_ *
       std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
-               static_cast<double>(store_.GetFileBytes()) * host_.options.snapshot_log_ratio);
-  return static_cast<double>(log_bytes_) >= threshold_bytes;
+               static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio);
+  const double fill_ratio = static_cast<double>(log_bytes_) / threshold_bytes;
+  if (fill_ratio >= kOverdueFactor) return Urgency::kOverdue;
+  return fill_ratio >= 1 ? Urgency::kDue : Urgency::kNone;
 }
 
-void ReplicaSnapshots::WriteIfDue(bool is_pinning) {
-  if ((!is_pinning && !IsWriteDue()) || !store_.IsIdle() || !HasState() || pending_base_ ||
-      host_.loop.Now() < next_write_time_ ||
-      state_.conditions.applied_index <= state_.log.GetBase().index) {
-    return;
-  }
+void ReplicaSnapshots::StartWrite() {
   pinned_state_bytes_ = state_machine_.EstimateSnapshotBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
@@ -77,8 +80,8 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
   spdlog::info("event=sending_snapshot group={} index={} peer={}", state_.group,
                state_.conditions.applied_index, peer);
   senders_.try_emplace(
-      peer, host_.loop, host_.options, DescribeAppliedState(), state_machine_.PinSnapshot(),
-      [this, peer](Message block) { SendBulk(peer, block); },
+      peer, host_.loop, *host_.log, host_.options, DescribeAppliedState(),
+      state_machine_.PinSnapshot(), [this, peer](Message block) { SendBulk(peer, block); },
       [this, peer](LogIndex index) {
         senders_.erase(peer);
         Leader* leader = consensus_.GetLeader();
@@ -135,6 +138,8 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
 }
 
 void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
+  spdlog::info("event=snapshot_written group={} index={} bytes={}", state_.group,
+               header.position.index, store_.GetFileBytes());
   ++snapshot_count_;
   RestartLogCount();
   saved_state_bytes_ = pinned_state_bytes_;
@@ -189,7 +194,7 @@ void ReplicaSnapshots::SendBulk(NodeId peer, Message message) {
 // The random factor makes the replicas of a group take their snapshots at different times.
 void ReplicaSnapshots::RestartLogCount() {
   log_bytes_ = 0;
-  threshold_factor_ = 1 + static_cast<double>(host_.loop.DrawRandom() % 512) / 1024;
+  threshold_factor_ = 1 + static_cast<double>(host_.loop.DrawRandom() % 256) / 1024;
 }
 
 }  // namespace ridgeway::raft

@@ -36,9 +36,13 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
 
-  // Starts a snapshot if the log has grown enough, if it `is_pinning` the shared log, or if the
-  // disk is nearly full and the state has shrunk.
-  void WriteIfDue(bool is_pinning);
+  // A snapshot is due if the log has grown enough. It is overdue at a multiple of that size, if the
+  // group `is_pinning` the shared log, or if the disk is nearly full and the state has shrunk.
+  enum class Urgency : uint8_t { kNone, kDue, kOverdue };
+  Urgency GetWriteUrgency(bool is_pinning) const;
+
+  // Requires an urgency other than kNone.
+  void StartWrite();
 
   void Tick(bool is_pinning);
 
@@ -57,7 +61,6 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void OnSnapshotFailed(const Status& error) override;
   void SendSnapshotReply(NodeId peer, const Message& reply) override;
 
-  bool IsWriteDue() const;
   SnapshotHeader DescribeAppliedState() const;
   Status Install(SnapshotImage& image);
   void HandleLoadFailure(const Status& error);

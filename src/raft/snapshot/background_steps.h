@@ -18,7 +18,8 @@ class BackgroundSteps {
   BackgroundSteps(EventLoop& loop, BackgroundLane lane) : loop_(loop), lane_(lane) {}
 
   // Runs `done` on the loop after the last step or the first error. It may destroy this object.
-  void Run(Step step, Callback done);
+  // `get_delay`, if set, is called on the loop and returns the time to wait before the next step.
+  void Run(Step step, Callback done, absl::AnyInvocable<Duration()> get_delay = {});
 
  private:
   struct Job;

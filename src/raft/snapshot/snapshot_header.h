@@ -8,6 +8,9 @@
 
 namespace ridgeway::raft {
 
+// The blocks of one transfer that may be unacknowledged at once.
+inline constexpr size_t kMaxInflightSnapshotBlocks = 16;
+
 // Starts each snapshot, in a file and in a transfer.
 struct SnapshotHeader {
   GroupId group = 0;

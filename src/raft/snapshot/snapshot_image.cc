@@ -8,12 +8,18 @@ namespace ridgeway::raft {
 
 Result<bool> SnapshotImage::LoadNextBlock() {
   if (!reader_) RIDGEWAY_RETURN_IF_ERROR(OpenReader());
-  Result<bool> has_block = reader_->ReadBlock(block_);
-  if (has_block.ok() && *has_block) RIDGEWAY_RETURN_IF_ERROR(loader_->AddBlock(block_));
+  std::string_view block;
+  Result<bool> has_block = reader_->ReadBlock(block);
+  if (has_block.ok() && *has_block) RIDGEWAY_RETURN_IF_ERROR(loader_->AddBlock(block));
   return has_block;
 }
 
 Status SnapshotImage::AppendBlock(std::string_view block) {
+  if (append_status_.ok()) append_status_ = StoreBlock(block);
+  return append_status_;
+}
+
+Status SnapshotImage::StoreBlock(std::string_view block) {
   if (!writer_) RIDGEWAY_RETURN_IF_ERROR(OpenWriter());
   if (loader_) RIDGEWAY_RETURN_IF_ERROR(loader_->AddBlock(block));
   RIDGEWAY_RETURN_IF_ERROR(writer_->AppendBlock(block));
@@ -22,6 +28,7 @@ Status SnapshotImage::AppendBlock(std::string_view block) {
 }
 
 Status SnapshotImage::Publish() {
+  RIDGEWAY_RETURN_IF_ERROR(append_status_);
   if (!writer_) RIDGEWAY_RETURN_IF_ERROR(OpenWriter());
   RIDGEWAY_RETURN_IF_ERROR(writer_->Publish());
   size_bytes_ = writer_->GetSizeBytes();

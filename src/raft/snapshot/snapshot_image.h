@@ -29,7 +29,8 @@ class SnapshotImage {
   // header with that of the file. Returns false after the last block.
   Result<bool> LoadNextBlock();
 
-  // These three write a new file, which replaces the group's file in Publish.
+  // These three write a new file, which replaces the group's file in Publish. After a failure
+  // of AppendBlock, the first two return that error.
   Status AppendBlock(std::string_view block);
   Status Publish();
   void Abandon();
@@ -37,13 +38,14 @@ class SnapshotImage {
  private:
   Status OpenReader();
   Status OpenWriter();
+  Status StoreBlock(std::string_view block);
 
   FileSystem& file_system_;
   SnapshotHeader header_;
   std::unique_ptr<SnapshotLoader> loader_;
   std::unique_ptr<SnapshotReader> reader_;
   std::unique_ptr<SnapshotWriter> writer_;
-  std::string block_;
+  Status append_status_;
   std::atomic<uint64_t> size_bytes_ = 0;
 };
 

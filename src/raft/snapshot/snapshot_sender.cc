@@ -11,32 +11,41 @@ constexpr int kMaxAttemptCount = 40;
 
 }  // namespace
 
-SnapshotSender::SnapshotSender(EventLoop& loop, const Options& options,
+SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Options& options,
                                const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source,
                                SendFunction send, Callback done)
     : loop_(loop),
+      log_(log),
       options_(options),
       index_(header.position.index),
       nonce_(loop.DrawRandom()),
       stream_(std::make_shared<Stream>(Stream{std::move(source), EncodeSnapshotHeader(header)})),
       send_(std::move(send)),
       done_(std::move(done)),
-      timer_(loop),
       steps_(loop, BackgroundLane::kRecovery) {
-  SendBlock(0);
+  SendNextBlock();
 }
 
+// A reply also acknowledges all earlier blocks.
 void SnapshotSender::HandleReply(const Message& reply) {
-  if (!is_awaiting_reply_ || reply.nonce != nonce_ || reply.sequence != sequence_) return;
-  is_awaiting_reply_ = false;
-  timer_.Cancel();
+  if (reply.nonce != nonce_ || reply.sequence < first_sequence_ ||
+      reply.sequence - first_sequence_ >= window_.size()) {
+    return;
+  }
   if (reply.HasFlag(kRejected)) return Finish(0);
-  if (stream_->is_at_end) return Finish(index_);
+  for (; first_sequence_ <= reply.sequence; ++first_sequence_) window_.pop_front();
+  if (has_sent_last_block_ && window_.empty()) return Finish(index_);
+  ScheduleRetransmission(1);
   ReadNextBlock();
 }
 
+// The follower rejects a block that overtakes the header, so the header is acknowledged first.
 void SnapshotSender::ReadNextBlock() {
-  ++sequence_;
+  if (is_preparing_block_ || has_sent_last_block_ || first_sequence_ == 0 ||
+      window_.size() == kMaxInflightSnapshotBlocks) {
+    return;
+  }
+  is_preparing_block_ = true;
   steps_.Run(
       [stream = stream_]() -> Result<bool> {
         RIDGEWAY_ASSIGN_OR_RETURN(has_block, stream->source->ReadBlock(stream->block));
@@ -46,25 +55,43 @@ void SnapshotSender::ReadNextBlock() {
       },
       [this](const Status& status) {
         if (!status.ok()) return Finish(0);
-        timer_.Start(std::max(next_block_time_ - loop_.Now(), Duration::zero()),
-                     [this] { SendBlock(0); });
+        pacing_timer_.Start(std::max(next_block_time_ - loop_.Now(), Duration::zero()),
+                            [this] { SendNextBlock(); });
       });
 }
 
-void SnapshotSender::SendBlock(int attempt_count) {
-  if (attempt_count == kMaxAttemptCount) {
-    RIDGEWAY_COVER("raft.snapshot_transfer_timed_out");
-    return Finish(0);
-  }
-  is_awaiting_reply_ = true;
-  next_block_time_ =
-      loop_.Now() + Duration(1s) * stream_->block.size() / options_.snapshot_bytes_per_second;
+// The delay for bulk I/O also limits the share of two loaded event loops that encryption takes.
+void SnapshotSender::SendNextBlock() {
+  const Duration rate_delay =
+      Duration(1s) * stream_->block.size() / options_.snapshot_bytes_per_second;
+  next_block_time_ = loop_.Now() + std::max(rate_delay, log_.GetBulkIoDelay());
+  is_preparing_block_ = false;
+  has_sent_last_block_ = stream_->is_at_end;
+  window_.push_back(std::exchange(stream_->block, {}));
+  SendBlock(window_.size() - 1);
+  if (window_.size() == 1) ScheduleRetransmission(1);
+  ReadNextBlock();
+}
+
+void SnapshotSender::SendBlock(size_t window_index) {
+  const bool is_last = has_sent_last_block_ && window_index + 1 == window_.size();
   send_({.type = MessageType::kSnapshotBlock,
-         .flags = GetFlagIf(stream_->is_at_end, kLastBlock),
-         .sequence = sequence_,
+         .flags = GetFlagIf(is_last, kLastBlock),
+         .sequence = first_sequence_ + window_index,
          .nonce = nonce_,
-         .payload = stream_->block});
-  timer_.Start(options_.election_timeout, [this, attempt_count] { SendBlock(attempt_count + 1); });
+         .payload = window_[window_index]});
+}
+
+void SnapshotSender::ScheduleRetransmission(int attempt_count) {
+  if (window_.empty()) return retransmission_timer_.Cancel();
+  retransmission_timer_.Start(options_.election_timeout, [this, attempt_count] {
+    if (attempt_count == kMaxAttemptCount) {
+      RIDGEWAY_COVER("raft.snapshot_transfer_timed_out");
+      return Finish(0);
+    }
+    for (size_t index = 0; index < window_.size(); ++index) SendBlock(index);
+    ScheduleRetransmission(attempt_count + 1);
+  });
 }
 
 void SnapshotSender::Finish(LogIndex index) {

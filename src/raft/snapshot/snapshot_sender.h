@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -10,10 +11,11 @@
 #include "raft/snapshot/background_steps.h"
 #include "raft/snapshot/snapshot_header.h"
 #include "raft/state_machine.h"
+#include "storage/shared_log.h"
 
 namespace ridgeway::raft {
 
-// Streams a pinned state to one follower, one paced and acknowledged block at a time. It reads
+// Streams a pinned state to one follower, in paced blocks with a sliding window. It reads
 // memory and no file, so it is as current as possible and independent of the leader's disk.
 class SnapshotSender {
  public:
@@ -23,8 +25,9 @@ class SnapshotSender {
   using Callback = absl::AnyInvocable<void(LogIndex)>;
 
   // Sends the header at once.
-  SnapshotSender(EventLoop& loop, const Options& options, const SnapshotHeader& header,
-                 std::unique_ptr<SnapshotSource> source, SendFunction send, Callback done);
+  SnapshotSender(EventLoop& loop, const SharedLog& log, const Options& options,
+                 const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source,
+                 SendFunction send, Callback done);
 
   void HandleReply(const Message& reply);
 
@@ -37,20 +40,26 @@ class SnapshotSender {
   };
 
   void ReadNextBlock();
-  void SendBlock(int attempt_count);
+  void SendNextBlock();
+  void SendBlock(size_t window_index);
+  void ScheduleRetransmission(int attempt_count);
   void Finish(LogIndex index);
 
   EventLoop& loop_;
+  const SharedLog& log_;
   const Options& options_;
   const LogIndex index_;
   const uint64_t nonce_;
   const std::shared_ptr<Stream> stream_;
   SendFunction send_;
   Callback done_;
-  uint64_t sequence_ = 0;
-  bool is_awaiting_reply_ = false;
+  std::deque<std::string> window_;  // The unacknowledged blocks.
+  uint64_t first_sequence_ = 0;     // Of the first block of `window_`.
+  bool is_preparing_block_ = false;
+  bool has_sent_last_block_ = false;
   TimePoint next_block_time_;
-  Timer timer_;
+  Timer pacing_timer_{loop_};
+  Timer retransmission_timer_{loop_};
   BackgroundSteps steps_;
 };
 

@@ -25,15 +25,21 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
   steps_->Run(
       [image = image_, source = std::move(source),
        block = std::string()]() mutable -> Result<bool> {
-        RIDGEWAY_ASSIGN_OR_RETURN(has_block, source->ReadBlock(block));
-        RIDGEWAY_RETURN_IF_ERROR(has_block ? image->AppendBlock(block) : image->Publish());
-        return has_block;
+        // One step makes one write to the file.
+        for (const uint64_t size_bytes = image->GetSizeBytes();
+             size_bytes == image->GetSizeBytes();) {
+          RIDGEWAY_ASSIGN_OR_RETURN(has_block, source->ReadBlock(block));
+          RIDGEWAY_RETURN_IF_ERROR(has_block ? image->AppendBlock(block) : image->Publish());
+          if (!has_block) return false;
+        }
+        return true;
       },
       [this](const Status& status) {
         if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
         CancelJob();
         handler_.OnSnapshotFailed(status);
-      });
+      },
+      [this] { return log_.GetBulkIoDelay(); });
 }
 
 void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
@@ -43,15 +49,16 @@ void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex mi
     StartReception(sender, block, min_index, state_machine);
   } else if (is_known && block.sequence < reception_.stored_count) {
     SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/true);
-  } else if (!is_known || job_ != Job::kReceive || block.sequence > reception_.stored_count) {
+  } else if (!is_known || job_ != Job::kReceive) {
     SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/false);
-  } else if (!reception_.is_storing) {
+  } else if (block.sequence == reception_.stored_count + reception_.queued_count &&
+             reception_.queued_count < kMaxInflightSnapshotBlocks && !reception_.has_last_block) {
     StoreBlock(block);
   }
 }
 
 void SnapshotStore::Tick() {
-  if (job_ == Job::kReceive && !reception_.is_storing &&
+  if (job_ == Job::kReceive && reception_.queued_count == 0 &&
       loop_.Now() > reception_.block_time + kReceptionTimeoutCount * options_.election_timeout) {
     CancelJob();
   }
@@ -113,7 +120,8 @@ void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex
 
 void SnapshotStore::StoreBlock(const Message& block) {
   const bool is_last = block.HasFlag(kLastBlock);
-  reception_.is_storing = true;
+  reception_.has_last_block = is_last;
+  ++reception_.queued_count;
   steps_->Run(
       [image = image_, is_last, bytes = std::string(block.payload)]() -> Result<bool> {
         RIDGEWAY_RETURN_IF_ERROR(is_last ? image->Publish() : image->AppendBlock(bytes));
@@ -123,7 +131,7 @@ void SnapshotStore::StoreBlock(const Message& block) {
 }
 
 void SnapshotStore::FinishBlock(Status status, bool is_last) {
-  reception_.is_storing = false;
+  --reception_.queued_count;
   reception_.block_time = loop_.Now();
   if (status.ok() && is_last) status = handler_.OnSnapshotReceived(*EndJob());
   SendReply(reception_.sender, reception_.nonce, reception_.stored_count, status.ok());

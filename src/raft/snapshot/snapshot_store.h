@@ -6,6 +6,7 @@
 #include "raft/options.h"
 #include "raft/snapshot/background_steps.h"
 #include "raft/snapshot/snapshot_image.h"
+#include "storage/shared_log.h"
 
 namespace ridgeway::raft {
 
@@ -29,10 +30,11 @@ class SnapshotStore {
     virtual void SendSnapshotReply(NodeId peer, const Message& reply) = 0;
   };
 
-  SnapshotStore(EventLoop& loop, FileSystem& file_system, const Options& options, GroupId group,
-                Handler& handler)
+  SnapshotStore(EventLoop& loop, FileSystem& file_system, const SharedLog& log,
+                const Options& options, GroupId group, Handler& handler)
       : loop_(loop),
         file_system_(file_system),
+        log_(log),
         options_(options),
         group_(group),
         handler_(handler) {}
@@ -67,7 +69,8 @@ class SnapshotStore {
     NodeId sender = kNoNode;
     uint64_t nonce = 0;
     uint64_t stored_count = 0;  // Blocks, the header included.
-    bool is_storing = false;
+    uint64_t queued_count = 0;  // The following blocks, which wait for the background thread.
+    bool has_last_block = false;
     TimePoint block_time;
   };
 
@@ -83,6 +86,7 @@ class SnapshotStore {
 
   EventLoop& loop_;
   FileSystem& file_system_;
+  const SharedLog& log_;
   const Options& options_;
   const GroupId group_;
   Handler& handler_;

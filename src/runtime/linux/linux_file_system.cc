@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <atomic>
@@ -22,6 +24,9 @@ namespace {
 constexpr uint64_t kMaxCachedBytes = 8 << 20;
 
 constexpr size_t kDirectIoAlignment = 4096;
+
+// A file system may discard the blocks that it frees, and a long discard delays every sync.
+constexpr uint64_t kMaxFreedBytesPerCall = 1 << 20;
 
 class AlignedBuffer {
  public:
@@ -155,16 +160,18 @@ class LinuxFileSystem final : public FileSystem {
 
   Status Rename(const std::string& old_name, const std::string& new_name) override {
     const std::string path = GetPath(old_name);
+    const Descriptor replaced_file = OpenForTruncation(new_name);
     if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
       return MakeSystemError("rename", path);
     }
-    return {};
+    return FreeIncrementally(replaced_file);
   }
 
   Status Remove(const std::string& name) override {
     const std::string path = GetPath(name);
+    const Descriptor removed_file = OpenForTruncation(name);
     if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return MakeSystemError("remove", path);
-    return {};
+    return FreeIncrementally(removed_file);
   }
 
   Result<std::vector<std::string>> ListFiles() override {
@@ -197,11 +204,45 @@ class LinuxFileSystem final : public FileSystem {
     return uint64_t{attributes.f_bavail} * attributes.f_frsize;
   }
 
+  // The lock is a name in the abstract socket namespace, so it needs no shared directory. The
+  // socket never listens.
+  bool TryLockDevice() override {
+    device_lock_ = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    struct stat attributes {};
+    if (!device_lock_.IsOpen() || fstat(directory_.get(), &attributes) != 0) return true;
+    sockaddr_un address{.sun_family = AF_UNIX};
+    fmt::format_to(address.sun_path + 1, "ridgeway-device-{}", attributes.st_dev);
+    return bind(device_lock_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0 ||
+           errno != EADDRINUSE;
+  }
+
+  void UnlockDevice() override { device_lock_ = Descriptor(); }
+
  private:
+  Descriptor OpenForTruncation(const std::string& name) const {
+    return Descriptor(openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  }
+
+  // Shrinks a large `file` that has lost its last name. Closing it frees the rest.
+  Status FreeIncrementally(const Descriptor& file) {
+    struct stat attributes {};
+    if (!file.IsOpen() || fstat(file.get(), &attributes) != 0 || attributes.st_nlink > 0) return {};
+    uint64_t size_bytes = attributes.st_size;
+    if (size_bytes <= kMaxFreedBytesPerCall) return {};
+    // Otherwise a power loss could bring back the name of a truncated file.
+    RIDGEWAY_RETURN_IF_ERROR(SyncDirectory());
+    while (size_bytes > kMaxFreedBytesPerCall) {
+      size_bytes -= kMaxFreedBytesPerCall;
+      if (ftruncate(file.get(), size_bytes) != 0) break;
+    }
+    return {};
+  }
+
   std::string GetPath(const std::string& name) const { return path_ + "/" + name; }
 
   const Descriptor directory_;
   const std::string path_;
+  Descriptor device_lock_;
 };
 
 Status CreateDirectoriesDurably(const std::filesystem::path& directory) {

@@ -11,7 +11,7 @@ namespace {
 // their concatenation is one pb::ShardMetadata.
 enum class BlockKind : uint8_t { kMetadata = 1, kRetryRecords = 2, kEntries = 3 };
 
-constexpr size_t kBlockBytes = 1 << 20;
+constexpr size_t kBlockBytes = 128 << 10;
 
 class ShardSnapshotSource final : public raft::SnapshotSource {
  public:

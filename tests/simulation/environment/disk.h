@@ -19,6 +19,7 @@ struct DiskConditions {
   Duration max_latency = 1ms;
   bool is_stalled = false;  // No such task completes.
   bool fails_syncs = false;
+  bool is_device_locked = false;           // By another node. See FileSystem::TryLockDevice.
   std::set<std::string> unreadable_names;  // Opening one of these files is io_error.
   uint64_t capacity_bytes = 1ULL << 40;    // A write that grows a file beyond it is no_space.
   size_t block_bytes = 128;                // The unit that a power loss keeps or drops.
@@ -36,6 +37,8 @@ class Disk final : public FileSystem {
   Result<std::vector<std::string>> ListFiles() override;
   Status SyncDirectory() override;
   Result<uint64_t> GetFreeBytes() override;
+  bool TryLockDevice() override { return !conditions_.is_device_locked; }
+  void UnlockDevice() override {}
 
   DiskConditions& GetConditions() { return conditions_; }
   uint64_t GetUsedBytes() const;

@@ -4,13 +4,18 @@
 #include <xxhash.h>
 
 #include "base/coding.h"
+#include "raft/snapshot/snapshot_header.h"
 
 namespace ridgeway::raft {
 
-// Writes the state as two blocks, so that a transfer has several steps.
+// The state, and then numbered blocks, so that a transfer exceeds its window.
+constexpr size_t kSnapshotBlockCount = kMaxInflightSnapshotBlocks + 4;
+
 class CheckedMachine::Source final : public SnapshotSource {
  public:
-  explicit Source(State state) : fields_{state.last_index, state.hash} {}
+  explicit Source(State state) : fields_{state.last_index, state.hash} {
+    while (fields_.size() < kSnapshotBlockCount) fields_.push_back(fields_.size());
+  }
 
   Result<bool> ReadBlock(std::string& block) override {
     if (fields_.empty()) return false;
@@ -34,7 +39,10 @@ class CheckedMachine::Loader final : public SnapshotLoader {
   }
 
   Status Install() override {
-    machine_.Check(fields_.size() == 2, "a snapshot has the wrong block count");
+    machine_.Check(fields_.size() == kSnapshotBlockCount, "a snapshot has the wrong block count");
+    for (size_t index = 2; index < fields_.size(); ++index) {
+      machine_.Check(fields_[index] == index, "a snapshot block is out of order");
+    }
     const State state{fields_.at(0), fields_.at(1)};
     machine_.Check(state.last_index >= machine_.state_.last_index, "a snapshot went back");
     machine_.Check(!machine_.is_leading_, "a leader installed a snapshot");

@@ -50,6 +50,22 @@ TEST_F(LinuxFileSystemTest, IdentitySurvivesRenameButNotCopy) {
   EXPECT_NE(*(*files->Open("copy", kExisting))->GetIdentity(), identity);
 }
 
+TEST_F(LinuxFileSystemTest, RemovalKeepsTheContentsOfAHardLink) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  ASSERT_TRUE((*files->Open("a", kCreateOrTruncate))->Truncate(8 << 20).ok());
+  std::filesystem::create_hard_link(directory + "/a", directory + "/link");
+  ASSERT_TRUE(files->Remove("a").ok());
+  EXPECT_EQ(std::filesystem::file_size(directory + "/link"), 8U << 20);
+  EXPECT_TRUE(files->Remove("link").ok());
+}
+
+// Another process on this device may hold the lock, so only mutual exclusion is certain.
+TEST_F(LinuxFileSystemTest, DirectoriesOnOneDeviceShareItsLock) {
+  const auto first = *OpenLinuxFileSystem(directory + "/first");
+  const auto second = *OpenLinuxFileSystem(directory + "/second");
+  EXPECT_FALSE(first->TryLockDevice() && second->TryLockDevice());
+}
+
 TEST_F(LinuxFileSystemTest, DirectoryHasOneOwnerAtATime) {
   auto files = *OpenLinuxFileSystem(directory);
   EXPECT_EQ(OpenLinuxFileSystem(directory).code(), ErrorCode::kUnavailable);

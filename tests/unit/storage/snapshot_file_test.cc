@@ -27,7 +27,7 @@ class DurableFileTest : public testing::Test {
     auto reader = SnapshotReader::Open(disk, "file");
     if (!reader.ok()) return reader.status();
     Parts parts = {(*reader)->GetHeader()};
-    for (std::string block;; parts.push_back(block)) {
+    for (std::string_view block;; parts.emplace_back(block)) {
       const auto has_block = (*reader)->ReadBlock(block);
       if (!has_block.ok()) return has_block.status();
       if (!*has_block) return parts;
@@ -39,6 +39,14 @@ class DurableFileTest : public testing::Test {
   const Parts old_parts = {"old header", "first", "", "third"};
   const Parts new_parts = {"new header", std::string(1000, 'x')};
 };
+
+TEST_F(DurableFileTest, BlocksSpanTheWriteAndReadBuffers) {
+  Parts parts;
+  for (char byte = 'a'; byte <= 'z'; ++byte) parts.emplace_back(random.DrawBelow(1500 << 10), byte);
+  ASSERT_TRUE(WriteSnapshot(parts).ok());
+  disk.LosePower();
+  EXPECT_TRUE(*ReadSnapshot() == parts);
+}
 
 TEST_F(DurableFileTest, EveryBitFlipInSnapshotIsCorruption) {
   ASSERT_TRUE(WriteSnapshot(old_parts).ok());
@@ -74,9 +82,11 @@ TEST_F(DurableFileTest, PowerLossLeavesOldOrNewFiles) {
 }
 
 TEST_F(DurableFileTest, AbandonFreesSpaceAfterFullDisk) {
-  disk.GetConditions().capacity_bytes = 100;
+  disk.GetConditions().capacity_bytes = 1 << 20;
   const auto writer = *SnapshotWriter::Create(disk, "file", "header");
-  EXPECT_EQ(writer->AppendBlock(std::string(100, 'x')).code(), ErrorCode::kNoSpace);
+  const std::string block(1 << 20, 'x');
+  ASSERT_TRUE(writer->AppendBlock(block).ok());
+  EXPECT_EQ(writer->AppendBlock(block).code(), ErrorCode::kNoSpace);
   ASSERT_TRUE(writer->Abandon().ok());
   EXPECT_EQ(disk.GetUsedBytes(), 0);
 }
