@@ -64,9 +64,11 @@ ClientPool::ClientPool(LinuxEventLoop& loop, ClientConfig config)
 ClientPool::~ClientPool() = default;
 
 Result<std::unique_ptr<ClientPool>> ClientPool::Create(LinuxEventLoop& loop,
-                                                       const ClientConfig& config, size_t count) {
+                                                       const ClientConfig& config, size_t count,
+                                                       bool has_outages) {
   std::unique_ptr<ClientPool> pool(new ClientPool(loop, config));
   RIDGEWAY_ASSIGN_OR_RETURN(seeds, ResolveSeeds(config.seeds));
+  pool->has_outages_ = has_outages;
   pool->seeds_ = std::move(seeds);
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
   pool->network_options_ = {credentials, config.force_tcp, config.tickets_per_handshake};
@@ -78,16 +80,19 @@ Status ClientPool::AddClients(size_t count) {
   RIDGEWAY_ASSIGN_OR_RETURN(network, ClientNetwork::Create(loop_, network_options_));
   networks_.push_back(std::move(network));
   for (size_t index = 0; index < count; ++index) {
-    auto transport =
-        std::make_unique<FilteredTransport>(networks_.back()->CreateTransport(), is_connected_);
-    transports_.push_back(transport.get());
+    std::unique_ptr<ClientTransport> transport = networks_.back()->CreateTransport();
+    if (has_outages_) {
+      auto filter = std::make_unique<FilteredTransport>(std::move(transport), is_connected_);
+      transports_.push_back(filter.get());
+      transport = std::move(filter);
+    }
     clients_.push_back(CreateClient(std::move(transport)));
   }
   return Status();
 }
 
 std::unique_ptr<AsyncClient> ClientPool::CreateClient(std::unique_ptr<ClientTransport> transport) {
-  auto client = CreateAsyncClient(loop_, std::move(transport), {seeds_}, config_);
+  auto client = CreateAsyncClient(scheduler_, std::move(transport), {seeds_}, config_);
   client->core().dispatcher().SetCompletionShardOutput(&completion_shard_);
   return client;
 }

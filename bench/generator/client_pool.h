@@ -6,6 +6,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "bench/measure/measurements.h"
+#include "client/call_scheduler.h"
 #include "ridgeway/async_client.h"
 #include "runtime/linux/client_network.h"
 
@@ -15,12 +16,15 @@ namespace ridgeway::bench {
 // transport; beneath it, a filter can drop its frames to imitate a network outage.
 class ClientPool {
  public:
+  // SetConnected and Restart require `has_outages`, which adds the filter.
   static Result<std::unique_ptr<ClientPool>> Create(LinuxEventLoop& loop,
-                                                    const ClientConfig& config, size_t count);
+                                                    const ClientConfig& config, size_t count,
+                                                    bool has_outages);
   ~ClientPool();
 
   size_t size() const { return clients_.size(); }
   AsyncClient& GetClient(size_t index) { return *clients_[index]; }
+  const std::vector<std::unique_ptr<AsyncClient>>& clients() const { return clients_; }
 
   // While disconnected, every frame from and to every client is lost.
   void SetConnected(bool is_connected) { is_connected_ = is_connected; }
@@ -47,9 +51,11 @@ class ClientPool {
   std::unique_ptr<AsyncClient> CreateClient(std::unique_ptr<ClientTransport> transport);
 
   LinuxEventLoop& loop_;
+  const std::shared_ptr<CallScheduler> scheduler_ = std::make_shared<CallScheduler>(loop_);
   ClientConfig config_;
   std::vector<Address> seeds_;
   ClientNetworkOptions network_options_;
+  bool has_outages_ = false;
   bool is_connected_ = true;
   ShardId completion_shard_ = 0;
   std::vector<std::unique_ptr<ClientNetwork>> networks_;

@@ -44,7 +44,9 @@ Result<std::unique_ptr<Generator>> Generator::Create(const ClientConfig& config,
                                                      IndexRange client_range) {
   RIDGEWAY_ASSIGN_OR_RETURN(loop, LinuxEventLoop::Create());
   loop->EnableBatching(kBatchingInterval);
-  RIDGEWAY_ASSIGN_OR_RETURN(clients, ClientPool::Create(*loop, config, client_range.size()));
+  RIDGEWAY_ASSIGN_OR_RETURN(clients,
+                            ClientPool::Create(*loop, config, client_range.size(),
+                                               /*has_outages=*/options.workload == "blip"));
   return std::unique_ptr<Generator>(new Generator(std::move(loop), std::move(clients),
                                                   config.timeout, options, plan, client_range));
 }
@@ -207,20 +209,31 @@ void Generator::Run(TimePoint start_time, std::atomic<uint64_t>& progress) {
   clients_->TakeStatistics();
   if (Now() < 0s) RunLoopFor(-Now());
   const double initial_cpu_seconds = GetThreadCpuSeconds();
-  for (RunDueArrivals(); !schedule_.IsEmpty() || pending_count_ > 0; RunDueArrivals()) {
-    const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
-    loop_->RunOnce(std::clamp<Duration>(wait, 0s, kMaxLoopWait));
+  while (!IsFinished()) {
+    RunIteration();
     progress.store(answered_count_, std::memory_order_relaxed);
   }
   measurements_.cpu_seconds_by_process = {GetThreadCpuSeconds() - initial_cpu_seconds};
   RecordClientStatistics(last_phase);
 }
 
+// Under load, all arrivals of an interval start together, so that their cache misses overlap, and
+// the generator never waits in epoll, from which a node would have to wake it.
+void Generator::RunIteration() {
+  loop_->Defer([this] { RunDueArrivals(); });
+  loop_->RunOnce(kMaxLoopWait);
+  if (loop_->GetBatchingInterval() > 0s || IsFinished()) return;
+  const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
+  if (wait > 0s) loop_->RunOnce(std::min(wait, kMaxLoopWait));
+}
+
 void Generator::RunDueArrivals() {
   for (int count = 0; count < kMaxArrivalsPerIteration && !schedule_.IsEmpty(); ++count) {
     arrival_time_ = Now();
-    if (arrival_time_ < schedule_.GetNextTime()) return;
-    measurements_.lateness.Record(arrival_time_ - schedule_.GetNextTime());
+    const Duration lateness = arrival_time_ - schedule_.GetNextTime();
+    if (lateness < 0s) return;
+    const Duration time = GetPlanTime({.scheduled_time = schedule_.GetNextTime()});
+    measurements_.windows[time / kWindowLength].lateness.Record(lateness);
     schedule_.RunNext();
   }
 }

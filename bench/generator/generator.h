@@ -5,7 +5,7 @@
 #include <memory>
 #include <string_view>
 
-#include "bench/generator/client_pool.h"
+#include "bench/generator/client_sampler.h"
 #include "bench/generator/plan.h"
 #include "bench/generator/schedule.h"
 #include "bench/measure/measurements.h"
@@ -47,7 +47,7 @@ class Generator {
   double GetRateShare(double rate) const;
   uint64_t GetCountShare(uint64_t count) const;
 
-  size_t DrawClientIndex() { return random_.DrawBelow(clients_->size()); }
+  size_t DrawClientIndex() { return client_sampler_.DrawIndex(clients_->size()); }
   AsyncClient& DrawClient() { return clients_->GetClient(DrawClientIndex()); }
 
   // The offset from the start of the run.
@@ -93,6 +93,8 @@ class Generator {
   Generator(std::unique_ptr<LinuxEventLoop> loop, std::unique_ptr<ClientPool> clients,
             Duration timeout, RunOptions options, Plan plan, IndexRange client_range);
 
+  bool IsFinished() const { return schedule_.IsEmpty() && pending_count_ == 0; }
+  void RunIteration();
   void RunDueArrivals();
   void RecordLatency(const Request& request, Duration latency, uint64_t count, bool has_failed);
   void RecordShardLatency(const Request& request, Duration latency);
@@ -108,6 +110,7 @@ class Generator {
   IndexRange client_range_;
   Random random_;
   Schedule schedule_;
+  ClientSampler client_sampler_{*clients_, random_, clients_->size()};
   Measurements measurements_;
   TimePoint start_time_;
   Duration arrival_time_{0};  // When the latest arrival was run.

@@ -42,11 +42,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, latency, failed_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series, lateness)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardLatency, lookup, write)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, time, shard, leader, replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, shard_windows, phases,
-                                   client_counters_by_phase, goodput, lateness, timings, counters,
+                                   client_counters_by_phase, goodput, timings, counters,
                                    failures_by_error, wrong_answer_count, wrong_answer_examples,
                                    longest_stall_ns, last_completion_ns, cpu_seconds_by_process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterInterval, begin_s, end_s, counters, cpu_seconds_by_node,

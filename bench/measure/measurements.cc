@@ -37,6 +37,7 @@ Series Interval::SumClasses(RequestKind kind) const {
 }
 
 void Interval::Merge(const Interval& other) {
+  lateness.Merge(other.lateness);
   for (size_t class_index = 0; class_index < series.size(); ++class_index) {
     for (size_t kind_index = 0; kind_index < kRequestKindNames.size(); ++kind_index) {
       series[class_index][kind_index].Merge(other.series[class_index][kind_index]);
@@ -68,7 +69,6 @@ void Measurements::Merge(const Measurements& other) {
   for (size_t index = 0; index < goodput.size(); ++index) {
     MergeGoodput(other.goodput[index], goodput[index]);
   }
-  lateness.Merge(other.lateness);
   for (const auto& [name, histogram] : other.timings) timings[name].Merge(histogram);
   MergeCounters(other.counters, counters);
   MergeCounters(other.failures_by_error, failures_by_error);

@@ -52,6 +52,7 @@ struct Series {
 // The requests that were scheduled in one window or phase.
 struct Interval {
   std::array<std::array<Series, kRequestKindNames.size()>, kTrafficClassNames.size()> series;
+  Histogram lateness;  // From an arrival's scheduled time to its submission. Only for a window.
 
   Series& GetSeries(TrafficClass traffic_class, RequestKind kind) {
     return series[static_cast<size_t>(traffic_class)][static_cast<size_t>(kind)];
@@ -79,7 +80,6 @@ struct Measurements {
   std::vector<Interval> phases;
   std::vector<Counters> client_counters_by_phase;  // From ClientStatistics.
   std::array<Goodput, kTrafficClassNames.size()> goodput;
-  Histogram lateness;                        // From an arrival's scheduled time to its submission.
   std::map<std::string, Histogram> timings;  // A workload's own steps.
   Counters counters;
   Counters failures_by_error;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -98,6 +99,13 @@ void NamespaceModel::AddDirectory(std::string path, uint8_t depth, uint32_t file
 Region NamespaceModel::GetActiveRegion() const {
   const Region& first = datasets_[kReleaseCount];
   return {{first.directories.begin, directories_.size()}, {first.files.begin, file_count_}};
+}
+
+void NamespaceModel::PrefetchDirectories(uint64_t file) const {
+  const uint64_t block = file >> kFileBlockBits;
+  const uint32_t first = directories_by_file_block_[block];
+  const uint32_t count = directories_by_file_block_[block + 1] - first + 1;
+  PrefetchBytes(&directories_[first], count * sizeof(Directory));
 }
 
 FilePosition NamespaceModel::LocateFile(uint64_t file) const {

@@ -73,6 +73,9 @@ class NamespaceModel {
 
   FilePosition LocateFile(uint64_t file) const;
 
+  // Starts to load the records that LocateFile(file) searches.
+  void PrefetchDirectories(uint64_t file) const;
+
   // Replaces the contents of `path`, and reuses its capacity.
   void FormatFilePath(FilePosition position, std::string& path) const;
 

@@ -94,6 +94,7 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
     const Counters counters = SumClusterIntervals(result.cluster, period).counters;
     const double steal_s = static_cast<double>(GetCounter(counters, "steal_us")) / 1e6;
     description["steal_s"] = RoundFigure(steal_s);
+    description["lateness"] = DescribeHistogram(window.lateness);
     description["void"] = steal_s > kMaxValidStealS;
     description["disk_write_bytes"] = GetCounter(counters, "disk_write_bytes");
     if (!affected_nodes.empty() && windows.size() < shard_windows.size()) {
@@ -149,7 +150,7 @@ Json DescribeGenerator(const RunResult& result, double request_count) {
           {"cores", MakeRatio(total_seconds, elapsed_s)},
           {"busiest_process_utilization", MakeRatio(max_seconds, elapsed_s)},
           {"cpu_us_per_operation", MakeRatio(total_seconds * 1e6, request_count)},
-          {"lateness", DescribeHistogram(result.measurements.lateness)}};
+          {"lateness", DescribeHistogram(result.measurements.SumWindows().lateness)}};
 }
 
 Json DescribeServer(const RunResult& result, const Series& writes) {

@@ -52,6 +52,8 @@ class Runner {
         return RunProcess(index, clients.GetPart(index, process_count_), create_workload);
       }));
     }
+    PreferThroughput();  // This process shares the cores of the generators, and must not delay
+                         // them.
     RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config_));
     ClusterMonitor monitor(*client, options_.workload == "oscillate");
     const bool monitors = placement.generator_index == 0;

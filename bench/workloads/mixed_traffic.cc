@@ -21,7 +21,8 @@ MixedTraffic::MixedTraffic(Generator& generator, const NamespaceModel& model,
       random_(generator.random()),
       uniform_directories_(uniform_region.directories),
       hot_directories_(skewed_region.directories, model.seed()),
-      epoch_(MakeEpochSampler(generator, uniform_region.files)),
+      hot_files_(model, hot_directories_, random_),
+      epoch_(model, MakeEpochSampler(generator, uniform_region.files)),
       reads_(generator, model, traffic_class),
       writes_(generator, model, traffic_class, uniform_region.directories.begin) {}
 
@@ -45,13 +46,7 @@ void MixedTraffic::AddHotSetMoves(Duration interval) {
 }
 
 void MixedTraffic::SendRead(Duration time) {
-  FilePosition file;
-  if (random_.DrawChance(0.5)) {
-    file.directory = hot_directories_.Draw(random_);
-    file.ordinal = random_.DrawBelow(model_.directories()[file.directory].file_count);
-  } else {
-    file = model_.LocateFile(epoch_.Draw());
-  }
+  FilePosition file = random_.DrawChance(0.5) ? hot_files_.DrawFile() : epoch_.DrawFile();
   AsyncClient& client = generator_.DrawClient();
   const uint64_t percentile = random_.DrawBelow(100);
   if (percentile < 1) return reads_.ListDirectory(client, file.directory, kListLimit, time);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/model/distributions.h"
+#include "bench/model/file_samplers.h"
 #include "bench/workloads/read_traffic.h"
 #include "bench/workloads/write_traffic.h"
 
@@ -42,7 +42,8 @@ class MixedTraffic {
   Random& random_;
   IndexRange uniform_directories_;
   ZipfSampler hot_directories_;
-  EpochSampler epoch_;
+  ZipfFileSampler hot_files_;
+  EpochFileSampler epoch_;
   ReadTraffic reads_;
   WriteTraffic writes_;
 };

@@ -10,7 +10,7 @@ ReleaseTraffic::ReleaseTraffic(Generator& generator, const NamespaceModel& model
                                Period period, uint64_t reader_count, double rate)
     : generator_(generator),
       reads_(generator, model, TrafficClass::kRelease),
-      epoch_(MakeEpochSampler(generator, dataset.files)) {
+      epoch_(model, MakeEpochSampler(generator, dataset.files)) {
   const FilePosition manifest = model.LocateFile(dataset.files.begin);
   const Period entry_period{period.begin, std::min<Duration>(period.begin + 1s, period.end)};
   generator.schedule().AddCounted(
@@ -19,10 +19,9 @@ ReleaseTraffic::ReleaseTraffic(Generator& generator, const NamespaceModel& model
       });
   const double manifest_rate = static_cast<double>(reader_count) / ToSeconds(period.length());
   generator.schedule().AddPoisson(
-      period, generator.GetRateShare(rate - manifest_rate), [this, &model](Duration time) {
-        const size_t reader = generator_.random().DrawBelow(started_reader_count_);
-        reads_.LookUpFile(generator_.clients().GetClient(reader), model.LocateFile(epoch_.Draw()),
-                          time);
+      period, generator.GetRateShare(rate - manifest_rate), [this](Duration time) {
+        const size_t reader = readers_.DrawIndex(started_reader_count_);
+        reads_.LookUpFile(generator_.clients().GetClient(reader), epoch_.DrawFile(), time);
       });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/model/distributions.h"
+#include "bench/model/file_samplers.h"
 #include "bench/workloads/read_traffic.h"
 
 namespace ridgeway::bench {
@@ -16,8 +16,9 @@ class ReleaseTraffic {
  private:
   Generator& generator_;
   ReadTraffic reads_;
-  EpochSampler epoch_;
+  EpochFileSampler epoch_;
   size_t started_reader_count_ = 0;
+  ClientSampler readers_{generator_.clients(), generator_.random(), 1};
 };
 
 }  // namespace ridgeway::bench

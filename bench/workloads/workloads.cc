@@ -33,7 +33,7 @@ class StandardWorkload : public Workload {
         model_(model),
         options_(generator.options()),
         plan_(generator.plan()),
-        epoch_(MakeEpochSampler(generator, model.GetWholeRegion().files)),
+        epoch_(model, MakeEpochSampler(generator, model.GetWholeRegion().files)),
         reads_(generator, model, TrafficClass::kForeground),
         writes_(generator, model, TrafficClass::kForeground) {}
 
@@ -202,7 +202,7 @@ class StandardWorkload : public Workload {
     coordinators_.emplace_back(generator_, checkpoint, std::move(actions), previous);
   }
 
-  FilePosition DrawFile() { return model_.LocateFile(epoch_.Draw()); }
+  FilePosition DrawFile() { return epoch_.DrawFile(); }
   uint32_t DrawDirectory() { return generator_.random().DrawBelow(model_.directories().size()); }
 
   std::vector<const WriteLedger*> GetLedgers() const {
@@ -215,7 +215,7 @@ class StandardWorkload : public Workload {
   const NamespaceModel& model_;
   const RunOptions& options_;
   const Plan& plan_;
-  EpochSampler epoch_;
+  EpochFileSampler epoch_;
   ReadTraffic reads_;
   WriteTraffic writes_;
   std::deque<MixedTraffic> mixes_;

@@ -109,6 +109,13 @@ std::string QuoteText(std::string_view text) {
   constexpr std::string_view kEscapedCharacters = "\"\\\n\r\t";
   constexpr std::string_view kEscapeLetters = "\"\\nrt";
   std::string quoted_text = "\"";
+  quoted_text.reserve(text.size() + 2);
+  const auto is_plain = [](char byte) {
+    return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
+  };
+  const size_t plain_byte_count = std::ranges::find_if_not(text, is_plain) - text.begin();
+  quoted_text += text.substr(0, plain_byte_count);
+  text.remove_prefix(plain_byte_count);
   while (!text.empty()) {
     const char* next = text.data();
     const utf::code_point code_point =
@@ -126,7 +133,8 @@ std::string QuoteText(std::string_view text) {
     }
     text.remove_prefix(byte_count);
   }
-  return quoted_text + '"';
+  quoted_text += '"';
+  return quoted_text;
 }
 
 }  // namespace ridgeway

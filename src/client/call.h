@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/any_invocable.h>
 
 #include <boost/intrusive/list.hpp>
@@ -14,10 +13,11 @@
 #include "base/time.h"
 #include "protocol/frame.h"
 #include "ridgeway/async_client.h"
-#include "routing/route_cache.h"
+#include "routing/route_search.h"
 
 namespace ridgeway {
 
+class Dispatcher;
 struct ShardChannel;
 
 // Reads, writes and pages take different times, so each has its own window and timeout.
@@ -33,7 +33,7 @@ struct Call {
   // during the call only.
   using Completion = absl::AnyInvocable<void(Call& call, const Reply& reply)>;
 
-  enum class State : uint8_t { kIdle, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
+  enum class State : uint8_t { kIdle, kStarted, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
 
   enum class Target : uint8_t {
     kPreferred,  // See ReplicaSet::ChooseReplica.
@@ -85,12 +85,15 @@ struct Call {
   ResultCallback<Entry> entry_callback;  // For `done`: capturing it would cost an allocation.
 
   // Owned by the dispatcher.
+  Dispatcher* owner = nullptr;  // Null while the call is free.
   uint32_t slot = 0;
   Progress progress;
   Binding binding;
-  ListHook queue_hook;
+  ListHook owner_hook;
+  ListHook queue_hook;  // For the one list that `progress.state` implies, if any.
   ListHook sequence_hook;
-  boost::intrusive::set_member_hook<> timer_hook;
+  ListHook unsorted_timer_hook;
+  boost::intrusive::set_member_hook<> sorted_timer_hook;
 };
 
 template <Call::ListHook Call::*kHook>
@@ -105,10 +108,8 @@ using CallQueue = CallList<&Call::queue_hook>;
 // slot and the serial. A reply to an earlier binding therefore matches no call.
 class CallPool {
  public:
-  using Calls = absl::InlinedVector<std::unique_ptr<Call>, 4>;
-
-  static constexpr int kSlotBitCount = 20;
-  static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
+  // Never returns 0. A serial repeats only long after the session key has been replaced.
+  static uint64_t GetNextSerial(uint64_t serial) { return serial == kMaxSerial ? 1 : serial + 1; }
 
   static bool IsControlId(uint64_t request_id) { return (request_id & 1) != 0; }
 
@@ -123,21 +124,23 @@ class CallPool {
   }
 
   bool IsFull() const { return free_calls_.empty() && calls_.size() == kMaxCallCount; }
-  const Calls& calls() const { return calls_; }
 
   // Requires !IsFull().
-  Call& AcquireCall();
+  Call& AcquireCall(Dispatcher& owner);
   void ReleaseCall(Call& call);
 
-  // Returns nullptr unless `request_id` is of an attempt of a current binding.
-  Call* FindCall(uint64_t request_id) const;
+  // Returns nullptr unless `request_id` is of an attempt of a current binding of `owner`.
+  Call* FindCall(const Dispatcher& owner, uint64_t request_id) const;
 
  private:
   static constexpr int kSlotShift = 5;
+  static constexpr int kSlotBitCount = 22;
   static constexpr uint32_t kAttemptMask = 15;
+  static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
+  static constexpr uint64_t kMaxSerial = UINT64_MAX >> (kSlotShift + kSlotBitCount);
 
-  Calls calls_;
-  absl::InlinedVector<Call*, 4> free_calls_;
+  std::vector<std::unique_ptr<Call>> calls_;  // By slot.
+  std::vector<Call*> free_calls_;
 };
 
 }  // namespace ridgeway

@@ -3,15 +3,15 @@
 namespace ridgeway {
 
 void CallTimer::ScheduleCall(Call& call, TimePoint wake_at) {
-  if (call.timer_hook.is_linked()) calls_.erase(calls_.iterator_to(call));
+  CancelCall(call);
   call.progress.wake_at = wake_at;
-  calls_.insert(calls_.end(), call);
+  unsorted_calls_.push_back(call);
   StartTimer(wake_at);
 }
 
 void CallTimer::CancelCall(Call& call) {
-  if (call.timer_hook.is_linked()) calls_.erase(calls_.iterator_to(call));
-  if (calls_.empty()) timer_.Cancel();
+  call.unsorted_timer_hook.unlink();
+  if (call.sorted_timer_hook.is_linked()) sorted_calls_.erase(sorted_calls_.iterator_to(call));
 }
 
 // A timer that expires too early is left running: it costs less than a restart for each reply.
@@ -22,13 +22,17 @@ void CallTimer::StartTimer(TimePoint wake_at) {
 }
 
 void CallTimer::WakeDueCalls() {
+  while (!unsorted_calls_.empty()) {
+    sorted_calls_.insert(unsorted_calls_.front());
+    unsorted_calls_.pop_front();
+  }
   const TimePoint now = loop_.Now();
-  while (!calls_.empty() && calls_.begin()->progress.wake_at <= now) {
-    Call& call = *calls_.begin();
-    calls_.erase(calls_.begin());
+  while (!sorted_calls_.empty()) {
+    Call& call = *sorted_calls_.begin();
+    if (call.progress.wake_at > now) return StartTimer(call.progress.wake_at);
+    CancelCall(call);
     on_wake_(call);
   }
-  if (!calls_.empty()) StartTimer(calls_.begin()->progress.wake_at);
 }
 
 }  // namespace ridgeway

@@ -7,7 +7,9 @@
 
 namespace ridgeway {
 
-// Wakes any number of calls with one loop timer, and with no allocation.
+// Wakes any number of calls with one loop timer, and with no allocation. Calls are sorted by
+// their wake times only when that timer expires. Nearly all are answered before, and so cost two
+// list operations.
 class CallTimer {
  public:
   CallTimer(EventLoop& loop, absl::AnyInvocable<void(Call&)> on_wake)
@@ -23,8 +25,8 @@ class CallTimer {
       return left.progress.wake_at < right.progress.wake_at;
     }
   };
-  using Hook =
-      boost::intrusive::member_hook<Call, boost::intrusive::set_member_hook<>, &Call::timer_hook>;
+  using Hook = boost::intrusive::member_hook<Call, boost::intrusive::set_member_hook<>,
+                                             &Call::sorted_timer_hook>;
 
   void StartTimer(TimePoint wake_at);
   void WakeDueCalls();
@@ -33,7 +35,8 @@ class CallTimer {
   Timer timer_;
   TimePoint timer_expiry_;
   absl::AnyInvocable<void(Call&)> on_wake_;
-  boost::intrusive::multiset<Call, Hook, boost::intrusive::compare<WakesEarlier>> calls_;
+  CallList<&Call::unsorted_timer_hook> unsorted_calls_;
+  boost::intrusive::multiset<Call, Hook, boost::intrusive::compare<WakesEarlier>> sorted_calls_;
 };
 
 }  // namespace ridgeway

@@ -52,7 +52,7 @@ Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const Clien
     clusters_.emplace(key, *std::move(cluster));
   }
   const Cluster& cluster = clusters_.at(key);
-  return CreateAsyncClient(*loop_, cluster.network->CreateTransport(), cluster.seeds, config);
+  return CreateAsyncClient(scheduler_, cluster.network->CreateTransport(), cluster.seeds, config);
 }
 
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,

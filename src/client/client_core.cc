@@ -1,9 +1,8 @@
 #include "client/client_core.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include "base/path.h"
-#include "base/prefetch.h"
 #include "client/client_factory.h"
 
 namespace ridgeway {
@@ -72,16 +71,16 @@ std::string_view DescribeError(const Request& request, ErrorCode code) {
 
 }  // namespace
 
-ClientCore::ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
-                       const Seeds& seeds, const ClientConfig& config)
-    : loop_(loop),
+ClientCore::ClientCore(std::shared_ptr<CallScheduler> scheduler,
+                       std::unique_ptr<ClientTransport> transport, const Seeds& seeds,
+                       const ClientConfig& config)
+    : scheduler_(std::move(scheduler)),
+      lookup_cache_(loop(), config.max_cached_entries),
       max_path_bytes_(config.allow_long_paths ? kMaxScanPathBytes : kMaxPathBytes),
-      lookup_cache_(loop, config.max_cached_entries),
-      dispatcher_(loop, std::move(transport), seeds, config, statistics_) {}
+      dispatcher_(*scheduler_, std::move(transport), seeds, config, statistics_) {}
 
 Result<Call*> ClientCore::CreateCall(Operation operation, std::string_view path) {
-  // A training process evicts the client from the CPU's caches between two requests.
-  PrefetchBytes(this, sizeof(*this));
+  PrefetchState();
   if (path.size() <= max_path_bytes_ && IsCanonicalPath(path)) {
     return CreateUncheckedCall(operation, path);
   }
@@ -97,7 +96,7 @@ Result<Call*> ClientCore::CreateUncheckedCall(Operation operation, std::string_v
   if (call == nullptr) {
     return Status(ErrorCode::kUnavailable,
                   fmt::format("{} {}: {} operations are pending", GetOperationName(operation),
-                              QuoteText(path), CallPool::kMaxCallCount));
+                              QuoteText(path), Dispatcher::kMaxCallCount));
   }
   call->path.assign(path);
   return call;
@@ -112,7 +111,7 @@ Status MakeCallError(const Call& call, const Reply& reply) {
   return Status(
       reply.error,
       fmt::format(
-          "{} {}{}: {}", GetOperationName(operation), QuoteText(call.path),
+          FMT_COMPILE("{} {}{}: {}"), GetOperationName(operation), QuoteText(call.path),
           operation == Operation::kRename ? " to " + QuoteText(call.argument) : "",
           reply.payload.empty() ? DescribeError(call.request, reply.error) : reply.payload));
 }
@@ -124,8 +123,15 @@ Status MakeMalformedReplyError(const Call& call) {
 std::unique_ptr<AsyncClient> CreateAsyncClient(EventLoop& loop,
                                                std::unique_ptr<ClientTransport> transport,
                                                const Seeds& seeds, const ClientConfig& config) {
+  return CreateAsyncClient(std::make_shared<CallScheduler>(loop), std::move(transport), seeds,
+                           config);
+}
+
+std::unique_ptr<AsyncClient> CreateAsyncClient(std::shared_ptr<CallScheduler> scheduler,
+                                               std::unique_ptr<ClientTransport> transport,
+                                               const Seeds& seeds, const ClientConfig& config) {
   return std::make_unique<AsyncClient>(
-      std::make_unique<ClientCore>(loop, std::move(transport), seeds, config));
+      std::make_unique<ClientCore>(std::move(scheduler), std::move(transport), seeds, config));
 }
 
 }  // namespace ridgeway

@@ -14,13 +14,20 @@ namespace ridgeway {
 // The state that the operations of one AsyncClient share, and the steps that they have in common.
 class ClientCore {
  public:
-  ClientCore(EventLoop& loop, std::unique_ptr<ClientTransport> transport, const Seeds& seeds,
-             const ClientConfig& config);
+  ClientCore(std::shared_ptr<CallScheduler> scheduler, std::unique_ptr<ClientTransport> transport,
+             const Seeds& seeds, const ClientConfig& config);
 
-  EventLoop& loop() { return loop_; }
+  EventLoop& loop() { return scheduler_->loop(); }
   Dispatcher& dispatcher() { return dispatcher_; }
   LookupCache& lookup_cache() { return lookup_cache_; }
   ClientStatistics& statistics() { return statistics_; }
+
+  // Starts to load the members that every call uses. A training process evicts the client from the
+  // CPU's caches between two requests.
+  void PrefetchState() const {
+    PrefetchBytes(&max_path_bytes_, sizeof(max_path_bytes_) + sizeof(statistics_));
+    dispatcher_.PrefetchState();
+  }
 
   // Returns a call with its operation, its canonical path and `requires_directory` set. Pass it to
   // StartCall.
@@ -36,7 +43,7 @@ class ClientCore {
       done(std::move(result));
     });
   }
-  void RunLater(Task task) { loop_.Yield(guard_.Wrap(std::move(task))); }
+  void RunLater(Task task) { loop().Yield(guard_.Wrap(std::move(task))); }
 
   // Keeps `state` until ReleaseState or the client's destruction, so that the callbacks of a batch
   // can refer to it by a plain pointer, which needs no allocation.
@@ -44,11 +51,11 @@ class ClientCore {
   void ReleaseState(void* state) { states_.erase(state); }
 
  private:
-  EventLoop& loop_;
+  const std::shared_ptr<CallScheduler> scheduler_;
+  std::map<void*, std::shared_ptr<void>> states_;
+  LookupCache lookup_cache_;
   const size_t max_path_bytes_;
   ClientStatistics statistics_;
-  LookupCache lookup_cache_;
-  std::map<void*, std::shared_ptr<void>> states_;
   Dispatcher dispatcher_;
   CallbackGuard guard_;
 };

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "client/call_scheduler.h"
 #include "client/seeds.h"
 #include "ridgeway/async_client.h"
 #include "runtime/linux/client_network.h"
@@ -35,6 +36,7 @@ class ClientContext::Impl {
   Result<Cluster> OpenCluster(const ClientConfig& config);
 
   std::unique_ptr<LinuxEventLoop> loop_;
+  const std::shared_ptr<CallScheduler> scheduler_ = std::make_shared<CallScheduler>(*loop_);
   std::map<ClusterKey, Cluster> clusters_;
   std::thread thread_;
 };

@@ -4,7 +4,6 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
-#include "base/prefetch.h"
 
 namespace ridgeway {
 namespace {
@@ -38,22 +37,34 @@ bool IsFinal(Disposition disposition) {
 
 }  // namespace
 
-Dispatcher::Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport,
+Dispatcher::Dispatcher(CallScheduler& scheduler, std::unique_ptr<ClientTransport> transport,
                        const Seeds& seeds, const ClientConfig& config, ClientStatistics& statistics)
-    : loop_(loop),
+    : loop_(scheduler.loop()),
       timeout_(config.timeout),
       statistics_(statistics),
+      scheduler_(scheduler),
       transport_(std::move(transport)),
-      timer_(loop, [this](Call& call) { OnWake(call); }),
-      control_(loop, *transport_, seeds, statistics),
-      router_(loop, control_, calls_, config.max_cached_routes, [this] { OnQueryDone(); }),
-      sender_(loop, *transport_, timer_, router_.clock(), timeout_, statistics) {
+      router_(loop_, control_, config.max_cached_routes, [this] { OnQueryDone(); }),
+      sender_(scheduler, *transport_, router_.clock(), timeout_, statistics),
+      control_(loop_, *transport_, seeds, statistics) {
   transport_->SetHandler(this);
 }
 
+Dispatcher::~Dispatcher() {
+  while (!calls_.empty()) {
+    Call& call = calls_.front();
+    UnbindCall(call);
+    scheduler_.timer().CancelCall(call);
+    scheduler_.pool().ReleaseCall(call);
+  }
+}
+
 Call* Dispatcher::CreateCall(Operation operation) {
-  if (calls_.IsFull()) return nullptr;
-  Call& call = calls_.AcquireCall();
+  if (call_count_ == kMaxCallCount || scheduler_.pool().IsFull()) return nullptr;
+  PrefetchLine(transport_.get());
+  Call& call = scheduler_.pool().AcquireCall(*this);
+  calls_.push_back(call);
+  ++call_count_;
   call.request.operation = operation;
   return &call;
 }
@@ -62,13 +73,27 @@ void Dispatcher::StartCall(Call& call) {
   ++statistics_.request_count;
   call.request.path = call.path;
   call.progress.started_at = loop_.Now();
-  DispatchCall(call);
+  scheduler_.AddStartedCall(call);
+}
+
+void Dispatcher::PrefetchSendState(const Call& call) const {
+  transport_->PrefetchState();
+  router_.PrefetchChannel(call);
+}
+
+void Dispatcher::OnRouteChosen(Call& call) {
+  BindCall(call);
   if (ShardChannel* const channel = call.binding.channel) {
     sender_.EnqueueBacklog(channel->GetLane(call.GetLane()));
   }
 }
 
 void Dispatcher::DispatchCall(Call& call) {
+  if (!call.IsInDoubt()) router_.ChooseRoute(call);
+  BindCall(call);
+}
+
+void Dispatcher::BindCall(Call& call) {
   if (!call.IsInDoubt()) {
     ShardChannel* const channel = router_.ResolveCall(call);
     if (channel != call.binding.channel) call.binding = {.channel = channel};
@@ -76,7 +101,7 @@ void Dispatcher::DispatchCall(Call& call) {
   if (call.binding.channel != nullptr) return sender_.EnqueueCall(call);
   call.progress.state = State::kAwaitingRoute;
   unrouted_calls_.push_back(call);
-  timer_.ScheduleCall(call, GetDeadline(call));
+  scheduler_.timer().ScheduleCall(call, GetDeadline(call));
   router_.QueryRoute(call);
 }
 
@@ -101,10 +126,10 @@ void Dispatcher::OnWake(Call& call) {
 
 void Dispatcher::OnUnreachable(const Address& node) {
   control_.OnUnreachable(node);
-  for (const std::unique_ptr<Call>& call : calls_.calls()) {
-    if (call->progress.state == State::kInFlight && call->binding.node == node) {
-      OnAttemptLost(*call, /*is_timeout=*/false);
-    }
+  CallQueue& calls = scheduler_.GetInFlightCalls(*this, node);
+  for (auto next = calls.begin(); next != calls.end();) {
+    Call& call = *next++;  // OnAttemptLost removes only this call from the list.
+    if (call.owner == this && call.binding.node == node) OnAttemptLost(call, /*is_timeout=*/false);
   }
 }
 
@@ -148,7 +173,7 @@ void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
 }
 
 void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
-  PrefetchBytes(this, sizeof(*this));
+  PrefetchState();
   const TimePoint now = loop_.Now();
   if (outage_.OnFrame(now)) {
     sender_.Resume();
@@ -159,7 +184,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   while (!reader.empty() && DecodeReply(reader, reply)) {
     if (CallPool::IsControlId(reply.request_id)) {
       control_.OnReply(node, reply);
-    } else if (Call* const call = calls_.FindCall(reply.request_id)) {
+    } else if (Call* const call = scheduler_.pool().FindCall(*this, reply.request_id)) {
       OnReply(*call, node, reply, now);
     }
   }
@@ -170,9 +195,9 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
 // was blocked on its calls sends them at once.
 void Dispatcher::ScheduleBacklog(TimePoint now) {
   std::vector<Call*> calls;
-  for (const std::unique_ptr<Call>& call : calls_.calls()) {
-    const State state = call->progress.state;
-    if (state == State::kQueued || state == State::kBackingOff) calls.push_back(call.get());
+  for (Call& call : calls_) {
+    const State state = call.progress.state;
+    if (state == State::kQueued || state == State::kBackingOff) calls.push_back(&call);
   }
   if (calls.empty()) return;
   std::ranges::stable_sort(calls, {}, [](const Call* call) { return call->progress.started_at; });
@@ -320,7 +345,7 @@ void Dispatcher::RetryCall(Call& call, Duration delay) {
   if (IsBugInjected("client_new_sequence")) UnbindCall(call);
   if (delay <= Duration::zero()) return DispatchCall(call);
   call.progress.state = State::kBackingOff;
-  timer_.ScheduleCall(call, std::min(loop_.Now() + delay, GetDeadline(call)));
+  scheduler_.timer().ScheduleCall(call, std::min(loop_.Now() + delay, GetDeadline(call)));
 }
 
 // Takes the call out of its queue or its window, and leaves its timer to the caller.
@@ -350,8 +375,8 @@ void Dispatcher::OnAuthenticationFailure(const Address& node, const Status& erro
   // Later writes wait for a query, and so fail without being in doubt.
   router_.InvalidateClock();
   std::vector<Call*> failed_calls;  // Callbacks may start new calls.
-  for (const std::unique_ptr<Call>& call : calls_.calls()) {
-    if (call->progress.state != State::kIdle) failed_calls.push_back(call.get());
+  for (Call& call : calls_) {
+    if (call.progress.state != State::kIdle) failed_calls.push_back(&call);
   }
   control_.FailRequests(error);
   for (Call* call : failed_calls) FailCall(*call, error.code(), error.message());
@@ -378,11 +403,12 @@ void Dispatcher::CompleteCall(Call& call, const Reply& reply) {
   ShardChannel* const channel = call.binding.channel;
   if (completion_shard_ != nullptr && channel != nullptr) *completion_shard_ = channel->shard;
   UnbindCall(call);
-  timer_.CancelCall(call);
+  scheduler_.timer().CancelCall(call);
   call.done(call, reply);
   if (completion_shard_ != nullptr) *completion_shard_ = 0;
   if (channel != nullptr && call.GetLane() == Lane::kWrite) OnWriteEnded(*channel, call);
-  calls_.ReleaseCall(call);
+  --call_count_;
+  scheduler_.pool().ReleaseCall(call);
 }
 
 }  // namespace ridgeway

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/call_timer.h"
+#include "client/call_scheduler.h"
 #include "client/control_caller.h"
 #include "client/frame_sender.h"
 #include "client/outage_detector.h"
@@ -18,8 +18,19 @@ namespace ridgeway {
 // reply, so the shard's retry table sees every attempt. A read may change its shard at any retry.
 class Dispatcher : private ClientTransport::Handler {
  public:
-  Dispatcher(EventLoop& loop, std::unique_ptr<ClientTransport> transport, const Seeds& seeds,
-             const ClientConfig& config, ClientStatistics& statistics);
+  static constexpr size_t kMaxCallCount = 1 << 20;
+
+  Dispatcher(CallScheduler& scheduler, std::unique_ptr<ClientTransport> transport,
+             const Seeds& seeds, const ClientConfig& config, ClientStatistics& statistics);
+
+  // Drops the pending calls without completing them.
+  ~Dispatcher() override;
+
+  // Starts to load the members that every call uses.
+  void PrefetchState() const {
+    const auto* const end = reinterpret_cast<const char*>(&control_);
+    PrefetchBytes(this, end - reinterpret_cast<const char*>(this));
+  }
 
   // Returns nullptr if too many calls are pending. Pass the call to StartCall.
   Call* CreateCall(Operation operation);
@@ -33,14 +44,20 @@ class Dispatcher : private ClientTransport::Handler {
   // times, and for a call without a route. `shard` must outlive the dispatcher.
   void SetCompletionShardOutput(ShardId* shard) { completion_shard_ = shard; }
 
+  // For the scheduler. The first two require a started call whose route is set.
+  void PrefetchSendState(const Call& call) const;
+  void OnRouteChosen(Call& call);
+  void OnWake(Call& call);
+  const Router& router() const { return router_; }
+
  private:
   void OnFrame(const Address& node, std::string_view frame) override;
   void OnUnreachable(const Address& node) override;
   void OnAuthenticationFailure(const Address& node, const Status& error) override;
 
   void DispatchCall(Call& call);
+  void BindCall(Call& call);
   void OnQueryDone();
-  void OnWake(Call& call);
   void OnAttemptLost(Call& call, bool is_timeout);
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
@@ -63,13 +80,14 @@ class Dispatcher : private ClientTransport::Handler {
   const Duration timeout_;
   ClientStatistics& statistics_;
   ShardId* completion_shard_ = nullptr;
+  CallScheduler& scheduler_;
   std::unique_ptr<ClientTransport> transport_;
-  CallPool calls_;
-  CallTimer timer_;
-  ControlCaller control_;
+  CallList<&Call::owner_hook> calls_;
+  size_t call_count_ = 0;
+  OutageDetector outage_;
   Router router_;
   FrameSender sender_;
-  OutageDetector outage_;
+  ControlCaller control_;  // This and the later members are not prefetched.
   CallQueue unrouted_calls_;
 };
 

@@ -41,24 +41,28 @@ bool IsBulkWork(const ShardChannel::LaneState& lane) {
 
 }  // namespace
 
-FrameSender::FrameSender(EventLoop& loop, ClientTransport& transport, CallTimer& timer,
+FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport,
                          const ClusterClock& clock, Duration call_timeout,
                          ClientStatistics& statistics)
-    : loop_(loop),
+    : loop_(scheduler.loop()),
       transport_(transport),
-      timer_(timer),
+      scheduler_(scheduler),
       clock_(clock),
       call_timeout_(call_timeout),
       statistics_(statistics),
-      client_id_{loop.DrawRandom(), loop.DrawRandom()},
+      client_id_{loop_.DrawRandom(), loop_.DrawRandom()},
       // Late replies to a former client on the same address must not match.
-      last_serial_(loop.DrawRandom() % (1 << 22)) {}
+      last_serial_(loop_.DrawRandom() % (1 << 22)) {}
 
 void FrameSender::EnqueueCall(Call& call) {
   ShardChannel::LaneState& lane = call.binding.channel->GetLane(call.GetLane());
   (call.binding.needs_token ? lane.retry_queue : lane.queue).push_back(call);
   call.progress.state = Call::State::kQueued;
-  new_calls_.push_back(&call);
+  TimePoint wake_at = call.progress.started_at + call_timeout_;
+  if (call.binding.needs_token) {
+    wake_at = std::min(wake_at, loop_.Now() + RetryBudget::kRefillInterval);
+  }
+  scheduler_.timer().ScheduleCall(call, wake_at);
   RequestFlush(*call.binding.channel, call.GetLane());
 }
 
@@ -77,35 +81,13 @@ void FrameSender::Resume() {
 
 void FrameSender::RequestFlush(ShardChannel& channel, Lane lane) {
   if (std::exchange(channel.GetLane(lane).is_flush_pending, true)) return;
-  pending_lanes_.emplace_back(&channel, lane);
-  if (pending_lanes_.size() > 1) return;
-  loop_.Defer([self = std::weak_ptr(self_)] {
-    if (const auto sender = self.lock()) (*sender)->Flush();
-  });
-}
-
-void FrameSender::Flush() {
-  for (const auto& [channel, lane] : pending_lanes_) {
-    channel->GetLane(lane).is_flush_pending = false;
-    if (!is_paused_) FlushLane(*channel, lane);
-  }
-  pending_lanes_.erase(pending_lanes_.begin(), pending_lanes_.end());  // Keeps the capacity.
-
-  // Most calls were sent above, and so need only one timer entry.
-  for (Call* call : new_calls_) {
-    if (call->progress.state != Call::State::kQueued) continue;
-    TimePoint wake_at = call->progress.started_at + call_timeout_;
-    if (call->binding.needs_token) {
-      wake_at = std::min(wake_at, loop_.Now() + RetryBudget::kRefillInterval);
-    }
-    timer_.ScheduleCall(*call, wake_at);
-  }
-  new_calls_.erase(new_calls_.begin(), new_calls_.end());
+  scheduler_.RequestFlush(*this, channel, lane);
 }
 
 void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
   ShardChannel::LaneState& lane = channel.GetLane(lane_id);
-  if (!lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
+  lane.is_flush_pending = false;
+  if (is_paused_ || !lane.HasQueuedCalls() || lane.window.GetFreeCount() == 0) return;
   if (lane.pacer.IsActive() && !AcquireSendSlot(channel, lane_id)) return;
   const bool is_bulk_work = IsBulkWork(lane);
   const Address& replica = channel.replicas.ChooseReplica(lane_id != Lane::kWrite, loop_);
@@ -117,6 +99,7 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
     return *follower;
   };
   const TimePoint now = loop_.Now();
+  const std::string& buffer = scheduler_.frame_buffer();
   Frame frame;
   while (Call* const call = DequeueCall(channel, lane)) {
     // Retries use datagrams, in case the node has no room for another connection.
@@ -124,15 +107,15 @@ void FrameSender::FlushLane(ShardChannel& channel, Lane lane_id) {
         (is_bulk_work || call->prefers_stream) && call->binding.attempt_count == 0;
     const Frame next_frame{choose_node(call->binding.target),
                            uses_stream ? Delivery::kStream : Delivery::kDatagram};
-    const size_t previous_bytes = buffer_.size();
+    const size_t previous_bytes = buffer.size();
     AppendAttempt(*call, next_frame, now);
     if (next_frame.node != frame.node || next_frame.delivery != frame.delivery ||
-        buffer_.size() > (uses_stream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes)) {
+        buffer.size() > (uses_stream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes)) {
       SendFrame(channel.shard, frame, previous_bytes);
     }
     frame = next_frame;
   }
-  SendFrame(channel.shard, frame, buffer_.size());
+  SendFrame(channel.shard, frame, buffer.size());
 }
 
 // Returns false, and flushes the channel again later, if the pacer's interval has not passed.
@@ -145,12 +128,10 @@ bool FrameSender::AcquireSendSlot(ShardChannel& channel, Lane lane_id) {
     return true;
   }
   if (std::exchange(lane.has_pacing_timer, true)) return false;
-  loop_.StartTimer(pacer.GetNextSendTime() - now, [self = std::weak_ptr(self_), &channel, lane_id] {
-    if (const auto sender = self.lock()) {
-      channel.GetLane(lane_id).has_pacing_timer = false;
-      (*sender)->RequestFlush(channel, lane_id);
-    }
-  });
+  loop_.StartTimer(pacer.GetNextSendTime() - now, guard_.Wrap([this, &channel, lane_id] {
+    channel.GetLane(lane_id).has_pacing_timer = false;
+    RequestFlush(channel, lane_id);
+  }));
   return false;
 }
 
@@ -191,12 +172,14 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   }
   const Operation operation = request.operation;
   if (binding.checks_space) request.operation = Operation::kCheckSpace;
-  AppendRequest(request, buffer_);
+  AppendRequest(request, scheduler_.frame_buffer());
   request.operation = operation;
 
   ++statistics_.attempt_count;
   call.progress.state = Call::State::kInFlight;
-  timer_.ScheduleCall(call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery, now)));
+  scheduler_.GetInFlightCalls(*call.owner, frame.node).push_back(call);
+  scheduler_.timer().ScheduleCall(
+      call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery, now)));
 }
 
 void FrameSender::BindWrite(Call& call, TimePoint now) {
@@ -217,11 +200,12 @@ void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, std::string_view p
     return;
   }
   channel.retained_result_bytes = 0;
+  std::string& buffer = scheduler_.frame_buffer();
   AppendRequest({.operation = Operation::kReleaseResults,
                  .path = path,
                  .write_id = {client_id_, channel.next_sequence, channel.next_sequence}},
-                buffer_);
-  SendFrame(channel.shard, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer_.size());
+                buffer);
+  SendFrame(channel.shard, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer.size());
 }
 
 void FrameSender::AssignSequence(Call& call, TimePoint now) {
@@ -236,9 +220,10 @@ void FrameSender::AssignSequence(Call& call, TimePoint now) {
 
 void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count) {
   if (byte_count == 0) return;
-  transport_.Send(frame.node, shard, std::string_view(buffer_).substr(0, byte_count),
+  std::string& buffer = scheduler_.frame_buffer();
+  transport_.Send(frame.node, shard, std::string_view(buffer).substr(0, byte_count),
                   frame.delivery);
-  buffer_.erase(0, byte_count);
+  buffer.erase(0, byte_count);
 }
 
 void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <array>
+#include <string_view>
 
-#include <memory>
-#include <string>
-#include <utility>
-
-#include "client/call_timer.h"
+#include "client/call_scheduler.h"
 #include "client/cluster_clock.h"
 #include "client/shard_channel.h"
 #include "runtime/client_transport.h"
@@ -17,8 +14,9 @@ namespace ridgeway {
 // budget allow, so that calls to one shard share frames.
 class FrameSender {
  public:
-  FrameSender(EventLoop& loop, ClientTransport& transport, CallTimer& timer,
-              const ClusterClock& clock, Duration call_timeout, ClientStatistics& statistics);
+  FrameSender(CallScheduler& scheduler, ClientTransport& transport, const ClusterClock& clock,
+              Duration call_timeout, ClientStatistics& statistics);
+  ~FrameSender() { scheduler_.CancelFlushes(*this); }
 
   // Queues a call that is bound to a channel, and wakes it if it waits for long.
   void EnqueueCall(Call& call);
@@ -28,6 +26,9 @@ class FrameSender {
 
   // Call this when the window of a lane may have grown.
   void RequestFlush(ShardChannel& channel, Lane lane);
+
+  // For the scheduler, after RequestFlush.
+  void FlushLane(ShardChannel& channel, Lane lane);
 
   // Lets the shard free its results if they are many and no write is left that would do so. `path`
   // is that of any earlier write. Requires that no write is in doubt.
@@ -45,8 +46,6 @@ class FrameSender {
     ClientTransport::Delivery delivery{};
   };
 
-  void Flush();
-  void FlushLane(ShardChannel& channel, Lane lane);
   bool AcquireSendSlot(ShardChannel& channel, Lane lane);
   Call* DequeueCall(ShardChannel& channel, ShardChannel::LaneState& lane);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
@@ -59,7 +58,7 @@ class FrameSender {
 
   EventLoop& loop_;
   ClientTransport& transport_;
-  CallTimer& timer_;
+  CallScheduler& scheduler_;
   const ClusterClock& clock_;
   const Duration call_timeout_;
   ClientStatistics& statistics_;
@@ -67,13 +66,9 @@ class FrameSender {
   uint64_t last_serial_;
   bool is_paused_ = false;
   TimePoint recovery_end_;
-  std::string buffer_;
-  absl::InlinedVector<std::pair<ShardChannel*, Lane>, 2> pending_lanes_;
-  absl::InlinedVector<Call*, 2> new_calls_;  // Queued since the last flush.
   // Over all shards, for a shard that has no sample of its own yet.
   std::array<RoundTripEstimator, kLaneCount> initial_round_trips_;
-  // Lets a deferred flush outlive the sender, and fits a Task without an allocation.
-  std::shared_ptr<FrameSender*> self_ = std::make_shared<FrameSender*>(this);
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

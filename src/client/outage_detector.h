@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
@@ -46,7 +45,7 @@ class OutageDetector {
   // queue delays a reply by at most 200 ms.
   Duration GetMinOutageDuration(TimePoint now) const { return now < cooldown_end_ ? 2s : 300ms; }
 
-  absl::InlinedVector<Address, kSilentNodeLimit> silent_nodes_;
+  std::vector<Address> silent_nodes_;
   TimePoint silent_since_;
   TimePoint cooldown_end_;
   bool is_offline_ = false;

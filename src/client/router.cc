@@ -34,33 +34,42 @@ bool IsWholeNamespace(const pb::RouteScope& scope) {
 
 }  // namespace
 
-Router::Router(EventLoop& loop, ControlCaller& control, const CallPool& calls,
-               size_t max_route_count, Task on_query_done)
-    : loop_(loop),
-      control_(control),
-      calls_(calls),
-      on_query_done_(std::move(on_query_done)),
-      cache_(max_route_count),
+Router::Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done)
+    : cache_(max_route_count, loop.DrawRandom()),
+      loop_(loop),
       clock_(loop),
+      control_(control),
+      on_query_done_(std::move(on_query_done)),
       query_pause_(loop),
       reload_threshold_(kMinReloadThreshold) {}
 
 ShardChannel* Router::FindChannel(ShardId shard) {
   ShardChannel* const channel = shard < channels_.size() ? channels_[shard].get() : nullptr;
-  if (channel == nullptr) return nullptr;
-  PrefetchBytes(channel, sizeof(*channel));
-  return channel->replicas.replicas().empty() ? nullptr : channel;
+  return channel == nullptr || channel->replicas.replicas().empty() ? nullptr : channel;
+}
+
+void Router::PrefetchChannelPointer(const Call& call) const {
+  const ShardId shard = call.progress.route.route.shard;
+  if (shard < channels_.size()) PrefetchLine(&channels_[shard]);
+}
+
+void Router::PrefetchChannel(const Call& call) const {
+  const ShardId shard = call.progress.route.route.shard;
+  if (shard < channels_.size() && channels_[shard]) channels_[shard]->PrefetchLane(call.GetLane());
+}
+
+void Router::ChooseRoute(Call& call) const {
+  if (call.progress.redirect_count >= kGuidedRedirectCount) return;
+  call.progress.route = cache_.FindRoute(hash_seed_, GetKey(call));
 }
 
 ShardChannel* Router::ResolveCall(Call& call) {
   if (!has_hash_seed_) return nullptr;
   call.request.feed_position = feed_position_;
-  Call::Progress& progress = call.progress;
-  if (progress.redirect_count < kGuidedRedirectCount) {
-    const RouteKey key = GetKey(call);
-    progress.route = cache_.FindRoute(hash_seed_, key);
-    if (!progress.has_queried_route && !cache_.IsCovered(hash_seed_, key)) return nullptr;
-  }
+  const Call::Progress& progress = call.progress;
+  const bool needs_scope = !cache_.IsFullyCovered() && !progress.has_queried_route &&
+                           progress.redirect_count < kGuidedRedirectCount;
+  if (needs_scope && !cache_.IsCovered(hash_seed_, GetKey(call))) return nullptr;
   if (call.GetLane() == Lane::kWrite && !CheckClock()) return nullptr;
   return FindChannel(progress.route.route.shard);
 }
@@ -82,7 +91,7 @@ pb::RouteQuery Router::MakeQuery(const Call& call) const {
   return query;
 }
 
-void Router::QueryRoute(const Call& call) {
+void Router::QueryRoute(Call& call) {
   if (is_querying_) return;
   pb::RouteQuery query = MakeQuery(call);
   query.set_omit_scope(cache_.IsCovered(hash_seed_, GetKey(call)));
@@ -104,15 +113,15 @@ void Router::RecheckRoute(const Call& call) {
   SendQuery(std::move(query), nullptr, kOptionalQueryTimeout);
 }
 
-void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration timeout) {
+void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout) {
   if (std::exchange(is_querying_, true)) return;
   pb::ControlRequest request;
   *request.mutable_route_query() = std::move(query);
-  const std::optional<uint32_t> slot =
-      waiting_call != nullptr ? std::optional(waiting_call->slot) : std::nullopt;
+  const Dispatcher* const owner = waiting_call != nullptr ? waiting_call->owner : nullptr;
   control_.SendRequest(
       request, timeout,
-      [this, slot, request, sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
+      [this, call = waiting_call, owner, request,
+       sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
         if (!reply.ok() || !reply->has_routes()) return EndQuery(false);
         const pb::RouteUpdate& update = reply->routes();
         if (!std::exchange(has_hash_seed_, true)) hash_seed_ = update.hash_seed();
@@ -125,10 +134,10 @@ void Router::SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration 
           feed_position_ = update.feed_position();
         }
         ApplyRoutes(update, kRootPrefixHash);
-        // The slot may have been reused. A call asks once, since a node may withhold the scope.
+        // The call may have been reused. A call asks once, since a node may withhold the scope.
         const pb::RouteQuery& query = request.route_query();
-        Call* const call = slot ? calls_.calls()[*slot].get() : nullptr;
-        if (call != nullptr && call->progress.state == Call::State::kAwaitingRoute &&
+        if (call != nullptr && call->owner == owner &&
+            call->progress.state == Call::State::kAwaitingRoute &&
             GetKey(*call).directory == query.directory()) {
           call->progress.has_queried_route = true;
         }

@@ -16,17 +16,28 @@ namespace ridgeway {
 class Router {
  public:
   // `on_query_done` runs after each query, whatever its result.
-  Router(EventLoop& loop, ControlCaller& control, const CallPool& calls, size_t max_route_count,
-         Task on_query_done);
+  Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done);
 
   const ClusterClock& clock() const { return clock_; }
   void InvalidateClock() { clock_.Invalidate(); }
 
-  // Sets the call's route. Returns nullptr if the call needs QueryRoute first.
+  // Sets the call's route.
+  void ChooseRoute(Call& call) const;
+
+  // The same for a new call, in steps: appends the search for its route to `searches`.
+  void StartSearch(const Call& call, std::vector<RouteSearch>& searches) const {
+    searches.emplace_back(cache_.routes(), hash_seed_, GetKey(call));
+  }
+
+  // Two steps that load the channel of the call's route.
+  void PrefetchChannelPointer(const Call& call) const;
+  void PrefetchChannel(const Call& call) const;
+
+  // Returns the channel of the call's route, or nullptr if the call needs QueryRoute first.
   ShardChannel* ResolveCall(Call& call);
 
   // Each does nothing while a query is in flight.
-  void QueryRoute(const Call& call);
+  void QueryRoute(Call& call);
   void ProbeCluster();
 
   // Asks whether the route or the replicas of a slow call have changed. Rate-limited.
@@ -47,7 +58,7 @@ class Router {
   RouteKey GetKey(const Call& call) const { return GetRouteKey(hash_seed_, call.request); }
   bool CheckClock();
   pb::RouteQuery MakeQuery(const Call& call) const;
-  void SendQuery(pb::RouteQuery query, const Call* waiting_call, Duration timeout);
+  void SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout);
   void EndQuery(bool is_useful);
 
   void ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at);
@@ -57,18 +68,21 @@ class Router {
   bool InsertTableRoute(PrefixHash prefix_hash, const CompactRoute& route);
   void CorrectRoute(const Call& call, const pb::RouteUpdate& update, bool is_redirect);
   RouteChoice FollowShardRoutes(const Call& call, const pb::RouteUpdate& update) const;
+
+  // Returns nullptr unless a replica of `shard` is known.
   ShardChannel* FindChannel(ShardId shard);
 
-  EventLoop& loop_;
-  ControlCaller& control_;
-  const CallPool& calls_;
-  Task on_query_done_;
-  RouteCache cache_;
-  ClusterClock clock_;
+  // Every call reads the members up to the start of `cache_`.
   uint64_t hash_seed_ = 0;
   bool has_hash_seed_ = false;
   uint64_t feed_position_ = 0;
   std::vector<std::unique_ptr<ShardChannel>> channels_;  // By shard id, which is dense.
+  RouteCache cache_;
+
+  EventLoop& loop_;
+  ClusterClock clock_;
+  ControlCaller& control_;
+  Task on_query_done_;
 
   // Routes that a shard has just denied. The nodes' tables may still have them.
   std::vector<RejectedRoute> rejected_routes_;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/prefetch.h"
 #include "client/call.h"
 #include "client/flow_control.h"
 #include "client/replica_set.h"
@@ -10,7 +11,7 @@ namespace ridgeway {
 
 // All that a client keeps for one shard. Channels share no queue or limit.
 struct ShardChannel {
-  struct LaneState {
+  struct alignas(kCacheLineBytes) LaneState {
     bool HasQueuedCalls() const { return !queue.empty() || !retry_queue.empty(); }
 
     CongestionWindow window;
@@ -28,19 +29,24 @@ struct ShardChannel {
 
   LaneState& GetLane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
 
-  const ShardId shard;
+  // Starts to load the members that a call of `lane` uses.
+  void PrefetchLane(Lane lane) {
+    PrefetchBytes(this, reinterpret_cast<char*>(&lanes) - reinterpret_cast<char*>(this));
+    PrefetchBytes(&GetLane(lane), sizeof(LaneState));
+  }
 
+  const ShardId shard;
+  uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
   ReplicaSet replicas;
   RetryBudget retry_budget;
   TimeoutBackoff timeout_backoff;
   uint64_t next_sequence = 1;
-  uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
-  bool is_out_of_space = false;        // A create sends kCheckSpace first.
-  bool has_waiting_writes = false;     // Some write may have Binding::waits_for_space.
-  CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
+  bool is_out_of_space = false;     // A create sends kCheckSpace first.
+  bool has_waiting_writes = false;  // Some write may have Binding::waits_for_space.
   // In the order of Lane. A page is up to 64 KiB, so its window is small.
   std::array<LaneState, kLaneCount> lanes{LaneState{{256, 4096}}, LaneState{{256, 4096}},
                                           LaneState{{8, 8}}};
+  CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
 };
 
 }  // namespace ridgeway

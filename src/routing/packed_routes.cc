@@ -1,5 +1,6 @@
 #include "routing/packed_routes.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "base/coding.h"
@@ -16,20 +17,31 @@ constexpr int kFlagBitCount = 3;
 // Precedes a directory's first fragment. The hash after its last one wraps around to 0.
 constexpr CompactRoute kInitialRoute;
 
-}  // namespace
-
-PrefixHash ExtendPrefixHash(PrefixHash parent, std::string_view name) {
-  return XXH3_64bits_withSeed(name.data(), name.size(), parent);
-}
-
-PrefixHash HashPrefix(std::string_view path) {
+// Calls `visit` for each proper prefix of `path`, and returns the hash of the whole path.
+template <typename Visitor>
+PrefixHash VisitPrefixes(std::string_view path, Visitor visit) {
   PrefixHash hash = kRootPrefixHash;
   while (path.size() > 1) {
     const std::string_view name = GetFirstComponent(path.substr(1));
-    hash = ExtendPrefixHash(hash, name);
+    visit(PathPrefix{hash, name});
+    hash = XXH3_64bits_withSeed(name.data(), name.size(), hash);
     path.remove_prefix(name.size() + 1);
   }
   return hash;
+}
+
+}  // namespace
+
+PathPrefixes SplitPrefixes(std::string_view path) {
+  PathPrefixes prefixes;
+  const PrefixHash hash =
+      VisitPrefixes(path, [&](PathPrefix prefix) { prefixes.push_back(prefix); });
+  prefixes.push_back({hash, {}});
+  return prefixes;
+}
+
+PrefixHash HashPrefix(std::string_view path) {
+  return VisitPrefixes(path, [](PathPrefix) {});
 }
 
 CompactRoute ToCompactRoute(const pb::Route& route) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -18,9 +19,20 @@ namespace ridgeway {
 using PrefixHash = uint64_t;
 inline constexpr PrefixHash kRootPrefixHash = 0;
 
-// Returns the hash of the child `name` of the directory with the hash `parent`. The function is
-// part of the wire format.
-PrefixHash ExtendPrefixHash(PrefixHash parent, std::string_view name);
+struct PathPrefix {
+  // Returns the hash that selects among the fragments of this prefix.
+  NameHash HashNextName(uint64_t hash_seed, NameHash whole_path_hash) const {
+    return next_name.empty() ? whole_path_hash : HashName(hash_seed, next_name);
+  }
+
+  PrefixHash hash;
+  std::string_view next_name;  // Empty for the whole path.
+};
+using PathPrefixes = absl::InlinedVector<PathPrefix, 16>;
+
+// Returns every prefix of the canonical `path`, the shortest first. The hash function is part of
+// the wire format.
+PathPrefixes SplitPrefixes(std::string_view path);
 
 // `path` must be canonical.
 PrefixHash HashPrefix(std::string_view path);

@@ -1,52 +1,10 @@
 #include "routing/route_cache.h"
 
-#include "base/path.h"
-
 namespace ridgeway {
-namespace {
-
-struct Prefix {
-  PrefixHash hash;
-  std::string_view next_name;  // Empty for the whole path.
-};
-
-// Returns every prefix of `path`, the shortest first.
-absl::InlinedVector<Prefix, 16> SplitPrefixes(std::string_view path) {
-  absl::InlinedVector<Prefix, 16> prefixes;
-  PrefixHash hash = kRootPrefixHash;
-  while (path.size() > 1) {
-    const std::string_view name = GetFirstComponent(path.substr(1));
-    prefixes.push_back({hash, name});
-    hash = ExtendPrefixHash(hash, name);
-    path.remove_prefix(name.size() + 1);
-  }
-  prefixes.push_back({hash, {}});
-  return prefixes;
-}
-
-NameHash GetChildHash(uint64_t hash_seed, const RouteKey& key, const Prefix& prefix) {
-  return prefix.next_name.empty() ? key.hash : HashName(hash_seed, prefix.next_name);
-}
-
-}  // namespace
-
-RouteChoice RouteCache::FindRoute(uint64_t hash_seed, const RouteKey& key) const {
-  const auto prefixes = SplitPrefixes(key.directory);
-  for (const Prefix& prefix : prefixes) routes_.prefetch(prefix.hash);
-  for (size_t depth = prefixes.size(); depth-- > 0;) {
-    const auto fragments = routes_.find(prefixes[depth].hash);
-    if (fragments == routes_.end()) continue;
-    const NameHash hash = GetChildHash(hash_seed, key, prefixes[depth]);
-    if (const CompactRoute* route = fragments->second.Find(hash)) {
-      return {fragments->first, hash, *route};
-    }
-  }
-  return {.hash = GetChildHash(hash_seed, key, prefixes.front())};
-}
 
 bool RouteCache::IsCovered(uint64_t hash_seed, const RouteKey& key) const {
   if (is_fully_covered_) return true;
-  return std::ranges::any_of(SplitPrefixes(key.directory), [&](const Prefix& prefix) {
+  return std::ranges::any_of(SplitPrefixes(key.directory), [&](const PathPrefix& prefix) {
     const auto ranges = scopes_.find(prefix.hash);
     if (ranges == scopes_.end()) return false;
     if (prefix.next_name.empty()) return true;  // Each scope has all fragments of its directory.
@@ -57,7 +15,7 @@ bool RouteCache::IsCovered(uint64_t hash_seed, const RouteKey& key) const {
 }
 
 bool RouteCache::InsertRoute(PrefixHash prefix_hash, const CompactRoute& route, Source source) {
-  FragmentList& fragments = routes_[prefix_hash];
+  FragmentList& fragments = routes_.FindOrAddFragments(prefix_hash);
   const size_t previous_count = fragments.items().size();
   const bool is_inserted = fragments.Insert(route, [&](const CompactRoute& existing) {
     if (existing.version < route.version) return true;
@@ -69,13 +27,11 @@ bool RouteCache::InsertRoute(PrefixHash prefix_hash, const CompactRoute& route, 
 }
 
 void RouteCache::RemoveRoute(const RouteChoice& choice) {
-  const auto fragments = routes_.find(choice.prefix_hash);
-  if (fragments == routes_.end()) return;
-  const CompactRoute* const route = fragments->second.Find(choice.hash);
+  FragmentList& fragments = routes_.FindOrAddFragments(choice.prefix_hash);
+  const CompactRoute* const route = fragments.Find(choice.hash);
   if (route == nullptr || !HaveSameOwner(*route, choice.route)) return;
-  fragments->second.RemoveItem(choice.hash);
+  fragments.RemoveItem(choice.hash);
   --route_count_;
-  if (fragments->second.items().empty()) routes_.erase(fragments);
 }
 
 void RouteCache::AddScope(PrefixHash prefix_hash, HashRange range) {
@@ -87,7 +43,11 @@ void RouteCache::AddScope(PrefixHash prefix_hash, HashRange range) {
 }
 
 void RouteCache::ClearIfFull() {
-  if (route_count_ + scope_count_ > max_route_count_) *this = RouteCache(max_route_count_);
+  if (route_count_ + scope_count_ <= max_route_count_) return;
+  routes_.Clear();
+  scopes_.clear();
+  is_fully_covered_ = false;
+  route_count_ = scope_count_ = 0;
 }
 
 }  // namespace ridgeway

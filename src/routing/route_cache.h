@@ -4,18 +4,9 @@
 
 #include <cstdint>
 
-#include "protocol/frame.h"
-#include "routing/fragment_list.h"
+#include "routing/route_search.h"
 
 namespace ridgeway {
-
-// The route that a key selects. The default is the root's first owner, from which redirects lead to
-// every partition.
-struct RouteChoice {
-  PrefixHash prefix_hash = kRootPrefixHash;
-  NameHash hash = 0;  // The hash that selected the fragment.
-  CompactRoute route;
-};
 
 // A client's routes, by the hash of their prefix, and the scopes for which it has had every
 // boundary. Nothing expires.
@@ -26,10 +17,17 @@ class RouteCache {
     kShard,  // Also replaces an equal version, and another directory under the same prefix.
   };
 
-  explicit RouteCache(size_t max_route_count) : max_route_count_(max_route_count) {}
+  // See PrefixTable for `random`.
+  explicit RouteCache(size_t max_route_count, uint64_t random = 0)
+      : routes_(random), max_route_count_(max_route_count) {}
 
-  // Chooses by longest prefix, then by the hash of the next component.
-  RouteChoice FindRoute(uint64_t hash_seed, const RouteKey& key) const;
+  const PrefixTable& routes() const { return routes_; }
+
+  RouteChoice FindRoute(uint64_t hash_seed, const RouteKey& key) const {
+    return RouteSearch(routes_, hash_seed, key).FindRoute();
+  }
+
+  bool IsFullyCovered() const { return is_fully_covered_; }
 
   // Returns true if no boundary that a node's table had can be missing on the path of `key`.
   bool IsCovered(uint64_t hash_seed, const RouteKey& key) const;
@@ -50,11 +48,11 @@ class RouteCache {
   size_t GetRouteCount() const { return route_count_; }
 
  private:
+  PrefixTable routes_;
+  bool is_fully_covered_ = false;
   size_t max_route_count_;
   size_t route_count_ = 0;
   size_t scope_count_ = 0;
-  bool is_fully_covered_ = false;
-  absl::flat_hash_map<PrefixHash, FragmentList> routes_;
   absl::flat_hash_map<PrefixHash, absl::InlinedVector<HashRange, 1>> scopes_;
 };
 

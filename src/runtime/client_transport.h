@@ -41,6 +41,9 @@ class ClientTransport {
   // The first ticket comes from the most responsive of `nodes` and the next frame's node.
   virtual void SetTicketSources(const std::vector<Address>& /*nodes*/) {}
 
+  // Starts to load the memory that Send reads.
+  virtual void PrefetchState() const {}
+
   // Never calls the handler.
   virtual void Send(const Address& node, GroupId destination, std::string_view frame,
                     Delivery delivery) = 0;

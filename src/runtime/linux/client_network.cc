@@ -66,9 +66,13 @@ class LinuxClientTransport final : public ClientTransport,
 
   void SetTicketSources(const std::vector<Address>& nodes) override { ticket_sources_ = nodes; }
 
+  void PrefetchState() const override {
+    const auto* const end = reinterpret_cast<const char*>(&streams_);
+    PrefetchBytes(this, end - reinterpret_cast<const char*>(this));
+  }
+
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
-    PrefetchBytes(this, sizeof(*this));
     if (delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
         shared_.force_tcp || shared_.probe.CheckUdpBlocked(node)) {
       return streams_.SendFrame(node, destination, frame);

@@ -14,13 +14,22 @@ constexpr size_t kSlotCount = 16;
 constexpr size_t kSlotBytes = 64 << 10;
 constexpr int kSocketBufferBytes = 4 << 20;  // A limit: an empty socket uses none of it.
 
+// After a pause of this length, a datagram is probably the only one that awaits a reply. The next
+// receive then reads one datagram, and saves the failing attempt at a second.
+constexpr Duration kMinIdleTime = 1ms;
+
 }  // namespace
 
 DatagramChannel::Resources::Resources(LinuxEventLoop& event_loop)
-    : loop(event_loop), received(kSlotCount, kSlotBytes) {}
+    : loop(event_loop), received(kSlotCount, kSlotBytes), send_queue(event_loop) {}
 
 DatagramChannel::~DatagramChannel() {
   if (resources_.receiver == this) resources_.receiver = nullptr;
+  DetachSocket();
+}
+
+void DatagramChannel::DetachSocket() {
+  resources_.send_queue.DiscardDatagrams(socket_);
   resources_.loop.Unwatch(socket_.get());
 }
 
@@ -40,15 +49,11 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                              .destination = destination,
                              .ticket = ticket_.ticket,
                              .nonce = resources_.nonces.DrawNonce()};
-  char buffer[kMaxDatagramBytes];
-  const std::string_view datagram = SealDatagram(ticket_.session_key, header, payload, buffer);
-  const SocketAddress name = SocketAddress::FromAddress(node, family_);
-  const auto send_datagram = [&] {
-    return sendto(socket_.get(), datagram.data(), datagram.size(), 0, &name.generic,
-                  name.GetSize());
-  };
-  // An ICMP error for an earlier datagram, to any node, fails the next call once.
-  if (send_datagram() < 0 && errno != EAGAIN) send_datagram();
+  SealDatagram(ticket_.session_key, header, payload,
+               resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
+                                                 GetDatagramSize<RequestHeader>(payload.size())));
+  const TimePoint now = resources_.loop.Now();
+  expects_one_reply_ = now - std::exchange(last_send_time_, now) >= kMinIdleTime;
 }
 
 // Starts with IPv4 if possible, and changes to a dual-stack socket at the first IPv6 node.
@@ -61,7 +66,7 @@ bool DatagramChannel::OpenSocketFor(const Address& node) {
   SetSocketOption(*socket, SOL_UDP, UDP_GRO, 1);
   SetSocketOption(*socket, IPPROTO_IP, IP_RECVERR, 1);
   if (family == AF_INET6) SetSocketOption(*socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
-  resources_.loop.Unwatch(socket_.get());
+  DetachSocket();
   socket_ = *std::move(socket);
   family_ = family;
   return true;
@@ -91,7 +96,8 @@ void DatagramChannel::ReceiveErrors() {
 void DatagramChannel::ReceiveReplies() {
   Resources& resources = resources_;
   ReceiveBatch& received = resources.received;
-  const size_t count = received.Receive(socket_);
+  const size_t count =
+      received.Receive(socket_, 0, std::exchange(expects_one_reply_, false) ? 1 : kSlotCount);
   resources.loop.CountArrivals(count);
   if (count == kSlotCount) resources.loop.ReportBacklog();
   for (size_t index = 0; index < count; ++index) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/linux/client_send_queue.h"
 #include "runtime/linux/linux_event_loop.h"
 #include "runtime/linux/receive_batch.h"
 #include "runtime/linux/train_assembler.h"
@@ -21,6 +22,7 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
     PayloadBuffer payload{};
     NonceSequence nonces{NonceSequence::Direction::kRequest};
     const DatagramChannel* receiver = nullptr;  // Reset if a callback destroys the channel.
+    ClientSendQueue send_queue;
   };
 
   // Each callback may destroy the channel.
@@ -40,11 +42,12 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
   void DiscardSessionKey() { session_key_.reset(); }
   const IssuedTicket& GetTicket() const { return ticket_; }
 
-  // Sends at once: a client rarely has two datagrams in one iteration. Requires a ticket.
+  // Sends when the loop flushes its output. Requires a ticket.
   void Send(const Address& node, DatagramType type, GroupId destination, std::string_view payload);
 
  private:
   bool OpenSocketFor(const Address& node);
+  void DetachSocket();
   void OnReady(uint32_t events) override;
   void ReceiveErrors();
   void ReceiveReplies();
@@ -54,6 +57,8 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
   Handler& handler_;
   Descriptor socket_;
   int family_ = AF_UNSPEC;
+  TimePoint last_send_time_;
+  bool expects_one_reply_ = false;
   IssuedTicket ticket_;
   std::optional<SecretKey> session_key_;
   std::optional<SecretKey> previous_session_key_;

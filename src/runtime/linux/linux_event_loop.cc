@@ -117,7 +117,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   Duration GetBatchingInterval() const override { return pacer_.GetActiveInterval(); }
 
   void RunOnce(Duration max_wait) override {
-    const int event_count = PollEvents(max_wait);
+    const int event_count = PollEvents(max_wait, /*waits_for_event=*/!RunQueuedWork());
 
     is_running_tasks_ = true;
     due_yielded_tasks_.swap(yielded_tasks_);
@@ -129,8 +129,7 @@ class EpollEventLoop final : public LinuxEventLoop {
       while (Task task = timers_.TakeDueTask(now)) RunEvent(task);
     }
     RunEventsAndClear(due_yielded_tasks_);
-    RunDeferredTasks([this](Task& task) { RunEvent(task); });
-    if (FlushOutput()) FinishEvent(typeid(Flusher));
+    RunDeferredEventsAndFlush();
     RunSlices();
     is_running_tasks_ = false;
   }
@@ -238,6 +237,22 @@ class EpollEventLoop final : public LinuxEventLoop {
     return true;
   }
 
+  // Runs the tasks and flushes the output that were queued between two iterations, so that they do
+  // not wait for a poll. Returns false if there were none.
+  bool RunQueuedWork() {
+    if (deferred_tasks_.empty() && flushers_.empty()) return false;
+    task_time_ = task_start_time_ = Now();
+    is_running_tasks_ = true;
+    RunDeferredEventsAndFlush();
+    is_running_tasks_ = false;
+    return true;
+  }
+
+  void RunDeferredEventsAndFlush() {
+    RunDeferredTasks([this](Task& task) { RunEvent(task); });
+    if (FlushOutput()) FinishEvent(typeid(Flusher));
+  }
+
   // A job is also charged for sending its output, which is most of its cost.
   void RunSlices() {
     if (!scheduler_.HasReadyJobs()) return;
@@ -272,7 +287,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   // The batching sleep is outside epoll, so that no sender has to wake this thread.
-  int PollEvents(Duration max_wait) {
+  int PollEvents(Duration max_wait, bool waits_for_event) {
     const TimePoint start_time = is_real_time_ ? SleepIfMonopolizingCore() : TimePoint();
     Duration timeout = GetSleepTime(max_wait);
     if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
@@ -282,7 +297,7 @@ class EpollEventLoop final : public LinuxEventLoop {
         timeout = GetSleepTime(max_wait - delay);
       }
     }
-    const int event_count = WaitForEvents(timeout);
+    const int event_count = WaitForEvents(waits_for_event ? timeout : 0ns);
     has_backlog_ = event_count == kMaxEventsPerIteration;
     const TimePoint now = Now();
     pacer_.RecordPoll(now);

@@ -45,7 +45,7 @@ class LinuxEventLoop : public EventLoop {
 
   // Runs one iteration, which sleeps for at most `max_wait`, or for the batching interval. A signal
   // handler ends the sleep. Tasks deferred and output queued since the last iteration are run and
-  // flushed without sleeping.
+  // flushed first, and the iteration then waits for no event.
   virtual void RunOnce(Duration max_wait) = 0;
 
   // Lets the loop poll at most once per `interval` while CountArrivals shows a high request rate.

@@ -1,0 +1,57 @@
+#include "routing/route_search.h"
+
+namespace ridgeway {
+
+RouteSearch::RouteSearch(const PrefixTable& table, uint64_t hash_seed, const RouteKey& key)
+    : table_(table),
+      hash_seed_(hash_seed),
+      key_hash_(key.hash),
+      prefixes_(SplitPrefixes(key.directory)),
+      remaining_count_(prefixes_.size()) {
+  for (const PathPrefix& prefix : prefixes_) table_.PrefetchSlot(prefix.hash);
+}
+
+void RouteSearch::PrefetchDirectory() {
+  while (remaining_count_ > 0 && !table_.PrefetchDirectory(prefixes_[remaining_count_ - 1].hash)) {
+    --remaining_count_;
+  }
+}
+
+void RouteSearch::PrefetchFragments() {
+  if (!FindNextDirectory()) return;
+  const std::span<const CompactRoute> fragments = GetLikelyFragments();
+  PrefetchBytes(fragments.data(), fragments.size_bytes());
+}
+
+RouteChoice RouteSearch::FindRoute() {
+  for (; fragments_ != nullptr || FindNextDirectory(); fragments_ = nullptr) {
+    const PrefixHash prefix_hash = prefixes_[remaining_count_].hash;
+    for (const CompactRoute& route : GetLikelyFragments()) {
+      if (route.range.Contains(hash_)) return {prefix_hash, hash_, route};
+    }
+    if (const CompactRoute* route = fragments_->Find(hash_)) return {prefix_hash, hash_, *route};
+  }
+  return {.hash = prefixes_.front().HashNextName(hash_seed_, key_hash_)};
+}
+
+bool RouteSearch::FindNextDirectory() {
+  while (remaining_count_ > 0) {
+    const PathPrefix& prefix = prefixes_[--remaining_count_];
+    fragments_ = table_.FindFragments(prefix.hash);
+    if (fragments_ == nullptr) continue;
+    hash_ = prefix.HashNextName(hash_seed_, key_hash_);
+    return true;
+  }
+  return false;
+}
+
+std::span<const CompactRoute> RouteSearch::GetLikelyFragments() const {
+  constexpr size_t kMaxCount = 5;
+  const std::span<const CompactRoute> fragments = fragments_->items();
+  if (fragments.size() <= kMaxCount) return fragments;
+  const size_t middle = std::clamp<size_t>(hash_ * fragments.size() >> 32, kMaxCount / 2,
+                                           fragments.size() - 1 - kMaxCount / 2);
+  return fragments.subspan(middle - kMaxCount / 2, kMaxCount);
+}
+
+}  // namespace ridgeway
