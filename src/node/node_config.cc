@@ -48,6 +48,12 @@ Status ReadAddresses(std::string_view key, const toml::node& value,
   return {};
 }
 
+Status ReadBoolean(std::string_view key, const toml::node& value, bool& output) {
+  if (!value.is_boolean()) return CreateKeyError(key, "must be true or false");
+  output = value.as_boolean()->get();
+  return {};
+}
+
 template <typename Integer>
 Status ReadInteger(std::string_view key, const toml::node& value, int64_t min_value,
                    int64_t max_value, Integer& output) {
@@ -83,6 +89,7 @@ Status ReadKey(std::string_view key, const toml::node& value, NodeConfig& config
   if (key == "batching_interval_us") {
     return ReadInteger(key, value, 0, 2000, config.batching_interval_us);
   }
+  if (key == "leader_leases") return ReadBoolean(key, value, config.leader_leases);
   return CreateKeyError(key, "is unknown");
 }
 

@@ -27,7 +27,7 @@ struct NodeConfig {
   std::string data_directory;    // Required. Created if it is missing.
   std::string credentials_file;  // Required. A PEM file with the node role.
 
-  // One port for clients (UDP and TCP) and peers (TCP).
+  // One port for clients and peers, both UDP and TCP.
   std::string listen_address = "127.0.0.1:7000";
 
   // How others reach this node. Default: `listen_address`; required if that is a wildcard.
@@ -60,6 +60,8 @@ struct NodeConfig {
   // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.
   // Off by default, because it harms where other work uses the core. See journal/batching.md.
   std::optional<uint32_t> core_index;
+
+  bool leader_leases = false;  // See raft::Options::use_leader_leases for why it is off.
 };
 
 // Fails with invalid_argument and a message that names the key, for an unknown key too.

@@ -33,7 +33,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void QueryMembership(GroupId id, NodeId peer) override {
     if (peer == node) return;
     outbox.Add(peer, {.type = MessageType::kMembershipQuery, .group = id});
-    DeferFlush();
+    flush_task_.Schedule();
   }
   Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
   std::vector<GroupStatus> GetGroupStatuses() const override;
@@ -42,17 +42,20 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
  private:
   void ScheduleFlush(GroupId group) override;
+  void ScheduleReads(GroupId group) override;
   void ReportRollback() override;
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;
   void OnLogFailure(const Status& error) override { Fail(error); }
   uint64_t GetRequiredSnapshotBytes() const override;
 
-  void DeferFlush();
   void Flush();
+  void FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)());
+  void StartReads();
   void Tick();
   void DetectLoopDelay();
   void ScheduleWakeUp(TimePoint deadline);
+  void WakeUpReplicas();
   void SendStamps();
   void AdvanceHandover();
 
@@ -61,7 +64,16 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
   std::vector<GroupId> dirty_groups_;
   std::vector<GroupId> flushing_groups_;
-  bool is_flush_deferred_ = false;
+  DeferredTask flush_task_{loop, [this] { Flush(); }};
+
+  std::vector<GroupId> reading_groups_;
+  TimePoint next_read_time_;
+  Timer read_timer_{loop};
+  // As a job, it runs after the receive jobs of the same poll, whose reads thus join the round.
+  Job read_job_{loop.GetScheduler(), WorkClass::kReceive, kNodeService, [this] {
+                  StartReads();
+                  return false;
+                }};
 
   Timer tick_timer_{loop};
   uint64_t tick_count_ = 0;
@@ -97,7 +109,7 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
     if (reader.ok()) directory_.HandleMessage(sender, stamp, decoded);
   }
   if (!reader.ok()) spdlog::debug("dropped a malformed Raft packet from node {}", sender);
-  DeferFlush();
+  flush_task_.Schedule();
 }
 
 void HostImpl::HandlePeerDisconnected(NodeId peer) {
@@ -123,7 +135,25 @@ void HostImpl::HandOverLeadership(Duration timeout, Task done) {
 
 void HostImpl::ScheduleFlush(GroupId group) {
   dirty_groups_.push_back(group);
-  DeferFlush();
+  flush_task_.Schedule();
+}
+
+void HostImpl::ScheduleReads(GroupId group) {
+  reading_groups_.push_back(group);
+  if (reading_groups_.size() > 1) return;
+  const Duration delay = next_read_time_ - loop.Now();
+  if (delay <= 0ns) return read_job_.Wake();
+  read_timer_.Start(delay, [this] { read_job_.Wake(); });
+}
+
+// All groups start together, so that their messages to one peer share a datagram.
+void HostImpl::StartReads() {
+  if (has_failed_) return;
+  // The time lies between two polls, so that jitter does not postpone a round by a whole interval.
+  const Duration interval = loop.GetBatchingInterval();
+  next_read_time_ =
+      loop.Now() + options.batching_intervals_per_read_round * interval - interval / 2;
+  FlushReplicas(reading_groups_, &HostedReplica::StartReads);
 }
 
 void HostImpl::ReportRollback() {
@@ -154,19 +184,19 @@ uint64_t HostImpl::GetRequiredSnapshotBytes() const {
   return total.permanent_bytes + total.temporary_bytes;
 }
 
-void HostImpl::DeferFlush() {
-  if (!std::exchange(is_flush_deferred_, true)) loop.Defer(guard_.Wrap([this] { Flush(); }));
-}
-
 void HostImpl::Flush() {
-  is_flush_deferred_ = false;
   if (has_failed_) return;
   DetectLoopDelay();
-  flushing_groups_.swap(dirty_groups_);
+  FlushReplicas(dirty_groups_, &HostedReplica::Flush);
+}
+
+// Empties `groups`, calls `flush` on their replicas, and sends the resulting messages.
+void HostImpl::FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)()) {
+  flushing_groups_.swap(groups);
   TimePoint deadline = TimePoint::max();
   for (const GroupId id : flushing_groups_) {
     HostedReplica* replica = directory_.FindReplica(id);
-    if (replica != nullptr) deadline = std::min(deadline, replica->Flush());
+    if (replica != nullptr) deadline = std::min(deadline, (replica->*flush)());
   }
   flushing_groups_.clear();
   outbox.Flush();
@@ -206,9 +236,21 @@ void HostImpl::ScheduleWakeUp(TimePoint deadline) {
   if (deadline >= tick_time_ + options.tick_interval) return;
   if (wake_up_timer_.IsRunning() && wake_up_time_ <= deadline) return;
   wake_up_time_ = deadline;
-  wake_up_timer_.Start(std::max(deadline - loop.Now(), Duration::zero()), [this] {
-    for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus();
-  });
+  wake_up_timer_.Start(std::max(deadline - loop.Now(), Duration::zero()),
+                       [this] { WakeUpReplicas(); });
+}
+
+void HostImpl::WakeUpReplicas() {
+  TimePoint next_deadline = TimePoint::max();
+  for (auto& [id, replica] : directory_.GetReplicas()) {
+    const TimePoint deadline = replica.GetDeadline();
+    if (deadline <= loop.Now()) {
+      replica.UpdateConsensus();
+    } else {
+      next_deadline = std::min(next_deadline, deadline);
+    }
+  }
+  ScheduleWakeUp(next_deadline);
 }
 
 void HostImpl::SendStamps() {

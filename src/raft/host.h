@@ -73,7 +73,7 @@ class Host {
   // other replicas, as it does for every member that is added later.
   virtual void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) = 0;
 
-  // Accepts any bytes, from either lane.
+  // Accepts any bytes, from any lane.
   virtual void HandleMessage(NodeId sender, std::string_view message) = 0;
 
   // The connection to `peer` was reset or refused. Its followers campaign at once.

@@ -28,9 +28,9 @@ struct Options {
   // The least delay after which a read round is repeated to every voter.
   Duration min_read_retry_delay = 1ms;
 
-  // The read rounds of a leader, or read requests of a follower, that may be unanswered at once.
-  // With one, a read waits for the previous round trip before its own starts.
-  size_t max_reads_in_flight = 2;
+  // A loaded node starts the confirmation of its reads once in this many of the event loop's
+  // batching intervals. See journal/read-confirmation.md.
+  int batching_intervals_per_read_round = 2;
 
   // Serves reads on the leader without a confirmation round, for half an election timeout after
   // the start of each confirmed round. It saves one round trip and two messages for each batch of

@@ -8,9 +8,16 @@
 namespace ridgeway {
 
 inline constexpr size_t kMaxPeerMessageBytes = 64 << 20;
+inline constexpr size_t kMaxPeerDatagramBytes = 1180;  // Fits the minimum MTU of IPv6.
 
-// Each lane has its own connection, so bulk data never delays a heartbeat.
-enum class PeerLane : uint8_t { kUrgent, kBulk };
+enum class PeerLane : uint8_t {
+  // These two have a connection each, so bulk data never delays a heartbeat.
+  kUrgent,
+  kBulk,
+  // One datagram, which is cheaper, but is neither retransmitted nor ordered. The message takes
+  // kUrgent if it exceeds kMaxPeerDatagramBytes, or if datagrams do not reach the peer.
+  kDatagram,
+};
 
 // Authenticated messages between nodes. Connections open on demand and close when idle. A message
 // may be lost, and across a reconnection reordered; the simulator also duplicates messages.

@@ -184,6 +184,7 @@ class Daemon {
         .memory_limit_bytes = GetMemoryLimitBytes(),
         .max_retry_bytes = GetMemoryLimitBytes() / 5,
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
+        .raft = {.use_leader_leases = config_.leader_leases},
         .balancer = {.cost_factor = config_.balancer_cost_factor},
         .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
         .generate_ticket_secret =

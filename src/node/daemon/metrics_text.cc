@@ -106,6 +106,8 @@ void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list
   list.Add("handshakes_total", endpoint.handshake_count, "TLS handshakes.");
   list.Add("failed_handshakes_total", endpoint.failed_handshake_count, "Failed TLS handshakes.");
   list.Add("issued_tickets_total", endpoint.issued_ticket_count, "Tickets issued.");
+  list.Add("received_peer_datagrams_total", endpoint.received_peer_datagram_count,
+           "Datagrams from peers for the confirmation of reads.");
   list.Add("dropped_peer_messages_total", endpoint.dropped_peer_message_count,
            "Messages to peers that were dropped before they were sent.");
   list.Add("client_connections", endpoint.client_connection_count, "Open client connections.");

@@ -40,6 +40,8 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
     case MessageType::kTimeoutNow:
     case MessageType::kReadRequest:
     case MessageType::kReadReply:
+    case MessageType::kConfirmRequest:
+    case MessageType::kConfirmReply:
       if (message.term > state_.term) {
         state_.BecomeFollower(message.term);
         election_.RestartTimeout();
@@ -47,7 +49,8 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
       }
       if (message.term == state_.term) {
         HandleCurrentTermMessage(sender, message);
-      } else if (message.type == MessageType::kAppend) {
+      } else if (message.type == MessageType::kAppend ||
+                 message.type == MessageType::kConfirmRequest) {
         state_.Send(sender, {.type = MessageType::kAppendReply, .flags = kRejected | kRecovering});
       }
       break;
@@ -63,11 +66,17 @@ void Consensus::HandleCurrentTermMessage(NodeId sender, const Message& message) 
       leader_->HandleAppendReply(sender, message);
     } else if (message.type == MessageType::kReadRequest) {
       leader_->GetReadRounds().HandleRequest(sender, message);
+    } else if (message.type == MessageType::kConfirmReply) {
+      leader_->GetReadRounds().HandleConfirmReply(sender, message);
     }
   } else if (message.type == MessageType::kAppend) {
     state_.last_contact = sender;
     election_.HandleLeaderContact(sender);
     follower_.HandleAppend(message);
+  } else if (message.type == MessageType::kConfirmRequest) {
+    // Only a lease postpones elections: a datagram may arrive after the news of its sender's crash.
+    if (state_.options.use_leader_leases) election_.HandleLeaderContact(sender);
+    follower_.HandleConfirmRequest(sender, message);
   } else if (message.type == MessageType::kReadReply) {
     HandleReadReply(sender, message);
   } else if (message.type == MessageType::kTimeoutNow) {
@@ -120,13 +129,18 @@ void Consensus::Flush() {
   AdvanceRecovery();
   election_.Advance();
   UpdateLeader();
-  SendReadRequest();
+  FlushReads();
   if (leader_) {
     leader_->Flush();
   } else {
     follower_.Flush();
   }
   state_.log.TrimCache(state_.conditions.applied_index, state_.options.max_cached_bytes);
+}
+
+void Consensus::FlushReads() {
+  SendReadRequest();
+  if (leader_) leader_->GetReadRounds().Advance();
 }
 
 TimePoint Consensus::GetDeadline() const {
@@ -176,16 +190,16 @@ void Consensus::AdvanceRecovery() {
 }
 
 void Consensus::SendReadRequest() {
-  const std::optional<ReadTicket> ticket = reads_.TakeRequest();
-  if (!ticket) return;
+  const std::optional<ReadQueue::Request> due = reads_.TakeRequest();
+  if (!due) return;
   const Message request{.type = MessageType::kReadRequest,
                         .flags = GetFlagIf(state_.is_recovering, kRecovering),
-                        .sequence = *ticket,
+                        .sequence = due->ticket,
                         .nonce = reads_.GetNonce()};
   if (leader_) {
     leader_->GetReadRounds().HandleRequest(state_.self, request);
   } else {
-    state_.Send(state_.leader, request);
+    state_.SendReadMessage(state_.leader, request, due->is_retry);
   }
 }
 

@@ -41,6 +41,10 @@ class Consensus {
   void Tick();
 
   void Flush();
+
+  // The part of Flush that new reads need.
+  void FlushReads();
+
   TimePoint GetDeadline() const;
 
   // Makes a durable snapshot the base of the log. Keeps the later entries if the log contains

@@ -7,7 +7,6 @@ namespace ridgeway::raft {
 
 void Follower::HandleAppend(const Message& append) {
   Session& session = GetSession();
-  session.read_round = std::max(session.read_round, append.sequence);
   // Committed entries match those of the leader, and may be compacted already.
   if (append.position.index > state_.commit_index && !state_.log.Contains(append.position)) {
     return Reject(append);
@@ -15,6 +14,16 @@ void Follower::HandleAppend(const Message& append) {
   AppendEntries(append);
   session.is_reply_due |= append.HasFlag(kReplyRequested);
   LearnCommitIndex(append.commit_index);
+}
+
+void Follower::HandleConfirmRequest(NodeId leader, const Message& request) {
+  if (state_.is_recovering) return;  // It may have forgotten a later term.
+  const uint16_t flags =
+      request.GetLaneFlag() | GetFlagIf(state_.options.use_leader_leases, kLeaseGranted);
+  state_.Send(leader, {.type = MessageType::kConfirmReply,
+                       .flags = flags,
+                       .sequence = request.sequence,
+                       .nonce = request.nonce});
 }
 
 void Follower::LearnCommitIndex(LogIndex commit_index) {
@@ -33,8 +42,7 @@ void Follower::Flush() {
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,
                               .flags = GetReplyFlags(),
                               .position = {.index = session.matched_index},
-                              .index = index,
-                              .sequence = session.read_round});
+                              .index = index});
 }
 
 Follower::Session& Follower::GetSession() {
@@ -63,10 +71,9 @@ void Follower::Reject(const Message& append) {
   const LogIndex hint_index =
       std::max(state_.log.FindPossibleMatch(append.position), state_.commit_index);
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,
-                              .flags = static_cast<uint8_t>(GetReplyFlags() | kRejected),
+                              .flags = static_cast<uint16_t>(GetReplyFlags() | kRejected),
                               .position = state_.log.GetPosition(hint_index),
-                              .index = append.position.index,
-                              .sequence = session_.read_round});
+                              .index = append.position.index});
 }
 
 LogIndex Follower::GetAcknowledgeableIndex() {
@@ -79,7 +86,7 @@ LogIndex Follower::GetAcknowledgeableIndex() {
   return std::min(session_.matched_index, state_.log.GetDurableIndex());
 }
 
-uint8_t Follower::GetReplyFlags() const {
+uint16_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
          GetFlagIf(

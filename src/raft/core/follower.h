@@ -9,8 +9,9 @@ class Follower {
  public:
   explicit Follower(ReplicaState& state) : state_(state) {}
 
-  // Requires that `append` is from the leader of the current term.
+  // Each requires a message from the leader of the current term.
   void HandleAppend(const Message& append);
+  void HandleConfirmRequest(NodeId leader, const Message& request);
 
   // Commits up to the leader's `commit_index`, as far as the log is known to match.
   void LearnCommitIndex(LogIndex commit_index);
@@ -25,7 +26,6 @@ class Follower {
     LogIndex matched_index = 0;
     LogIndex acknowledged_index = 0;
     LogIndex leader_commit_index = 0;
-    uint64_t read_round = 0;
     bool is_reply_due = false;
   };
 
@@ -33,7 +33,7 @@ class Follower {
   void AppendEntries(const Message& append);
   void Reject(const Message& append);
   LogIndex GetAcknowledgeableIndex();
-  uint8_t GetReplyFlags() const;
+  uint16_t GetReplyFlags() const;
 
   ReplicaState& state_;
   Session session_;

@@ -64,10 +64,6 @@ void Leader::HandleAppendReply(NodeId sender, const Message& reply) {
   if (reply.HasFlag(kRecovering)) return;
   follower->quorum_time = follower->reply_time;
   if (follower->quorum_index > previous_quorum_index) AdvanceCommitIndex();
-  if (reply.sequence > follower->read_round && reply.sequence <= read_rounds_.GetCurrentRound()) {
-    follower->read_round = reply.sequence;
-    read_rounds_.ConfirmRounds();
-  }
 }
 
 void Leader::HandlePeerDisconnected(NodeId peer) {
@@ -111,8 +107,7 @@ bool Leader::Tick() {
 
 void Leader::Flush() {
   if (transfer_target_ != kNoNode) AdvanceTransfer();
-  read_rounds_.Advance();
-  replicator_.Flush(read_rounds_.GetCurrentRound());
+  replicator_.Flush();
 }
 
 // A learner must also hold the entry that added it, or a delayed kRemoval could destroy a voter.

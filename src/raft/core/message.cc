@@ -36,8 +36,8 @@ void AppendMessage(const Message& message, std::string& output) {
 Message ReadMessage(ByteReader& reader) {
   const Message message{
       .type = static_cast<MessageType>(
-          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kSnapshotReply))),
-      .flags = static_cast<uint8_t>(reader.ReadBoundedVarint(UINT8_MAX)),
+          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kConfirmReply))),
+      .flags = static_cast<uint16_t>(reader.ReadBoundedVarint(UINT16_MAX)),
       .group = static_cast<GroupId>(reader.ReadBoundedVarint(kMaxShard)),
       .term = reader.ReadBoundedVarint(kMaxCounter),
       .position = {reader.ReadBoundedVarint(kMaxCounter), reader.ReadBoundedVarint(kMaxCounter)},

@@ -13,11 +13,11 @@ namespace ridgeway::raft {
 // Each comment names the fields that the type uses besides `group` and `term`. The numeric values
 // are part of the wire format.
 enum class MessageType : uint8_t {
-  // `position` precedes the entries in `payload`; `commit_index`; `sequence` is the read round.
-  // Without entries it is a heartbeat or a probe.
+  // `position` precedes the entries in `payload`; `commit_index`. Without entries it is a
+  // heartbeat or a probe.
   kAppend = 0,
-  // The log matches up to `position.index`, and durably up to `index`; `sequence` is the newest
-  // read round seen. If kRejected, `index` is the rejected index and `position` a possible match.
+  // The log matches up to `position.index`, and durably up to `index`. If kRejected, `index` is
+  // the rejected index and `position` a possible match.
   kAppendReply = 1,
   // `position` is the sender's last; `sequence` is the campaign's term; `nonce` names the campaign.
   kPreVote = 2,
@@ -37,9 +37,12 @@ enum class MessageType : uint8_t {
   // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header.
   kSnapshotBlock = 13,
   kSnapshotReply = 14,  // Echoes `nonce` and `sequence`.
+  // `nonce` names the leader's replica object, and `sequence` is its read round.
+  kConfirmRequest = 15,
+  kConfirmReply = 16,  // Echoes both. Only a replica that is not recovering sends it.
 };
 
-enum MessageFlag : uint8_t {
+enum MessageFlag : uint16_t {
   kRejected = 1 << 0,
   kReplyRequested = 1 << 1,  // kAppend: reply without waiting for the disk.
   kRecovering = 1 << 2,      // The sender counts toward no quorum.
@@ -48,13 +51,15 @@ enum MessageFlag : uint8_t {
   kTransfer = 1 << 5,        // kPreVote, kVote: the leader asked for this campaign.
   kRollbackSeen = 1 << 6,    // kRecoveryReply: the sender saw a later state of the receiver's disk.
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
+  kDatagram = 1 << 8,        // A message for reads that travels as a datagram. Its reply does too.
+  kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
 };
 
-constexpr uint8_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
+constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
 
 struct Message {
   MessageType type = MessageType::kAppend;
-  uint8_t flags = 0;
+  uint16_t flags = 0;
   GroupId group = 0;
   uint64_t term = 0;
   LogPosition position;
@@ -65,6 +70,7 @@ struct Message {
   std::string_view payload;
 
   bool HasFlag(MessageFlag flag) const { return (flags & flag) != 0; }
+  uint16_t GetLaneFlag() const { return flags & kDatagram; }
   bool operator==(const Message&) const = default;
 };
 

@@ -54,9 +54,10 @@ struct Progress {
   // From the replies that were sent outside recovery. Only these count toward a quorum.
   LogIndex quorum_index = 0;
   uint64_t read_round = 0;
+  bool has_granted_lease = false;  // With `read_round`.
   TimePoint quorum_time;
 
-  uint8_t reply_flags = 0;
+  uint16_t reply_flags = 0;
   bool is_active = false;  // Has replied within the election timeout.
   TimePoint reply_time;
   bool is_read_target = true;  // Was among the first to confirm the last read round.

@@ -7,19 +7,19 @@ namespace ridgeway::raft {
 ReadQueue::ReadQueue(ReplicaState& state)
     : state_(state), nonce_(state.environment.DrawRandom()), retry_timer_(state.options) {}
 
-std::optional<ReadTicket> ReadQueue::TakeRequest() {
+std::optional<ReadQueue::Request> ReadQueue::TakeRequest() {
   const bool has_work = issued_ticket_ > indexed_ticket_ && state_.leader != kNoNode;
   if (!has_work || request_term_ != state_.term) retry_timer_.Cancel();
   if (!has_work) return std::nullopt;
   const TimePoint now = state_.environment.Now();
   // After a change of term, the newest ticket is requested again.
   const bool is_unrequested = issued_ticket_ > requested_ticket_ || retry_timer_.IsIdle();
-  if (!(is_unrequested && retry_timer_.HasCapacity()) && !retry_timer_.IsOverdue(now)) {
-    return std::nullopt;
-  }
+  const bool is_retry = retry_timer_.IsOverdue(now);
+  if (!is_retry && (!is_unrequested || state_.conditions.is_read_batch_open)) return std::nullopt;
   retry_timer_.RecordSend(issued_ticket_, now);
   request_term_ = state_.term;
-  return requested_ticket_ = issued_ticket_;
+  requested_ticket_ = issued_ticket_;
+  return Request{requested_ticket_, is_retry};
 }
 
 void ReadQueue::HandleReadIndex(ReadTicket ticket, LogIndex read_index) {

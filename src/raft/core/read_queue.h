@@ -9,9 +9,9 @@
 
 namespace ridgeway::raft {
 
-// The local reads of a replica, from their ticket to their confirmation or failure. It keeps up to
-// `max_reads_in_flight` requests to the leader in flight, and all reads that arrive meanwhile share
-// the next ticket. Reads survive a change of leader: the request is repeated to the new one.
+// The local reads of a replica, from their ticket to their confirmation or failure. All reads that
+// arrive between two requests to the leader share one ticket. Reads survive a change of leader: the
+// request is repeated to the new one.
 class ReadQueue {
  public:
   explicit ReadQueue(ReplicaState& state);
@@ -21,8 +21,13 @@ class ReadQueue {
 
   ReadTicket RequestRead() { return issued_ticket_ = requested_ticket_ + 1; }
 
-  // Returns the ticket to request from the leader now, if any.
-  std::optional<ReadTicket> TakeRequest();
+  struct Request {
+    ReadTicket ticket = 0;
+    bool is_retry = false;
+  };
+
+  // Returns what to request from the leader now, if anything.
+  std::optional<Request> TakeRequest();
 
   TimePoint GetDeadline() const { return retry_timer_.GetDeadline(); }
 

@@ -39,6 +39,17 @@ bool ReadRounds::IsConfirmedOnArrival(NodeId sender, const Message& request) con
   });
 }
 
+void ReadRounds::HandleConfirmReply(NodeId sender, const Message& reply) {
+  Progress* follower = replicator_.FindFollower(sender);
+  if (follower == nullptr || reply.nonce != local_reads_.GetNonce()) return;
+  const uint64_t round = IsBugInjected("accept_old_confirmation") ? started_round_ : reply.sequence;
+  if (round <= follower->read_round || round > started_round_) return;
+  follower->read_round = round;
+  follower->has_granted_lease = reply.HasFlag(kLeaseGranted);
+  ConfirmRounds();
+}
+
+// Answers the requests whose round a quorum of the latest membership has confirmed.
 void ReadRounds::ConfirmRounds() {
   if (confirmed_round_ == started_round_) return;
   const uint64_t round = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) {
@@ -49,10 +60,13 @@ void ReadRounds::ConfirmRounds() {
   for (; !requests_.empty() && requests_.front().round <= round; requests_.pop_front()) {
     SendReply(requests_.front());
   }
+  bool is_lease_granted = true;
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_read_target = follower.read_round >= round;
+    is_lease_granted &= !follower.is_read_target || follower.has_granted_lease;
   }
-  if (const auto start_time = retry_timer_.RecordReply(round, state_.environment.Now())) {
+  const auto start_time = retry_timer_.RecordReply(round, state_.environment.Now());
+  if (start_time && is_lease_granted) {
     lease_end_time_ = *start_time + state_.options.election_timeout / 2;
   }
 }
@@ -62,16 +76,21 @@ void ReadRounds::Advance() {
   const TimePoint now = state_.environment.Now();
   const bool is_overdue = retry_timer_.IsOverdue(now);
   const bool needs_round = requests_.back().round > started_round_;
-  if (!(needs_round && retry_timer_.HasCapacity()) && !is_overdue) return;
+  if (!is_overdue && (!needs_round || state_.conditions.is_read_batch_open)) return;
   if (is_overdue) RIDGEWAY_COVER("raft.read_round_overdue");
   if (needs_round) {
     ++started_round_;
     ++state_.read_round_count;
   }
   retry_timer_.RecordSend(started_round_, now);
-  for (Progress& follower : replicator_.GetFollowers()) {
-    follower.is_reply_needed |=
-        (is_overdue || follower.is_read_target) && ContainsNode(state_.GetVoters(), follower.node);
+  const Message request{.type = MessageType::kConfirmRequest,
+                        .sequence = started_round_,
+                        .nonce = local_reads_.GetNonce()};
+  for (const Progress& follower : replicator_.GetFollowers()) {
+    if ((is_overdue || follower.is_read_target) &&
+        ContainsNode(state_.GetVoters(), follower.node)) {
+      state_.SendReadMessage(follower.node, request, /*is_retry=*/is_overdue);
+    }
   }
   ConfirmRounds();  // The leader may have become the only voter.
 }

@@ -8,23 +8,23 @@
 namespace ridgeway::raft {
 
 // Confirms, for the read requests of all members, that the leader still leads (ReadIndex). Rounds
-// are numbered within the term, which has one leader, so a reply names its round unambiguously.
+// are numbered within the term, which has one leader, so a reply names its round unambiguously,
+// however late it arrives. docs/replication.md has the safety argument.
 class ReadRounds {
  public:
   // `term_start_index` is the leader's first entry.
   ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& local_reads,
              LogIndex term_start_index);
 
-  uint64_t GetCurrentRound() const { return started_round_; }
   TimePoint GetDeadline() const { return retry_timer_.GetDeadline(); }
 
   // `request` is a kReadRequest of the current term. `sender` may be the leader itself.
   void HandleRequest(NodeId sender, const Message& request);
 
-  // Answers the requests whose round a quorum has confirmed.
-  void ConfirmRounds();
+  // `reply` is a kConfirmReply of the current term.
+  void HandleConfirmReply(NodeId sender, const Message& reply);
 
-  // Starts or repeats a round, by marking the followers that must reply.
+  // Starts or repeats a round.
   void Advance();
 
   // The target of a transfer is elected without regard to leases.
@@ -40,6 +40,7 @@ class ReadRounds {
   };
 
   bool IsConfirmedOnArrival(NodeId sender, const Message& request) const;
+  void ConfirmRounds();
   void SendReply(const Request& request);
 
   ReplicaState& state_;

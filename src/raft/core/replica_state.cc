@@ -70,6 +70,12 @@ void ReplicaState::SendWhenDurable(NodeId peer, Message message) {
   }
 }
 
+void ReplicaState::SendReadMessage(NodeId peer, Message message, bool is_retry) {
+  if (is_retry) Send(peer, message);
+  message.flags |= kDatagram;
+  Send(peer, message);
+}
+
 void ReplicaState::BecomeFollower(uint64_t new_term) {
   RIDGEWAY_CHECK(new_term >= term);
   role = Role::kFollower;

@@ -25,6 +25,7 @@ struct Conditions {
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
   bool is_disk_full = false;  // A vote might not become durable, so the replica declines transfers.
+  bool is_read_batch_open = false;  // More reads may join, so only retries are sent.
 
   // Until this time silence proves nothing, since the local event loop itself was delayed.
   TimePoint suspicion_time;
@@ -60,6 +61,10 @@ class ReplicaState {
   // are durable, and drops the message if too many wait.
   void Send(NodeId peer, Message message);
   void SendWhenDurable(NodeId peer, Message message);
+
+  // Sends `message` as a datagram. A retry also goes over the connection, since datagrams may be
+  // blocked.
+  void SendReadMessage(NodeId peer, Message message, bool is_retry);
 
   // Requires `new_term` >= term. Forgets the leader.
   void BecomeFollower(uint64_t new_term);

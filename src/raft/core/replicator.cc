@@ -28,8 +28,7 @@ void Replicator::UpdateFollowers() {
   }
 }
 
-void Replicator::Flush(uint64_t read_round) {
-  read_round_ = read_round;
+void Replicator::Flush() {
   for (Progress& follower : followers_) Replicate(follower);
 }
 
@@ -81,7 +80,6 @@ void Replicator::SendAppend(Progress& follower, size_t entry_count) {
                               .flags = GetFlagIf(follower.is_reply_needed, kReplyRequested),
                               .position = state_.log.GetPosition(previous_index),
                               .commit_index = state_.commit_index,
-                              .sequence = read_round_,
                               .payload = payload_});
   follower.is_reply_needed = false;
   follower.next_index += entry_count;

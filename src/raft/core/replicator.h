@@ -23,8 +23,8 @@ class Replicator {
   // Tracks exactly the members of the latest membership. New ones start at the last entry.
   void UpdateFollowers();
 
-  // Sends what is due. Every append carries `read_round`.
-  void Flush(uint64_t read_round);
+  // Sends what is due.
+  void Flush();
 
   // Completes Environment::LoadEntries. `entries` is empty after a failure.
   void SendLoadedEntries(NodeId peer, std::span<const LogEntry> entries);
@@ -43,7 +43,6 @@ class Replicator {
 
   ReplicaState& state_;
   std::vector<Progress> followers_;
-  uint64_t read_round_ = 0;
   std::string payload_;  // Reused for every append.
 };
 

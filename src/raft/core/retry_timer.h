@@ -18,19 +18,19 @@ class RetryTimer {
   explicit RetryTimer(const Options& options) : options_(options) {}
 
   bool IsIdle() const { return requests_.empty(); }
-  bool HasCapacity() const { return requests_.size() < options_.max_reads_in_flight; }
   bool IsOverdue(TimePoint now) const { return now >= deadline_; }
   TimePoint GetDeadline() const { return deadline_; }
 
-  // Records a first transmission or a retransmission. Without capacity, `sequence` replaces that of
-  // the newest request, which keeps its send time.
+  // Records a first transmission or a retransmission. Beyond kMaxTrackedCount, `sequence` replaces
+  // that of the newest request, which keeps its send time.
   void RecordSend(uint64_t sequence, TimePoint now) {
     if (requests_.empty()) {
       StartTimer(now, GetFirstDelay());
     } else if (IsOverdue(now)) {
       StartTimer(now, 2 * delay_);
     }
-    if (requests_.empty() || (HasCapacity() && sequence > requests_.back().sequence)) {
+    if (requests_.empty() ||
+        (requests_.size() < kMaxTrackedCount && sequence > requests_.back().sequence)) {
       requests_.push_back({sequence, now});
     } else {
       requests_.back().sequence = sequence;
@@ -62,6 +62,8 @@ class RetryTimer {
   }
 
  private:
+  static constexpr size_t kMaxTrackedCount = 64;
+
   struct Request {
     uint64_t sequence = 0;
     TimePoint send_time;

@@ -25,6 +25,9 @@ class HostContext {
   // Flushes the replica of `group`, and then the outbox, later in this loop iteration.
   virtual void ScheduleFlush(GroupId group) = 0;
 
+  // Calls HostedReplica::StartReads soon, together with that of all other groups.
+  virtual void ScheduleReads(GroupId group) = 0;
+
   // See Environment::ReportRollback.
   virtual void ReportRollback() = 0;
 

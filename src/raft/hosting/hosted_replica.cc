@@ -38,6 +38,11 @@ Consensus& HostedReplica::UpdateConsensus() {
 }
 
 void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
+  if (AffectsOnlyReads(sender, message)) {
+    consensus_.HandleMessage(sender, message);
+    if (message.type == MessageType::kConfirmReply) ReportReads();
+    return;
+  }
   if (message.type == MessageType::kSnapshotBlock || message.type == MessageType::kSnapshotReply) {
     return snapshots_.HandleMessage(sender, message);
   }
@@ -50,6 +55,13 @@ void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
   UpdateConditions();
   UpdateConsensus().HandleMessage(sender, message);
   if (IsLeader() && FindStartedLeader() == nullptr) ReportLeadership();
+}
+
+// Such a message needs no flush of the replica.
+bool HostedReplica::AffectsOnlyReads(NodeId sender, const Message& message) const {
+  if (message.term != GetTerm()) return false;
+  return message.type == MessageType::kConfirmReply ||
+         (message.type == MessageType::kConfirmRequest && sender == GetLeader());
 }
 
 void HostedReplica::Tick(bool is_pinning) {
@@ -70,6 +82,13 @@ TimePoint HostedReplica::Flush() {
   snapshots_.CancelObsoleteTransfers();
   ReportReads();
   ReportGroupChange();
+  return consensus_.GetDeadline();
+}
+
+TimePoint HostedReplica::StartReads() {
+  consensus_.GetConditions().is_read_batch_open = false;
+  consensus_.FlushReads();
+  ReportReads();
   return consensus_.GetDeadline();
 }
 
@@ -98,7 +117,12 @@ size_t HostedReplica::GetUnappliedBytes() const {
          (leader == nullptr ? 0 : leader->GetHeldBytes());
 }
 
-ReadTicket HostedReplica::RequestRead() { return UpdateConsensus().GetReads().RequestRead(); }
+ReadTicket HostedReplica::RequestRead() {
+  if (!std::exchange(consensus_.GetConditions().is_read_batch_open, true)) {
+    GetHost().ScheduleReads(GetState().group);
+  }
+  return consensus_.GetReads().RequestRead();
+}
 
 void HostedReplica::StepTowardVoters(const std::vector<NodeId>& voters) {
   std::vector<NodeId> target;

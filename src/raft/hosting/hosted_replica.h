@@ -18,6 +18,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   ReplicaSnapshots& GetSnapshots() { return snapshots_; }
   const ReplicaSnapshots& GetSnapshots() const { return snapshots_; }
   GroupStatus GetStatus() const;
+  TimePoint GetDeadline() const { return consensus_.GetDeadline(); }
 
   // Schedules a flush, which sees the effects of the caller's use of the result.
   Consensus& UpdateConsensus();
@@ -28,6 +29,9 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   // Applies one turn of entries, reports to the state machine and sends what is due. Returns the
   // time of the next flush, unless an input comes first.
   TimePoint Flush();
+
+  // Starts the confirmation of the reads since the last call. The result is that of Flush.
+  TimePoint StartReads();
 
   // Ends any leadership and removes the snapshot file. The destruction of the replica follows.
   void Retire();
@@ -48,6 +52,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   void SendSnapshot(NodeId peer) override { snapshots_.SendTo(peer); }
 
   Leader* FindStartedLeader();
+  bool AffectsOnlyReads(NodeId sender, const Message& message) const;
   size_t GetStalledBytes() const;
   void UpdateConditions();
   bool CanApply() const;

@@ -9,45 +9,52 @@ constexpr size_t kHeaderReserveBytes = 1 + 8 + 4 * kMaxVarintBytes;
 // A packet is sent early at this size, which also bounds the buffer that a peer keeps.
 constexpr size_t kFullPacketBytes = 64 << 10;
 
+// Leaves room for one more message, which has no payload, and for the transport's header.
+constexpr size_t kFullDatagramBytes = kMaxPeerDatagramBytes - 160;
+
 }  // namespace
 
 void Outbox::Add(NodeId peer, const Message& message) {
-  std::string& packet = GetPacket(peer);
+  const bool is_datagram = message.HasFlag(kDatagram);
+  const Destination destination(peer, is_datagram ? PeerLane::kDatagram : PeerLane::kUrgent);
+  std::string& packet = GetPacket(destination);
   AppendMessage(message, packet);
-  if (packet.size() >= kFullPacketBytes) SendPacket(peer, PeerLane::kUrgent, packet);
+  if (packet.size() >= (is_datagram ? kFullDatagramBytes : kFullPacketBytes)) {
+    SendPacket(destination, packet);
+  }
 }
 
 void Outbox::Flush() {
-  for (const NodeId peer : pending_peers_) {
-    std::string& packet = packets_[peer];
-    if (!packet.empty()) SendPacket(peer, PeerLane::kUrgent, packet);
+  for (const Destination& destination : pending_destinations_) {
+    std::string& packet = packets_[destination];
+    if (!packet.empty()) SendPacket(destination, packet);
   }
-  pending_peers_.clear();
+  pending_destinations_.clear();
 }
 
 void Outbox::SendBulk(NodeId peer, const Message& message) {
   std::string packet(kHeaderReserveBytes, '\0');
   AppendMessage(message, packet);
-  SendPacket(peer, PeerLane::kBulk, packet);
+  SendPacket({peer, PeerLane::kBulk}, packet);
 }
 
-std::string& Outbox::GetPacket(NodeId peer) {
-  std::string& packet = packets_[peer];
+std::string& Outbox::GetPacket(Destination destination) {
+  std::string& packet = packets_[destination];
   if (packet.empty()) {
     packet.resize(kHeaderReserveBytes);
-    pending_peers_.push_back(peer);
+    pending_destinations_.push_back(destination);
   }
   return packet;
 }
 
 // The header is written last, so that its stamp covers every acknowledgement in the packet.
-void Outbox::SendPacket(NodeId peer, PeerLane lane, std::string& packet) {
+void Outbox::SendPacket(Destination destination, std::string& packet) {
   header_.clear();
   AppendFixed(kPacketVersion, header_);
   AppendDiskStamp(witness_.GetOwnStamp(), header_);
   const size_t offset = kHeaderReserveBytes - header_.size();
   header_.copy(packet.data() + offset, header_.size());
-  transport_.Send(peer, lane, std::string_view(packet).substr(offset));
+  transport_.Send(destination.first, destination.second, std::string_view(packet).substr(offset));
   packet.clear();
   if (packet.capacity() > 2 * kFullPacketBytes) packet.shrink_to_fit();
 }

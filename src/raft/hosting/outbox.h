@@ -14,7 +14,7 @@ namespace ridgeway::raft {
 // A packet is this version, the sender's DiskStamp, and any number of messages.
 inline constexpr uint8_t kPacketVersion = 1;
 
-// Coalesces the messages of all groups into one packet for each peer and loop iteration.
+// Coalesces the messages of all groups into one packet for each peer, lane and flush.
 class Outbox {
  public:
   Outbox(Transport& transport, const DiskWitness& witness)
@@ -23,7 +23,7 @@ class Outbox {
   void Add(NodeId peer, const Message& message);
 
   // Makes the next flush send a packet to `peer`, even if it has no message.
-  void AddStamp(NodeId peer) { GetPacket(peer); }
+  void AddStamp(NodeId peer) { GetPacket({peer, PeerLane::kUrgent}); }
 
   void Flush();
 
@@ -31,13 +31,15 @@ class Outbox {
   void SendBulk(NodeId peer, const Message& message);
 
  private:
-  std::string& GetPacket(NodeId peer);
-  void SendPacket(NodeId peer, PeerLane lane, std::string& packet);
+  using Destination = std::pair<NodeId, PeerLane>;
+
+  std::string& GetPacket(Destination destination);
+  void SendPacket(Destination destination, std::string& packet);
 
   Transport& transport_;
   const DiskWitness& witness_;
-  absl::flat_hash_map<NodeId, std::string> packets_;
-  std::vector<NodeId> pending_peers_;
+  absl::flat_hash_map<Destination, std::string> packets_;
+  std::vector<Destination> pending_destinations_;
   std::string header_;
 };
 

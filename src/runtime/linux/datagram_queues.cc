@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "runtime/security/envelope.h"
+#include "runtime/security/peer_cipher.h"
 
 namespace ridgeway {
 namespace {
@@ -33,7 +33,6 @@ Status DatagramQueues::Bind(const Address& address) {
   // The second socket forms the group. With the program attached, a foreign socket that joins the
   // group later receives nothing.
   RIDGEWAY_RETURN_IF_ERROR(AssignSocket(kPeerQueue, /*is_write=*/false));
-  loop_.Unwatch(GetPeerSocket().get());
   LogSteeringFailure(AttachSteeringProgram());
   if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
       size_bytes < kSocketBufferBytes) {
@@ -43,6 +42,12 @@ Status DatagramQueues::Bind(const Address& address) {
         size_bytes, kSocketBufferBytes);
   }
   return {};
+}
+
+Status DatagramQueues::WatchPeerSocket(LinuxEventLoop::Watcher& watcher) {
+  if (!has_steering_program_) return {};
+  SetSocketOption(GetPeerSocket(), SOL_SOCKET, SO_TIMESTAMPNS, 0);
+  return loop_.Watch(GetPeerSocket().get(), EPOLLIN, &watcher);
 }
 
 void DatagramQueues::OpenQueue(GroupId destination) {
@@ -108,6 +113,7 @@ Status DatagramQueues::AttachSteeringProgram() {
                  sizeof(program)) != 0) {
     return MakeSystemError("attach the steering program");
   }
+  has_steering_program_ = true;
   return {};
 }
 

@@ -10,9 +10,6 @@
 
 namespace ridgeway {
 
-// The destination of datagrams between nodes.
-inline constexpr GroupId kPeerQueue = 0xfefefefe;
-
 // UDP sockets on one port (SO_REUSEPORT). A classic BPF program picks the socket by the request
 // header: each destination has one for reads and one for writes, so that a flood of either does not
 // delay the other, and the first socket takes the rest. The kernel numbers the sockets in the
@@ -40,8 +37,12 @@ class DatagramQueues {
 
   const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
 
-  // Gets the datagrams for kPeerQueue. The caller watches it.
+  // Gets the datagrams for kPeerQueue.
   const Descriptor& GetPeerSocket() const { return queues_[1].socket; }
+
+  // Makes `watcher` the only reader of the peer socket. Does nothing if the kernel has refused the
+  // steering program: the socket then gets clients' datagrams too, and the nodes fall back to TCP.
+  Status WatchPeerSocket(LinuxEventLoop::Watcher& watcher);
 
  private:
   struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
@@ -77,6 +78,7 @@ class DatagramQueues {
   LinuxEventLoop& loop_;
   Receiver& receiver_;
   Address address_;
+  bool has_steering_program_ = false;
   std::deque<Queue> queues_;
 };
 

@@ -32,7 +32,13 @@ LinuxPeerNetwork::LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handsh
       handshakes_(handshakes),
       access_control_(access_control),
       local_address_(local_address),
-      on_revoked_(std::move(on_revoked)) {}
+      on_revoked_(std::move(on_revoked)),
+      datagrams_(loop, std::bind_front(&LinuxPeerNetwork::DeliverMessage, this)) {}
+
+Status LinuxPeerNetwork::Start(DatagramQueues& queues) {
+  datagrams_.SetSocket(queues.GetPeerSocket());
+  return queues.WatchPeerSocket(datagrams_);
+}
 
 void LinuxPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view header,
                             std::string_view body) {
@@ -43,6 +49,10 @@ void LinuxPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view
     return;
   }
   if (peer == local_address_) return SendLocally(header, body);
+  if (lane == PeerLane::kDatagram) {
+    if (SendDatagram(peer, header, body)) return;
+    lane = PeerLane::kUrgent;
+  }
   const LinkKey key(peer, lane);
   Link& link = links_[key];
   TlsConnection* const tls = link.connection == nullptr ? nullptr : link.connection->tls.get();
@@ -57,6 +67,16 @@ void LinuxPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view
   }
 }
 
+bool LinuxPeerNetwork::SendDatagram(const Address& peer, std::string_view header,
+                                    std::string_view body) {
+  Connection* const connection = links_[{peer, PeerLane::kUrgent}].connection;
+  return connection != nullptr && connection->datagrams->SendMessage(header, body);
+}
+
+void LinuxPeerNetwork::DeliverMessage(const Address& sender, std::string_view message) {
+  if (handler_ != nullptr) handler_->OnPeerMessage(sender, message);
+}
+
 void LinuxPeerNetwork::SendLocally(std::string_view header, std::string_view body) {
   const size_t queued_bytes = local_messages_.GetBytes().size();
   if (queued_bytes >= kMaxQueuedBytes) {
@@ -69,8 +89,8 @@ void LinuxPeerNetwork::SendLocally(std::string_view header, std::string_view bod
 
 void LinuxPeerNetwork::DeliverLocalMessages() {
   const OutputMessageBuffer messages = std::exchange(local_messages_, {});
-  for (ByteReader reader(messages.GetBytes()); !reader.empty() && handler_ != nullptr;) {
-    handler_->OnPeerMessage(local_address_, ReadStreamMessage(reader));
+  for (ByteReader reader(messages.GetBytes()); !reader.empty();) {
+    DeliverMessage(local_address_, ReadStreamMessage(reader));
   }
 }
 
@@ -130,6 +150,9 @@ LinuxPeerNetwork::Connection* LinuxPeerNetwork::AddConnection(std::unique_ptr<Tl
 
 void LinuxPeerNetwork::BindConnection(Connection& connection, const LinkKey& key) {
   connection.key = key;
+  if (key.second == PeerLane::kUrgent) {
+    connection.datagrams.emplace(datagrams_, *connection.tls, connection.was_dialed, key.first);
+  }
   connection.tls->SetUnacknowledgedTimeout(
       key.second == PeerLane::kUrgent ? kUrgentUnacknowledgedTimeout : kBulkUnacknowledgedTimeout);
   Link& link = links_[key];
@@ -149,10 +172,7 @@ bool LinuxPeerNetwork::IsPreferred(const Connection& candidate, const Connection
 
 void LinuxPeerNetwork::Connection::OnMessage(TlsConnection& /*connection*/,
                                              std::string_view message) {
-  if (key) {
-    if (network.handler_ != nullptr) network.handler_->OnPeerMessage(Address(key->first), message);
-    return;
-  }
+  if (key) return network.DeliverMessage(Address(key->first), message);
   ByteReader reader(message);
   const auto peer = reader.ReadFixed<Address>();
   const auto lane = reader.ReadFixed<PeerLane>();

@@ -6,20 +6,26 @@
 #include <list>
 #include <memory>
 
+#include "runtime/linux/datagram_queues.h"
 #include "runtime/linux/handshake_thread.h"
+#include "runtime/linux/peer_datagrams.h"
 #include "runtime/peer_network.h"
 #include "runtime/security/access_control.h"
 
 namespace ridgeway {
 
 // Both nodes of a pair send on one connection for each lane, so that TCP acknowledgements ride on
-// replies. The dialer's first message names its advertised address and the lane.
+// replies. The dialer's first message names its advertised address and the lane. The connection of
+// the urgent lane also provides the keys for datagrams.
 class LinuxPeerNetwork final : public PeerNetwork {
  public:
   // `on_revoked` is called when a peer refuses this node's certificate as revoked.
   LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handshakes,
                    const AccessControl& access_control, const Address& local_address,
                    std::function<void()> on_revoked);
+
+  // Required first. `queues` is bound, and outlives this object.
+  Status Start(DatagramQueues& queues);
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
   void Send(const Address& peer, PeerLane lane, std::string_view header,
@@ -32,6 +38,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   void CloseRevokedConnections();
 
   size_t GetConnectionCount() const { return connections_.size(); }
+  uint64_t GetReceivedDatagramCount() const { return datagrams_.GetReceivedMessageCount(); }
   uint64_t GetDroppedMessageCount() const { return dropped_message_count_; }
 
  private:
@@ -45,6 +52,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
     LinuxPeerNetwork& network;
     std::unique_ptr<TlsConnection> tls;
     std::optional<LinkKey> key;  // Absent until the first message of an accepted connection.
+    std::optional<PeerDatagrams::Session> datagrams;
     bool was_dialed = false;
     TimePoint established_at;
   };
@@ -58,6 +66,8 @@ class LinuxPeerNetwork final : public PeerNetwork {
     TimePoint next_warning_time;
   };
 
+  bool SendDatagram(const Address& peer, std::string_view header, std::string_view body);
+  void DeliverMessage(const Address& sender, std::string_view message);
   void SendLocally(std::string_view header, std::string_view body);
   void DeliverLocalMessages();
   void Dial(const LinkKey& key, Link& link);
@@ -77,6 +87,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   const Address local_address_;
   const std::function<void()> on_revoked_;
   Handler* handler_ = nullptr;
+  PeerDatagrams datagrams_;
   absl::flat_hash_map<LinkKey, Link> links_;
   std::list<Connection> connections_;
   OutputMessageBuffer local_messages_;

@@ -55,6 +55,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
 
   Status Start(const Address& bound_address) {
     RIDGEWAY_RETURN_IF_ERROR(datagrams_.Bind(bound_address));
+    RIDGEWAY_RETURN_IF_ERROR(peers_.Start(datagrams_.GetQueues()));
     handshakes_->Start([this](std::unique_ptr<TlsConnection> connection, const ConnectionError&) {
       AdoptConnection(std::move(connection));
     });
@@ -91,6 +92,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     NodeEndpointStatistics statistics = statistics_;
     statistics.handshake_count = handshakes_->GetSuccessCount();
     statistics.failed_handshake_count = handshakes_->GetFailureCount();
+    statistics.received_peer_datagram_count = peers_.GetReceivedDatagramCount();
     statistics.dropped_peer_message_count = peers_.GetDroppedMessageCount();
     statistics.client_connection_count = streams_.GetConnectionCount();
     statistics.peer_connection_count = peers_.GetConnectionCount();

@@ -41,6 +41,7 @@ struct NodeEndpointStatistics {
   uint64_t handshake_count = 0;
   uint64_t failed_handshake_count = 0;
   uint64_t issued_ticket_count = 0;
+  uint64_t received_peer_datagram_count = 0;
   uint64_t dropped_peer_message_count = 0;
   uint64_t client_connection_count = 0;
   uint64_t peer_connection_count = 0;

@@ -5,6 +5,7 @@
 #include <openssl/err.h>
 #include <sys/epoll.h>
 
+#include "base/check.h"
 #include "base/feature_version.h"
 #include "protocol/frame.h"
 #include "runtime/linux/socket.h"
@@ -86,6 +87,14 @@ void TlsConnection::Attach(LinuxEventLoop& loop, Handler& handler) {
 
 Address TlsConnection::GetRemoteAddress() const {
   return QueryAddress(socket_.descriptor, getpeername);
+}
+
+SecretKey TlsConnection::ExportSecret(std::string_view label) const {
+  const ForkGuard fork_guard;
+  SecretKey secret;
+  RIDGEWAY_CHECK(SSL_export_keying_material(session_.get(), secret.data(), secret.size(),
+                                            label.data(), label.size(), nullptr, 0, 0) == 1);
+  return secret;
 }
 
 void TlsConnection::SetUnacknowledgedTimeout(Duration timeout) {

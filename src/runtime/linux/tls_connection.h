@@ -8,6 +8,7 @@
 #include "runtime/linux/linux_event_loop.h"
 #include "runtime/linux/message_buffer.h"
 #include "runtime/linux/socket_bio.h"
+#include "runtime/security/aead.h"
 #include "runtime/security/tls_context.h"
 
 namespace ridgeway {
@@ -48,6 +49,10 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   // Valid once the connection is established.
   const RemoteParty& GetRemoteParty() const { return remote_party_; }
   Address GetRemoteAddress() const;
+
+  // Returns a secret that only the two ends of this established connection can derive from `label`
+  // (RFC 8446, section 7.5).
+  SecretKey ExportSecret(std::string_view label) const;
 
   // False until the first byte has arrived.
   bool HasHandshakeStarted() const { return socket_.has_received; }

@@ -57,10 +57,12 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_
   std::string bytes;
   bytes.reserve(header.size() + body.size());
   bytes.append(header).append(body);
-  const auto kind = lane == PeerLane::kUrgent ? MessageKind::kUrgentPeer : MessageKind::kBulkPeer;
-  Transmit(process_, {kind, process_.GetAddress(), peer, bytes},
-           &last_arrivals_[peer].at(static_cast<size_t>(lane)),
-           [this, peer](std::string message) { Deliver(peer, std::move(message)); });
+  static constexpr std::array kKinds = {MessageKind::kUrgentPeer, MessageKind::kBulkPeer,
+                                        MessageKind::kPeerDatagram};
+  const auto lane_index = static_cast<size_t>(lane);
+  Transmit(process_, {kKinds.at(lane_index), process_.GetAddress(), peer, bytes},
+           lane == PeerLane::kDatagram ? nullptr : &last_arrivals_[peer].at(lane_index),
+           [this, peer, lane](std::string message) { Deliver(peer, lane, std::move(message)); });
 }
 
 void SimulatedPeerNetwork::ResetConnections() {
@@ -73,12 +75,14 @@ void SimulatedPeerNetwork::ResetConnections() {
   }
 }
 
-void SimulatedPeerNetwork::Deliver(const Address& peer, std::string message) {
+void SimulatedPeerNetwork::Deliver(const Address& peer, PeerLane lane, std::string message) {
   Simulator& simulator = process_.GetSimulator();
   const Address& sender = process_.GetAddress();
   Process* receiver = simulator.FindProcess(peer);
   if (receiver == nullptr) {
-    if (RefusesConnection(simulator, peer, sender)) ScheduleDisconnection(peer);
+    if (lane != PeerLane::kDatagram && RefusesConnection(simulator, peer, sender)) {
+      ScheduleDisconnection(peer);
+    }
     return;
   }
   SimulatedPeerNetwork& endpoint = receiver->GetPeerNetwork();

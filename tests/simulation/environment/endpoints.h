@@ -31,7 +31,7 @@ class SimulatedPeerNetwork final : public PeerNetwork {
   void ResetConnections();
 
  private:
-  void Deliver(const Address& peer, std::string message);
+  void Deliver(const Address& peer, PeerLane lane, std::string message);
   void ScheduleDisconnection(const Address& peer);
 
   Process& process_;

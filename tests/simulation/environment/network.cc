@@ -36,7 +36,14 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
       random.DrawBool(conditions_.loss_probability)) {
     return {};
   }
-  Delays delays = {DrawDelay(connection_time)};
+  Delays delays;
+  if (message.kind == MessageKind::kPeerDatagram) {
+    if (random.DrawBool(conditions_.peer_datagram_replay_probability)) {
+      delays.push_back(random.DrawDuration(conditions_.min_latency, conditions_.max_long_delay));
+    }
+    if (random.DrawBool(conditions_.peer_datagram_loss_probability)) return delays;
+  }
+  delays.push_back(DrawDelay(connection_time));
   if (random.DrawBool(conditions_.duplication_probability)) delays.push_back(DrawDelay(nullptr));
   return delays;
 }

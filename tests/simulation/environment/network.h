@@ -23,9 +23,19 @@ struct NetworkConditions {
   double reorder_probability = 0;     // Held for up to 10 x max_latency, while later ones pass.
   double long_delay_probability = 0;  // Held for up to max_long_delay, while later ones pass.
   Duration max_long_delay = 5s;
+
+  // For datagrams between nodes, in addition. A replay arrives up to max_long_delay later.
+  double peer_datagram_loss_probability = 0;
+  double peer_datagram_replay_probability = 0;
 };
 
-enum class MessageKind : uint8_t { kUrgentPeer, kBulkPeer, kClientRequest, kClientReply };
+enum class MessageKind : uint8_t {
+  kUrgentPeer,
+  kBulkPeer,
+  kPeerDatagram,
+  kClientRequest,
+  kClientReply
+};
 
 struct Message {
   MessageKind kind = MessageKind::kUrgentPeer;

@@ -35,7 +35,9 @@ void FaultInjector::DrawNetworkConditions() {
       .duplication_probability = draw_probability(0.1),
       .reorder_probability = draw_probability(0.1),
       .long_delay_probability = draw_probability(0.02),
-      .max_long_delay = random_.DrawBool(0.5) ? 100ms : 2000ms};
+      .max_long_delay = random_.DrawBool(0.5) ? 100ms : 2000ms,
+      .peer_datagram_loss_probability = draw_probability(1),
+      .peer_datagram_replay_probability = draw_probability(1)};
 }
 
 void FaultInjector::ScheduleFault() {

@@ -171,6 +171,52 @@ TEST_F(HostTest, ReadRoundCostsTwoMessagesAndFallsBackToTheOtherFollower) {
   }
 }
 
+TEST_F(HostTest, ReadsOfAllGroupsShareOneDatagramForEachPeer) {
+  constexpr GroupId kLastGroup = 11;
+  for (GroupId group = 2; group <= kLastGroup; ++group) cluster.Bootstrap(group, {1, 4});
+  RunFor(1s);
+  size_t datagram_count = 0;
+  cluster.GetNetwork().SetFilter([&](const simulation::Message& message) {
+    if (message.kind == simulation::MessageKind::kPeerDatagram) ++datagram_count;
+    return message.kind == simulation::MessageKind::kPeerDatagram;
+  });
+  for (GroupId group = 2; group < kLastGroup; ++group)
+    cluster.FindStateMachine(1, group)->StartRead();
+  EXPECT_TRUE(cluster.ConfirmRead(1, kLastGroup, 1ms));
+  EXPECT_EQ(datagram_count, 2);
+  cluster.GetNetwork().SetFilter(nullptr);
+}
+
+TEST_F(HostTest, ReadsFallBackToTheConnectionWhenDatagramsAreLost) {
+  cluster.GetNetwork().GetConditions().peer_datagram_loss_probability = 1;
+  for (const NodeId node : {1, 2}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup, 3ms));
+}
+
+TEST_F(HostTest, ReadWaitsForOneRoundTripOnASlowNetwork) {
+  cluster.GetNetwork().GetConditions() = {.min_latency = 5ms, .max_latency = 5ms};
+  for (const NodeId node : {1, 2}) {
+    for (int count = 0; count < 330; ++count) {
+      cluster.FindStateMachine(node, kGroup)->StartRead();
+      RunFor(100us);
+    }
+    EXPECT_TRUE(cluster.ConfirmRead(node, kGroup, 10500us));
+  }
+}
+
+// The deposed leader hears nothing but copies of the replies to its earlier rounds.
+TEST_F(HostTest, ReplayedDatagramsConfirmNoReadOfADeposedLeader) {
+  cluster.GetNetwork().GetConditions() = {.max_long_delay = 300ms,
+                                          .peer_datagram_replay_probability = 1};
+  for (int round = 0; round < 500; ++round) ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+  Isolate(1);
+  RunFor(1ms);
+  for (const NodeId node : {2, 3}) cluster.FindHost(node)->HandlePeerDisconnected(1);
+  RunFor(60ms);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1, 50ms));
+  ASSERT_TRUE(cluster.FindGroup(1, kGroup)->IsLeader());
+  EXPECT_FALSE(cluster.ConfirmRead(1, kGroup, 1s));
+}
+
 TEST_F(HostTest, HeartbeatsOfAllGroupsShareOnePacket) {
   for (GroupId group = 2; group <= 50; ++group) cluster.Bootstrap(group, {1, 2, 3});
   RunFor(2s);

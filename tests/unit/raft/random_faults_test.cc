@@ -139,6 +139,8 @@ class RandomFaultRun {
   void DegradeNetwork() {
     simulation::NetworkConditions& conditions = cluster_.GetNetwork().GetConditions();
     conditions.max_latency = random_.DrawDuration(100us, 10ms);
+    conditions.peer_datagram_loss_probability = 0.25 * static_cast<double>(random_.DrawBelow(5));
+    conditions.peer_datagram_replay_probability = 0.5 * static_cast<double>(random_.DrawBelow(3));
     conditions.loss_probability = 0.01 * static_cast<double>(random_.DrawBelow(20));
     conditions.duplication_probability = 0.05;
     conditions.reorder_probability = 0.1;

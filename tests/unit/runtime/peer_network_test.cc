@@ -111,5 +111,40 @@ TEST_F(PeerNetworkTest, RevokedPeerIsCutOffAndLearnsWhy) {
   EXPECT_THAT(node.messages, ElementsAre("before"));
 }
 
+class PeerDatagramTest : public LoopbackTest {
+ protected:
+  // Messages take the connection until a probe is answered.
+  void SetUp() override {
+    ASSERT_TRUE(RepeatUntil([&] { SendMessage(sender, receiver, "first", PeerLane::kDatagram); },
+                            [&] { return CountDatagrams() > 0; }));
+  }
+
+  uint64_t CountDatagrams() const {
+    return receiver.endpoint->GetStatistics().received_peer_datagram_count;
+  }
+
+  const NodeEndpointOptions sender_options = MakeNodeOptions();
+  TestNode& sender = StartNode(sender_options);
+  TestNode& receiver = StartNode();
+};
+
+TEST_F(PeerDatagramTest, OnlyAMessageBeyondTheSizeLimitTakesTheConnection) {
+  for (const size_t size : {kMaxPeerDatagramBytes, kMaxPeerDatagramBytes + 1}) {
+    const uint64_t initial_count = CountDatagrams();
+    SendMessage(sender, receiver, MakePattern(size), PeerLane::kDatagram);
+    ASSERT_TRUE(WaitUntil([&] { return receiver.messages.back() == MakePattern(size); }));
+    EXPECT_EQ(receiver.last_sender, sender.address);
+    EXPECT_EQ(CountDatagrams() > initial_count, size == kMaxPeerDatagramBytes);
+  }
+}
+
+// The sender has not yet noticed that the connection is closed, so it still has the keys.
+TEST_F(PeerDatagramTest, DatagramOfARevokedPeerIsDropped) {
+  receiver.endpoint->SetRevokedSerials({sender_options.credentials.identity.serial}, {});
+  SendMessage(sender, receiver, "revoked", PeerLane::kDatagram);
+  RunFor(100ms);
+  EXPECT_THAT(receiver.messages, testing::Each("first"));
+}
+
 }  // namespace
 }  // namespace ridgeway

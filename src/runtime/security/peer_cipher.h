@@ -1,0 +1,58 @@
+#pragma once
+
+#include <bitset>
+
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+
+// The destination of datagrams between nodes.
+inline constexpr GroupId kPeerQueue = 0xfefefefe;
+
+// Public. Names one direction of one connection.
+using PeerSessionId = std::array<uint8_t, 12>;
+
+enum class PeerDatagramType : uint8_t { kMessage = 1, kProbe = 2, kProbeReply = 3 };
+
+// Starts like a RequestHeader, so that the same program selects its receive queue.
+struct PeerHeader {
+  uint8_t version = kEnvelopeVersion;
+  PeerDatagramType type = PeerDatagramType::kMessage;
+  uint16_t unused = 0;
+  GroupId destination = kPeerQueue;
+  PeerSessionId session_id{};
+  Nonce nonce{};  // Starts with the sequence number, which counts from 1.
+};
+
+static_assert(offsetof(PeerHeader, unused) == offsetof(RequestHeader, is_write) &&
+              offsetof(PeerHeader, destination) == offsetof(RequestHeader, destination));
+
+// Encrypts the datagrams between two nodes, and accepts each at most once.
+class PeerCipher {
+ public:
+  // The peer has the same secrets, swapped. No other object may use `send_secret` to send.
+  PeerCipher(const SecretKey& send_secret, const SecretKey& receive_secret);
+
+  const PeerSessionId& GetReceiveId() const { return receive_id_; }
+
+  // See SealDatagram.
+  std::string_view Seal(PeerDatagramType type, std::string_view payload, char* output);
+
+  // See OpenDatagram. Also rejects a duplicate, and a datagram that kReplayWindowSize later ones
+  // have overtaken.
+  std::optional<std::string_view> Open(const PeerHeader& header, std::string_view datagram,
+                                       PayloadBuffer& buffer);
+
+  static constexpr size_t kReplayWindowSize = 64;
+
+ private:
+  const SecretKey send_secret_;
+  const SecretKey receive_secret_;
+  const PeerSessionId send_id_;
+  const PeerSessionId receive_id_;
+  uint64_t sent_sequence_ = 0;
+  uint64_t received_sequence_ = 0;              // The highest.
+  std::bitset<kReplayWindowSize> is_received_;  // Indexed by the distance to `received_sequence_`.
+};
+
+}  // namespace ridgeway
