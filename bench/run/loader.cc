@@ -21,6 +21,7 @@ namespace {
 
 constexpr uint64_t kChunkFileCount = 16'384;
 constexpr uint64_t kMkdirConcurrency = 512;
+constexpr uint64_t kMaxThreadCount = 32;
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kOtherMachineTimeout = 10min;
@@ -162,7 +163,8 @@ class Loader {
   }
 
   Status CreateChunksInParallel() {
-    const uint64_t thread_count = std::clamp<uint64_t>(CountCores() / 2, 2, 16);
+    // A chunk keeps about one shard busy, and its thread waits most of the time.
+    const uint64_t thread_count = std::min<uint64_t>(2 * CountCores(), kMaxThreadCount);
     std::vector<std::future<Status>> threads;
     for (uint64_t index = 0; index < thread_count; ++index) {
       threads.push_back(std::async(std::launch::async, [this] {

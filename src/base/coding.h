@@ -51,17 +51,17 @@ class ByteReader {
   }
 
   uint64_t ReadVarint() {
-    uint64_t value = 0;
-    for (size_t index = 0; index < remaining_.size() && index < kMaxVarintBytes; ++index) {
-      const auto byte = static_cast<uint8_t>(remaining_[index]);
-      value |= uint64_t{byte & 0x7fU} << (7 * index);
-      if (byte < 0x80) {
-        remaining_.remove_prefix(index + 1);
-        return value;
-      }
-    }
-    Fail();
-    return 0;
+    if (remaining_.size() < sizeof(uint64_t)) return ReadVarintByBytes();
+    uint64_t word = 0;
+    std::memcpy(&word, remaining_.data(), sizeof(word));
+    const uint64_t last_bytes = ~word & 0x8080808080808080;
+    if (last_bytes == 0) return ReadVarintByBytes();
+    // No branch depends on the length.
+    remaining_.remove_prefix(std::countr_zero(last_bytes) / 8 + 1);
+    word &= last_bytes ^ (last_bytes - 1);
+    word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+    word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+    return (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
   }
 
   // Fails if the value exceeds `max_value`.
@@ -93,6 +93,20 @@ class ByteReader {
   std::string_view ReadBytes() { return ReadRaw(ReadVarint()); }
 
  private:
+  [[gnu::noinline]] uint64_t ReadVarintByBytes() {
+    uint64_t value = 0;
+    for (size_t index = 0; index < remaining_.size() && index < kMaxVarintBytes; ++index) {
+      const auto byte = static_cast<uint8_t>(remaining_[index]);
+      value |= uint64_t{byte & 0x7fU} << (7 * index);
+      if (byte < 0x80) {
+        remaining_.remove_prefix(index + 1);
+        return value;
+      }
+    }
+    Fail();
+    return 0;
+  }
+
   std::string_view remaining_;
   bool ok_ = true;
 };

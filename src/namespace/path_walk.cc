@@ -32,10 +32,19 @@ class Walk {
     return slot_.parent.partition == &start && directory_ == directory;
   }
 
+  void PrefetchPrimaryBuckets() const {
+    for (size_t index = 0; index < component_count_; ++index) {
+      GetCache().PrefetchPrimary(components_[index].hash);
+    }
+  }
+
   // Enters the components that are in their primary buckets. Returns false if the walk has ended.
   bool AdvanceThroughPrimaryBuckets() {
     while (!remainder_.empty()) {
-      if (component_index_ == component_count_) ParseComponents();
+      if (component_index_ == component_count_) {
+        ParseComponents();
+        PrefetchPrimaryBuckets();
+      }
       const auto [hash, size] = components_[component_index_++];
       slot_.key = {slot_.parent.directory_key, hash, {remainder_.data(), size}};
       RemoveComponent(size, remainder_);
@@ -82,13 +91,12 @@ class Walk {
 
   const DirectoryCache& GetCache() const { return name_space_.store().directory_cache(); }
 
-  // Hashes the next components of `remainder_`, and starts to load their primary buckets.
+  // Hashes the next components of `remainder_`.
   void ParseComponents() {
     size_t count = 0;
     for (std::string_view rest = remainder_; !rest.empty() && count < kMaxParsedCount; ++count) {
       const std::string_view name = GetFirstComponent(rest);
       const NameHash hash = HashName(name_space_.hash_seed(), name);
-      GetCache().PrefetchPrimary(hash);
       components_[count] = {hash, static_cast<uint32_t>(name.size())};
       RemoveComponent(name.size(), rest);
     }
@@ -140,7 +148,10 @@ void AdvanceThroughTree(const EntryTree& tree, Batch<Walk*>& walks) {
 
 void RunWalks(const EntryTree& tree, std::span<Walk> walks) {
   Batch<Walk*> pending;
-  for (Walk& walk : walks) pending.push_back(&walk);
+  for (Walk& walk : walks) {
+    walk.PrefetchPrimaryBuckets();
+    pending.push_back(&walk);
+  }
   for (AdvanceThroughCache(pending); !pending.empty(); AdvanceThroughCache(pending)) {
     AdvanceThroughTree(tree, pending);
   }

@@ -9,6 +9,7 @@
 #include "shard/load/load_tracker.h"
 #include "shard/maintenance.h"
 #include "shard/serving/read_service.h"
+#include "shard/state/log_compression.h"
 #include "shard/state/snapshot.h"
 #include "shard/state/write_batch_reader.h"
 #include "shard/transaction/boundary_merger.h"
@@ -144,6 +145,7 @@ struct Replica::Components {
   HeapCompactor compactor;
   std::unique_ptr<Leader> leader;
   WriteBatchReader batch_reader;
+  std::string decompressed_entry;
 };
 
 Replica::Replica(ShardId shard, const ReplicaContext& context, raft::Group& group)
@@ -226,7 +228,7 @@ const ShardState& Replica::state() const { return components_->state; }
 void Replica::Apply(LogIndex /*index*/, std::string_view command) {
   Components& parts = *components_;
   const uint64_t version_clock = parts.state.space.version_clock();
-  ByteReader reader(command);
+  ByteReader reader(DecompressLogEntry(command, parts.decompressed_entry));
   const auto kind = reader.ReadFixed<LogEntryKind>();
   if (kind == LogEntryKind::kWriteBatch) {
     parts.ApplyWriteBatch(reader);

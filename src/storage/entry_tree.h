@@ -34,7 +34,8 @@ class EntryTree {
   // history of the tree, so replicas with equal entries may report different values.
   uint64_t GetMemoryBytes() const;
 
-  // The memory that this tree and its copies hold in arenas, free space included.
+  // The memory that this tree and its copies hold, free space included; and its part in arenas.
+  uint64_t GetHeapBytes() const { return GetArenaBytes() + pages_.GetMallocBytes(); }
   uint64_t GetArenaBytes() const;
 
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.

@@ -41,10 +41,10 @@ pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
   return reply;
 }
 
-// The memory of the tree's arenas that the present state does not use.
+// The memory of the tree's heap that the present state does not use.
 int64_t GetOverheadBytes(const ShardState& state) {
   const EntryTree& tree = state.space.tree();
-  return static_cast<int64_t>(tree.GetArenaBytes() - tree.GetMemoryBytes());
+  return static_cast<int64_t>(tree.GetHeapBytes() - tree.GetMemoryBytes());
 }
 
 }  // namespace

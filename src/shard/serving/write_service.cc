@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/state/log_compression.h"
 
 namespace ridgeway {
 namespace {
@@ -44,7 +45,8 @@ Duration WriteService::GetLogDelay() const {
 }
 
 bool WriteService::IsOverloaded(const Request& request) const {
-  return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes ||
+  return std::max<uint64_t>(context_.group.GetUnappliedBytes(), proposed_bytes_) >=
+             kMaxUnappliedBytes ||
          (MayNeedTransaction(request.operation) &&
           context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount);
 }
@@ -147,6 +149,7 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
     batch_header_.AppendTo(batch_);
   }
   batch_.append(encoded);
+  proposed_bytes_ += encoded.size();
   if (has_destination) destination.AppendTo(batch_);
   proposed_.emplace_back(waiter).proposed_at = batch_time_;
   if (GetLogDelay() >= kMinBacklogDelay) backlog_keys_.insert(waiter.key);
@@ -155,7 +158,7 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
 
 void WriteService::FlushBatch() {
   // A refused proposal means that the leadership is ending, and RejectAll follows.
-  if (!batch_.empty()) (void)context_.group.Propose(batch_);
+  if (!batch_.empty()) (void)context_.group.Propose(CompressLogEntry(batch_, compressed_batch_));
   batch_.clear();
 }
 
@@ -163,7 +166,8 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
                                   const AppliedWrite& applied) {
   RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().request_id == request.request_id);
   const Waiter& waiter = proposed_.front();
-  backlog_keys_.erase(waiter.key);
+  proposed_bytes_ -= encoded.size();
+  if (!backlog_keys_.empty()) backlog_keys_.erase(waiter.key);
   if (applied.result) {
     const WriteResult& result = *applied.result;
     RecordLatency(waiter);

@@ -77,7 +77,9 @@ class WriteService {
   OptimisticRenames& renames_;
   ReleaseBatcher releases_;
   Request request_;
-  Duration queue_delay_{};  // Of the last frame.
+  Duration queue_delay_{};     // Of the last frame.
+  size_t proposed_bytes_ = 0;  // Of the requests of `proposed_`, before compression.
+  std::string compressed_batch_;
   std::string batch_;
   WriteBatchHeader batch_header_;
   TimePoint batch_time_;

@@ -6,11 +6,12 @@
 #include "namespace/operations/write_executor.h"
 
 // A shard's log entry starts with a LogEntryKind. A pb::ShardCommand follows kCommand. A
-// WriteBatchHeader and the clients' encoded requests follow kWriteBatch.
+// WriteBatchHeader and the clients' encoded requests follow kWriteBatch. The size (a varint) and
+// the LZ4 block of an entry of another kind follow kCompressed.
 namespace ridgeway {
 
 // A new encoding takes a new value.
-enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2 };
+enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2, kCompressed = 3 };
 
 struct WriteBatchHeader {
   enum Flag : uint8_t {

@@ -37,6 +37,8 @@ RetryTable::Client* RetryTable::Observe(const WriteId& id, uint64_t max_bytes) {
     // The last eighth lets the known clients go on.
     if (bytes_ >= max_bytes / 8 * 7) return nullptr;
     client = &AddClient(id.client);
+    std::optional<int64_t>& min_issued_at_us = min_issued_at_us_[id.client.low % kBucketCount];
+    min_issued_at_us = std::min(min_issued_at_us, std::optional(id.issued_at_us));
   }
   client->newest_issued_at_us = std::max(client->newest_issued_at_us, id.issued_at_us);
   ReleaseRecords(*client, id.lowest_sequence);
@@ -72,10 +74,18 @@ void RetryTable::ReleaseRecords(Client& client, uint64_t lowest_sequence) {
   bytes_ += client.records.GetBytes();
 }
 
-void RetryTable::Prefetch(const ClientId& client) const {
+void RetryTable::PrefetchBucket(const ClientId& client) const {
+  PrefetchBytes(buckets_[client.low % kBucketCount].get(), sizeof(Bucket));
+}
+
+void RetryTable::PrefetchSlot(const ClientId& client) const {
+  const auto& bucket = buckets_[client.low % kBucketCount];
+  if (bucket != nullptr) bucket->prefetch({client.high, client.low});
+}
+
+void RetryTable::PrefetchClient(const ClientId& client) const {
   const auto& bucket = buckets_[client.low % kBucketCount];
   if (bucket == nullptr) return;
-  // Bucket::prefetch often loads another slot, and measured slower.
   const auto found = bucket->find({client.high, client.low});
   if (found != bucket->end()) PrefetchBytes(&found->second, sizeof(Client));
 }
@@ -98,19 +108,30 @@ void RetryTable::FinishTransaction(const ClientId& id, uint64_t sequence,
 
 void RetryTable::AdvanceWatermark(int64_t watermark_us) {
   watermark_us_ = std::max(watermark_us_, watermark_us);
-  const auto is_forgotten = [&](const Bucket::value_type& client) {
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    if (buckets_[index] && min_issued_at_us_[index] < watermark_us_) EraseExpiredClients(index);
+  }
+}
+
+void RetryTable::EraseExpiredClients(size_t bucket_index) {
+  const auto is_expired = [&](const Bucket::value_type& client) {
     return client.second.newest_issued_at_us < watermark_us_;
   };
-  for (size_t index = 0; index < kBucketCount; ++index) {
-    if (buckets_[index] && std::ranges::any_of(*buckets_[index], is_forgotten)) {
-      Bucket& bucket = GetMutableBucket(index);
-      for (const auto& client : bucket) {
-        if (is_forgotten(client)) bytes_ -= kClientBytes + client.second.records.GetBytes();
-      }
-      absl::erase_if(bucket, is_forgotten);
-      bucket.rehash(0);
+  uint64_t expired_bytes = 0;
+  int64_t min_issued_at_us = INT64_MAX;
+  for (const auto& client : *buckets_[bucket_index]) {
+    if (is_expired(client)) {
+      expired_bytes += kClientBytes + client.second.records.GetBytes();
+    } else {
+      min_issued_at_us = std::min(min_issued_at_us, client.second.newest_issued_at_us);
     }
   }
+  min_issued_at_us_[bucket_index] = min_issued_at_us;
+  if (expired_bytes == 0) return;
+  bytes_ -= expired_bytes;
+  Bucket& bucket = GetMutableBucket(bucket_index);
+  absl::erase_if(bucket, is_expired);
+  if (bucket.size() <= bucket.capacity() / 4) bucket.rehash(0);
 }
 
 size_t RetryTable::GetClientCount() const {

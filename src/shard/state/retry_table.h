@@ -44,8 +44,10 @@ class RetryTable {
   // Frees the records of `id` below `lowest_sequence`.
   void ReleaseRecords(const ClientId& id, uint64_t lowest_sequence);
 
-  // Starts to load what Observe reads for `client`. The misses of consecutive calls overlap.
-  void Prefetch(const ClientId& client) const;
+  // Start to load what Observe reads for `client`. Each reads what the previous one loads.
+  void PrefetchBucket(const ClientId& client) const;
+  void PrefetchSlot(const ClientId& client) const;
+  void PrefetchClient(const ClientId& client) const;
 
   // Returns true if a write without a record may have had one that was freed.
   bool IsExpired(const Client& client, const WriteId& id) const {
@@ -80,11 +82,15 @@ class RetryTable {
     return GetMutableBucket(client.low % kBucketCount);
   }
   void LoadClient(ByteReader& reader);
+  void EraseExpiredClients(size_t bucket_index);
   Client* FindClient(const ClientId& id);
   Client& AddClient(const ClientId& id);
   void ReleaseRecords(Client& client, uint64_t lowest_sequence);
 
   std::array<std::shared_ptr<Bucket>, kBucketCount> buckets_;
+  // If set, at most the `newest_issued_at_us` of each client of a bucket. AdvanceWatermark skips
+  // the buckets in which no client can expire.
+  std::array<std::optional<int64_t>, kBucketCount> min_issued_at_us_;
   int64_t watermark_us_ = 0;
   uint64_t bytes_ = 0;
 };

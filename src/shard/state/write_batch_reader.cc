@@ -1,5 +1,7 @@
 #include "shard/state/write_batch_reader.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 #include "base/path.h"
 
@@ -10,6 +12,20 @@ namespace {
 bool MayChangeAncestors(Operation operation) {
   return operation == Operation::kRmdir || operation == Operation::kRename ||
          operation == Operation::kRemoveTree;
+}
+
+template <typename Element>
+using Batch = boost::container::static_vector<Element, EntryTree::kMaxBatchSize>;
+
+// Prepares `slot` for ResolveParents, and adds it to `slots` if a partition may own `path`.
+void AddSlot(const Namespace& name_space, std::string_view path, EntrySlot& slot,
+             Batch<EntrySlot*>& slots) {
+  slot.path = path;
+  slot.parent = {};
+  if (IsRootPath(path)) return;
+  slot.parent.partition =
+      name_space.partitions().FindByKey(GetEntryRouteKey(name_space.hash_seed(), path));
+  if (slot.parent.partition != nullptr) slots.push_back(&slot);
 }
 
 }  // namespace
@@ -23,18 +39,12 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
     write.encoded = reader.remaining();
     RIDGEWAY_CHECK(DecodeRequest(reader, write.request));
     write.encoded.remove_suffix(reader.remaining().size());
-    write.slot.parent = {};
+    state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =
         header.has_destinations ? PreparedDestination::Decode(reader) : PreparedDestination();
   }
   const std::span<Write> writes(writes_.data(), count);
-  if (count == 1) return writes;
-  // The writes of one client's batch have no cache misses to overlap.
-  if (writes.front().request.write_id.client != writes.back().request.write_id.client) {
-    for (const Write& write : writes) state.retries.Prefetch(write.request.write_id.client);
-  }
-  ResolveParents(writes, state.space);
-  PrefetchLeaves(writes, state.space);
+  PrepareWrites(writes, state);
   bool may_be_stale = false;
   for (Write& write : writes) {
     if (may_be_stale) write.slot.parent = {};
@@ -43,27 +53,30 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
   return writes;
 }
 
-void WriteBatchReader::ResolveParents(std::span<Write> writes, const Namespace& space) {
-  std::array<EntrySlot*, kGroupSize> walks;
-  size_t walk_count = 0;
-  for (Write& write : writes) {
-    EntrySlot& slot = write.slot;
-    slot.path = write.request.path;
-    if (IsRootPath(slot.path)) continue;
-    slot.parent.partition =
-        space.partitions().FindByKey(GetEntryRouteKey(space.hash_seed(), slot.path));
-    if (slot.parent.partition != nullptr) walks[walk_count++] = &slot;
+// The steps in the retry table alternate with those in the namespace, which hide their misses.
+void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& state) {
+  const Namespace& name_space = state.space;
+  Batch<EntrySlot*> slots;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const Request& request = writes[index].request;
+    AddSlot(name_space, request.path, writes[index].slot, slots);
+    if (request.operation == Operation::kRename) {
+      AddSlot(name_space, request.destination, destination_slots_[index], slots);
+    }
   }
-  space.ResolveParents({walks.data(), walk_count});
-}
+  // The writes of one client's batch have no cache misses to overlap.
+  if (writes.front().request.write_id.client == writes.back().request.write_id.client) {
+    writes = writes.first(1);
+  }
+  for (const Write& write : writes) state.retries.PrefetchSlot(write.request.write_id.client);
+  name_space.ResolveParents({slots.data(), slots.size()});
 
-void WriteBatchReader::PrefetchLeaves(std::span<Write> writes, const Namespace& space) {
-  std::array<EntryLookup*, kGroupSize> lookups;
-  size_t lookup_count = 0;
-  for (Write& write : writes) {
-    if (write.slot.parent.found()) lookups[lookup_count++] = &write.slot;
+  Batch<EntryLookup*> lookups;
+  for (EntrySlot* slot : slots) {
+    if (slot->parent.found()) lookups.push_back(slot);
   }
-  space.tree().PrefetchLeaves({lookups.data(), lookup_count});
+  name_space.tree().PrefetchLeaves({lookups.data(), lookups.size()});
+  for (const Write& write : writes) state.retries.PrefetchClient(write.request.write_id.client);
 }
 
 }  // namespace ridgeway

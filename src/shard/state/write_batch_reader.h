@@ -28,12 +28,13 @@ class WriteBatchReader {
                                    const ShardState& state);
 
  private:
-  static constexpr size_t kGroupSize = 16;
+  // A rename has two paths.
+  static constexpr size_t kGroupSize = EntryTree::kMaxBatchSize / 2;
 
-  static void ResolveParents(std::span<Write> writes, const Namespace& space);
-  static void PrefetchLeaves(std::span<Write> writes, const Namespace& space);
+  void PrepareWrites(std::span<Write> writes, const ShardState& state);
 
   std::array<Write, kGroupSize> writes_;
+  std::array<EntrySlot, kGroupSize> destination_slots_;  // Only for the prefetch.
 };
 
 }  // namespace ridgeway

@@ -77,8 +77,9 @@ void EntryTree::FindMany(std::span<EntryLookup* const> lookups) const {
 }
 
 void EntryTree::PrefetchLeaves(std::span<EntryLookup* const> lookups) const {
-  if (entry_count() == 0) return;
+  if (entry_count() == 0 || lookups.empty()) return;
   const PageTree::LeafBatch leaves = pages_.SeekMany(lookups);
+  leaves[0]->PrefetchContents();  // Nothing else hides the wait for the size of the first leaf.
   for (size_t index = 0; index < lookups.size(); ++index) {
     // The heap reads the header of the next block to resize a leaf.
     PrefetchBytes(leaves[index], leaves[index]->size_bytes + 2 * kCacheLineBytes);

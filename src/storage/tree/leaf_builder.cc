@@ -14,9 +14,13 @@ void LeafBuilder::SlotIndex::AppendSlots(const Source& source, size_t begin, siz
   std::memmove(&tag_array[slot_count], source.tags() + begin, count * sizeof(uint32_t));
   const uint16_t* source_offsets = source.offsets() + begin;
   uint16_t* new_offsets = &offset_array[slot_count];
-  const int displacement = new_offsets[0] - source_offsets[0];
-  for (size_t index = 1; index <= count; ++index) {
-    new_offsets[index] = source_offsets[index] + displacement;
+  const uint16_t displacement = new_offsets[0] - source_offsets[0];
+  // The last vector may extend into the padding of a SlotIndex, or the first base of a leaf.
+  using OffsetVector = uint16_t __attribute__((vector_size(kVectorLength * sizeof(uint16_t))));
+  for (size_t index = 1; index <= count; index += kVectorLength) {
+    const auto vector =
+        LoadUnaligned<OffsetVector>(reinterpret_cast<const char*>(source_offsets + index));
+    StoreUnaligned(vector + displacement, reinterpret_cast<char*>(new_offsets + index));
   }
   base_mask |= (source.base_mask >> begin & UINT64_MAX >> (64 - count)) << slot_count;
   slot_count += count;

@@ -43,6 +43,8 @@ class LeafBuilder {
  private:
   // The part of a leaf before its data, with a fixed capacity.
   struct SlotIndex {
+    static constexpr size_t kVectorLength = 8;
+
     SlotIndex() { Clear(); }
 
     const uint32_t* tags() const { return tag_array.data(); }
@@ -62,7 +64,7 @@ class LeafBuilder {
     size_t slot_count;
     uint64_t base_mask;
     std::array<uint32_t, kMaxLeafSlotCount> tag_array;
-    std::array<uint16_t, kMaxLeafSlotCount + 1> offset_array;
+    std::array<uint16_t, kMaxLeafSlotCount + kVectorLength> offset_array;
   };
 
   char* GetDataEnd() { return &data_[index_.GetDataBytes()]; }

@@ -45,6 +45,7 @@ class PageHeap {
   bool CanResize(void* page, size_t page_bytes) const;
 
   size_t GetArenaCount() const { return arena_count_; }
+  size_t GetMallocBytes() const { return malloc_bytes_; }
 
   // Returns a page that the caller should copy to a new allocation and free, or null if the heap is
   // compact. It returns the same page until that is freed.

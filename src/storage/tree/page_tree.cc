@@ -104,6 +104,11 @@ size_t PageTree::GetArenaCount() const {
   return heaps_->leaves.GetArenaCount() + heaps_->inner_pages.GetArenaCount();
 }
 
+size_t PageTree::GetMallocBytes() const {
+  const auto lock = LockHeaps(heaps_);
+  return heaps_->leaves.GetMallocBytes() + heaps_->inner_pages.GetMallocBytes();
+}
+
 void PageTree::ReplaceSlots(Cursor& cursor, size_t begin, size_t end, const LeafBuilder& builder) {
   if (root_ == nullptr) {
     root_ = CreateLeaf(builder);

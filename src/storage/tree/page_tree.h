@@ -52,6 +52,7 @@ class PageTree {
   uint64_t entry_count() const { return entry_count_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   size_t GetArenaCount() const;
+  size_t GetMallocBytes() const;
 
   // Returns the path to the only leaf that may contain `key`, without reading that leaf.
   Cursor Seek(const EntryKey& key) const;

@@ -8,6 +8,9 @@
 namespace ridgeway::tree {
 namespace {
 
+// The levels above these hold a few dozen pages, which the keys of a batch share.
+constexpr size_t kColdLevelCount = 3;
+
 // `height` is the number of levels between `page` and the leaves.
 void PrefetchPage(const Page* page, size_t height) {
   if (height == 0) {
@@ -91,8 +94,12 @@ PageTree::LeafBatch PageTree::SeekMany(std::span<EntryLookup* const> lookups) co
     for (size_t index = 0; index < lookups.size(); ++index) {
       const auto* inner = static_cast<const InnerPage*>(pages[index]);
       pages[index] = inner->children[inner->FindSlot(GetKeyPrefix(lookups[index]->key))];
-      PrefetchPage(pages[index], height - 1);
     }
+    // A prefetch that misses the TLB cannot retire, so only a tight loop overlaps all page walks.
+    const std::span children(pages.data(), lookups.size());
+    for (const Page* child : children) PrefetchLine(child);
+    if (height > kColdLevelCount) continue;
+    for (const Page* child : children) PrefetchPage(child, height - 1);
   }
   LeafBatch leaves;
   for (size_t index = 0; index < lookups.size(); ++index) {

@@ -25,7 +25,6 @@ TEST(CutStoreTest, DropsOnlyTheCutsThatKeepManyOldPages) {
   ShardState state(kFirstShard, 7);
   CutStore cuts(*loop);
   WriteLargeFiles(state, Operation::kCreate);
-  if (state.space.tree().GetArenaBytes() == 0) GTEST_SKIP() << "this build uses no arenas";
   cuts.Pin(++state.last_intent_id, state);
   WriteLargeFiles(state, Operation::kDelete);
   cuts.Pin(++state.last_intent_id, state);
