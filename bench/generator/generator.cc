@@ -16,10 +16,16 @@ constexpr Duration kMaxLoopWait = 50ms;
 
 // As many as the loop receives replies in one iteration. More would turn a saturated generator's
 // lateness into retransmissions, and fewer would let timers starve the arrivals.
-constexpr int kMaxArrivalsPerIteration = 256;
+// Each path of a batch counts, or a late generator would overflow the CPU's caches and stay late.
+constexpr uint64_t kMaxRequestsPerIteration = 256;
 
 // Under load, arrivals and replies wait for up to this long. That counts as latency.
 constexpr Duration kBatchingInterval = 100us;
+
+// An idle core takes about this long to wake, which would count as the cluster's latency. So a long
+// sleep ends that much before the next arrival, and the generator polls for the rest of the time.
+constexpr Duration kWakeUpTime = 120us;
+constexpr Duration kMinLongSleep = 4 * kWakeUpTime;
 
 constexpr uint64_t kConnectConcurrency = 128;
 
@@ -223,18 +229,21 @@ void Generator::RunIteration() {
   loop_->Defer([this] { RunDueArrivals(); });
   loop_->RunOnce(kMaxLoopWait);
   if (loop_->GetBatchingInterval() > 0s || IsFinished()) return;
-  const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
+  Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
+  if (wait >= kMinLongSleep) wait -= kWakeUpTime;
   if (wait > 0s) loop_->RunOnce(std::min(wait, kMaxLoopWait));
 }
 
 void Generator::RunDueArrivals() {
-  for (int count = 0; count < kMaxArrivalsPerIteration && !schedule_.IsEmpty(); ++count) {
+  for (uint64_t count = 0; count < kMaxRequestsPerIteration && !schedule_.IsEmpty();) {
     arrival_time_ = Now();
     const Duration lateness = arrival_time_ - schedule_.GetNextTime();
     if (lateness < 0s) return;
     const Duration time = GetPlanTime({.scheduled_time = schedule_.GetNextTime()});
     measurements_.windows[time / kWindowLength].lateness.Record(lateness);
+    const uint64_t previous_count = pending_count_;
     schedule_.RunNext();
+    count += std::max(pending_count_, previous_count + 1) - previous_count;
   }
 }
 

@@ -2,9 +2,17 @@
 
 #include <absl/hash/hash.h>
 
+#include <cstring>
+
 #include "client/dispatcher.h"
 
 namespace ridgeway {
+namespace {
+
+// Enough calls to overlap their cache misses, and few enough to stay in the first-level cache.
+constexpr size_t kGroupSize = 16;
+
+}  // namespace
 
 CallScheduler::CallScheduler(EventLoop& loop)
     : loop_(loop), timer_(loop, [](Call& call) { call.owner->OnWake(call); }) {}
@@ -19,6 +27,7 @@ CallQueue& CallScheduler::GetInFlightCalls(const Dispatcher& owner, const Addres
 void CallScheduler::AddStartedCall(Call& call) {
   call.progress.state = Call::State::kStarted;
   started_calls_.push_back(call);
+  if (++started_call_count_ == kGroupSize) RouteStartedCalls();
   send_task_.Schedule();
 }
 
@@ -34,16 +43,16 @@ void CallScheduler::CancelFlushes(const FrameSender& sender) {
 
 // No callback of a call runs here, so no client is destroyed meanwhile.
 void CallScheduler::SendCalls() {
-  while (!started_calls_.empty()) RouteStartedCalls();
+  RouteStartedCalls();
   for (const auto& [sender, channel, lane] : pending_flushes_) sender->FlushLane(*channel, lane);
   pending_flushes_.clear();
 }
 
 // Each loop reads the memory that the previous one started to load.
 void CallScheduler::RouteStartedCalls() {
-  constexpr size_t kGroupSize = 16;
+  started_call_count_ = 0;
   absl::InlinedVector<Call*, kGroupSize> calls;
-  for (; !started_calls_.empty() && calls.size() < kGroupSize; started_calls_.pop_front()) {
+  for (; !started_calls_.empty(); started_calls_.pop_front()) {
     calls.push_back(&started_calls_.front());
   }
   for (Call* call : calls) call->owner->router().StartSearch(*call, searches_);

@@ -31,7 +31,7 @@ class CallScheduler {
   // Returns the list for the calls that `owner` has in flight to `node`. It has other calls too.
   CallQueue& GetInFlightCalls(const Dispatcher& owner, const Address& node);
 
-  // Chooses the route of `call` later in this iteration, and passes it to its owner.
+  // Chooses the route of `call` by the end of this iteration, and passes it to its owner.
   void AddStartedCall(Call& call);
 
   // Calls FrameSender::FlushLane later in this iteration, after the started calls are queued.
@@ -53,6 +53,7 @@ class CallScheduler {
   CallTimer timer_;
   std::string frame_buffer_;
   CallQueue started_calls_;
+  size_t started_call_count_ = 0;
   std::vector<RouteSearch> searches_;  // Only keeps its capacity between uses.
   std::vector<PendingFlush> pending_flushes_;
   std::array<CallQueue, 64> in_flight_calls_;

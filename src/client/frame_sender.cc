@@ -153,7 +153,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   const TimePoint deadline = call.progress.started_at + call_timeout_;
   Call::Binding& binding = call.binding;
   if (binding.attempt_count++ == 0) {
-    binding.serial = ++last_serial_;
+    binding.serial = last_serial_ = CallPool::GetNextSerial(last_serial_);
     binding.first_sent_at = now;
     if (call.GetLane() == Lane::kWrite) BindWrite(call, now);
   }

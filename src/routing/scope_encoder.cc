@@ -8,12 +8,36 @@ ScopeEncoder::ScopeEncoder(std::string_view directory, std::vector<Boundary> enc
                            std::vector<Boundary> descendants)
     : prefix_hash_(HashPrefix(directory)),
       enclosing_(std::move(enclosing)),
-      descendants_(std::move(descendants)),
-      route_offsets_{0} {
+      descendants_(std::move(descendants)) {
   std::ranges::stable_sort(descendants_, {}, &Boundary::child_hash);
-  for (const Boundary& boundary : descendants_) {
-    route_offsets_.push_back(route_offsets_.back() + boundary.fragments.size());
+  CutRanges();
+}
+
+// Each range is as wide as possible, so that a client needs few queries for the whole table.
+void ScopeEncoder::CutRanges() {
+  int64_t first_hash = 0;
+  size_t range_bytes = 0;
+  const auto end_range_before = [&](int64_t end_hash) {
+    if (first_hash < end_hash) {
+      ranges_.push_back({static_cast<NameHash>(first_hash), static_cast<NameHash>(end_hash - 1)});
+    }
+    first_hash = end_hash;
+    range_bytes = 0;
+  };
+  std::string child_routes;
+  for (auto next = descendants_.begin(); next != descendants_.end(); child_routes.clear()) {
+    const NameHash child_hash = next->child_hash;
+    for (; next != descendants_.end() && next->child_hash == child_hash; ++next) {
+      AppendPackedRoutes(next->prefix_hash, next->fragments, child_routes);
+    }
+    if (range_bytes + child_routes.size() > kMaxScopeBytes) end_range_before(child_hash);
+    if (child_routes.size() > kMaxScopeBytes) {
+      ++first_hash;
+    } else {
+      range_bytes += child_routes.size();
+    }
   }
+  end_range_before(int64_t{kMaxNameHash} + 1);
 }
 
 std::pair<size_t, size_t> ScopeEncoder::FindDescendants(HashRange range) const {
@@ -23,12 +47,8 @@ std::pair<size_t, size_t> ScopeEncoder::FindDescendants(HashRange range) const {
 }
 
 std::optional<HashRange> ScopeEncoder::FindRange(NameHash hash) const {
-  for (NameHash mask = kMaxNameHash;; mask >>= 1) {
-    const HashRange range{hash & ~mask, hash | mask};
-    const auto [begin, end] = FindDescendants(range);
-    if (route_offsets_[end] - route_offsets_[begin] <= kMaxScopeRouteCount) return range;
-    if (mask == 0) return std::nullopt;
-  }
+  const auto range = std::ranges::lower_bound(ranges_, hash, {}, &HashRange::last);
+  return range != ranges_.end() && range->Contains(hash) ? std::optional(*range) : std::nullopt;
 }
 
 const pb::RouteScope& ScopeEncoder::GetScope(std::optional<HashRange> range) const {

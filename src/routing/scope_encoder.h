@@ -12,7 +12,8 @@
 
 namespace ridgeway {
 
-inline constexpr size_t kMaxScopeRouteCount = 1024;
+// Of the packed routes below the directory: 1,200 whole directories, or 2,700 fragments.
+inline constexpr size_t kMaxScopeBytes = 19'000;
 inline constexpr int kMaxScopeShardCount = 256;
 
 // Cuts the boundaries below one directory into pb::RouteScopes, and caches their encodings.
@@ -28,20 +29,23 @@ class ScopeEncoder {
   ScopeEncoder(std::string_view directory, std::vector<Boundary> enclosing,
                std::vector<Boundary> descendants);
 
-  // Returns the widest aligned range around `hash` that has at most kMaxScopeRouteCount routes.
+  // Returns the range of the scope that holds `hash`, or nullopt if the routes of that one child
+  // exceed kMaxScopeBytes.
   std::optional<HashRange> FindRange(NameHash hash) const;
 
   // Without a range, the scope has only the enclosing routes.
   const pb::RouteScope& GetScope(std::optional<HashRange> range) const;
 
  private:
+  void CutRanges();
+
   // Returns the first and the past-the-end index in `descendants_`.
   std::pair<size_t, size_t> FindDescendants(HashRange range) const;
 
   PrefixHash prefix_hash_;
   std::vector<Boundary> enclosing_;
   std::vector<Boundary> descendants_;  // By child hash.
-  std::vector<size_t> route_offsets_;  // The number of routes before each descendant and the end.
+  std::vector<HashRange> ranges_;      // Of the scopes, in order.
   mutable std::map<std::pair<NameHash, NameHash>, pb::RouteScope> scopes_;
 };
 

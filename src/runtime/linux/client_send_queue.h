@@ -26,7 +26,7 @@ class ClientSendQueue final : private LinuxEventLoop::Flusher {
   static constexpr size_t kSlotCount = 64;
 
   struct Slot {
-    int socket = -1;  // -1 for a discarded datagram.
+    const Descriptor* socket = nullptr;  // Null for a discarded datagram.
     SocketAddress destination{};
     iovec data{};
   };

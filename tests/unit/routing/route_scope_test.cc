@@ -48,6 +48,28 @@ TEST(RouteScopeTest, CoveredKeysRouteLikeTheTable) {
   EXPECT_LE(query_count, 30);
 }
 
+TEST(RouteScopeTest, FillsEachScope) {
+  for (const auto& [directory_count, max_query_count] : {std::pair(140, 1), std::pair(1000, 7)}) {
+    RouteTable table(kTestHashSeed);
+    for (int index = 0; index < directory_count; ++index) {
+      for (NameHash fragment = 0; fragment < 16; ++fragment) {
+        table.PutRoute(MakeRoute(fmt::format("/{}", index), 100 + index, 1 + fragment, 1,
+                                 {fragment << 28, ((fragment + 1) << 28) - 1}));
+      }
+    }
+    RouteCache cache(65536);
+    int query_count = 0;
+    for (int index = 0; index < directory_count; ++index) {
+      const std::string path = fmt::format("/{}/file", index);
+      if (cache.IsCovered(kTestHashSeed, {path})) continue;
+      EXPECT_LT(LoadScope(table, {path}, kAdmin, cache).ByteSizeLong(), 20 << 10);
+      ++query_count;
+    }
+    EXPECT_EQ(cache.GetRouteCount(), table.GetRouteCount());
+    EXPECT_LE(query_count, max_query_count);
+  }
+}
+
 TEST(RouteScopeTest, OmitsRoutesOutsideGrants) {
   RouteTable table(kTestHashSeed);
   table.PutRoute(MakeRoute("/", kRootId, 1));
