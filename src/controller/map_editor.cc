@@ -101,7 +101,7 @@ void MapEditor::Flush() {
   batch_.set_format_version(kControllerFormatVersion);
   if (batch_.has_delta()) batch_.mutable_delta()->set_version(++proposed_version_);
   // A refusal means that the term is over, and this editor with it.
-  if (group_.Propose(batch_.SerializeAsString()).ok()) {
+  if (group_.Propose(batch_.SerializeAsString(), raft::ProposalPriority::kPrompt).ok()) {
     proposed_waiters_.push_back(std::move(batch_waiters_));
   }
   batch_waiters_.clear();

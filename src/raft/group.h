@@ -17,6 +17,13 @@ struct Membership {
   bool operator==(const Membership&) const = default;
 };
 
+// Which of a loaded node's batching delays a proposal skips. A quiet node has none.
+enum class ProposalPriority : uint8_t {
+  kBatched,  // None.
+  kPrompt,   // Is sent to the followers at once.
+  kUrgent,   // Every replica also syncs its log at once, which is too costly for common writes.
+};
+
 // One local replica of a Raft group, as its state machine and the node see it.
 class Group {
  public:
@@ -36,7 +43,11 @@ class Group {
   // kMaxCommandBytes, and with unavailable unless IsLeader. An accepted command is applied in
   // proposal order, unless OnLeadershipEnded comes first. A command that is proposed during a
   // leader transfer is accepted and may be dropped in that way.
-  virtual Status Propose(std::string_view command) = 0;
+  virtual Status Propose(std::string_view command, ProposalPriority priority) = 0;
+
+  // Requests a call of StateMachine::OnProposalsDue, until which the caller can add to a command
+  // without delaying it.
+  virtual void OpenProposalBatch() = 0;
 
   // The bytes that were proposed and are not applied yet, or that wait for a stalled local disk.
   // For admission control.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "raft/hosting/group_pacer.h"
 #include "raft/hosting/replica_directory.h"
 #include "raft/hosting/snapshot_scheduler.h"
 #include "storage/atomic_file.h"
@@ -42,16 +43,17 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
  private:
   void ScheduleFlush(GroupId group) override;
-  void ScheduleReads(GroupId group) override;
+  void ScheduleReads(GroupId group) override { read_pacer_.AddGroup(group); }
+  void ScheduleAppends(GroupId group) override { append_pacer_.AddGroup(group); }
+  void SkipAppendDelay() override { append_pacer_.SkipDelay(); }
+  size_t CountGroupsLedWith(NodeId peer) const override;
   void ReportRollback() override;
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;
   void OnLogFailure(const Status& error) override { Fail(error); }
   uint64_t GetRequiredSnapshotBytes() const override;
 
-  void Flush();
   void FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)());
-  void StartReads();
   void Tick();
   void DetectLoopDelay();
   void ScheduleWakeUp(TimePoint deadline);
@@ -64,16 +66,14 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
   std::vector<GroupId> dirty_groups_;
   std::vector<GroupId> flushing_groups_;
-  DeferredTask flush_task_{loop, [this] { Flush(); }};
+  DeferredTask flush_task_{loop, [this] { FlushReplicas(dirty_groups_, &HostedReplica::Flush); }};
 
-  std::vector<GroupId> reading_groups_;
-  TimePoint next_read_time_;
-  Timer read_timer_{loop};
-  // As a job, it runs after the receive jobs of the same poll, whose reads thus join the round.
-  Job read_job_{loop.GetScheduler(), WorkClass::kReceive, kNodeService, [this] {
-                  StartReads();
-                  return false;
-                }};
+  GroupPacer read_pacer_{
+      loop, WorkClass::kReceive, options.batching_intervals_per_read_round,
+      [this](auto& groups) { FlushReplicas(groups, &HostedReplica::StartReads); }};
+  GroupPacer append_pacer_{
+      loop, WorkClass::kWrite, options.batching_intervals_per_append,
+      [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
 
   Timer tick_timer_{loop};
   uint64_t tick_count_ = 0;
@@ -138,22 +138,13 @@ void HostImpl::ScheduleFlush(GroupId group) {
   flush_task_.Schedule();
 }
 
-void HostImpl::ScheduleReads(GroupId group) {
-  reading_groups_.push_back(group);
-  if (reading_groups_.size() > 1) return;
-  const Duration delay = next_read_time_ - loop.Now();
-  if (delay <= 0ns) return read_job_.Wake();
-  read_timer_.Start(delay, [this] { read_job_.Wake(); });
-}
-
-// All groups start together, so that their messages to one peer share a datagram.
-void HostImpl::StartReads() {
-  if (has_failed_) return;
-  // The time lies between two polls, so that jitter does not postpone a round by a whole interval.
-  const Duration interval = loop.GetBatchingInterval();
-  next_read_time_ =
-      loop.Now() + options.batching_intervals_per_read_round * interval - interval / 2;
-  FlushReplicas(reading_groups_, &HostedReplica::StartReads);
+// The controller has too few reads to count.
+size_t HostImpl::CountGroupsLedWith(NodeId peer) const {
+  return std::ranges::count_if(directory_.GetReplicas(), [peer](const auto& entry) {
+    const auto& [id, replica] = entry;
+    return id != kControllerGroup && replica.IsLeader() &&
+           ContainsNode(replica.GetState().GetVoters(), peer);
+  });
 }
 
 void HostImpl::ReportRollback() {
@@ -184,14 +175,10 @@ uint64_t HostImpl::GetRequiredSnapshotBytes() const {
   return total.permanent_bytes + total.temporary_bytes;
 }
 
-void HostImpl::Flush() {
-  if (has_failed_) return;
-  DetectLoopDelay();
-  FlushReplicas(dirty_groups_, &HostedReplica::Flush);
-}
-
 // Empties `groups`, calls `flush` on their replicas, and sends the resulting messages.
 void HostImpl::FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)()) {
+  if (has_failed_) return;
+  DetectLoopDelay();
   flushing_groups_.swap(groups);
   TimePoint deadline = TimePoint::max();
   for (const GroupId id : flushing_groups_) {

@@ -43,8 +43,9 @@ struct Options {
   size_t max_append_bytes = 256 << 10;  // For each message; one larger entry goes alone.
   size_t max_inflight_bytes = 4 << 20;  // For each follower.
 
-  // With this many appends in flight to a follower, further entries wait and share one message.
-  size_t max_small_inflight_appends = 2;
+  // A loaded node sends its small appends once in this many of the event loop's batching
+  // intervals. See journal/write-batching.md.
+  int batching_intervals_per_append = 10;
 
   // The applied entries that a group keeps in memory. Older ones are read from the shared log.
   // A group whose log has not grown for 25 ticks keeps none.

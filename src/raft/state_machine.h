@@ -61,6 +61,9 @@ class StateMachine {
   // Ends each OnLeadershipStarted. Proposals that were not applied yet may still commit.
   virtual void OnLeadershipEnded() = 0;
 
+  // The group is about to send its proposals. See Group::OpenProposalBatch.
+  virtual void OnProposalsDue() {}
+
   // The applied state now serves linearizable reads for every ticket up to `ticket` that has not
   // failed.
   virtual void OnReadsConfirmed(ReadTicket ticket) = 0;

@@ -275,6 +275,10 @@ void Replica::OnLeadershipEnded() {
   components_->leader.reset();
 }
 
+void Replica::OnProposalsDue() {
+  if (components_->leader) components_->leader->writes.FlushBatch();
+}
+
 void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
   components_->lookups.OnReadsConfirmed(ticket);
   components_->scans.OnReadsConfirmed(ticket);

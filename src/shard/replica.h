@@ -58,6 +58,7 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   std::unique_ptr<raft::SnapshotLoader> CreateLoader() override;
   void OnLeadershipStarted() override;
   void OnLeadershipEnded() override;
+  void OnProposalsDue() override;
   void OnReadsConfirmed(raft::ReadTicket ticket) override;
   void OnReadsFailed(raft::ReadTicket ticket) override;
 

@@ -17,6 +17,9 @@ class Environment {
 
   virtual void Send(NodeId peer, const Message& message) = 0;
 
+  // Counts the groups that this node leads, and in which `peer` is a voter.
+  virtual size_t CountGroupsLedWith(NodeId peer) const = 0;
+
   // Writes become durable in order, which Consensus::HandleDurable reports.
   virtual LogSequence WriteEntry(LogIndex index, const EntryView& entry) = 0;
   virtual LogSequence WriteHardState(const LogHardState& hard_state) = 0;

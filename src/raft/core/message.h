@@ -53,6 +53,7 @@ enum MessageFlag : uint16_t {
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
   kDatagram = 1 << 8,        // A message for reads that travels as a datagram. Its reply does too.
   kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
+  kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }

@@ -10,7 +10,6 @@ namespace ridgeway::raft {
 // The appends that a follower has not acknowledged.
 class Inflights {
  public:
-  size_t GetCount() const { return appends_.size(); }
   size_t GetBytes() const { return total_bytes_; }
 
   void Add(LogIndex last_index, size_t size_bytes) {
@@ -60,7 +59,7 @@ struct Progress {
   uint16_t reply_flags = 0;
   bool is_active = false;  // Has replied within the election timeout.
   TimePoint reply_time;
-  bool is_read_target = true;  // Was among the first to confirm the last read round.
+  bool is_read_target = true;  // See ReadTargetSelector.
 
   bool is_loading_entries = false;
   bool has_unreadable_entries = false;

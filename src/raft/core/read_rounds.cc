@@ -46,6 +46,7 @@ void ReadRounds::HandleConfirmReply(NodeId sender, const Message& reply) {
   if (round <= follower->read_round || round > started_round_) return;
   follower->read_round = round;
   follower->has_granted_lease = reply.HasFlag(kLeaseGranted);
+  targets_.HandleReply(*follower);
   ConfirmRounds();
 }
 
@@ -60,11 +61,11 @@ void ReadRounds::ConfirmRounds() {
   for (; !requests_.empty() && requests_.front().round <= round; requests_.pop_front()) {
     SendReply(requests_.front());
   }
-  bool is_lease_granted = true;
-  for (Progress& follower : replicator_.GetFollowers()) {
-    follower.is_read_target = follower.read_round >= round;
-    is_lease_granted &= !follower.is_read_target || follower.has_granted_lease;
-  }
+  targets_.HandleRoundConfirmed(round);
+  const bool is_lease_granted =
+      std::ranges::all_of(replicator_.GetFollowers(), [round](const Progress& follower) {
+        return follower.read_round < round || follower.has_granted_lease;
+      });
   const auto start_time = retry_timer_.RecordReply(round, state_.environment.Now());
   if (start_time && is_lease_granted) {
     lease_end_time_ = *start_time + state_.options.election_timeout / 2;
@@ -83,6 +84,7 @@ void ReadRounds::Advance() {
     ++state_.read_round_count;
   }
   retry_timer_.RecordSend(started_round_, now);
+  targets_.HandleRoundStart(started_round_, is_overdue);
   const Message request{.type = MessageType::kConfirmRequest,
                         .sequence = started_round_,
                         .nonce = local_reads_.GetNonce()};

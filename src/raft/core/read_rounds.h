@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "raft/core/read_queue.h"
+#include "raft/core/read_target_selector.h"
 #include "raft/core/replicator.h"
 
 namespace ridgeway::raft {
@@ -48,6 +49,7 @@ class ReadRounds {
   ReadQueue& local_reads_;
   const LogIndex term_start_index_;
   RetryTimer retry_timer_;
+  ReadTargetSelector targets_{state_, replicator_};
   uint64_t started_round_ = 0;
   uint64_t confirmed_round_ = 0;
   std::deque<Request> requests_;

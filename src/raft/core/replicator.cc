@@ -5,7 +5,7 @@
 namespace ridgeway::raft {
 namespace {
 
-// A batch of this size is worth a message of its own, whatever is in flight.
+// A batch of this size is worth a message of its own.
 constexpr size_t kFullBatchBytes = 32 << 10;
 
 }  // namespace
@@ -59,9 +59,7 @@ bool Replicator::ShouldSendEntries(const Progress& follower) const {
       follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
     return false;
   }
-  // The follower syncs in batches anyway, so further small appends would only cost messages.
-  return follower.is_reply_needed ||
-         follower.inflights.GetCount() < state_.options.max_small_inflight_appends ||
+  return follower.is_reply_needed || !state_.conditions.is_append_batch_open ||
          state_.log.GetCache().GetBytesAfter(follower.next_index - 1) >= kFullBatchBytes;
 }
 
@@ -76,8 +74,12 @@ void Replicator::SendCachedEntries(Progress& follower) {
 
 void Replicator::SendAppend(Progress& follower, size_t entry_count) {
   const LogIndex previous_index = std::max(follower.next_index - 1, state_.log.GetBase().index);
+  const bool requests_sync =
+      previous_index < sync_index_ && sync_index_ <= previous_index + entry_count;
+  const uint16_t flags = GetFlagIf(follower.is_reply_needed, kReplyRequested) |
+                         GetFlagIf(requests_sync, kSyncRequested);
   state_.Send(follower.node, {.type = MessageType::kAppend,
-                              .flags = GetFlagIf(follower.is_reply_needed, kReplyRequested),
+                              .flags = flags,
                               .position = state_.log.GetPosition(previous_index),
                               .commit_index = state_.commit_index,
                               .payload = payload_});

@@ -23,6 +23,9 @@ class Replicator {
   // Tracks exactly the members of the latest membership. New ones start at the last entry.
   void UpdateFollowers();
 
+  // The append with the present last entry will have the flag kSyncRequested.
+  void RequestSync() { sync_index_ = state_.log.GetLastIndex(); }
+
   // Sends what is due.
   void Flush();
 
@@ -43,6 +46,7 @@ class Replicator {
 
   ReplicaState& state_;
   std::vector<Progress> followers_;
+  LogIndex sync_index_ = 0;
   std::string payload_;  // Reused for every append.
 };
 

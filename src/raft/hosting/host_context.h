@@ -25,8 +25,13 @@ class HostContext {
   // Flushes the replica of `group`, and then the outbox, later in this loop iteration.
   virtual void ScheduleFlush(GroupId group) = 0;
 
-  // Calls HostedReplica::StartReads soon, together with that of all other groups.
+  // These call HostedReplica::StartReads and SendProposals soon. See GroupPacer.
   virtual void ScheduleReads(GroupId group) = 0;
+  virtual void ScheduleAppends(GroupId group) = 0;
+  virtual void SkipAppendDelay() = 0;
+
+  // See Environment::CountGroupsLedWith.
+  virtual size_t CountGroupsLedWith(NodeId peer) const = 0;
 
   // See Environment::ReportRollback.
   virtual void ReportRollback() = 0;

@@ -54,6 +54,7 @@ void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
   }
   UpdateConditions();
   UpdateConsensus().HandleMessage(sender, message);
+  if (message.HasFlag(kSyncRequested)) GetHost().log->CommitNow();
   if (IsLeader() && FindStartedLeader() == nullptr) ReportLeadership();
 }
 
@@ -92,22 +93,39 @@ TimePoint HostedReplica::StartReads() {
   return consensus_.GetDeadline();
 }
 
+TimePoint HostedReplica::SendProposals() {
+  state_machine_.OnProposalsDue();
+  consensus_.GetConditions().is_append_batch_open = false;
+  return Flush();
+}
+
 void HostedReplica::Retire() {
   consensus_.StepDown();
   ReportLeadership();
   snapshots_.RemoveFile();
 }
 
-Status HostedReplica::Propose(std::string_view command) {
+Status HostedReplica::Propose(std::string_view command, ProposalPriority priority) {
   if (command.size() > kMaxCommandBytes) {
     return MakeArgumentError("the log entry has {} bytes; the limit is {}", command.size(),
                              kMaxCommandBytes);
   }
   if (Leader* leader = FindStartedLeader()) {
     leader->Propose(command);
-    UpdateConsensus();
+    OpenProposalBatch();
+    if (priority != ProposalPriority::kBatched) GetHost().SkipAppendDelay();
+    if (priority == ProposalPriority::kUrgent) {
+      leader->GetReplicator().RequestSync();
+      GetHost().log->CommitNow();
+    }
   }
   return IsLeader() ? Status() : Status(ErrorCode::kUnavailable, "not the leader");
+}
+
+void HostedReplica::OpenProposalBatch() {
+  if (!std::exchange(consensus_.GetConditions().is_append_batch_open, true)) {
+    GetHost().ScheduleAppends(GetState().group);
+  }
 }
 
 size_t HostedReplica::GetUnappliedBytes() const {

@@ -33,6 +33,9 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   // Starts the confirmation of the reads since the last call. The result is that of Flush.
   TimePoint StartReads();
 
+  // Collects and sends the proposals since the last call. The result is that of Flush.
+  TimePoint SendProposals();
+
   // Ends any leadership and removes the snapshot file. The destruction of the replica follows.
   void Retire();
 
@@ -41,7 +44,8 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   uint64_t GetTerm() const override { return GetState().term; }
   LogIndex GetAppliedIndex() const override { return GetState().conditions.applied_index; }
   const Membership& GetMembership() const override { return committed_membership_; }
-  Status Propose(std::string_view command) override;
+  Status Propose(std::string_view command, ProposalPriority priority) override;
+  void OpenProposalBatch() override;
   size_t GetUnappliedBytes() const override;
   ReadTicket RequestRead() override;
   void StepTowardVoters(const std::vector<NodeId>& voters) override;

@@ -13,6 +13,7 @@ class ReplicaEnvironment : public Environment {
   TimePoint Now() const final { return host_.loop.Now(); }
   uint64_t DrawRandom() final { return host_.loop.DrawRandom(); }
   void Send(NodeId peer, const Message& message) final { host_.outbox.Add(peer, message); }
+  size_t CountGroupsLedWith(NodeId peer) const final { return host_.CountGroupsLedWith(peer); }
 
   LogSequence WriteEntry(LogIndex index, const EntryView& entry) final {
     return host_.log->Append(id_, index, entry.term, static_cast<uint8_t>(entry.type), entry.data);

@@ -15,17 +15,40 @@ bool MustDie(const Conflict& conflict) {
   return lock != nullptr && lock->own.number() != 0 && IsOlder(lock->holder, lock->own);
 }
 
+// A client waits for several steps of a transaction in a row, so none waits for a batch. A
+// transaction on a subtree is rare, and each of its steps takes as long as the slowest of many
+// shards.
+raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
+  using enum raft::ProposalPriority;
+  switch (command.kind_case()) {
+    case pb::ShardCommand::kPrepare:
+      return command.prepare().has_subtree() || command.prepare().destination().hints_size() > 0
+                 ? kUrgent
+                 : kPrompt;
+    case pb::ShardCommand::kDecide:
+      return command.decide().participants_size() > 2 ? kUrgent : kPrompt;
+    case pb::ShardCommand::kResolveBatch:
+    case pb::ShardCommand::kFinish:
+    case pb::ShardCommand::kReleaseResults:
+    case pb::ShardCommand::kReclaimEntryCount:
+      return kBatched;
+    default:
+      return kPrompt;
+  }
+}
+
 }  // namespace
 
 void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done) {
   std::string entry;
   AppendFixed(LogEntryKind::kCommand, entry);
   command.AppendToString(&entry);
-  Propose(entry, {entry.size(), context_.loop.Now() + kMaxWaitTime, std::move(done)});
+  Propose(entry, {entry.size(), GetPriority(command), context_.loop.Now() + kMaxWaitTime,
+                  std::move(done)});
 }
 
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {
-  const Status status = context_.group.Propose(entry);
+  const Status status = context_.group.Propose(entry, proposal.priority);
   if (status.ok()) return proposed_.push_back(std::move(proposal));
   if (status.code() == ErrorCode::kUnavailable || !proposal.done) return;
   context_.loop.Defer(guard_.Wrap([status, done = std::move(proposal.done)]() mutable {

@@ -26,6 +26,7 @@ class CommandRunner {
  private:
   struct Proposal {
     size_t entry_bytes = 0;
+    raft::ProposalPriority priority{};
     TimePoint wait_deadline;
     ShardReplyCallback done;
   };

@@ -110,14 +110,27 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     } else if (request_.operation == Operation::kRename) {
       StartRename(waiter, encoded);
     } else {
-      Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+      ProposeRequest(waiter, encoded);
     }
   }
 }
 
+bool WriteService::StartsSubtreeTransaction(const Request& request) const {
+  if (!MayNeedTransaction(request.operation) || IsRootPath(request.path)) return false;
+  EntrySlot slot;
+  context_.state.space.FindEntry(request.path, slot);
+  return slot.is_delegated();
+}
+
+// `encoded` is `request_`.
+void WriteService::ProposeRequest(const Waiter& waiter, std::string_view encoded) {
+  Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+  if (StartsSubtreeTransaction(request_)) FlushBatch(raft::ProposalPriority::kUrgent);
+}
+
 void WriteService::StartRename(const Waiter& waiter, std::string_view encoded) {
   if (conflicts_.IsBarred(request_.path)) return Park(waiter, encoded, std::nullopt, request_.path);
-  if (!renames_.IsEligible(request_)) return Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+  if (!renames_.IsEligible(request_)) return ProposeRequest(waiter, encoded);
   const WriteKey key = waiter.key;
   // A retransmission replaces the first attempt, with whose intent its own prepare would conflict.
   if (!preparing_.insert_or_assign(key, Attempt{waiter, std::string(encoded)}).second) return;
@@ -147,18 +160,20 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
         context_.node.max_retry_bytes};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
+    context_.group.OpenProposalBatch();
   }
   batch_.append(encoded);
   proposed_bytes_ += encoded.size();
   if (has_destination) destination.AppendTo(batch_);
   proposed_.emplace_back(waiter).proposed_at = batch_time_;
   if (GetLogDelay() >= kMinBacklogDelay) backlog_keys_.insert(waiter.key);
-  flush_task_.Schedule();
 }
 
-void WriteService::FlushBatch() {
+void WriteService::FlushBatch(raft::ProposalPriority priority) {
   // A refused proposal means that the leadership is ending, and RejectAll follows.
-  if (!batch_.empty()) (void)context_.group.Propose(CompressLogEntry(batch_, compressed_batch_));
+  if (!batch_.empty()) {
+    (void)context_.group.Propose(CompressLogEntry(batch_, compressed_batch_), priority);
+  }
   batch_.clear();
 }
 

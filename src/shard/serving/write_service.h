@@ -31,6 +31,9 @@ class WriteService {
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                Duration delay);
 
+  // Proposes the collected writes as one log entry.
+  void FlushBatch(raft::ProposalPriority priority = raft::ProposalPriority::kBatched);
+
   // Called for each applied write. They come in proposal order, since every entry that a leader
   // applies is its own.
   void OnWriteApplied(const Request& request, std::string_view encoded,
@@ -62,10 +65,11 @@ class WriteService {
   bool IsOverloaded(const Request& request) const;
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
+  bool StartsSubtreeTransaction(const Request& request) const;
+  void ProposeRequest(const Waiter& waiter, std::string_view encoded);
   void StartRename(const Waiter& waiter, std::string_view encoded);
   void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
                const PreparedDestination& destination = {});
-  void FlushBatch();
   void Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
             std::string_view path);
   void RecordLatency(const Waiter& waiter);
@@ -89,7 +93,6 @@ class WriteService {
   size_t parked_bytes_ = 0;
   std::map<uint64_t, Waiter> in_transaction_;
   std::map<WriteKey, Attempt> preparing_;
-  DeferredTask flush_task_{context_.loop, [this] { FlushBatch(); }};
 };
 
 }  // namespace ridgeway

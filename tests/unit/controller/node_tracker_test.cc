@@ -15,7 +15,10 @@ class DiscardingGroup final : public raft::Group {
   uint64_t GetTerm() const override { return 1; }
   LogIndex GetAppliedIndex() const override { return 0; }
   const raft::Membership& GetMembership() const override { return membership_; }
-  Status Propose(std::string_view /*command*/) override { return {}; }
+  Status Propose(std::string_view /*command*/, raft::ProposalPriority /*priority*/) override {
+    return {};
+  }
+  void OpenProposalBatch() override {}
   size_t GetUnappliedBytes() const override { return 0; }
   raft::ReadTicket RequestRead() override { return 0; }
   void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}

@@ -55,8 +55,8 @@ class CheckedMachine::Loader final : public SnapshotLoader {
   std::vector<uint64_t> fields_;
 };
 
-bool CheckedMachine::Propose(const std::string& command) {
-  const bool is_accepted = group_.Propose(command).ok();
+bool CheckedMachine::Propose(const std::string& command, ProposalPriority priority) {
+  const bool is_accepted = group_.Propose(command, priority).ok();
   Check(is_accepted == is_leading_, "Propose disagrees with the leadership callbacks");
   if (is_accepted) proposals_.push_back(command);
   return is_accepted;

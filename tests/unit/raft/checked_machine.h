@@ -27,7 +27,7 @@ class CheckedMachine final : public StateMachine {
   CheckedMachine(NodeId node, Group& group, GroupHistory& history)
       : node_(node), group_(group), history_(history) {}
 
-  bool Propose(const std::string& command);
+  bool Propose(const std::string& command, ProposalPriority priority = ProposalPriority::kBatched);
 
   // The read must see every command that any replica has applied by now.
   void StartRead();

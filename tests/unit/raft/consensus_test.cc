@@ -114,14 +114,18 @@ TEST(ConsensusTest, EntryOfAnEarlierTermIsNotCommittedByCountingReplicas) {
   EXPECT_EQ(group.GetState(1).commit_index, 2);
 }
 
-TEST(ConsensusTest, SmallAppendsAreBatchedWhileTheWindowIsFull) {
+TEST(ConsensusTest, SmallAppendsWaitOnlyWhileTheBatchIsOpen) {
   CoreGroup group(3);
   HoldMessagesTo(group, 1);
+  group.GetConsensus(1).GetConditions().is_append_batch_open = true;
   for (int count = 0; count < 20; ++count) Propose(group, 1, "a");
-  EXPECT_EQ(group.GetState(2).log.GetLastIndex(), 4);
-  DeliverAll(group, group.TakeUndelivered());
-  EXPECT_EQ(group.GetState(2).log.GetLastIndex(), 22);
+  EXPECT_EQ(group.GetState(2).log.GetLastIndex(), 2);
+  Propose(group, 1, std::string(32 << 10, 'a'));
+  EXPECT_EQ(group.GetState(2).log.GetLastIndex(), 23);
   EXPECT_EQ(group.TakeUndelivered().size(), 2);
+  group.GetConsensus(1).GetConditions().is_append_batch_open = false;
+  for (int count = 0; count < 20; ++count) Propose(group, 1, "a");
+  EXPECT_EQ(group.GetState(2).log.GetLastIndex(), 43);
 }
 
 TEST(ConsensusTest, DuplicateOfAnEarlierAcknowledgementConfirmsNoRead) {

@@ -26,6 +26,7 @@ class CoreGroup::Node final : public Environment {
 
   TimePoint Now() const override { return group_.now_; }
   uint64_t DrawRandom() override { return ++group_.random_count_; }
+  size_t CountGroupsLedWith(NodeId /*peer*/) const override { return 1; }
 
   void Send(NodeId peer, const Message& message) override {
     AppendMessage(message, group_.queue_.emplace_back(Envelope{id_, peer}).bytes);

@@ -72,8 +72,8 @@ TEST_F(HostTest, FirstVoterLeadsANewGroupWithoutWaitingForTheTimeout) {
 }
 
 TEST_F(HostTest, OversizedCommandIsRefusedAndTheGroupContinues) {
-  const Status status =
-      cluster.FindGroup(1, kGroup)->Propose(std::string(kMaxCommandBytes + 1, 'x'));
+  const Status status = cluster.FindGroup(1, kGroup)->Propose(
+      std::string(kMaxCommandBytes + 1, 'x'), ProposalPriority::kBatched);
   EXPECT_EQ(status.code(), ErrorCode::kInvalidArgument);
   EXPECT_THAT(status.message(), testing::HasSubstr("the limit is 16777216"));
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
@@ -201,6 +201,75 @@ TEST_F(HostTest, ReadWaitsForOneRoundTripOnASlowNetwork) {
     }
     EXPECT_TRUE(cluster.ConfirmRead(node, kGroup, 10500us));
   }
+}
+
+// The simulated loop counts as loaded in the second half of each second.
+class LoadedHostTest : public HostTest {
+ protected:
+  void SetUp() override {
+    HostTest::SetUp();
+    cluster.GetNetwork().GetConditions() = {.min_latency = 50us, .max_latency = 100us};
+    cluster.GetNetwork().SetFilter([this](const simulation::Message& message) {
+      ++message_counts_[{message.kind, message.destination}];
+      return true;
+    });
+    RunFor(1520ms - cluster.GetSimulator().Now().time_since_epoch() % 1s);
+  }
+
+  // Counts the messages to `node` while `action` runs every 50 us for 20 ms.
+  size_t CountMessages(simulation::MessageKind kind, NodeId node,
+                       absl::FunctionRef<void()> action) {
+    message_counts_.clear();
+    for (int count = 0; count < 400; ++count) {
+      action();
+      RunFor(50us);
+    }
+    return message_counts_[{kind, cluster.GetAddress(node)}];
+  }
+
+  Duration MeasureCommitTime(ProposalPriority priority) {
+    CheckedMachine& machine = *cluster.FindStateMachine(1, kGroup);
+    const TimePoint start_time = cluster.GetSimulator().Now();
+    machine.Propose(cluster.MakeCommand(), priority);
+    EXPECT_TRUE(cluster.GetSimulator().RunUntil(
+        [&] { return machine.GetPendingProposalCount() == 0; }, 1s));
+    return cluster.GetSimulator().Now() - start_time;
+  }
+
+ private:
+  std::map<std::pair<simulation::MessageKind, Address>, size_t> message_counts_;
+};
+
+TEST_F(LoadedHostTest, ProposalsShareOneAppendInEachMillisecond) {
+  const size_t append_count = CountMessages(simulation::MessageKind::kUrgentPeer, 2, [&] {
+    cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
+  });
+  EXPECT_THAT(append_count, testing::AllOf(testing::Ge(20), testing::Le(25)));
+}
+
+// Each proposal follows directly on the commit of the one before, and so meets the longest delays.
+TEST_F(LoadedHostTest, UrgentProposalSkipsTheBatchingOfAppendsAndOfLogCommits) {
+  for (const NodeId node : {1, 2, 3})
+    GetDisk(node).GetConditions() = {.min_latency = 10us, .max_latency = 10us};
+  MeasureCommitTime(ProposalPriority::kBatched);
+  EXPECT_GT(MeasureCommitTime(ProposalPriority::kBatched), 700us);
+  EXPECT_LT(MeasureCommitTime(ProposalPriority::kUrgent), 400us);
+}
+
+TEST_F(LoadedHostTest, RoundsGoToTheFollowerThatTheGroupsShare) {
+  constexpr GroupId kOtherGroup = 2;
+  cluster.Bootstrap(kOtherGroup, {1, 3, 4});
+  RunFor(1s);
+  ASSERT_EQ(cluster.FindLeader(kOtherGroup), 1);
+  const auto count_datagrams = [&](NodeId node) {
+    return CountMessages(simulation::MessageKind::kPeerDatagram, node, [&] {
+      for (const GroupId group : {kGroup, kOtherGroup})
+        cluster.FindStateMachine(1, group)->StartRead();
+    });
+  };
+  EXPECT_THAT(count_datagrams(3), testing::AllOf(testing::Gt(50), testing::Lt(150)));
+  EXPECT_EQ(count_datagrams(2), 0);
+  EXPECT_EQ(count_datagrams(4), 0);
 }
 
 // The deposed leader hears nothing but copies of the replies to its earlier rounds.
