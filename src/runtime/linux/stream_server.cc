@@ -45,6 +45,7 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
                        .principal = &credential.identity.principal};
   connection.last_use_time = loop_.Now();
   connection.tls = std::move(tls);
+  connection.tls->SetBackpressureLimit(kBackpressureBytes);
   connection.tls->Attach(loop_, connection);
   SendRevokedNodes(connection);
 }

@@ -58,6 +58,25 @@ TEST_F(StreamLimitsTest, OnlyThePausedReaderIsCongested) {
   EXPECT_LT(GetStatistics().client_buffer_bytes, kMaxBufferBytes / 2);
 }
 
+TEST_F(StreamLimitsTest, RequestsOfAPausedReaderWaitUntilItReadsItsReplies) {
+  node_ = &StartNode();  // Its default buffer limit closes no connection.
+  const ClientOrigin origin = ConnectPausedClient();
+  for (int count = 0; count < 500; ++count) SendReply(origin);
+
+  PausedClient& paused = paused_clients_.back();
+  paused.client.transport->Send(node_->address, 1, "next", ClientTransport::Delivery::kStream);
+  paused.loop->RunOnce(0s);
+  RunFor(20ms);
+  EXPECT_EQ(node_->destinations.size(), 1U);
+
+  const TimePoint deadline = loop->Now() + kTestTimeout;
+  while (node_->destinations.size() == 1 && loop->Now() < deadline) {
+    paused.loop->RunOnce(1ms);
+    loop->RunOnce(1ms);
+  }
+  EXPECT_EQ(node_->destinations.size(), 2U);
+}
+
 TEST_F(StreamLimitsTest, LargestBuffersAreClosedAtTheLimit) {
   ConnectPausedClient();
   const std::vector readers{ConnectPausedClient(), ConnectPausedClient(), ConnectPausedClient()};
