@@ -73,7 +73,11 @@ ClientContext::~ClientContext() {
   if (impl_->thread_.joinable()) Stop();
 }
 
-void ClientContext::Run() { impl_->loop().Run(); }
+void ClientContext::Run() {
+  // An application's callback may compute or block for seconds before it starts the next call.
+  impl_->loop().DisableTimeCache();
+  impl_->loop().Run();
+}
 
 void ClientContext::Start() {
   RIDGEWAY_CHECK(!impl_->thread_.joinable());

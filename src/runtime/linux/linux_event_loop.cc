@@ -70,10 +70,12 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   TimePoint Now() const override {
-    if (!is_running_tasks_) return std::chrono::steady_clock::now();
+    if (!is_running_tasks_ || !caches_time_) return std::chrono::steady_clock::now();
     if (!task_time_) task_time_ = std::chrono::steady_clock::now();
     return *task_time_;
   }
+
+  void DisableTimeCache() override { caches_time_ = false; }
 
   int64_t GetWallTimeNs() const override {
     return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -363,6 +365,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   bool has_backlog_ = false;  // The last poll left input unread.
   SliceMonitor* monitor_ = nullptr;
   bool is_running_tasks_ = false;
+  bool caches_time_ = true;
   mutable std::optional<TimePoint> task_time_;  // The clock is read at most once for each task.
   TimePoint task_start_time_;
   JobScheduler scheduler_;

@@ -56,6 +56,9 @@ class LinuxEventLoop : public EventLoop {
   // Tells the loop that a watcher left input unread, so the next poll does not wait for a batch.
   virtual void ReportBacklog() = 0;
 
+  // Makes each call of Now read the clock, for a loop whose tasks may run for any length of time.
+  virtual void DisableTimeCache() = 0;
+
   // Reports each task and slice to `monitor`, which outlives the loop's runs.
   virtual void SetMonitor(SliceMonitor* monitor) = 0;
 
