@@ -12,14 +12,12 @@ RFC 4180 allows a last row with no newline.
 | Option | Result |
 | --- | --- |
 | Import the row with a warning | Locations are usually the last and longest column, so many truncations would still exit with 0 |
-| Refuse every unterminated row | Safe, but fails files that were typed in an editor or with `printf` |
+| Refuse every unterminated row | **Chosen.** It also stops at the last row of a file that was typed without a final newline, with a message that names both remedies |
 | Refuse a last field that is shorter than in earlier rows | Misses truncations in columns of varying length, and refuses complete files depending on their values |
-| Refuse it in an input of 4,096 bytes or more, and warn below that | **Chosen** |
+| Refuse it in an input of 4,096 bytes or more, and warn below that | Built first, because a killed writer and a full disk leave whole blocks. But a partial paste or a broken connection ends at any byte, and such an import still made a wrong file and exited with 0 |
 
-The options were compared by reasoning, not measured. A killed writer, a full disk and an interrupted copy
-leave whole buffers or blocks, so they rarely leave less than 4,096 bytes. A refusal costs little, since the
-other rows are imported and a second run resumes. Two cases remain: a small input that is truncated in its
-last field gets only the warning, and a truncation at the end of a line is undetectable.
+The options were compared by reasoning, not measured. A refusal costs little, since the other rows are imported
+and a second run resumes. A truncation at the end of a line is undetectable.
 
 ## Unknown fields
 

@@ -79,7 +79,7 @@ class CsvParser : public RecordParser {
   }
 
   bool HasPartialRecord() const override { return splitter_.has_partial_row(); }
-  bool NeedsLineTerminator() const override { return true; }
+  bool NeedsLineTerminator() const override { return !has_trailing_delimiter_; }
   bool CanContinue() const override { return !has_other_header_; }
 
  private:
@@ -95,6 +95,7 @@ class CsvParser : public RecordParser {
     if (fields.size() > header_.columns.size()) {
       return MakeFieldCountError(fields.size(), "quote a field that contains the delimiter");
     }
+    has_trailing_delimiter_ = fields.size() == header_.names.size() && header_.names.back().empty();
     RecordBuilder builder;
     unknown_fields_.clear();
     for (size_t index = 0; index < fields.size(); ++index) {
@@ -164,6 +165,7 @@ class CsvParser : public RecordParser {
   CsvRowSplitter splitter_;
   UnknownFieldChecker checker_;
   std::vector<UnknownField> unknown_fields_;  // Of the current row.
+  bool has_trailing_delimiter_ = false;       // The current row ends in one, as the header does.
   bool has_other_header_ = false;
 };
 

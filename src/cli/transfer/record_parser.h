@@ -30,7 +30,7 @@ class RecordParser {
   // True if the last line ended inside a record.
   virtual bool HasPartialRecord() const { return false; }
 
-  // True if only the line terminator shows that a record is complete.
+  // True if only the line terminator shows that the last parsed record is complete.
   virtual bool NeedsLineTerminator() const { return false; }
 
   // False after a failure that leaves the meaning of the following lines unknown.

@@ -11,10 +11,6 @@ constexpr size_t kMaxTitleLineCount = 20;
 constexpr size_t kBlockBytes = 1 << 20;
 constexpr size_t kMaxPendingBlockCount = 8;
 
-// A killed writer, a full disk and an interrupted copy leave whole buffers or blocks of at least
-// this size. A smaller input with no final line terminator was typed that way.
-constexpr uint64_t kMinTruncatedInputBytes = 4096;
-
 // A line that looks like data is never skipped as a title.
 bool IsTitleLine(std::string_view text) {
   const size_t index = text.find_first_not_of("\" \t,;|");
@@ -47,7 +43,12 @@ Result<std::optional<EntryRecord>> RecordReader::ReadRecord() {
   record_line_number_ = line_number;
   if (ends_input) DiscardRemainingInput();
   if (!record.ok()) return AddLineNumber(line_number, record.status());
-  if (is_unterminated) RIDGEWAY_RETURN_IF_ERROR(CheckUnterminatedRow());
+  if (is_unterminated && !options_.allow_unterminated_row) {
+    return MakeArgumentError(
+        "line {}: the last row has no line terminator, so the input may be truncated; if it is "
+        "complete, append a newline or pass --allow-unterminated-row",
+        line_number);
+  }
   record->line_number = line_number;
   return std::optional(*std::move(record));
 }
@@ -56,19 +57,6 @@ void RecordReader::DiscardRemainingInput() {
   at_end_of_input_ = true;
   input_error_ = Status();
   pending_blocks_.clear();
-}
-
-Status RecordReader::CheckUnterminatedRow() const {
-  if (options_.allow_unterminated_row) return Status();
-  const std::string message = fmt::format(
-      "line {}: the last row has no line terminator, so the input may be truncated; if it is "
-      "complete, append a newline or pass --allow-unterminated-row",
-      record_line_number_);
-  if (consumed_bytes() >= kMinTruncatedInputBytes) {
-    return Status(ErrorCode::kInvalidArgument, message);
-  }
-  options_.on_warning(message);
-  return Status();
 }
 
 std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,

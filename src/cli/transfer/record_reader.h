@@ -53,7 +53,6 @@ class RecordReader {
   static std::vector<Outcome> ParseBlock(Block block, std::unique_ptr<RecordParser> parser);
   void StartNextBlock();
   void DiscardRemainingInput();
-  Status CheckUnterminatedRow() const;
 
   // Returns the next line after the title and the header. On failure, sets `error_line_number_`.
   Result<std::string_view> ReadDataLine();

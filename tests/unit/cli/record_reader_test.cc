@@ -157,18 +157,14 @@ TEST(RecordReaderTest, RefusesALastRecordThatIsTruncatedAtAnyByte) {
   }
 }
 
-TEST(RecordReaderTest, AcceptsAnUnterminatedRowInASmallInputOrOnRequest) {
-  const ParsedInput small_input = ParseInput("path,size\n/a,1");
-  EXPECT_EQ(small_input.records.size(), 1);
-  EXPECT_THAT(small_input.warnings, ElementsAre(StartsWith("line 2: the last row has no line")));
-
-  const std::string text = "path,size" + std::string(4096, '\n') + "/a,1";
+TEST(RecordReaderTest, AcceptsAnUnterminatedRowOnlyOnRequest) {
+  const std::string text = "path,size\n/a,1";
   EXPECT_THAT(ParseInput(text).errors, ElementsAre(HasSubstr("--allow-unterminated-row")));
   EXPECT_EQ(ParseInput(text, {.allow_unterminated_row = true}).records.size(), 1);
 }
 
 TEST(RecordReaderTest, CountsTheLinesInsideQuotedFields) {
-  const ParsedInput input = ParseInput("path,size\r\n\"/a\r\n\"\"b, \",1\r\n\r\n/c,x\r\n/d,2");
+  const ParsedInput input = ParseInput("path,size\r\n\"/a\r\n\"\"b, \",1\r\n\r\n/c,x\r\n/d,2\r\n");
   EXPECT_THAT(input.records,
               ElementsAre(EntryRecord{.line_number = 2, .path = "/a\r\n\"b, ", .size = 1},
                           EntryRecord{.line_number = 6, .path = "/d", .size = 2}));
