@@ -28,7 +28,11 @@ A forward jump makes the clients' copies obsolete. The watermark is the issue ti
 valid for three, so a write has at least two minutes. A writer refreshes its copy after 90 s without waiting: 280 queries/s for 25,000
 writers. A client that has not written for three minutes pays one round trip.
 
-Two cases remain. Each ends a write with `outcome_unknown`, and its reply corrects the client.
+The watermark alone was not enough. If all clocks were over a day ahead for under five minutes, and all nodes restarted with correct
+ones, a running client's writes were refused as implausible for three minutes. So replaying a batch also raises the clock to the batch's
+wall time. That fails only if snapshots cover every such batch.
+
+Two more cases remain. Each ends a write with `outcome_unknown`, and its reply corrects the client.
 
 - The issue clock is ahead of the wall clocks, all nodes restart, and a new client gets its time before the logs are replayed.
 - A host with several nodes restarts with its clock behind, cut off from the other hosts but not from clients. Its nodes confirm each other.
@@ -48,6 +52,12 @@ clock, hence one vote for each failure domain.
 The estimate is an offset from the monotonic clock, so a step of the local clock rejects no ticket. Readings expire after 30 s. Otherwise
 old readings of clocks that were years ahead would fail every handshake, and could never be replaced. With two failure domains a node
 cannot tell which clock is right, and keeps the one that is nearer to its last estimate.
+
+A domain first voted with its newest reading. In a cluster whose machines all name one rack, each node then believed only itself, and
+`status` showed no skew. A domain now votes with the median of its readings.
+
+A node first exited at once if its own clock was past its certificate's expiry, so one wrong clock could keep a node down. It now has 2 s to
+hear from its peers. Without a limit, a node with a truly expired certificate would run on and serve nobody.
 
 The first plan for tests on real processes was libfaketime. `ridgewayd --version` hangs under it, after a report of recursive calls of
 `clock_gettime`, probably from jemalloc's initialization. `tests/shifted_clock` replaces it.

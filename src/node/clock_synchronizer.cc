@@ -13,6 +13,21 @@ constexpr Duration kReadingLifetime = 30s;
 // With its own, a node has the three failure domains that a median needs.
 constexpr size_t kSuccessorDomainCount = 2;
 
+// The two middle values of a list, which are equal if its length is odd.
+struct Medians {
+  Duration GetNearest(Duration target) const {
+    return abs(lower - target) <= abs(upper - target) ? lower : upper;
+  }
+
+  Duration lower;
+  Duration upper;
+};
+
+Medians FindMedians(std::vector<Duration> values) {
+  std::ranges::sort(values);
+  return {values[(values.size() - 1) / 2], values[values.size() / 2]};
+}
+
 }  // namespace
 
 ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
@@ -118,22 +133,22 @@ void ClockSynchronizer::AddSuccessors(std::vector<NodeId>& peers) const {
 
 void ClockSynchronizer::EstimateWallTime() {
   const TimePoint now = loop_.Now();
-  std::map<std::string_view, Reading> newest_readings = {
-      {GetFailureDomain(messenger_.local_node()), {ReadLocalOffset(now), now}}};
+  std::map<std::string_view, std::vector<Duration>> offsets_by_domain = {
+      {GetFailureDomain(messenger_.local_node()), {ReadLocalOffset(now)}}};
   for (const auto& [node, reading] : readings_) {
-    Reading& newest = newest_readings.try_emplace(GetFailureDomain(node), reading).first->second;
-    if (reading.received_at > newest.received_at) newest = reading;
+    offsets_by_domain[GetFailureDomain(node)].push_back(reading.wall_offset);
   }
-  std::vector<Duration> offsets;
-  offsets.reserve(newest_readings.size());
-  for (const auto& [domain, reading] : newest_readings) offsets.push_back(reading.wall_offset);
-  std::ranges::sort(offsets);
-  // An even count has two medians, and the previous estimate breaks the tie.
-  const Duration lower = offsets[(offsets.size() - 1) / 2];
-  const Duration upper = offsets[offsets.size() / 2];
-  wall_offset_ = abs(lower - wall_offset_) <= abs(upper - wall_offset_) ? lower : upper;
+  // A domain may have several machines, so it votes with their median. The previous estimate
+  // breaks each tie.
+  std::vector<Duration> votes;
+  votes.reserve(offsets_by_domain.size());
+  for (auto& [domain, offsets] : offsets_by_domain) {
+    votes.push_back(FindMedians(std::move(offsets)).GetNearest(wall_offset_));
+  }
+  const Medians medians = FindMedians(std::move(votes));
+  wall_offset_ = medians.GetNearest(wall_offset_);
   is_synchronized_ = !readings_.empty() || IsSoleVoter();
-  if (is_synchronized_) AdvanceIssueTime((now.time_since_epoch() + lower) / 1us);
+  if (is_synchronized_) AdvanceIssueTime((now.time_since_epoch() + medians.lower) / 1us);
   if (on_estimated_) on_estimated_(*this);
 }
 

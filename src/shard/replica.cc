@@ -72,11 +72,13 @@ struct Replica::Components {
   void ApplyWriteBatch(ByteReader& reader) {
     const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
     if (!reader.ok()) return ReportUnknownEntry();
+    // After a restart with the clocks set back, running clients still date their writes from here.
+    context.node.time.AdvanceIssueTime(header.environment.wall_time_ns / 1000);
     admission.ObserveLeaderDelay(header.queue_delay_ms * 1ms);
     while (!reader.empty()) {
-      for (const auto& write : batch_reader.ReadGroup(reader, header, state)) {
-        ApplyClientWrite(write, header);
-      }
+      const auto writes = batch_reader.ReadGroup(reader, header, state);
+      if (writes.empty()) return ReportUnknownEntry();
+      for (const auto& write : writes) ApplyClientWrite(write, header);
     }
   }
 

@@ -19,7 +19,7 @@ class WatermarkClock {
   // Returns nothing if there is no record to expire, or the replica is younger than kRetention.
   std::optional<int64_t> ChooseWatermarkUs() const;
 
-  // Keeps the issue time ahead of the state's watermark, which is all that a restart leaves of it.
+  // Keeps the issue time ahead of the state's watermark, which outlasts a restart.
   void OnWatermarkChanged() const;
 
  private:

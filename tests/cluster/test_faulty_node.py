@@ -98,8 +98,9 @@ def wait_for_warning(cluster, pattern):
                f"a warning matches {pattern}")
 
 
-@pytest.mark.parametrize("offset_s", [-3 * YEAR_S, 3 * YEAR_S])
+@pytest.mark.parametrize("offset_s", [-3 * YEAR_S, 3 * YEAR_S, 20 * YEAR_S])
 def test_node_with_a_wrong_clock(sharded_cluster, offset_s):
+    """The last offset is past the expiry of every certificate."""
     cluster = sharded_cluster
     config_path = issue_credentials(cluster, "job", "--write", "/").with_suffix(".toml")
     running_clients = open_clients(config_path, 2)

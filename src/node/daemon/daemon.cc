@@ -33,6 +33,8 @@ namespace {
 constexpr double kDefaultMemoryFraction = 0.8;
 constexpr Duration kMetricsTimeout = 2s;
 constexpr Duration kSnapshotTimeout = 5s;
+// A node whose own clock is past its certificate's expiry waits this long for its peers' clocks.
+constexpr Duration kClockCorrectionTimeout = 2s;
 
 Status AddKeyName(std::string_view key, const Status& error) {
   return AddContext(fmt::format("key \"{}\"", key), error);
@@ -121,6 +123,7 @@ class Daemon {
           "ridgewayd with --bootstrap first]");
     }
     if (config_.core_index) PinToCore(*config_.core_index);
+    loop_->StartTimer(kClockCorrectionTimeout, [this] { ExitIfStillExpired(); });
     loop_->Run();
     spdlog::info("event=stopped");
     ExitProcess(EXIT_SUCCESS);
@@ -136,10 +139,19 @@ class Daemon {
       return MakeCredentialsError(
           fmt::format("expected the node role, not {}", GetRoleName(identity.principal.role)));
     }
-    if (Duration(loop_->GetWallTimeNs()) / 1s < identity.expires_at_s) return {};
-    return MakeCredentialsError(
+    may_be_expired_ = IsCertificateExpired(Duration(loop_->GetWallTimeNs()));
+    return {};
+  }
+
+  bool IsCertificateExpired(Duration wall_time) const {
+    return wall_time / 1s >= credentials_.identity.expires_at_s;
+  }
+
+  void ExitIfStillExpired() const {
+    if (!may_be_expired_) return;
+    ExitWithError(MakeCredentialsError(
         fmt::format("the certificate expired at {:%F %T} UTC, according to this machine's clock",
-                    fmt::gmtime(identity.expires_at_s)));
+                    fmt::gmtime(credentials_.identity.expires_at_s))));
   }
 
   Status OpenEndpoint() {
@@ -222,7 +234,10 @@ class Daemon {
   }
 
   void InstallClusterTime(const ClusterTime& time) {
-    endpoint_->SetWallTime(time.GetWallTime(loop_->Now()));
+    const Duration wall_time = time.GetWallTime(loop_->Now());
+    may_be_expired_ = may_be_expired_ && IsCertificateExpired(wall_time);
+    if (may_be_expired_) return;  // At that time the peers' certificates may look expired too.
+    endpoint_->SetWallTime(wall_time);
     endpoint_->SetIssuingTickets(has_ticket_keys_ && time.IsSynchronized());
   }
 
@@ -282,6 +297,7 @@ class Daemon {
   Dashboard dashboard_{std::bind_front(&Daemon::FetchSnapshot, this)};
   std::unique_ptr<HttpServer> http_server_;
   bool has_ticket_keys_ = false;
+  bool may_be_expired_ = false;  // Every estimate of the time was past the certificate's expiry.
   bool is_stopping_ = false;
 };
 

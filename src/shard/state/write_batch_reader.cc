@@ -2,7 +2,6 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "base/check.h"
 #include "base/path.h"
 
 namespace ridgeway {
@@ -37,7 +36,7 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
   while (count < kGroupSize && !reader.empty()) {
     Write& write = writes_[count++];
     write.encoded = reader.remaining();
-    RIDGEWAY_CHECK(DecodeRequest(reader, write.request));
+    if (!DecodeRequest(reader, write.request)) return {};
     write.encoded.remove_suffix(reader.remaining().size());
     state.retries.PrefetchBucket(write.request.write_id.client);
     write.destination =

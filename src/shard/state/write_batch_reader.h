@@ -23,7 +23,8 @@ class WriteBatchReader {
     PreparedDestination destination;
   };
 
-  // Consumes the next writes of `reader`. The result is valid until the next call.
+  // Consumes the next writes of `reader`. The result is valid until the next call. It is empty if
+  // this release cannot decode one of them.
   std::span<const Write> ReadGroup(ByteReader& reader, const WriteBatchHeader& header,
                                    const ShardState& state);
 

@@ -1,3 +1,4 @@
+#include "shard/state/log_entry.h"
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -73,6 +74,18 @@ TEST_P(FeatureVersionTest, RefusesJoinersThatAreTooOldOrTooNew) {
   cluster_->AddNode();
   ExpectExit("one release at a time");
   EXPECT_EQ(GetStatus().nodes_size(), 3);
+}
+
+TEST_P(FeatureVersionTest, LoggedWriteWithAnUnknownOperationEndsTheNode) {
+  std::string entry;
+  AppendFixed(LogEntryKind::kWriteBatch, entry);
+  WriteBatchHeader().AppendTo(entry);
+  const size_t operation_offset = entry.size();
+  AppendRequest({.operation = Operation::kRemoveTree, .path = "/a"}, entry);
+  ++entry[operation_offset];
+  cluster_->GetMachine(1).GetProcess()->GetLoop().Yield(
+      [&] { cluster_->FindMember(1)->replicas().FindReplica(kFirstShard)->Apply(0, entry); });
+  ExpectExit("an entry of a later release");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FeatureVersionTest, GetTestSeeds());

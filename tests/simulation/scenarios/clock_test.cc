@@ -118,6 +118,17 @@ TEST_P(ClockScenarioTest, CorrectedMajorityAcceptsNewWritesAndRepeatsNone) {
   EXPECT_EQ(test_.FindLeaderState(1)->retries.GetClientCount(), 0);
 }
 
+// No watermark has recorded the wrong time yet, and the client's copy of it is still valid.
+TEST_P(ClockScenarioTest, ClientWritesAfterARestartThatCorrectsAllClocks) {
+  JumpClocks(kNodeCount, GetParam());
+  test_.simulator().RunFor(5s);
+  test_.ReplaceClient();
+  UseEveryShard();
+  JumpClocks(kNodeCount, -GetParam());
+  RestartCluster();
+  UseEveryShard();
+}
+
 TEST_P(ClockScenarioTest, WrongClockOfTheLeaderDoesNotReachTheMtime) {
   const Duration start_time = ReadLeaderClock();
   test_.GetLeaderMachine(1).JumpWallClock(GetParam());
@@ -131,6 +142,16 @@ TEST_P(ClockScenarioTest, WrongClockOfTheLeaderDoesNotReachTheMtime) {
 
 INSTANTIATE_TEST_SUITE_P(Offsets, ClockScenarioTest,
                          testing::Values(-10 * kYear, -3h, 3h, 10 * kYear));
+
+// A failure domain may be a rack, whose machines each have their own clock.
+TEST(SharedDomainClockTest, OtherNodesOfTheDomainOutvoteAWrongClock) {
+  Scenario test(1, [](size_t /*index*/, NodeOptions& options) { options.failure_domain = "rack"; });
+  test.cluster().GetMachine(0).JumpWallClock(kYear);
+  test.simulator().RunFor(5s);
+  const Result<pb::StatusReply> status = test.cluster().GetStatus();
+  EXPECT_THAT(status->warnings(),
+              testing::Contains("nodes whose clocks are wrong by more than 2 s: 1"));
+}
 
 }  // namespace
 }  // namespace ridgeway::simulation
