@@ -14,7 +14,7 @@ constexpr uint64_t kMinBucketLimit = 8;
 constexpr uint64_t kSmallTreeBucketLimit = 2048;  // The depth of the deepest path.
 constexpr uint64_t kMaxBucketCount = 1 << 17;     // 16 MiB.
 
-// At this load, 96% of distinct names are in their primary bucket.
+// At this load, nearly all distinct names are in their primary bucket.
 constexpr size_t kBucketsPerUsedSlot = 2;
 
 size_t GetBucketLimit(uint64_t entry_count) {

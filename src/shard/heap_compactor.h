@@ -12,9 +12,9 @@ class HeapCompactor {
   HeapCompactor(EventLoop& loop, EntryStore& store) : store_(store), timer_(loop) { RunStep(); }
 
  private:
-  // About 60 us for each step: 3% of a core, and 60 MB of pages a second.
-  static constexpr size_t kStepPageCount = 64;
-  static constexpr Duration kStepInterval = 2ms;
+  // Up to 3 us for each page of a large tree. This moves about 60 MB of pages a second.
+  static constexpr size_t kStepPageCount = 24;
+  static constexpr Duration kStepInterval = 750us;
 
   // Polled, because a pinned copy of the tree may be released on any thread.
   static constexpr Duration kPollInterval = 500ms;

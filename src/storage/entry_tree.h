@@ -75,7 +75,7 @@ class EntryTree {
   // Visits every entry in order.
   void ScanAll(EntryVisitor visitor) const;
 
-  // Moves up to `max_page_count` pages, at about 1 us each, so that the space that erases and
+  // Moves up to `max_page_count` pages, at 1 to 3 us each, so that the space that erases and
   // released copies left free returns to the kernel. Changes no entry. Returns true if it should
   // be called again soon; false if the tree is compact, or has another copy and cannot be
   // compacted.

@@ -4,7 +4,7 @@
 
 namespace ridgeway {
 
-// Applying a chunk of entries takes each destination replica about 200 us. This pause between two
+// Applying a chunk of entries takes each destination replica up to 200 us. This pause between two
 // of them leaves more than half of its time to clients.
 inline constexpr Duration kChunkInterval = 400us;
 

@@ -13,7 +13,7 @@ namespace {
 // A lightly loaded replica samples a larger part of its requests, so that its rates are as precise.
 constexpr double kSamplesPerSecond = 500;
 constexpr double kMinUnitsPerSample = 2;
-constexpr double kMaxUnitsPerSample = 32;
+constexpr double kMaxUnitsPerSample = 256;
 constexpr size_t kMaxSamplesPerFrame = 4;
 constexpr size_t kRequestsPerExtraSample = 16;
 constexpr size_t kRecentRequestCount = 512;

@@ -3,8 +3,8 @@
 #include <string>
 #include <string_view>
 
-// The requests of a bulk call repeat their directory and their client, so a full batch shrinks to
-// about a third. That saves each replica the time of TLS, copies and the disk.
+// The requests of a bulk call repeat their directory and their client, so a full batch compresses
+// well. That saves each replica the time of TLS, copies and the disk.
 namespace ridgeway {
 
 // Returns `entry`, or a shorter entry of kind kCompressed in `buffer`.

@@ -1,6 +1,7 @@
 #include "storage/tree/page_tree.h"
 
 #include <cstring>
+#include <mutex>
 #include <new>
 #include <utility>
 

@@ -53,6 +53,22 @@ TEST(RetryTableTest, ClientThatReleasesNothingLeavesSpaceForOthers) {
   }
 }
 
+TEST(RetryTableTest, EachWatermarkExpiresExactlyTheOlderClients) {
+  std::mt19937 random(1);
+  RetryTable table;
+  std::map<uint64_t, int64_t> newest_times_us;
+  for (int64_t watermark_us = 10; watermark_us < 2000; ++watermark_us) {
+    const auto issued_at_us = static_cast<int64_t>(watermark_us - 5 + random() % 200);
+    const uint64_t client = random() % 200;
+    ASSERT_NE(table.Observe({.client = {1, client}, .issued_at_us = issued_at_us}, kMaxBytes),
+              nullptr);
+    newest_times_us[client] = std::max(newest_times_us[client], issued_at_us);
+    table.AdvanceWatermark(watermark_us);
+    std::erase_if(newest_times_us, [&](const auto& item) { return item.second < watermark_us; });
+    ASSERT_EQ(table.GetClientCount(), newest_times_us.size());
+  }
+}
+
 TEST(RetryTableTest, FullTableKeepsItsClientsAndAdmitsNewOnesAfterExpiry) {
   RetryTable table;
   uint64_t client_count = 0;
