@@ -7,3 +7,5 @@ find_package(Protobuf REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 find_package(OpenSSL 3.0 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+# Static, because clients link the runtime library too and never use io_uring.
+find_library(URING_LIBRARY liburing.a REQUIRED)

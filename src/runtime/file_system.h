@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -65,6 +67,13 @@ class FileSystem {
 
   virtual Status SyncDirectory() = 0;
   virtual Result<uint64_t> GetFreeBytes() = 0;
+
+  // Starts Write and Sync for a range inside the present size of `file`, without blocking. Only the
+  // event loop calls it, with one write in flight. `done` runs on the loop. If the write needs the
+  // blocking calls, it returns false and drops `done`, or `done` gets unavailable.
+  using WriteCallback = absl::AnyInvocable<void(const Status&)>;
+  virtual bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
+                                 WriteCallback done) = 0;
 
   // An advisory lock that the nodes with a data directory on one storage device share, and that a
   // process exit releases. Neither method blocks, and only the event loop calls them. TryLockDevice

@@ -24,7 +24,7 @@ constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 
 // A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
 // spaces its commits, unless they are large already.
-constexpr int kBatchingIntervalsPerCommit = 10;
+constexpr int kBatchingIntervalsPerCommit = 20;
 constexpr size_t kFullCommitBytes = 64 << 10;
 
 // At most one of this many commits waits for a step of bulk I/O. The limit on the delay keeps
@@ -35,8 +35,12 @@ constexpr Duration kMinIdleTime = 20ms;
 
 // The one batch in flight. The log lane owns it from submission to completion.
 struct Commit {
-  void Run() {
+  void Encode() {
     if (!std::exchange(is_encoded, true)) FinishBatch(manifest, location, header, batch);
+  }
+
+  void Run() {
+    Encode();
     status = file->Write(location.offset, batch);
     was_disk_full = status.code() == ErrorCode::kNoSpace;
     while (status.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForCommit(batch.size())) {
@@ -210,11 +214,26 @@ class SegmentedLog final : public SharedLog {
     }
     payload_bytes_ = batch.size() - wal::kBatchHeaderBytes;
     commit_->file = segments_.GetCurrentSegment().file;
+    const uint64_t prewritten_bytes = segments_.GetCurrentSegment().size_bytes;
     commit_->location = segments_.Allocate(GetBatchBytes(manifest_, payload_bytes_));
     commit_->header = {synced_position_ + 1,
                        index_.GetOldestGeneration(commit_->location.generation)};
     commit_->is_encoded = false;
-    SubmitCommit();
+    const bool extends_file = segments_.GetCurrentSegment().size_bytes > prewritten_bytes;
+    if (extends_file || payload_bytes_ >= kFullCommitBytes || !SubmitAsyncCommit()) SubmitCommit();
+  }
+
+  // Saves the three wake-ups of the log lane's thread, which dominate the cost of a small commit.
+  bool SubmitAsyncCommit() {
+    commit_->Encode();
+    return file_system_.StartDurableWrite(*commit_->file, commit_->location.offset, commit_->batch,
+                                          guard_.Wrap([this](const Status& status) {
+                                            if (status.code() == ErrorCode::kUnavailable)
+                                              return SubmitCommit();
+                                            commit_->status = status;
+                                            commit_->was_disk_full = false;
+                                            OnCommitDone();
+                                          }));
   }
 
   // Makes the new segment independent of the earlier ones, except for their entries.

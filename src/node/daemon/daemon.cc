@@ -107,8 +107,8 @@ class Daemon {
     loop_->EnableBatching(config_.batching_interval_us * 1us);
     RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());
-    RIDGEWAY_RETURN_IF_ERROR(
-        TakeValue("data_directory", OpenLinuxFileSystem(config_.data_directory), file_system_));
+    RIDGEWAY_RETURN_IF_ERROR(TakeValue(
+        "data_directory", OpenLinuxFileSystem(config_.data_directory, loop_.get()), file_system_));
     RIDGEWAY_RETURN_IF_ERROR(OpenEndpoint());
     RIDGEWAY_RETURN_IF_ERROR(StartHttpServer());
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(

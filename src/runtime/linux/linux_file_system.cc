@@ -14,7 +14,9 @@
 
 #include "base/check.h"
 #include "base/descriptor.h"
+#include "base/errors.h"
 #include "base/path.h"
+#include "runtime/linux/async_file_writer.h"
 
 namespace ridgeway {
 namespace {
@@ -33,6 +35,10 @@ class AlignedBuffer {
   explicit AlignedBuffer(size_t size)
       : size_(size), storage_(std::make_unique_for_overwrite<char[]>(size + kDirectIoAlignment)) {}
 
+  explicit AlignedBuffer(std::string_view data) : AlignedBuffer(data.size()) {
+    data.copy(GetBytes().data(), data.size());
+  }
+
   std::span<char> GetBytes() {
     const size_t padding = -reinterpret_cast<uintptr_t>(storage_.get()) % kDirectIoAlignment;
     return {&storage_[padding], size_};
@@ -43,10 +49,25 @@ class AlignedBuffer {
   std::unique_ptr<char[]> storage_;
 };
 
+// Waits for the lock of an open file description, which lasts until its last reference is gone.
+bool LockFile(const Descriptor& file, int16_t lock_type) {
+  struct flock lock {};
+  lock.l_type = lock_type;
+  return RetryOnInterrupt([&] { return fcntl(file.get(), F_OFD_SETLKW, &lock); }) == 0;
+}
+
 class LinuxFile final : public File {
  public:
   LinuxFile(Descriptor descriptor, std::string path)
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  // An asynchronous write can outlive a killed process, and holds this lock until it ends.
+  bool PrepareAsyncWrites() {
+    if (is_direct_ && !is_locked_) is_locked_ = LockFile(descriptor_, F_RDLCK);
+    return is_direct_ && is_locked_;
+  }
+
+  int GetDescriptor() const { return descriptor_.get(); }
 
   Result<std::string> Read(uint64_t offset, size_t byte_count) override {
     if (is_direct_) return ReadDirect(offset, byte_count);
@@ -125,8 +146,7 @@ class LinuxFile final : public File {
   }
 
   Status WriteDirect(uint64_t offset, std::string_view data) {
-    AlignedBuffer buffer(data.size());
-    data.copy(buffer.GetBytes().data(), data.size());
+    AlignedBuffer buffer(data);
     return WriteFully(descriptor_.get(), offset, {buffer.GetBytes().data(), data.size()}, path_);
   }
 
@@ -141,13 +161,16 @@ class LinuxFile final : public File {
   const Descriptor descriptor_;
   const std::string path_;
   std::atomic<bool> is_direct_ = false;
+  bool is_locked_ = false;
   std::atomic<uint64_t> cached_bytes_ = 0;
 };
 
 class LinuxFileSystem final : public FileSystem {
  public:
-  LinuxFileSystem(Descriptor directory, std::string path)
-      : directory_(std::move(directory)), path_(std::move(path)) {}
+  LinuxFileSystem(Descriptor directory, std::string path, LinuxEventLoop* loop)
+      : directory_(std::move(directory)),
+        path_(std::move(path)),
+        async_writer_(loop == nullptr ? nullptr : AsyncFileWriter::Create(*loop)) {}
 
   Result<std::unique_ptr<File>> Open(const std::string& name, OpenMode mode) override {
     std::string path = GetPath(name);
@@ -160,7 +183,7 @@ class LinuxFileSystem final : public FileSystem {
 
   Status Rename(const std::string& old_name, const std::string& new_name) override {
     const std::string path = GetPath(old_name);
-    const Descriptor replaced_file = OpenForTruncation(new_name);
+    const Descriptor replaced_file = OpenExisting(new_name);
     if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
       return MakeSystemError("rename", path);
     }
@@ -169,7 +192,7 @@ class LinuxFileSystem final : public FileSystem {
 
   Status Remove(const std::string& name) override {
     const std::string path = GetPath(name);
-    const Descriptor removed_file = OpenForTruncation(name);
+    const Descriptor removed_file = OpenExisting(name);
     if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return MakeSystemError("remove", path);
     return FreeIncrementally(removed_file);
   }
@@ -204,6 +227,26 @@ class LinuxFileSystem final : public FileSystem {
     return uint64_t{attributes.f_bavail} * attributes.f_frsize;
   }
 
+  bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
+                         WriteCallback done) override {
+    auto& linux_file = static_cast<LinuxFile&>(file);
+    if (async_writer_ == nullptr || !linux_file.PrepareAsyncWrites() ||
+        (offset | data.size()) % kDirectIoAlignment != 0) {
+      return false;
+    }
+    async_data_ = AlignedBuffer(data);
+    return async_writer_->StartWrite(
+        linux_file.GetDescriptor(), offset, async_data_.GetBytes(),
+        [this, done = std::move(done)](int64_t result) mutable { done(CheckAsyncResult(result)); });
+  }
+
+  // A late write of the directory's previous owner must not replace one of this process.
+  Status WaitForAsyncWrites() {
+    RIDGEWAY_ASSIGN_OR_RETURN(names, ListFiles());
+    for (const std::string& name : names) LockFile(OpenExisting(name), F_WRLCK);
+    return {};
+  }
+
   // The lock is a name in the abstract socket namespace, so it needs no shared directory. The
   // socket never listens.
   bool TryLockDevice() override {
@@ -219,7 +262,16 @@ class LinuxFileSystem final : public FileSystem {
   void UnlockDevice() override { device_lock_ = Descriptor(); }
 
  private:
-  Descriptor OpenForTruncation(const std::string& name) const {
+  Status CheckAsyncResult(int64_t result) {
+    if (std::cmp_equal(result, async_data_.GetBytes().size())) return {};
+    errno = static_cast<int>(-result);
+    const bool needs_blocking_write =
+        result >= 0 || errno == EAGAIN || errno == EOPNOTSUPP || errno == ENOSPC || errno == EDQUOT;
+    return needs_blocking_write ? Status(ErrorCode::kUnavailable)
+                                : MakeSystemError("write and sync a file in", path_);
+  }
+
+  Descriptor OpenExisting(const std::string& name) const {
     return Descriptor(openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   }
 
@@ -243,6 +295,8 @@ class LinuxFileSystem final : public FileSystem {
   const Descriptor directory_;
   const std::string path_;
   Descriptor device_lock_;
+  AlignedBuffer async_data_{std::string_view()};  // Outlives the write in flight.
+  const std::unique_ptr<AsyncFileWriter> async_writer_;
 };
 
 Status CreateDirectoriesDurably(const std::filesystem::path& directory) {
@@ -260,7 +314,8 @@ Status CreateDirectoriesDurably(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory) {
+Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory,
+                                                        LinuxEventLoop* loop) {
   RIDGEWAY_RETURN_IF_ERROR(CreateDirectoriesDurably(directory));
   Descriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.IsOpen()) return MakeSystemError("open data directory", directory);
@@ -269,8 +324,9 @@ Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& direc
     return Status(ErrorCode::kUnavailable,
                   fmt::format("data directory {} is locked by another node", QuoteText(directory)));
   }
-  return std::unique_ptr<FileSystem>(
-      std::make_unique<LinuxFileSystem>(std::move(descriptor), directory));
+  auto file_system = std::make_unique<LinuxFileSystem>(std::move(descriptor), directory, loop);
+  RIDGEWAY_RETURN_IF_ERROR(file_system->WaitForAsyncWrites());
+  return std::unique_ptr<FileSystem>(std::move(file_system));
 }
 
 }  // namespace ridgeway

@@ -8,8 +8,12 @@
 
 namespace ridgeway {
 
+class LinuxEventLoop;
+
 // Creates `directory` if it is missing, and locks it until the result is destroyed or the process
 // ends. Fails with unavailable if it is already locked. The lock needs no file in the directory.
-Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory);
+// StartDurableWrite needs `loop`, which must not run after the file system is destroyed.
+Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory,
+                                                        LinuxEventLoop* loop = nullptr);
 
 }  // namespace ridgeway

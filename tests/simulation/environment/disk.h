@@ -37,6 +37,9 @@ class Disk final : public FileSystem {
   Result<std::vector<std::string>> ListFiles() override;
   Status SyncDirectory() override;
   Result<uint64_t> GetFreeBytes() override;
+  bool StartDurableWrite(File&, uint64_t, std::string_view, WriteCallback) override {
+    return false;
+  }
   bool TryLockDevice() override { return !conditions_.is_device_locked; }
   void UnlockDevice() override {}
 

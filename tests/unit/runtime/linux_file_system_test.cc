@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/linux/linux_event_loop.h"
 #include "unit/runtime/temporary_directory.h"
 
 namespace ridgeway {
@@ -39,6 +40,27 @@ TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {
   EXPECT_EQ(*file->Read(5000, 1), "");
   ASSERT_TRUE(file->Write(4097, "x").ok());
   EXPECT_EQ(*file->Read(4095, 10), "abxb");
+}
+
+TEST_F(LinuxFileSystemTest, DurableWriteCompletesOnTheLoopOrAsksForBlockingCalls) {
+  const auto loop = *LinuxEventLoop::Create();
+  const auto files = *OpenLinuxFileSystem(directory, loop.get());
+  const auto file = *files->Open("log", kCreateOrTruncate);
+  EXPECT_FALSE(files->StartDurableWrite(*file, 0, std::string(4096, 'a'), {}));
+  file->PreferDirectIo();
+  ASSERT_TRUE(file->Write(0, std::string(8192, 'a')).ok() && file->Sync().ok());
+  EXPECT_FALSE(files->StartDurableWrite(*file, 1, "unaligned", {}));
+  for (const char byte : {'b', 'c', 'd'}) {
+    std::vector<ErrorCode> codes;
+    if (!files->StartDurableWrite(*file, 4096, std::string(4096, byte),
+                                  [&](const Status& status) { codes.push_back(status.code()); })) {
+      GTEST_SKIP() << "the system has no io_uring or no direct I/O";
+    }
+    ASSERT_TRUE(loop->RunUntil([&] { return !codes.empty(); }, 60s));
+    ASSERT_THAT(codes,
+                testing::ElementsAre(testing::AnyOf(ErrorCode::kOk, ErrorCode::kUnavailable)));
+    EXPECT_EQ(*file->Read(4095, 2), std::string({'a', codes[0] == ErrorCode::kOk ? byte : 'a'}));
+  }
 }
 
 TEST_F(LinuxFileSystemTest, IdentitySurvivesRenameButNotCopy) {
