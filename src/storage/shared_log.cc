@@ -25,7 +25,6 @@ constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 // A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
 // spaces its commits, unless they are large already.
 constexpr int kBatchingIntervalsPerCommit = 20;
-constexpr size_t kFullCommitBytes = 64 << 10;
 
 // At most one of this many commits waits for a step of bulk I/O. The limit on the delay keeps
 // snapshots ahead of the log on a disk that is always slow.
@@ -192,7 +191,7 @@ class SegmentedLog final : public SharedLog {
   bool DelayCommit() {
     const Duration interval = kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
     const Duration delay = commit_start_time_ + interval - loop_.Now();
-    if (delay <= 0ns || is_commit_urgent_ || payload_bytes_ >= kFullCommitBytes) return false;
+    if (delay <= 0ns || is_commit_urgent_ || payload_bytes_ >= wal::kLargeBatchBytes) return false;
     RIDGEWAY_COVER("log.commit_delayed");
     is_committing_ = true;
     commit_timer_.Start(delay, [this] { StartCommit(); });
@@ -220,7 +219,8 @@ class SegmentedLog final : public SharedLog {
                        index_.GetOldestGeneration(commit_->location.generation)};
     commit_->is_encoded = false;
     const bool extends_file = segments_.GetCurrentSegment().size_bytes > prewritten_bytes;
-    if (extends_file || payload_bytes_ >= kFullCommitBytes || !SubmitAsyncCommit()) SubmitCommit();
+    if (extends_file || payload_bytes_ >= wal::kLargeBatchBytes || !SubmitAsyncCommit())
+      SubmitCommit();
   }
 
   // Saves the three wake-ups of the log lane's thread, which dominate the cost of a small commit.

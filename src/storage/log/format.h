@@ -19,6 +19,9 @@ inline constexpr Generation kFirstGeneration = 1;
 inline constexpr const char* kManifestName = "log.manifest";
 inline constexpr size_t kBatchHeaderBytes = 44;
 
+// From this size on, the fixed costs of a commit no longer dominate.
+inline constexpr size_t kLargeBatchBytes = 64 << 10;
+
 struct Manifest {
   uint64_t salt = 0;  // Random, so that no entry's data can imitate a batch header.
   uint32_t block_bytes = 0;

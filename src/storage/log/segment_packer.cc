@@ -20,12 +20,20 @@ Status SegmentPacker::PackNextBatch() {
   Status status = output_ ? Status() : OpenFiles();
   if (status.ok()) status = WriteMergedBatch();
   if (status.ok() && IsComplete()) status = PublishFile(file_system_, *output_, packed_.GetName());
-  if (status.ok() && !IsComplete()) return status;
-  // The last close of a removed file frees its blocks, which must not happen on the event loop.
+  if (!status.ok()) std::ignore = Abandon();
+  if (IsComplete()) CloseFiles();
+  return status;
+}
+
+Status SegmentPacker::Abandon() {
+  CloseFiles();
+  return file_system_.Remove(GetTemporaryName());
+}
+
+// The last close of a removed file frees its blocks, which must not happen on the event loop.
+void SegmentPacker::CloseFiles() {
   reader_.reset();
   output_.reset();
-  if (!status.ok()) std::ignore = file_system_.Remove(GetTemporaryName());
-  return status;
 }
 
 Status SegmentPacker::OpenFiles() {

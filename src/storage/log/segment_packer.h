@@ -21,12 +21,17 @@ class SegmentPacker {
   // removes the partial file, and no call may follow it.
   Status PackNextBatch();
 
+  // Removes the partial file. Blocks.
+  Status Abandon();
+
   bool IsComplete() const { return source_offset_ >= source_.end_offset; }
+  uint64_t GetReadBytes() const { return source_offset_; }
   const Segment& GetPackedSegment() const { return packed_; }
   std::span<const MergedBatch> GetMergedBatches() const { return merged_batches_; }
 
  private:
   Status OpenFiles();
+  void CloseFiles();
   Status WriteMergedBatch();
   void CopyLiveRecords(const Batch& batch, std::string& output);
   std::string GetTemporaryName() const;

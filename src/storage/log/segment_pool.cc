@@ -18,6 +18,11 @@ constexpr size_t kMaxSpareCount = 4;
 constexpr uint64_t kMaxPackingRatio = 16;
 constexpr Duration kRetryDelay = 1s;
 
+// A token bucket spreads the reads of packing: each committed byte allows this many, and each
+// measurement of the free space fills the bucket.
+constexpr int64_t kPackedBytesPerCommittedByte = 3;
+constexpr int64_t kMaxPackingBudgetBytes = 1 << 20;
+
 uint64_t SumSizes(const std::deque<Segment>& segments) {
   uint64_t total_bytes = 0;
   for (const Segment& segment : segments) total_bytes += segment.size_bytes;
@@ -75,12 +80,18 @@ bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
   files_.in_use.back().file.reset();
   files_.in_use.push_back(std::move(files_.spares.front()));
   files_.spares.pop_front();
+  batch_count_ = allocated_bytes_ = 0;
   return true;
 }
 
 BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
   Segment& segment = files_.in_use.back();
   const BatchLocation location{segment.generation, segment.end_offset};
+  ++batch_count_;
+  allocated_bytes_ += batch_bytes;
+  packing_budget_bytes_ = std::min(
+      kMaxPackingBudgetBytes,
+      packing_budget_bytes_ + kPackedBytesPerCommittedByte * static_cast<int64_t>(batch_bytes));
   segment.end_offset += batch_bytes;
   segment.size_bytes = std::max(segment.size_bytes, segment.end_offset);
   return location;
@@ -120,6 +131,7 @@ uint64_t SegmentPool::GetUnwrittenBytes() const {
 
 void SegmentPool::SetSurplusBytes(uint64_t surplus_bytes) {
   surplus_bytes_ = surplus_bytes;
+  packing_budget_bytes_ = kMaxPackingBudgetBytes;
   is_packing_check_due_ = true;
   Maintain();
 }
@@ -130,8 +142,10 @@ void SegmentPool::Maintain() {
   const auto remove_segment = [&](const Segment& segment) {
     RunStep([file_system, name = segment.GetName()] { return file_system->Remove(name); });
   };
-  // The source of `packer_` may have become obsolete, and must not be overwritten yet.
-  if (!files_.obsolete.empty() && packer_ == nullptr) {
+  if (packer_ != nullptr && packer_->GetPackedSegment().generation < GetOldestGeneration()) {
+    RIDGEWAY_COVER("log.packing_cancelled");
+    RunStep([packer = std::move(packer_)] { return packer->Abandon(); });
+  } else if (!files_.obsolete.empty()) {
     const Segment segment = std::move(files_.obsolete.front());
     files_.obsolete.pop_front();
     if (!ShouldRecycle(segment)) return remove_segment(segment);
@@ -148,11 +162,8 @@ void SegmentPool::Maintain() {
   } else if (manifest_.started_generation < synced_generation_ && !IsNearlyFull()) {
     manifest_.started_generation = synced_generation_;
     RunStep([file_system, manifest = manifest_] { return WriteManifest(*file_system, manifest); });
-  } else if (packer_ != nullptr || StartPacking()) {
-    RunStep([packer = packer_] { return packer->PackNextBatch(); },
-            [this](const Status& status) {
-              if (!status.ok() || packer_->IsComplete()) FinishPacking(status);
-            });
+  } else if (packing_budget_bytes_ > 0 && (packer_ != nullptr || StartPacking())) {
+    RunPackingStep();
   }
 }
 
@@ -166,6 +177,14 @@ bool SegmentPool::StartPacking() {
   packer_ = std::make_shared<SegmentPacker>(file_system_, manifest_, index_, *source,
                                             options_.max_group_commit_bytes);
   return true;
+}
+
+void SegmentPool::RunPackingStep() {
+  RunStep([packer = packer_] { return packer->PackNextBatch(); },
+          [this, read_bytes = packer_->GetReadBytes()](const Status& status) {
+            packing_budget_bytes_ -= static_cast<int64_t>(packer_->GetReadBytes() - read_bytes);
+            if (!status.ok() || packer_->IsComplete()) FinishPacking(status);
+          });
 }
 
 // Reads that are queued for the source run before the step that removes or recycles it.
@@ -224,10 +243,12 @@ uint64_t SegmentPool::GetRotationOffset() const {
                   std::min(kMinSegmentBytes, options_.segment_bytes));
 }
 
-// An empty spare takes nothing from the reserve, and still lets the current segment be freed.
+// An empty spare takes nothing from the reserve, and still lets the current segment be freed. For
+// batches of many blocks, writing zeros first costs more than extending the file.
 uint64_t SegmentPool::ChooseSpareBytes() const {
   const uint64_t size_bytes = std::min(options_.segment_bytes, 2 * GetRotationOffset());
-  if (surplus_bytes_ < size_bytes) return 0;
+  if (surplus_bytes_ < size_bytes || allocated_bytes_ > batch_count_ * kLargeBatchBytes / 4)
+    return 0;
   return size_bytes - size_bytes % manifest_.block_bytes;
 }
 

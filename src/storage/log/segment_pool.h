@@ -54,6 +54,7 @@ class SegmentPool {
                absl::AnyInvocable<void(const Status&)> done = {});
   void AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepare);
   bool StartPacking();
+  void RunPackingStep();
   void FinishPacking(const Status& status);
 
   uint64_t GetRotationOffset() const;
@@ -70,6 +71,9 @@ class SegmentPool {
   std::shared_ptr<SegmentPacker> packer_;  // Null unless a segment is being packed.
   Generation synced_generation_;
   uint64_t surplus_bytes_ = 0;
+  uint64_t batch_count_ = 0;      // Those allocated in the current segment.
+  uint64_t allocated_bytes_ = 0;  // Their total size.
+  int64_t packing_budget_bytes_ = 0;
   bool is_busy_ = false;
   bool is_packing_check_due_ = false;  // The check visits every segment, so most commits skip it.
   Timer retry_timer_;

@@ -51,6 +51,21 @@ TEST_F(SharedLogTest, BacklogOfOneGroupDoesNotDelayAnother) {
   EXPECT_GT(log->GetUnsyncedBytes(1), 98 * 200);
 }
 
+TEST_F(SharedLogTest, LoadedLoopSpacesCommitsExceptAfterCommitNow) {
+  disk.GetConditions().max_latency = disk.GetConditions().min_latency;
+  simulator.RunFor(600ms);  // The simulated loop is loaded in the second half of each second.
+  CommitEntries(1, 1, 1);
+  const LogSequence delayed = log->Append(1, 2, 1, 0, "delayed");
+  simulator.RunFor(500us);
+  EXPECT_LT(durable_sequences[1], delayed);
+  log->CommitNow();
+  simulator.RunFor(50us);
+  const LogSequence urgent = log->Append(1, 3, 1, 0, "behind a commit in flight");
+  log->CommitNow();
+  simulator.RunFor(500us);
+  EXPECT_EQ(durable_sequences[1], urgent);
+}
+
 TEST_F(SharedLogTest, ReadHonoursRangeAndByteLimit) {
   CommitEntries(1, 1, 60);
   ASSERT_TRUE(WaitUntilDurable(1, log->Compact(1, 10, 1)));
