@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
-constexpr double kOverdueFactor = 4;
+constexpr double kOverdueFactor = 1.25;
 
 }  // namespace
 
@@ -56,6 +56,7 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
 }
 
 void ReplicaSnapshots::StartWrite() {
+  write_start_time_ = host_.loop.Now();
   pinned_state_bytes_ = state_machine_.EstimateSnapshotBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
@@ -138,8 +139,9 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
 }
 
 void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
-  spdlog::info("event=snapshot_written group={} index={} bytes={}", state_.group,
-               header.position.index, store_.GetFileBytes());
+  spdlog::info("event=snapshot_written group={} index={} bytes={} duration_ms={}", state_.group,
+               header.position.index, store_.GetFileBytes(),
+               (host_.loop.Now() - write_start_time_) / 1ms);
   ++snapshot_count_;
   RestartLogCount();
   saved_state_bytes_ = pinned_state_bytes_;

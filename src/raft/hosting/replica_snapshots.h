@@ -80,6 +80,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   uint64_t saved_state_bytes_ = 0;   // EstimateSnapshotBytes at the last snapshot.
   uint64_t pinned_state_bytes_ = 0;  // The same for the snapshot that is being written.
   double threshold_factor_ = 1;
+  TimePoint write_start_time_;
   TimePoint next_write_time_;
   uint64_t snapshot_count_ = 0;
 

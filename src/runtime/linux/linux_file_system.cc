@@ -28,7 +28,7 @@ constexpr uint64_t kMaxCachedBytes = 8 << 20;
 constexpr size_t kDirectIoAlignment = 4096;
 
 // A file system may discard the blocks that it frees, and a long discard delays every sync.
-constexpr uint64_t kMaxFreedBytesPerCall = 1 << 20;
+constexpr uint64_t kMaxFreedBytesPerCall = 4 << 20;
 
 class AlignedBuffer {
  public:

@@ -16,8 +16,9 @@ struct Segment {
   uint64_t size_bytes = 0;
   uint64_t end_offset = 0;  // After the last batch.
   FileIdentity identity;
-  std::shared_ptr<File> file;  // Null once the segment is no longer written.
-  bool is_damaged = false;     // Packing has failed with corruption.
+  std::shared_ptr<File> file;      // Null once the segment is no longer written.
+  bool has_large_batches = false;  // So it has little padding, and mostly compressed entries.
+  bool is_damaged = false;         // Packing has failed with corruption.
 };
 
 // Opens the segment that holds `location`. Blocks.

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMinSegmentBytes = 256 << 10;
 constexpr uint64_t kZeroFillChunkBytes = 256 << 10;
 constexpr size_t kMaxSpareCount = 4;
+constexpr uint64_t kMeanBatchCount = 256;
 
 // A segment counts as at least this fraction of segment_bytes, which bounds the number of files.
 constexpr uint64_t kMaxPackingRatio = 16;
@@ -78,17 +79,16 @@ bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
   if (files_.spares.empty() || GetCurrentSegment().end_offset + batch_bytes <= GetRotationOffset())
     return false;
   files_.in_use.back().file.reset();
+  files_.in_use.back().has_large_batches = HasLargeBatches();
   files_.in_use.push_back(std::move(files_.spares.front()));
   files_.spares.pop_front();
-  batch_count_ = allocated_bytes_ = 0;
   return true;
 }
 
 BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
   Segment& segment = files_.in_use.back();
   const BatchLocation location{segment.generation, segment.end_offset};
-  ++batch_count_;
-  allocated_bytes_ += batch_bytes;
+  mean_batch_bytes_ = ((kMeanBatchCount - 1) * mean_batch_bytes_ + batch_bytes) / kMeanBatchCount;
   packing_budget_bytes_ = std::min(
       kMaxPackingBudgetBytes,
       packing_budget_bytes_ + kPackedBytesPerCommittedByte * static_cast<int64_t>(batch_bytes));
@@ -239,16 +239,16 @@ void SegmentPool::AddSpare(absl::AnyInvocable<Result<Segment>(Generation)> prepa
 }
 
 uint64_t SegmentPool::GetRotationOffset() const {
-  return std::max(GetCurrentSegment().size_bytes,
-                  std::min(kMinSegmentBytes, options_.segment_bytes));
+  const bool should_extend = HasLargeBatches() && surplus_bytes_ >= options_.segment_bytes;
+  const uint64_t min_bytes = should_extend ? options_.segment_bytes : kMinSegmentBytes;
+  return std::max(GetCurrentSegment().size_bytes, std::min(min_bytes, options_.segment_bytes));
 }
 
 // An empty spare takes nothing from the reserve, and still lets the current segment be freed. For
 // batches of many blocks, writing zeros first costs more than extending the file.
 uint64_t SegmentPool::ChooseSpareBytes() const {
   const uint64_t size_bytes = std::min(options_.segment_bytes, 2 * GetRotationOffset());
-  if (surplus_bytes_ < size_bytes || allocated_bytes_ > batch_count_ * kLargeBatchBytes / 4)
-    return 0;
+  if (surplus_bytes_ < size_bytes || HasLargeBatches()) return 0;
   return size_bytes - size_bytes % manifest_.block_bytes;
 }
 
@@ -259,7 +259,8 @@ bool SegmentPool::ShouldPack(const Segment& segment) const {
     return false;
   }
   const SegmentUsage usage = index_.GetUsage(segment.generation);
-  return segment.pack_count == 0 || usage.live_bytes < usage.stored_bytes / 2;
+  return (segment.pack_count == 0 && !segment.has_large_batches) ||
+         usage.live_bytes < usage.stored_bytes / 2;
 }
 
 bool SegmentPool::ShouldRecycle(const Segment& segment) const {

@@ -57,6 +57,7 @@ class SegmentPool {
   void RunPackingStep();
   void FinishPacking(const Status& status);
 
+  bool HasLargeBatches() const { return mean_batch_bytes_ > kLargeBatchBytes / 4; }
   uint64_t GetRotationOffset() const;
   uint64_t ChooseSpareBytes() const;
   bool ShouldPack(const Segment& segment) const;
@@ -71,8 +72,7 @@ class SegmentPool {
   std::shared_ptr<SegmentPacker> packer_;  // Null unless a segment is being packed.
   Generation synced_generation_;
   uint64_t surplus_bytes_ = 0;
-  uint64_t batch_count_ = 0;      // Those allocated in the current segment.
-  uint64_t allocated_bytes_ = 0;  // Their total size.
+  uint64_t mean_batch_bytes_ = 0;  // An exponential moving average.
   int64_t packing_budget_bytes_ = 0;
   bool is_busy_ = false;
   bool is_packing_check_due_ = false;  // The check visits every segment, so most commits skip it.

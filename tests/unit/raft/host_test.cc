@@ -303,15 +303,15 @@ TEST_F(HostTest, LaggingFollowerCatchesUpFromTheLeadersDisk) {
 }
 
 TEST_F(HostTest, SnapshotWaitsForTheDeviceLockUntilItIsOverdue) {
-  for (const NodeId node : {2, 3}) GetDisk(node).GetConditions().is_device_locked = true;
-  WriteUntilCompacted();
-  EXPECT_EQ(cluster.GetStatus(2, kGroup).snapshot_count, 0);
-  GetDisk(2).GetConditions().is_device_locked = false;
-  RunFor(500ms);
-  EXPECT_EQ(cluster.GetStatus(2, kGroup).snapshot_count, 1);
+  GetDisk(3).GetConditions().is_device_locked = true;
+  while (cluster.GetStatus(2, kGroup).snapshot_count == 0) {
+    ASSERT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 0);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+    RunFor(100ms);
+  }
+  RunFor(1s);
   EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 0);
-  ASSERT_TRUE(cluster.CommitCommands(kGroup, 3000));
-  RunFor(500ms);
+  WriteUntilCompacted();
   EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
 }
 
