@@ -30,7 +30,10 @@ constexpr int kBatchingIntervalsPerCommit = 20;
 // snapshots ahead of the log on a disk that is always slow.
 constexpr int kCommitsPerBulkStep = 2;
 constexpr Duration kMaxBulkIoDelay = 4ms;
-constexpr Duration kMinIdleTime = 20ms;
+
+// A log is idle while this many commits take longer than kIdlePeriod.
+constexpr uint64_t kIdleCommitCount = 50;
+constexpr Duration kIdlePeriod = 1s;
 
 // The one batch in flight. The log lane owns it from submission to completion.
 struct Commit {
@@ -171,12 +174,16 @@ class SegmentedLog final : public SharedLog {
     return now - buffer_.GetOldestWriteTime().value_or(now);
   }
 
+  bool IsIdle() const override { return was_last_period_idle_ || HasIdlePeriodElapsed(); }
+
   Duration GetBulkIoDelay() const override {
-    if (!is_committing_ && loop_.Now() >= commit_start_time_ + kMinIdleTime) return 0ns;
+    if (IsIdle()) return 0ns;
     return std::min(kCommitsPerBulkStep * last_commit_latency_, kMaxBulkIoDelay);
   }
 
  private:
+  bool HasIdlePeriodElapsed() const { return loop_.Now() >= period_start_time_ + kIdlePeriod; }
+
   LogSequence Write(const wal::Record& record) {
     RIDGEWAY_CHECK(handler_ != nullptr);
     // Deferred, so that one commit takes all writes of this loop iteration.
@@ -263,8 +270,7 @@ class SegmentedLog final : public SharedLog {
       return;
     }
     if (!commit_->status.ok()) return handler_->OnLogFailure(commit_->status);
-    last_commit_latency_ = loop_.Now() - commit_start_time_;
-    commit_latency_.Record(last_commit_latency_);
+    RecordCommitTime();
 
     std::string& batch = commit_->batch;
     RIDGEWAY_CHECK(index_.ApplyBatch(
@@ -281,6 +287,14 @@ class SegmentedLog final : public SharedLog {
       ScheduleSeal();
     }
     for (const auto& [group, sequence] : durable_writes_) handler_->OnLogDurable(group, sequence);
+  }
+
+  void RecordCommitTime() {
+    last_commit_latency_ = loop_.Now() - commit_start_time_;
+    commit_latency_.Record(last_commit_latency_);
+    if (commit_->header.position % kIdleCommitCount != 0) return;
+    was_last_period_idle_ = HasIdlePeriodElapsed();
+    period_start_time_ = loop_.Now();
   }
 
   // Damage to the last batch looks like a torn write. An empty batch after it proves that it was
@@ -340,6 +354,8 @@ class SegmentedLog final : public SharedLog {
   size_t payload_bytes_ = 0;  // Of the current commit, or else of the last one.
   TimePoint commit_start_time_;
   Duration last_commit_latency_{};
+  TimePoint period_start_time_ = loop_.Now();  // A period has kIdleCommitCount commits.
+  bool was_last_period_idle_ = false;
   LatencyHistogram commit_latency_;
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 

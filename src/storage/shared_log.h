@@ -167,6 +167,9 @@ class SharedLog {
   // The time to write and sync each batch since the log was opened.
   virtual const LatencyHistogram& GetCommitLatency() const = 0;
 
+  // True if the log has made only a few commits in the last second.
+  virtual bool IsIdle() const = 0;
+
   // The delay between two steps of bulk I/O, such as the blocks of a snapshot, that leaves the disk
   // to the commits. It grows with their latency, and is zero while the log is idle.
   virtual Duration GetBulkIoDelay() const = 0;

@@ -12,6 +12,9 @@ constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
 constexpr double kOverdueFactor = 1.25;
 
+// A snapshot on an idle disk delays nothing, and shortens the next restart.
+constexpr uint64_t kIdleRatioDivisor = 8;
+
 }  // namespace
 
 ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
@@ -46,16 +49,25 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
   if (is_pinning || (is_disk_nearly_full && state_bytes < saved_state_bytes_ / 8 * 7)) {
     return Urgency::kOverdue;
   }
+  if (HasLogReached(kOverdueFactor, state_bytes)) return Urgency::kOverdue;
+  const bool is_idle = host_.log->IsIdle() && !state_.IsBehindInApply();
+  return HasLogReached(1, is_idle ? state_bytes / kIdleRatioDivisor : state_bytes) ? Urgency::kDue
+                                                                                   : Urgency::kNone;
+}
+
+// Growth of the state counts too, because compressed entries understate the work of a replay.
+bool ReplicaSnapshots::HasLogReached(double factor, uint64_t state_bytes) const {
+  const uint64_t growth_bytes =
+      std::max(state_machine_.EstimateSnapshotBytes(), saved_state_bytes_) - saved_state_bytes_;
   const double threshold_bytes =
-      threshold_factor_ *
       std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
-               static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio);
-  const double fill_ratio = static_cast<double>(log_bytes_) / threshold_bytes;
-  if (fill_ratio >= kOverdueFactor) return Urgency::kOverdue;
-  return fill_ratio >= 1 ? Urgency::kDue : Urgency::kNone;
+               static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio -
+                   static_cast<double>(growth_bytes));
+  return static_cast<double>(log_bytes_) >= factor * threshold_factor_ * threshold_bytes;
 }
 
 void ReplicaSnapshots::StartWrite() {
+  pinned_log_bytes_ = log_bytes_;
   write_start_time_ = host_.loop.Now();
   pinned_state_bytes_ = state_machine_.EstimateSnapshotBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
@@ -143,7 +155,7 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
                header.position.index, store_.GetFileBytes(),
                (host_.loop.Now() - write_start_time_) / 1ms);
   ++snapshot_count_;
-  RestartLogCount();
+  RestartLogCount(log_bytes_ - pinned_log_bytes_);
   saved_state_bytes_ = pinned_state_bytes_;
   pending_base_ = header;
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
@@ -194,8 +206,8 @@ void ReplicaSnapshots::SendBulk(NodeId peer, Message message) {
 }
 
 // The random factor makes the replicas of a group take their snapshots at different times.
-void ReplicaSnapshots::RestartLogCount() {
-  log_bytes_ = 0;
+void ReplicaSnapshots::RestartLogCount(uint64_t log_bytes) {
+  log_bytes_ = log_bytes;
   threshold_factor_ = 1 + static_cast<double>(host_.loop.DrawRandom() % 256) / 1024;
 }
 

@@ -36,8 +36,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
 
-  // A snapshot is due if the log has grown enough. It is overdue at a multiple of that size, if the
-  // group `is_pinning` the shared log, or if the disk is nearly full and the state has shrunk.
+  // A snapshot is due if the log has grown enough, and earlier on an idle node. It is overdue at a
+  // multiple of that size, if the group `is_pinning` the shared log, or if the disk is nearly full
+  // and the state has shrunk.
   enum class Urgency : uint8_t { kNone, kDue, kOverdue };
   Urgency GetWriteUrgency(bool is_pinning) const;
 
@@ -61,11 +62,12 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void OnSnapshotFailed(const Status& error) override;
   void SendSnapshotReply(NodeId peer, const Message& reply) override;
 
+  bool HasLogReached(double factor, uint64_t state_bytes) const;
   SnapshotHeader DescribeAppliedState() const;
   Status Install(SnapshotImage& image);
   void HandleLoadFailure(const Status& error);
   void SendBulk(NodeId peer, Message message);
-  void RestartLogCount();
+  void RestartLogCount(uint64_t log_bytes = 0);
 
   HostContext& host_;
   Consensus& consensus_;
@@ -77,6 +79,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   uint64_t sending_term_ = 0;
 
   uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
+  uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.
   uint64_t saved_state_bytes_ = 0;   // EstimateSnapshotBytes at the last snapshot.
   uint64_t pinned_state_bytes_ = 0;  // The same for the snapshot that is being written.
   double threshold_factor_ = 1;
