@@ -80,6 +80,15 @@ void FaultInjector::Restart(size_t index) {
   if (!cluster_.GetMachine(index).IsRunning()) cluster_.StartNode(index);
 }
 
+void FaultInjector::FillDisk(size_t index) {
+  auto& disk = cluster_.GetMachine(index).GetDisk();
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+  Undo([this, &disk, index] {
+    disk.GetConditions().capacity_bytes = DiskConditions().capacity_bytes;
+    Restart(index);
+  });
+}
+
 void FaultInjector::Inject(Kind kind, size_t index) {
   Machine& machine = cluster_.GetMachine(index);
   Network& network = simulator_.GetNetwork();
@@ -118,11 +127,9 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       disk.is_stalled = true;
       return Undo([&disk] { disk.is_stalled = false; });
     case Kind::kFullDisk:
-      disk.capacity_bytes = machine.GetDisk().GetUsedBytes();
-      return Undo([this, &disk, index] {
-        disk.capacity_bytes = DiskConditions().capacity_bytes;
-        Restart(index);
-      });
+      if (random_.DrawBool(0.7)) return FillDisk(index);
+      for (size_t each = 0; each < cluster_.GetNodeCount(); ++each) FillDisk(each);
+      return;
     case Kind::kDiskDamage:
       return DamageDisk(damaged_index_.value_or(index));
     case Kind::kClockJump:

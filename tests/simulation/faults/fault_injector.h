@@ -56,6 +56,7 @@ class FaultInjector {
   void TransferLeadership(size_t index);
   void Undo(Task undo);
   void Restart(size_t index);
+  void FillDisk(size_t index);
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;

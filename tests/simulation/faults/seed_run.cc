@@ -30,6 +30,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
   const Duration replacement_delay = random.DrawBool(0.3) ? 500ms : 20s;
   const size_t relay_fan_out = random.DrawBool(0.5) ? 2 : 16;
   const uint64_t max_retry_bytes = random.DrawBool(0.3) ? 6 << 10 : 1 << 20;
+  const bool has_small_reserve = random.DrawBool(0.3);  // A full disk then soon stops the log.
   const uint32_t replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5 : 3;
   return {.node_count = node_count,
           .replica_count = replica_count,
@@ -38,6 +39,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
             options.max_retry_bytes = max_retry_bytes;
+            if (has_small_reserve) options.log.reserve_bytes = 32 << 10;
             options.raft.min_snapshot_log_bytes = snapshot_bytes;
             options.raft.max_cached_bytes = snapshot_bytes / 2;
             options.log.segment_bytes = 64 << 10;
