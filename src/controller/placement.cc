@@ -177,10 +177,13 @@ void EvenOutLeaders(PlacementModel& model, Group& group, size_t min_leader_count
   }
 }
 
-void EvenOutReplicas(PlacementModel& model, Group& group, size_t min_replica_count) {
+// Unless `may_move_shared`, keeps the followers that serve other shards of the same leader.
+void EvenOutReplicas(PlacementModel& model, Group& group, size_t min_replica_count,
+                     bool may_move_shared) {
   for (const NodeId voter : std::vector(group.target_voters)) {
     const Node& source = model.GetNode(voter);
     if (voter == group.preferred_leader || source.replica_count < min_replica_count + 2) continue;
+    if (!may_move_shared && absl::c_linear_search(model.ListVotersOfLeader(group), voter)) continue;
     const Node* destination = FindOptionalDestination(
         model, group, source, [](const Node& node) { return node.replica_count; });
     if (destination != nullptr && destination->replica_count + 2 <= source.replica_count) {
@@ -193,7 +196,7 @@ void EvenOutReplicas(PlacementModel& model, Group& group, size_t min_replica_cou
   }
 }
 
-void Rebalance(PlacementModel& model) {
+void Rebalance(PlacementModel& model, bool may_move_shared) {
   size_t min_leader_count = SIZE_MAX;
   size_t min_replica_count = SIZE_MAX;
   for (const Node* node : model.GetServingNodes()) {
@@ -212,7 +215,7 @@ void Rebalance(PlacementModel& model) {
     const auto is_serving = [&](NodeId voter) { return model.GetNode(voter).IsServing(); };
     if (!absl::c_all_of(group.target_voters, is_serving)) continue;
     if (group.IsMovable()) EvenOutLeaders(model, group, min_leader_count);
-    if (group.IsMovable()) EvenOutReplicas(model, group, min_replica_count);
+    if (group.IsMovable()) EvenOutReplicas(model, group, min_replica_count, may_move_shared);
   }
 }
 
@@ -222,7 +225,9 @@ std::vector<PlacementAction> PlanPlacement(const PlacementInput& input) {
   PlacementModel model(input);
   RepairGroups(model, input);
   AddShards(model, input);
-  if (input.is_stable) Rebalance(model);
+  if (input.is_stable) {
+    for (const bool may_move_shared : {false, true}) Rebalance(model, may_move_shared);
+  }
   return model.TakeActions();
 }
 

@@ -82,14 +82,25 @@ size_t PlacementModel::GetMaxDomainConflicts(const Group& group, NodeId leaving)
   return std::max<size_t>(conflict_count, drains_extra_voter ? 1 : 0);
 }
 
+std::vector<NodeId> PlacementModel::ListVotersOfLeader(const Group& group) const {
+  std::vector<NodeId> voters;
+  if (group.id == kControllerGroup) return voters;
+  for (const Group& shard : std::span(groups_).subspan(1)) {
+    if (shard.id == group.id || shard.preferred_leader != group.preferred_leader) continue;
+    voters.insert(voters.end(), shard.target_voters.begin(), shard.target_voters.end());
+  }
+  return voters;
+}
+
 const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, NodeId leaving,
                                                             size_t start_index) const {
   std::vector<size_t> used_domains;
   for (const NodeId voter : group.target_voters) {
     if (voter != leaving) used_domains.push_back(GetNode(voter).domain_index);
   }
+  const std::vector<NodeId> leader_voters = ListVotersOfLeader(group);
   const Node* best = nullptr;
-  std::tuple<size_t, bool, size_t, size_t> best_rank;
+  std::tuple<size_t, bool, size_t, ptrdiff_t, size_t> best_rank;
   for (size_t count = 0; count < serving_nodes_.size(); ++count) {
     const Node* node = serving_nodes_[(start_index + count) % serving_nodes_.size()];
     if (absl::c_linear_search(group.target_voters, node->id) ||
@@ -97,7 +108,8 @@ const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, 
       continue;
     }
     const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
-                                   !node->CanReceive(), node->replica_count, node->leader_count);
+                                   !node->CanReceive(), node->replica_count,
+                                   -absl::c_count(leader_voters, node->id), node->leader_count);
     if (best == nullptr || rank < best_rank) {
       best = node;
       best_rank = rank;

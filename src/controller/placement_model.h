@@ -53,9 +53,14 @@ class PlacementModel {
   // The most domain conflicts that any move of the replica on `leaving` may accept.
   size_t GetMaxDomainConflicts(const Group& group, NodeId leaving) const;
 
+  // Returns the target voters of the other shards with the preferred leader of `group`, once for
+  // each shard. A leader sends one message for all the shards that it shares with a follower.
+  std::vector<NodeId> ListVotersOfLeader(const Group& group) const;
+
   // Returns the best serving node within GetMaxDomainConflicts for a replica that replaces the one
-  // on `leaving`, or null. The result may be a node that cannot receive it yet. Of equal nodes, it
-  // is the first from `start_index` on in GetServingNodes, cyclically.
+  // on `leaving`, or null. The result may be a node that cannot receive it yet. Of equally loaded
+  // nodes, it is the most frequent in ListVotersOfLeader, and then the first from `start_index` on
+  // in GetServingNodes, cyclically.
   const Node* FindDestination(const Group& group, NodeId leaving, size_t start_index = 0) const;
 
   // `source` is kNoNode to add a replica, and `destination` is kNoNode to drop one. The destination

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <span>
 
 namespace ridgeway {
 namespace {
@@ -104,6 +105,33 @@ TEST_F(PlacementTest, WaitsForTheInitialNodes) {
   AddNodes(1);
   RunUntilQuiet();
   EXPECT_THAT(input_.groups, SizeIs(6));
+}
+
+TEST_F(PlacementTest, ShardsOfALeaderShareAFollowerAsTheNamespaceGrows) {
+  const PlacementInput empty_input = input_;
+  size_t leader_count = 0;
+  size_t sharing_count = 0;
+  for (const auto& [node_count, domain_count] : {std::pair(16, 1), {16, 0}, {24, 3}, {48, 12}}) {
+    input_ = empty_input;
+    AddNodes(node_count, domain_count);
+    for (int step = 0; step < 5; ++step) {
+      RunUntilQuiet();
+      for (PlacementGroup& group : input_.groups) group.entry_count = 8'000'000;
+    }
+    ExpectEvenSpread(2);
+    if (domain_count != 1) ExpectDistinctDomains();
+    std::map<NodeId, std::map<NodeId, int>> shard_counts;  // By leader and voter.
+    for (const PlacementGroup& shard : std::span(input_.groups).subspan(1)) {
+      for (const NodeId voter : shard.voters) ++shard_counts[shard.preferred_leader][voter];
+    }
+    for (const auto& [leader, counts] : shard_counts) {
+      ++leader_count;
+      const int led_count = counts.at(leader);
+      const auto has_all = [led_count](const auto& entry) { return entry.second == led_count; };
+      if (std::ranges::count_if(counts, has_all) >= 2) ++sharing_count;
+    }
+  }
+  EXPECT_GE(sharing_count, leader_count * 9 / 10);
 }
 
 TEST_F(PlacementTest, CreatesTheFirstShardsOnlyOnceEveryNodeHasReported) {
