@@ -24,12 +24,13 @@ PeerDatagrams::Session::Session(PeerDatagrams& owner, const TlsConnection& conne
 }
 
 bool PeerDatagrams::Session::SendMessage(std::string_view header, std::string_view body) {
-  if (owner_.loop_.Now() >= next_probe_time_) SendProbe();
-  if (remaining_probe_count_ == 0 || header.size() + body.size() > kMaxPeerDatagramBytes) {
-    return false;
+  const bool can_send =
+      remaining_probe_count_ > 0 && header.size() + body.size() <= kMaxPeerDatagramBytes;
+  if (can_send) {
+    SendDatagram(PeerDatagramType::kMessage, owner_.outgoing_payload_.assign(header).append(body));
   }
-  SendDatagram(PeerDatagramType::kMessage, owner_.outgoing_payload_.assign(header).append(body));
-  return true;
+  if (owner_.loop_.Now() >= next_probe_time_) SendProbe();
+  return can_send;
 }
 
 // A probe has the largest size, so that it also detects a path that drops only large datagrams.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/linux/socket.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -109,6 +110,22 @@ TEST_F(PeerNetworkTest, RevokedPeerIsCutOffAndLearnsWhy) {
   ASSERT_TRUE(RepeatUntil([&] { SendMessage(revoked, node, "after"); },
                           [&] { return notification_count >= 2; }));
   EXPECT_THAT(node.messages, ElementsAre("before"));
+}
+
+// The receiver dials, and advertises a UDP socket that nobody reads.
+TEST_F(PeerNetworkTest, MessagesTakeTheConnectionWhileDatagramsAreBlocked) {
+  const Descriptor unread_socket = *OpenSocket(AF_INET, SOCK_DGRAM);
+  NodeEndpointOptions options = MakeNodeOptions();
+  ASSERT_TRUE(BindSocket(unread_socket, options.listen_address).ok());
+  options.advertised_address = GetLocalAddress(unread_socket);
+  TestNode& receiver = StartNode(options);
+  TestNode& sender = StartNode();
+  SendMessage(receiver, sender, "hello");
+  ASSERT_TRUE(WaitUntil([&] { return !sender.messages.empty(); }));
+  for (size_t count = 1; count <= 10; ++count) {
+    SendMessage(sender, receiver, "round", PeerLane::kDatagram);
+    ASSERT_TRUE(WaitUntil([&] { return receiver.messages.size() == count; }));
+  }
 }
 
 class PeerDatagramTest : public LoopbackTest {
