@@ -14,18 +14,13 @@ namespace {
 
 constexpr Duration kMaxLoopWait = 50ms;
 
-// As many as the loop receives replies in one iteration. More would turn a saturated generator's
-// lateness into retransmissions, and fewer would let timers starve the arrivals.
-// Each path of a batch counts, or a late generator would overflow the CPU's caches and stay late.
-constexpr uint64_t kMaxRequestsPerIteration = 256;
+// Fewer than the loop receives replies in one iteration, so that a late generator does not cause
+// retransmissions, and few enough for the CPU's caches, so that it can catch up. Each path of a
+// batch counts.
+constexpr uint64_t kMaxRequestsPerIteration = 64;
 
 // Under load, arrivals and replies wait for up to this long. That counts as latency.
 constexpr Duration kBatchingInterval = 100us;
-
-// An idle core takes about this long to wake, which would count as the cluster's latency. So a long
-// sleep ends that much before the next arrival, and the generator polls for the rest of the time.
-constexpr Duration kWakeUpTime = 120us;
-constexpr Duration kMinLongSleep = 4 * kWakeUpTime;
 
 constexpr uint64_t kConnectConcurrency = 128;
 
@@ -229,8 +224,7 @@ void Generator::RunIteration() {
   loop_->Defer([this] { RunDueArrivals(); });
   loop_->RunOnce(kMaxLoopWait);
   if (loop_->GetBatchingInterval() > 0s || IsFinished()) return;
-  Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
-  if (wait >= kMinLongSleep) wait -= kWakeUpTime;
+  const Duration wait = schedule_.IsEmpty() ? kMaxLoopWait : schedule_.GetNextTime() - Now();
   if (wait > 0s) loop_->RunOnce(std::min(wait, kMaxLoopWait));
 }
 

@@ -6,6 +6,7 @@ void CallTimer::ScheduleCall(Call& call, TimePoint wake_at) {
   CancelCall(call);
   call.progress.wake_at = wake_at;
   unsorted_calls_.push_back(call);
+  sort_at_ = std::min(sort_at_, wake_at);
   StartTimer(wake_at);
 }
 
@@ -21,18 +22,24 @@ void CallTimer::StartTimer(TimePoint wake_at) {
   timer_.Start(std::max(wake_at - loop_.Now(), Duration::zero()), [this] { WakeDueCalls(); });
 }
 
-void CallTimer::WakeDueCalls() {
+void CallTimer::SortCalls() {
   while (!unsorted_calls_.empty()) {
     sorted_calls_.insert(unsorted_calls_.front());
     unsorted_calls_.pop_front();
   }
+  sort_at_ = TimePoint::max();
+}
+
+void CallTimer::WakeDueCalls() {
   const TimePoint now = loop_.Now();
-  while (!sorted_calls_.empty()) {
+  if (sort_at_ <= now) SortCalls();
+  while (!sorted_calls_.empty() && sorted_calls_.begin()->progress.wake_at <= now) {
     Call& call = *sorted_calls_.begin();
-    if (call.progress.wake_at > now) return StartTimer(call.progress.wake_at);
     CancelCall(call);
     on_wake_(call);
   }
+  if (!sorted_calls_.empty()) StartTimer(sorted_calls_.begin()->progress.wake_at);
+  if (sort_at_ != TimePoint::max()) StartTimer(sort_at_);
 }
 
 }  // namespace ridgeway

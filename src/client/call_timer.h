@@ -8,8 +8,8 @@
 namespace ridgeway {
 
 // Wakes any number of calls with one loop timer, and with no allocation. Calls are sorted by
-// their wake times only when that timer expires. Nearly all are answered before, and so cost two
-// list operations.
+// their wake times only when the first of them is due. Nearly all are answered before, and so cost
+// two list operations.
 class CallTimer {
  public:
   CallTimer(EventLoop& loop, absl::AnyInvocable<void(Call&)> on_wake)
@@ -29,6 +29,7 @@ class CallTimer {
                                              &Call::sorted_timer_hook>;
 
   void StartTimer(TimePoint wake_at);
+  void SortCalls();
   void WakeDueCalls();
 
   EventLoop& loop_;
@@ -36,6 +37,7 @@ class CallTimer {
   TimePoint timer_expiry_;
   absl::AnyInvocable<void(Call&)> on_wake_;
   CallList<&Call::unsorted_timer_hook> unsorted_calls_;
+  TimePoint sort_at_ = TimePoint::max();  // No call in `unsorted_calls_` wakes before this.
   boost::intrusive::multiset<Call, Hook, boost::intrusive::compare<WakesEarlier>> sorted_calls_;
 };
 

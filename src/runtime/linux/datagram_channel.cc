@@ -53,7 +53,9 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
                                                  GetDatagramSize<RequestHeader>(payload.size())));
   const TimePoint now = resources_.loop.Now();
-  expects_one_reply_ = now - std::exchange(last_send_time_, now) >= kMinIdleTime;
+  expects_one_reply_ = !awaits_reply_ && now - last_send_time_ >= kMinIdleTime;
+  awaits_reply_ = true;
+  last_send_time_ = now;
 }
 
 // Starts with IPv4 if possible, and changes to a dual-stack socket at the first IPv6 node.
@@ -101,6 +103,7 @@ void DatagramChannel::ReceiveReplies() {
   ReceiveBatch& received = resources.received;
   const size_t count =
       received.Receive(socket_, 0, std::exchange(expects_one_reply_, false) ? 1 : kSlotCount);
+  awaits_reply_ = false;
   resources.loop.CountArrivals(count);
   if (count == kSlotCount) resources.loop.ReportBacklog();
   for (size_t index = 0; index < count; ++index) {

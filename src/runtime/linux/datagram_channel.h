@@ -58,6 +58,7 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
   Descriptor socket_;
   int family_ = AF_UNSPEC;
   TimePoint last_send_time_;
+  bool awaits_reply_ = false;
   bool expects_one_reply_ = false;
   IssuedTicket ticket_;
   std::optional<SecretKey> session_key_;
