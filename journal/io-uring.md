@@ -11,6 +11,8 @@ a second code path: containers often forbid io_uring, so the present path would 
 **epoll and the log thread stay.** For datagrams io_uring saves nothing. For the log, the better variant saves 3 to 4% on
 `peak`, which is within the noise, and its median write was slower there.
 
+The log later moved to `log-dsync` after all; see [log-packing.md](log-packing.md#the-cost-of-a-commit).
+
 ## What was built
 
 [io-uring.patch](io-uring.patch) applies to `f3b7a4d` and needs Debian's `liburing-dev` (2.3). `RIDGEWAY_IO_URING`, a

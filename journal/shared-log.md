@@ -36,3 +36,5 @@ The first commit adopts it now.
 
 Every commit takes at least one 4 KiB block, so 4,000 small commits a second fill the 1 GiB retention limit in about
 a minute, and each group with old entries snapshots at least that often.
+
+[Packing](log-packing.md) later removed this cost.

@@ -52,6 +52,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void OnLogDurable(GroupId group, LogSequence sequence) override;
   void OnLogFailure(const Status& error) override { Fail(error); }
   uint64_t GetRequiredSnapshotBytes() const override;
+  uint64_t GetStateBytes() const override;
 
   void FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)());
   void Tick();
@@ -163,6 +164,14 @@ void HostImpl::Fail(const Status& error) {
 void HostImpl::OnLogDurable(GroupId group, LogSequence sequence) {
   HostedReplica* replica = directory_.FindReplica(group);
   if (replica != nullptr) replica->UpdateConsensus().HandleDurable(sequence);
+}
+
+uint64_t HostImpl::GetStateBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    total_bytes += replica.GetSnapshots().GetStateBytes();
+  }
+  return total_bytes;
 }
 
 uint64_t HostImpl::GetRequiredSnapshotBytes() const {

@@ -35,6 +35,13 @@ constexpr Duration kMaxBulkIoDelay = 4ms;
 constexpr uint64_t kIdleCommitCount = 50;
 constexpr Duration kIdlePeriod = 1s;
 
+// See SharedLog::GetPinningGroups. The longest delay stays below Raft's timeout for a stalled disk.
+constexpr uint64_t kStateBytesPerBulkLogByte = 6;
+constexpr uint64_t kBulkSegmentsBeforePinning = 4;
+constexpr uint64_t kBulkSegmentsBeforeDelay = 12;
+constexpr Duration kDelayPerBulkSegment = 8ms;
+constexpr Duration kMaxLargeCommitInterval = 80ms;
+
 // The one batch in flight. The log lane owns it from submission to completion.
 struct Commit {
   void Encode() {
@@ -79,6 +86,7 @@ class SegmentedLog final : public SharedLog {
       : loop_(loop),
         file_system_(file_system),
         max_retained_bytes_(options.max_retained_bytes),
+        segment_bytes_(options.segment_bytes),
         manifest_(state.manifest),
         index_(std::move(state.index)),
         buffer_(index_, options.max_group_commit_bytes),
@@ -152,6 +160,7 @@ class SegmentedLog final : public SharedLog {
 
   std::vector<GroupId> GetPinningGroups() const override {
     if (segments_.GetOverheadBytes() <= max_retained_bytes_ &&
+        excess_segment_count_ <= kBulkSegmentsBeforePinning &&
         space_level_ == SpaceLevel::kAllWrites) {
       return {};
     }
@@ -174,6 +183,7 @@ class SegmentedLog final : public SharedLog {
     return now - buffer_.GetOldestWriteTime().value_or(now);
   }
 
+  bool HasLargeCommits() const override { return segments_.HasLargeBatches(); }
   bool IsIdle() const override { return was_last_period_idle_ || HasIdlePeriodElapsed(); }
 
   Duration GetBulkIoDelay() const override {
@@ -194,11 +204,22 @@ class SegmentedLog final : public SharedLog {
     return buffer_.Add(record, loop_.Now());
   }
 
-  // On a loaded loop, starts a timer for the next commit and returns true.
+  Duration GetMinCommitInterval() const {
+    if (is_commit_urgent_) return 0ns;
+    if (payload_bytes_ < wal::kLargeBatchBytes) {
+      return kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
+    }
+    if (excess_segment_count_ <= kBulkSegmentsBeforeDelay) return 0ns;
+    RIDGEWAY_COVER("log.large_commit_throttled");
+    return std::min<Duration>(
+        (excess_segment_count_ - kBulkSegmentsBeforeDelay) * kDelayPerBulkSegment,
+        kMaxLargeCommitInterval);
+  }
+
+  // Starts a timer for the next commit and returns true, unless that commit is due.
   bool DelayCommit() {
-    const Duration interval = kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
-    const Duration delay = commit_start_time_ + interval - loop_.Now();
-    if (delay <= 0ns || is_commit_urgent_ || payload_bytes_ >= wal::kLargeBatchBytes) return false;
+    const Duration delay = commit_start_time_ + GetMinCommitInterval() - loop_.Now();
+    if (delay <= 0ns) return false;
     RIDGEWAY_COVER("log.commit_delayed");
     is_committing_ = true;
     commit_timer_.Start(delay, [this] { StartCommit(); });
@@ -309,6 +330,11 @@ class SegmentedLog final : public SharedLog {
 
   void OnDiskMeasured(wal::DiskUsage usage) {
     usage.snapshot_bytes = handler_ == nullptr ? 0 : handler_->GetRequiredSnapshotBytes();
+    const uint64_t state_bytes = handler_ == nullptr ? 0 : handler_->GetStateBytes();
+    const uint64_t bulk_bytes = segments_.GetLargeBatchBytes();
+    excess_segment_count_ =
+        (bulk_bytes - std::min(bulk_bytes, state_bytes / kStateBytesPerBulkLogByte)) /
+        segment_bytes_;
     usage.segment_bytes = segments_.GetTotalBytes();
     usage.unwritten_bytes = segments_.GetUnwrittenBytes();
     space_level_ = space_policy_.UpdateLevel(usage);
@@ -333,6 +359,7 @@ class SegmentedLog final : public SharedLog {
   EventLoop& loop_;
   FileSystem& file_system_;
   const uint64_t max_retained_bytes_;
+  const uint64_t segment_bytes_;
   const wal::Manifest manifest_;
   Handler* handler_ = nullptr;
   wal::Index index_;
@@ -345,6 +372,7 @@ class SegmentedLog final : public SharedLog {
   SpaceLevel space_level_ = SpaceLevel::kAllWrites;
   const uint64_t poll_interval_bytes_;
   uint64_t unpolled_bytes_ = 0;
+  uint64_t excess_segment_count_ = 0;  // Those of large commits, beyond their share of the states.
   bool is_polling_ = false;
   bool is_waiting_for_space_ = false;
 

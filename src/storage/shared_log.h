@@ -75,7 +75,8 @@ struct SharedLogOptions {
 
 // The write-ahead log of one node, shared by all its Raft groups.
 //
-// Writes are buffered, and committed in batches on BackgroundLane::kLog. The writes of one group
+// Writes are buffered, and committed in batches, small ones through FileSystem::StartDurableWrite
+// and the others on BackgroundLane::kLog. The writes of one group
 // become durable in order, so a crash keeps a prefix of them. There is no order between groups. A
 // group exists from its first write until RemoveGroup. Callers bound the buffered bytes with
 // GetUnsyncedBytes.
@@ -98,6 +99,9 @@ class SharedLog {
 
     // The free disk space that the groups need to replace their snapshots, one after the other.
     virtual uint64_t GetRequiredSnapshotBytes() const { return 0; }
+
+    // The total size of the groups' states.
+    virtual uint64_t GetStateBytes() const { return 0; }
   };
 
   using ReadCallback = absl::AnyInvocable<void(Result<std::vector<LogEntry>>)>;
@@ -147,6 +151,8 @@ class SharedLog {
   // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
   // Empty unless the disk is nearly full, or the segments in use hold more than max_retained_bytes
   // beside the data of live entries, which each group must bound by itself.
+  // Also not empty if the segments of large commits exceed a sixth of the states plus four
+  // segments. From eight segments beyond that, large commits are delayed until snapshots catch up.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
 
   // The bytes that `group` has written and that are not durable yet.
@@ -173,6 +179,9 @@ class SharedLog {
   // The delay between two steps of bulk I/O, such as the blocks of a snapshot, that leaves the disk
   // to the commits. It grows with their latency, and is zero while the log is idle.
   virtual Duration GetBulkIoDelay() const = 0;
+
+  // True while the commits have many blocks each, as in a bulk load.
+  virtual bool HasLargeCommits() const = 0;
 
   // The client writes that the disk has space for; callers must refuse the others. Growth stops
   // when the free space falls to reserve_bytes plus what snapshots need. On a disk with no free

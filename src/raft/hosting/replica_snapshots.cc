@@ -33,7 +33,7 @@ void ReplicaSnapshots::Load(BackgroundLane lane) {
 }
 
 ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
-  uint64_t total_bytes = state_machine_.EstimateSnapshotBytes();
+  uint64_t total_bytes = GetStateBytes();
   total_bytes -= std::min(total_bytes, store_.GetPartialBytes());
   const uint64_t temporary_bytes = std::min(total_bytes, store_.GetFileBytes());
   return {total_bytes - temporary_bytes, temporary_bytes};
@@ -44,7 +44,7 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
       state_.conditions.applied_index <= state_.log.GetBase().index) {
     return Urgency::kNone;
   }
-  const uint64_t state_bytes = state_machine_.EstimateSnapshotBytes();
+  const uint64_t state_bytes = GetStateBytes();
   const bool is_disk_nearly_full = host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites;
   if (is_pinning || (is_disk_nearly_full && state_bytes < saved_state_bytes_ / 8 * 7)) {
     return Urgency::kOverdue;
@@ -57,8 +57,7 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
 
 // Growth of the state counts too, because compressed entries understate the work of a replay.
 bool ReplicaSnapshots::HasLogReached(double factor, uint64_t state_bytes) const {
-  const uint64_t growth_bytes =
-      std::max(state_machine_.EstimateSnapshotBytes(), saved_state_bytes_) - saved_state_bytes_;
+  const uint64_t growth_bytes = std::max(GetStateBytes(), saved_state_bytes_) - saved_state_bytes_;
   const double threshold_bytes =
       std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
                static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio -
@@ -69,7 +68,7 @@ bool ReplicaSnapshots::HasLogReached(double factor, uint64_t state_bytes) const 
 void ReplicaSnapshots::StartWrite() {
   pinned_log_bytes_ = log_bytes_;
   write_start_time_ = host_.loop.Now();
-  pinned_state_bytes_ = state_machine_.EstimateSnapshotBytes();
+  pinned_state_bytes_ = GetStateBytes();
   store_.Write(DescribeAppliedState(), state_machine_.PinSnapshot());
 }
 
@@ -195,7 +194,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   }
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
-  saved_state_bytes_ = state_machine_.EstimateSnapshotBytes();
+  saved_state_bytes_ = GetStateBytes();
   return Status();
 }
 

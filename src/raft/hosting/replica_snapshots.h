@@ -22,6 +22,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   bool HasState() const { return !store_.IsLoading() && !state_.conditions.needs_snapshot; }
 
   bool IsWriting() const { return store_.IsWriting(); }
+  uint64_t GetStateBytes() const { return state_machine_.EstimateSnapshotBytes(); }
   uint64_t GetSnapshotCount() const { return snapshot_count_; }
 
   // The disk space that the next snapshot takes beyond the present files.

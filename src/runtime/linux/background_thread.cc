@@ -79,7 +79,9 @@ void BackgroundThread::RunJobs(BackgroundLane lane) {
     recovery_job_count_ -= job.is_recovery;
     is_job_running_ = true;
     lock.unlock();
+    job_start_time_ = std::chrono::steady_clock::now();
     job.work();
+    job_start_time_ = TimePoint::max();
     loop_.Post([job = std::move(job)]() mutable {
       if (job.done) job.done();
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -26,6 +27,9 @@ class BackgroundThread {
 
   void Submit(bool is_recovery, Task work, Task done);
 
+  // TimePoint::max() if no job is running. Any thread may call it.
+  TimePoint GetJobStartTime() const { return job_start_time_.load(std::memory_order_relaxed); }
+
  private:
   struct Job {
     Task work;
@@ -42,6 +46,7 @@ class BackgroundThread {
   size_t recovery_job_count_ = 0;  // In `jobs_`.
   bool is_job_running_ = false;
   bool is_stopping_ = false;
+  std::atomic<TimePoint> job_start_time_ = TimePoint::max();
   std::thread thread_;
   std::thread recovery_thread_;  // Starts with the first recovery job.
 };

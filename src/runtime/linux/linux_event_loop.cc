@@ -31,6 +31,9 @@ constexpr Duration kMinBatchingSleep = 30us;
 // of all processes depend.
 constexpr Duration kMaxRealTimeBusyPeriod = 1ms;
 constexpr Duration kRealTimeSleep = 50us;
+// It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late.
+constexpr Duration kMaxBulkJobDuration = 20ms;
+constexpr Duration kRealTimeSleepForBulkJob = 300us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -311,7 +314,11 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Returns the time before the sleep.
   TimePoint SleepIfMonopolizingCore() {
     const TimePoint now = Now();
-    if (now - busy_since_ >= kMaxRealTimeBusyPeriod) std::this_thread::sleep_for(kRealTimeSleep);
+    if (now - busy_since_ >= kMaxRealTimeBusyPeriod) {
+      const auto& thread = background_threads_[static_cast<size_t>(BackgroundLane::kBulk)];
+      const bool is_job_late = thread && thread->GetJobStartTime() < now - kMaxBulkJobDuration;
+      std::this_thread::sleep_for(is_job_late ? kRealTimeSleepForBulkJob : kRealTimeSleep);
+    }
     return now;
   }
 

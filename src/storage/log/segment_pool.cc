@@ -110,6 +110,14 @@ void SegmentPool::OnBatchSynced(Generation oldest_generation) {
 
 uint64_t SegmentPool::GetRetainedBytes() const { return SumSizes(files_.in_use); }
 
+uint64_t SegmentPool::GetLargeBatchBytes() const {
+  uint64_t total_bytes = 0;
+  for (const Segment& segment : files_.in_use) {
+    if (segment.has_large_batches) total_bytes += segment.size_bytes;
+  }
+  return total_bytes;
+}
+
 uint64_t SegmentPool::GetOverheadBytes() const {
   uint64_t total_bytes = 0;
   for (const Segment& segment : files_.in_use) {
@@ -170,7 +178,8 @@ void SegmentPool::Maintain() {
 // The newest segment goes first, because it frees a spare and its entries stay live the longest.
 bool SegmentPool::StartPacking() {
   if (!std::exchange(is_packing_check_due_, false)) return false;
-  if (GetRetainedBytes() <= options_.min_packing_bytes) return false;
+  // During a bulk load, snapshots free the segments and need all of the lane.
+  if (GetRetainedBytes() <= options_.min_packing_bytes || HasLargeBatches()) return false;
   const auto source = std::find_if(files_.in_use.rbegin(), files_.in_use.rend(),
                                    [&](const Segment& segment) { return ShouldPack(segment); });
   if (source == files_.in_use.rend()) return false;

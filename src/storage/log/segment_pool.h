@@ -36,6 +36,8 @@ class SegmentPool {
   const Segment& GetCurrentSegment() const { return files_.in_use.back(); }
   Generation GetOldestGeneration() const { return files_.in_use.front().generation; }
   uint64_t GetRetainedBytes() const;
+  uint64_t GetLargeBatchBytes() const;  // Of the segments in use with Segment::has_large_batches.
+  bool HasLargeBatches() const { return mean_batch_bytes_ > kLargeBatchBytes / 4; }
 
   // The part of the segments in use that holds no live entry data.
   uint64_t GetOverheadBytes() const;
@@ -57,7 +59,6 @@ class SegmentPool {
   void RunPackingStep();
   void FinishPacking(const Status& status);
 
-  bool HasLargeBatches() const { return mean_batch_bytes_ > kLargeBatchBytes / 4; }
   uint64_t GetRotationOffset() const;
   uint64_t ChooseSpareBytes() const;
   bool ShouldPack(const Segment& segment) const;

@@ -89,6 +89,25 @@ TEST_F(SharedLogTest, CompactingPinningGroupsBoundsDiskUse) {
   EXPECT_EQ(recovered.groups[2].base_index, 1);
 }
 
+TEST_F(SharedLogTest, LargeCommitsAreDelayedUntilTheirGroupCompacts) {
+  options.segment_bytes = 1 << 20;
+  options.max_retained_bytes = 1 << 30;
+  ASSERT_TRUE(Restart().ok());
+  LogIndex index = 0;
+  const auto is_commit_delayed = [&] {
+    const LogSequence sequence = log->Append(1, ++index, 1, 0, std::string(256 << 10, 'x'));
+    simulator.RunFor(5ms);
+    return durable_sequences[1] < sequence && WaitUntilDurable(1, sequence);
+  };
+  while (log->GetPinningGroups().empty() && index < 100) ASSERT_FALSE(is_commit_delayed());
+  while (!is_commit_delayed()) ASSERT_LT(index, 100);
+  log->Compact(1, index, 1);
+  simulator.RunFor(2s);
+  EXPECT_THAT(log->GetPinningGroups(), IsEmpty());
+  EXPECT_FALSE(is_commit_delayed());
+  EXPECT_FALSE(is_commit_delayed());
+}
+
 TEST_F(SharedLogTest, ReportsAgeOfStalledWrite) {
   disk.GetConditions().is_stalled = true;
   const LogSequence sequence = log->SetHardState(1, {1, 2, 0});
