@@ -17,8 +17,8 @@ constexpr size_t kLargeClusterNodeCount = 32;
 constexpr size_t kLargeControllerVoterCount = 5;
 
 // Shards are added when one nears the size limit and none has room for much of it.
-constexpr uint64_t kFullShardEntryCount = 8'000'000;
-constexpr uint64_t kMaxDestinationEntryCount = 4'000'000;
+constexpr uint64_t kFullShardEntryCount = 16'000'000;
+constexpr uint64_t kMaxDestinationEntryCount = 8'000'000;
 
 // A node sheds a replica above the high watermark, and takes an optional one only if it stays below
 // the low watermark. The gap keeps replicas from moving back.
@@ -108,13 +108,15 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
                        fmt::format("{} nodes had {} shards", node_count, shard_count));
     return;
   }
-  if (shard_count == 0) return;
+  if (shard_count == 0 || node_count == 0) return;
   const auto [smallest, largest] = std::minmax_element(
       input.groups.begin() + 1, input.groups.end(),
       [](const auto& left, const auto& right) { return left.entry_count < right.entry_count; });
   if (largest->entry_count >= kFullShardEntryCount &&
       smallest->entry_count >= kMaxDestinationEntryCount) {
-    model.CreateShards(std::max<size_t>(1, shard_count / 4),
+    // Shards have equal sizes, so the load is even only if each node leads as many.
+    const size_t shards_per_node = (shard_count + shard_count / 4) / node_count + 1;
+    model.CreateShards(shards_per_node * node_count - shard_count,
                        fmt::format("shard {} had {} entries, and the smallest shard {}",
                                    largest->id, largest->entry_count, smallest->entry_count));
   }

@@ -14,7 +14,7 @@ struct BalancerOptions {
   // The size cap is the mean shard's entry count over `caps_per_shard`, within these limits. So a
   // twentieth of the namespace has about one partition on each shard, whatever its size.
   uint64_t min_size_cap = 32'000;
-  uint64_t max_size_cap = 1'000'000;
+  uint64_t max_size_cap = 400'000;
   double caps_per_shard = 16;
   // Entries move while a shard's count is outside these multiples of the mean.
   double high_size_watermark = 1.15;

@@ -116,7 +116,7 @@ TEST_F(PlacementTest, ShardsOfALeaderShareAFollowerAsTheNamespaceGrows) {
     AddNodes(node_count, domain_count);
     for (int step = 0; step < 5; ++step) {
       RunUntilQuiet();
-      for (PlacementGroup& group : input_.groups) group.entry_count = 8'000'000;
+      for (PlacementGroup& group : input_.groups) group.entry_count = 16'000'000;
     }
     ExpectEvenSpread(2);
     if (domain_count != 1) ExpectDistinctDomains();
@@ -331,14 +331,14 @@ TEST_F(PlacementTest, RebalancesOnlyAStableCluster) {
   ExpectEvenSpread();
 }
 
-TEST_F(PlacementTest, AddsAShardOnlyWhenNoneHasRoom) {
+TEST_F(PlacementTest, AddsAShardForEachNodeOnlyWhenNoneHasRoom) {
   AddNodes(3);
   RunUntilQuiet();
-  input_.groups[1].entry_count = 9'000'000;
+  input_.groups[1].entry_count = 18'000'000;
   EXPECT_EQ(RunUntilQuiet(), 0);
-  input_.groups[2].entry_count = input_.groups[3].entry_count = 6'000'000;
-  EXPECT_EQ(RunUntilQuiet(), 1);
-  EXPECT_THAT(input_.groups, SizeIs(5));
+  input_.groups[2].entry_count = input_.groups[3].entry_count = 12'000'000;
+  EXPECT_EQ(RunUntilQuiet(), 3);
+  EXPECT_THAT(input_.groups, SizeIs(7));
 }
 
 TEST_F(PlacementTest, MovesAReplicaOffANodeThatIsShortOfMemory) {
