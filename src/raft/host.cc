@@ -83,7 +83,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   bool was_last_tick_delayed_ = false;
   Timer wake_up_timer_{loop};
   TimePoint wake_up_time_;
-  SnapshotScheduler snapshot_scheduler_{file_system, directory_};
+  SnapshotScheduler snapshot_scheduler_{*this, directory_};
 
   std::vector<Task> handover_callbacks_;
   TimePoint handover_deadline_;

@@ -7,21 +7,26 @@
 namespace ridgeway::raft {
 
 // Starts the due snapshots of a node's replicas, one at a time and in round-robin order. Nodes on
-// one storage device also take turns, except for an overdue snapshot: the node that holds the
-// device lock may be paused.
+// one storage device also take turns. An overdue snapshot does not wait for that, or on a nearly
+// full disk only for a limited time, because the node that holds the device lock may be paused.
 class SnapshotScheduler {
  public:
-  SnapshotScheduler(FileSystem& file_system, ReplicaDirectory& directory)
-      : file_system_(file_system), directory_(directory) {}
+  SnapshotScheduler(HostContext& host, ReplicaDirectory& directory)
+      : host_(host), directory_(directory) {}
 
   // `pinning_groups` is the result of SharedLog::GetPinningGroups.
   void Tick(const std::vector<GroupId>& pinning_groups);
 
  private:
-  FileSystem& file_system_;
+  // Returns false if no snapshot may start.
+  bool StartNextSnapshot(const std::vector<GroupId>& pinning_groups);
+  bool IsDiskNearlyFull() const { return host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites; }
+
+  HostContext& host_;
   ReplicaDirectory& directory_;
   GroupId last_group_ = 0;
-  bool has_device_lock_ = false;
+  size_t locked_snapshot_count_ = 0;  // Since this node took the lock; 0 if it does not hold it.
+  TimePoint wait_start_time_ = host_.loop.Now();  // When it last had the lock or free space.
 };
 
 }  // namespace ridgeway::raft

@@ -315,6 +315,17 @@ TEST_F(HostTest, SnapshotWaitsForTheDeviceLockUntilItIsOverdue) {
   EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
 }
 
+TEST_F(HostTest, OverdueSnapshotOnNearlyFullDiskWaitsForTheDeviceLockUntilATimeout) {
+  GetDisk(3).GetConditions().is_device_locked = true;
+  GetDisk(3).GetConditions().capacity_bytes = GetDisk(3).GetUsedBytes() + (32 << 20);
+  RunFor(2s);
+  WriteUntilCompacted();
+  RunFor(60s);
+  EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 0);
+  RunFor(70s);
+  EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
+}
+
 TEST_F(HostTest, FollowerBehindTheCompactedLogGetsASnapshot) {
   cluster.GetMachine(3).Kill();
   WriteUntilCompacted();
