@@ -16,8 +16,6 @@ constexpr size_t kPreambleBytes = kMagic.size() + 2 * sizeof(uint32_t);
 constexpr size_t kFramePrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr uint32_t kEndMarker = 0xffffffff;  // The length field of the last frame.
 constexpr uint64_t kSyncIntervalBytes = 2 << 20;
-constexpr size_t kWriteBytes = 512
-                               << 10;  // A longer write would delay the commits on the same disk.
 constexpr size_t kReadBytes = 1 << 20;
 
 // Chained, so that a missing, repeated or misplaced frame is detected.
@@ -49,15 +47,15 @@ Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::Create(FileSystem& file_
   return writer;
 }
 
-Status SnapshotWriter::AppendBlock(std::string_view block) {
+Status SnapshotWriter::AppendBlock(std::string_view block, size_t write_bytes) {
   if (block.size() > kMaxSnapshotBlockBytes) {
     return Status(ErrorCode::kInvalidArgument,
                   fmt::format("{}: a block of {} bytes exceeds the limit of {}", name_,
                               block.size(), kMaxSnapshotBlockBytes));
   }
   AppendFrame(block.size(), block);
-  if (buffer_.size() < kWriteBytes) return {};
-  RIDGEWAY_RETURN_IF_ERROR(WriteBuffer(buffer_.size() - buffer_.size() % kWriteBytes));
+  if (buffer_.size() < write_bytes) return {};
+  RIDGEWAY_RETURN_IF_ERROR(WriteBuffer(buffer_.size() - buffer_.size() % write_bytes));
   if (offset_ - synced_offset_ < kSyncIntervalBytes) return {};
   synced_offset_ = offset_;
   return file_->Sync();

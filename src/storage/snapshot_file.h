@@ -16,6 +16,9 @@ namespace ridgeway {
 
 inline constexpr size_t kMaxSnapshotBlockBytes = 256 << 20;
 
+// A longer write would delay the small commits on the same disk.
+inline constexpr size_t kSnapshotWriteBytes = 512 << 10;
+
 class SnapshotWriter {
  public:
   // Creates or truncates the temporary file `name` + ".tmp". Two concurrent writers need different
@@ -23,9 +26,9 @@ class SnapshotWriter {
   static Result<std::unique_ptr<SnapshotWriter>> Create(FileSystem& file_system, std::string name,
                                                         std::string_view header);
 
-  // Buffers the block. Syncs every few MiB, so that no large flush stalls the log's syncs on the
-  // same disk. After a failure, only Abandon is valid.
-  Status AppendBlock(std::string_view block);
+  // Buffers the block, and writes in multiples of `write_bytes`. Syncs every few MiB, so that no
+  // large flush stalls the log's syncs on the same disk. After a failure, only Abandon is valid.
+  Status AppendBlock(std::string_view block, size_t write_bytes = kSnapshotWriteBytes);
 
   // Durably and atomically replaces the file `name` that was given to Create.
   Status Publish();

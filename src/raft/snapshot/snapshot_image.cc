@@ -22,7 +22,7 @@ Status SnapshotImage::AppendBlock(std::string_view block) {
 Status SnapshotImage::StoreBlock(std::string_view block) {
   if (!writer_) RIDGEWAY_RETURN_IF_ERROR(OpenWriter());
   if (loader_) RIDGEWAY_RETURN_IF_ERROR(loader_->AddBlock(block));
-  RIDGEWAY_RETURN_IF_ERROR(writer_->AppendBlock(block));
+  RIDGEWAY_RETURN_IF_ERROR(writer_->AppendBlock(block, write_bytes_));
   size_bytes_ = writer_->GetSizeBytes();
   return Status();
 }

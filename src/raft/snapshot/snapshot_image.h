@@ -29,6 +29,9 @@ class SnapshotImage {
   // header with that of the file. Returns false after the last block.
   Result<bool> LoadNextBlock();
 
+  // See SnapshotWriter::AppendBlock. The event loop may call it between two steps.
+  void SetWriteBytes(size_t write_bytes) { write_bytes_ = write_bytes; }
+
   // These three write a new file, which replaces the group's file in Publish. After a failure
   // of AppendBlock, the first two return that error.
   Status AppendBlock(std::string_view block);
@@ -45,6 +48,7 @@ class SnapshotImage {
   std::unique_ptr<SnapshotLoader> loader_;
   std::unique_ptr<SnapshotReader> reader_;
   std::unique_ptr<SnapshotWriter> writer_;
+  size_t write_bytes_ = kSnapshotWriteBytes;
   Status append_status_;
   std::atomic<uint64_t> size_bytes_ = 0;
 };

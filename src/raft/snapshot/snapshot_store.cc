@@ -12,26 +12,19 @@ namespace {
 // A reception is cancelled after this many election timeouts without a block.
 constexpr int kReceptionTimeoutCount = 40;
 
-// With the log of a bulk load, a snapshot that yields its lane after each write falls behind.
-constexpr uint64_t kBulkLoadStepBytes = 16 << 20;
+// Each write waits behind the syncs of a bulk load, so shorter ones fall behind its log.
+constexpr size_t kBulkLoadWriteBytes = 4 << 20;
 
-struct WriteJob {
-  // Writes to the file at least once. Returns false after publishing it.
-  Result<bool> RunStep() {
-    for (const uint64_t end_bytes = image->GetSizeBytes() + min_step_bytes;
-         image->GetSizeBytes() <= end_bytes;) {
-      RIDGEWAY_ASSIGN_OR_RETURN(has_block, source->ReadBlock(block));
-      RIDGEWAY_RETURN_IF_ERROR(has_block ? image->AppendBlock(block) : image->Publish());
-      if (!has_block) return false;
-    }
-    return true;
-  }
-
-  std::shared_ptr<SnapshotImage> image;
-  std::unique_ptr<SnapshotSource> source;
+// Copies the blocks for one write to the file. Returns false after publishing it.
+Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
   std::string block;
-  uint64_t min_step_bytes = 0;
-};
+  for (const uint64_t size_bytes = image.GetSizeBytes(); image.GetSizeBytes() == size_bytes;) {
+    RIDGEWAY_ASSIGN_OR_RETURN(has_block, source.ReadBlock(block));
+    RIDGEWAY_RETURN_IF_ERROR(has_block ? image.AppendBlock(block) : image.Publish());
+    if (!has_block) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -43,17 +36,17 @@ void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane 
 
 void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source) {
   StartJob(Job::kWrite, BackgroundLane::kBulk, header, nullptr);
-  const auto job = std::make_shared<WriteJob>(WriteJob{image_, std::move(source)});
-  steps_->Run([job] { return job->RunStep(); },
-              [this](const Status& status) {
-                if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
-                CancelJob();
-                handler_.OnSnapshotFailed(status);
-              },
-              [this, job] {
-                job->min_step_bytes = log_.HasLargeCommits() ? kBulkLoadStepBytes : 0;
-                return log_.GetBulkIoDelay();
-              });
+  steps_->Run(
+      [image = image_, source = std::move(source)] { return CopyBlocks(*source, *image); },
+      [this](const Status& status) {
+        if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
+        CancelJob();
+        handler_.OnSnapshotFailed(status);
+      },
+      [this] {
+        image_->SetWriteBytes(log_.HasLargeCommits() ? kBulkLoadWriteBytes : kSnapshotWriteBytes);
+        return log_.GetBulkIoDelay();
+      });
 }
 
 void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
