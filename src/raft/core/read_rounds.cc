@@ -22,8 +22,12 @@ ReadRounds::ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& l
 
 void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
   // Earlier leaders may have committed anything below the first entry of this term.
-  const Request pending{sender, request.nonce, request.sequence,
-                        std::max(state_.commit_index, term_start_index_), started_round_ + 1};
+  const Request pending{sender,
+                        request.nonce,
+                        request.sequence,
+                        std::max(state_.commit_index, term_start_index_),
+                        started_round_ + 1,
+                        request.GetLaneFlag()};
   if (IsConfirmedOnArrival(sender, request)) return SendReply(pending);
   if (requests_.size() < kMaxRequestCount) requests_.push_back(pending);
 }
@@ -102,6 +106,7 @@ void ReadRounds::SendReply(const Request& request) {
     return local_reads_.HandleReadIndex(request.ticket, request.read_index);
   }
   state_.Send(request.sender, {.type = MessageType::kReadReply,
+                               .flags = request.lane_flag,
                                .position = state_.log.GetLast(),
                                .index = request.read_index,
                                .commit_index = state_.commit_index,

@@ -38,6 +38,7 @@ class ReadRounds {
     ReadTicket ticket = 0;
     LogIndex read_index = 0;
     uint64_t round = 0;
+    uint16_t lane_flag = 0;
   };
 
   bool IsConfirmedOnArrival(NodeId sender, const Message& request) const;

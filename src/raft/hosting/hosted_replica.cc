@@ -72,7 +72,6 @@ void HostedReplica::Tick(bool is_pinning) {
 }
 
 TimePoint HostedReplica::Flush() {
-  // What the state machine proposes or requests in these calls is sent by this same flush.
   ReportLeadership();
 
   ReportReads();
