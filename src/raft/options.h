@@ -30,7 +30,7 @@ struct Options {
 
   // A loaded node starts the confirmation of its reads once in this many of the event loop's
   // batching intervals. See journal/read-confirmation.md.
-  int batching_intervals_per_read_round = 2;
+  int batching_intervals_per_read_round = 4;
 
   // Serves reads on the leader without a confirmation round, for half an election timeout after
   // the start of each confirmed round. It saves one round trip and two messages for each batch of
@@ -46,6 +46,9 @@ struct Options {
   // A loaded node sends its small appends once in this many of the event loop's batching
   // intervals. See journal/write-batching.md.
   int batching_intervals_per_append = 10;
+
+  // The same for the followers that a quorum does not need.
+  int batching_intervals_per_lazy_append = 40;
 
   // The applied entries that a group keeps in memory. Older ones are read from the shared log.
   // A group whose log has not grown for 25 ticks keeps none.

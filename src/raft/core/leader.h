@@ -19,7 +19,9 @@ class Leader {
   LogIndex GetTermStartIndex() const { return term_start_.index; }
   Replicator& GetReplicator() { return replicator_; }
   ReadRounds& GetReadRounds() { return read_rounds_; }
-  TimePoint GetDeadline() const { return read_rounds_.GetDeadline(); }
+  TimePoint GetDeadline() const {
+    return std::min(read_rounds_.GetDeadline(), replicator_.GetDeadline());
+  }
 
   // The size of the proposals that wait for the outcome of a transfer.
   size_t GetHeldBytes() const { return held_commands_.size(); }

@@ -28,6 +28,8 @@ void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
                         std::max(state_.commit_index, term_start_index_),
                         started_round_ + 1,
                         request.GetLaneFlag()};
+  // The sender cannot answer its reads without the entries.
+  if (Progress* follower = replicator_.FindFollower(sender)) follower->next_append_time = {};
   if (IsConfirmedOnArrival(sender, request)) return SendReply(pending);
   if (requests_.size() < kMaxRequestCount) requests_.push_back(pending);
 }

@@ -29,7 +29,13 @@ void Replicator::UpdateFollowers() {
 }
 
 void Replicator::Flush() {
-  for (Progress& follower : followers_) Replicate(follower);
+  deadline_ = TimePoint::max();
+  for (Progress& follower : followers_) {
+    Replicate(follower);
+    if (follower.next_index <= state_.log.GetLastIndex() && IsAppendDelayed(follower)) {
+      deadline_ = std::min(deadline_, follower.next_append_time);
+    }
+  }
 }
 
 void Replicator::Replicate(Progress& follower) {
@@ -59,8 +65,16 @@ bool Replicator::ShouldSendEntries(const Progress& follower) const {
       follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
     return false;
   }
-  return follower.is_reply_needed || !state_.conditions.is_append_batch_open ||
+  return follower.is_reply_needed ||
+         (!state_.conditions.is_append_batch_open && !IsAppendDelayed(follower)) ||
          state_.log.GetCache().GetBytesAfter(follower.next_index - 1) >= kFullBatchBytes;
+}
+
+// The leader and its read targets are a quorum, so no commit waits for another follower while
+// those are healthy.
+bool Replicator::IsAppendDelayed(const Progress& follower) const {
+  return !follower.is_read_target && follower.next_index > sync_index_ &&
+         state_.environment.Now() < follower.next_append_time;
 }
 
 void Replicator::SendCachedEntries(Progress& follower) {
@@ -85,6 +99,9 @@ void Replicator::SendAppend(Progress& follower, size_t entry_count) {
                               .payload = payload_});
   follower.is_reply_needed = false;
   follower.next_index += entry_count;
+  if (follower.next_index > state_.log.GetLastIndex()) {
+    follower.next_append_time = state_.environment.Now() + state_.conditions.lazy_append_interval;
+  }
   if (entry_count > 0) follower.inflights.Add(follower.next_index - 1, payload_.size());
   payload_.clear();
 }

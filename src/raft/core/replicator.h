@@ -28,6 +28,7 @@ class Replicator {
 
   // Sends what is due.
   void Flush();
+  TimePoint GetDeadline() const { return deadline_; }
 
   // Completes Environment::LoadEntries. `entries` is empty after a failure.
   void SendLoadedEntries(NodeId peer, std::span<const LogEntry> entries);
@@ -41,12 +42,14 @@ class Replicator {
  private:
   void Replicate(Progress& follower);
   bool ShouldSendEntries(const Progress& follower) const;
+  bool IsAppendDelayed(const Progress& follower) const;
   void SendCachedEntries(Progress& follower);
   void SendAppend(Progress& follower, size_t entry_count);
 
   ReplicaState& state_;
   std::vector<Progress> followers_;
   LogIndex sync_index_ = 0;
+  TimePoint deadline_ = TimePoint::max();
   std::string payload_;  // Reused for every append.
 };
 

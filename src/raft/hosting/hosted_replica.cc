@@ -184,6 +184,8 @@ void HostedReplica::UpdateConditions() {
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
+  conditions.lazy_append_interval =
+      GetHost().options.batching_intervals_per_lazy_append * GetHost().loop.GetBatchingInterval();
   conditions.suspicion_time = GetHost().suspicion_time;
 }
 

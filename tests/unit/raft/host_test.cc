@@ -247,6 +247,21 @@ TEST_F(LoadedHostTest, ProposalsShareOneAppendInEachMillisecond) {
   EXPECT_THAT(append_count, testing::AllOf(testing::Ge(20), testing::Le(25)));
 }
 
+TEST_F(LoadedHostTest, FollowerBeyondTheQuorumGetsFewerAppendsAndStillServesReads) {
+  ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
+  const size_t append_count = CountMessages(simulation::MessageKind::kUrgentPeer, 3, [&] {
+    cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
+  });
+  EXPECT_LE(append_count, 8);
+  for (int count = 0; count < 5; ++count) {
+    MeasureCommitTime(ProposalPriority::kBatched);
+    EXPECT_TRUE(cluster.ConfirmRead(3, kGroup, 1ms));
+  }
+  Isolate(2);
+  for (int count = 0; count < 5; ++count)
+    EXPECT_LT(MeasureCommitTime(ProposalPriority::kBatched), 8ms);
+}
+
 // Each proposal follows directly on the commit of the one before, and so meets the longest delays.
 TEST_F(LoadedHostTest, UrgentProposalSkipsTheBatchingOfAppendsAndOfLogCommits) {
   for (const NodeId node : {1, 2, 3})
@@ -267,7 +282,7 @@ TEST_F(LoadedHostTest, RoundsGoToTheFollowerThatTheGroupsShare) {
         cluster.FindStateMachine(1, group)->StartRead();
     });
   };
-  EXPECT_THAT(count_datagrams(3), testing::AllOf(testing::Gt(50), testing::Lt(150)));
+  EXPECT_THAT(count_datagrams(3), testing::AllOf(testing::Gt(45), testing::Lt(65)));
   EXPECT_EQ(count_datagrams(2), 0);
   EXPECT_EQ(count_datagrams(4), 0);
 }
