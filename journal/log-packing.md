@@ -68,6 +68,15 @@ So the log of large commits has its own bound, with back-pressure. With longer s
 and 50M entries loaded in 61 s into 12.4 GB; without the bound, 40M took 42 s and 10.5 GB. A write of 512 KiB then took about 15 ms, so
 a load now uses writes of 4 MiB.
 
+With the bound and writes of 512 KiB, 200M entries loaded in 322 s and took at most 41 GB. That run showed three more faults, whose
+fixes, like the larger writes, have not been measured:
+
+| Fault | Fix |
+| --- | --- |
+| A delayed follower fell behind, its leader compacted at once, and 700 MB were transferred | Only a nearly full disk ends the leader's wait early |
+| For a minute after the load all nodes wrote snapshots, and their loops slept 25% of the time, so `peak` collapsed | The bound applies only during a load. A loop that answers lookups does not sleep longer |
+| A transfer held the loop for up to 28 ms, partly to repeat its whole window | One block is repeated at a time, and buffers are reused |
+
 ## Restart and rebuild
 
 A restart directly after loading 40M entries took 22 s with nearly the whole log, and 16 s once growth counted toward a

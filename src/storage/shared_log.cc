@@ -160,7 +160,7 @@ class SegmentedLog final : public SharedLog {
 
   std::vector<GroupId> GetPinningGroups() const override {
     if (segments_.GetOverheadBytes() <= max_retained_bytes_ &&
-        excess_segment_count_ <= kBulkSegmentsBeforePinning &&
+        (excess_segment_count_ <= kBulkSegmentsBeforePinning || !IsBulkLoading()) &&
         space_level_ == SpaceLevel::kAllWrites) {
       return {};
     }
@@ -183,7 +183,7 @@ class SegmentedLog final : public SharedLog {
     return now - buffer_.GetOldestWriteTime().value_or(now);
   }
 
-  bool HasLargeCommits() const override { return segments_.HasLargeBatches(); }
+  bool IsBulkLoading() const override { return segments_.HasSustainedLargeBatches() && !IsIdle(); }
   bool IsIdle() const override { return was_last_period_idle_ || HasIdlePeriodElapsed(); }
 
   Duration GetBulkIoDelay() const override {
@@ -209,7 +209,7 @@ class SegmentedLog final : public SharedLog {
     if (payload_bytes_ < wal::kLargeBatchBytes) {
       return kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
     }
-    if (excess_segment_count_ <= kBulkSegmentsBeforeDelay) return 0ns;
+    if (excess_segment_count_ <= kBulkSegmentsBeforeDelay || !IsBulkLoading()) return 0ns;
     RIDGEWAY_COVER("log.large_commit_throttled");
     return std::min<Duration>(
         (excess_segment_count_ - kBulkSegmentsBeforeDelay) * kDelayPerBulkSegment,

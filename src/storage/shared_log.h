@@ -151,8 +151,9 @@ class SharedLog {
   // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
   // Empty unless the disk is nearly full, or the segments in use hold more than max_retained_bytes
   // beside the data of live entries, which each group must bound by itself.
-  // Also not empty if the segments of large commits exceed a sixth of the states plus four
-  // segments. From eight segments beyond that, large commits are delayed until snapshots catch up.
+  // Also not empty if IsBulkLoading and the segments of large commits exceed a sixth of the states
+  // plus four segments. From eight segments beyond that, large commits are delayed until snapshots
+  // catch up.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
 
   // The bytes that `group` has written and that are not durable yet.
@@ -180,14 +181,15 @@ class SharedLog {
   // to the commits. It grows with their latency, and is zero while the log is idle.
   virtual Duration GetBulkIoDelay() const = 0;
 
-  // True while the commits have many blocks each, as in a bulk load.
-  virtual bool HasLargeCommits() const = 0;
+  // True while the commits have many blocks each, and have had for two segments.
+  virtual bool IsBulkLoading() const = 0;
 
   // The client writes that the disk has space for; callers must refuse the others. Growth stops
   // when the free space falls to reserve_bytes plus what snapshots need. On a disk with no free
   // space, commits use a preallocated quarter of reserve_bytes. After that they are retried, and
   // GetUnsyncedAge grows.
   virtual SpaceLevel GetSpaceLevel() const = 0;
+  bool IsDiskNearlyFull() const { return GetSpaceLevel() != SpaceLevel::kAllWrites; }
 };
 
 }  // namespace ridgeway

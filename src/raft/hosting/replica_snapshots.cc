@@ -13,7 +13,7 @@ constexpr Duration kMaxCompactionDelay = 60s;
 constexpr double kOverdueFactor = 1.25;
 
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
-constexpr uint64_t kIdleRatioDivisor = 8;
+constexpr double kIdleRatioDivisor = 8;
 
 }  // namespace
 
@@ -45,24 +45,20 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
     return Urgency::kNone;
   }
   const uint64_t state_bytes = GetStateBytes();
-  const bool is_disk_nearly_full = host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites;
-  if (is_pinning || (is_disk_nearly_full && state_bytes < saved_state_bytes_ / 8 * 7)) {
+  if (is_pinning || (host_.log->IsDiskNearlyFull() && state_bytes < saved_state_bytes_ / 8 * 7)) {
     return Urgency::kOverdue;
   }
-  if (HasLogReached(kOverdueFactor, state_bytes)) return Urgency::kOverdue;
-  const bool is_idle = host_.log->IsIdle() && !state_.IsBehindInApply();
-  return HasLogReached(1, is_idle ? state_bytes / kIdleRatioDivisor : state_bytes) ? Urgency::kDue
-                                                                                   : Urgency::kNone;
+  double allowed_bytes = static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio;
+  if (GetLogFillRatio(allowed_bytes) >= kOverdueFactor) return Urgency::kOverdue;
+  if (host_.log->IsIdle() && !state_.IsBehindInApply()) allowed_bytes /= kIdleRatioDivisor;
+  // Growth of the state counts too, because compressed entries understate the work of a replay.
+  allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));
+  return GetLogFillRatio(allowed_bytes) >= 1 ? Urgency::kDue : Urgency::kNone;
 }
 
-// Growth of the state counts too, because compressed entries understate the work of a replay.
-bool ReplicaSnapshots::HasLogReached(double factor, uint64_t state_bytes) const {
-  const uint64_t growth_bytes = std::max(GetStateBytes(), saved_state_bytes_) - saved_state_bytes_;
-  const double threshold_bytes =
-      std::max(static_cast<double>(host_.options.min_snapshot_log_bytes),
-               static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio -
-                   static_cast<double>(growth_bytes));
-  return static_cast<double>(log_bytes_) >= factor * threshold_factor_ * threshold_bytes;
+double ReplicaSnapshots::GetLogFillRatio(double allowed_bytes) const {
+  const auto min_bytes = static_cast<double>(host_.options.min_snapshot_log_bytes);
+  return static_cast<double>(log_bytes_) / (threshold_factor_ * std::max(min_bytes, allowed_bytes));
 }
 
 void ReplicaSnapshots::StartWrite() {
@@ -77,7 +73,7 @@ void ReplicaSnapshots::Tick(bool is_pinning) {
   if (!pending_base_) return;
   Leader* leader = consensus_.GetLeader();
   if (leader != nullptr && leader->GetReplicator().IsEntryNeeded(pending_base_->position.index) &&
-      !is_pinning && host_.loop.Now() < compaction_deadline_) {
+      !(is_pinning && host_.log->IsDiskNearlyFull()) && host_.loop.Now() < compaction_deadline_) {
     return;
   }
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);

@@ -46,6 +46,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   // Requires an urgency other than kNone.
   void StartWrite();
 
+  // Requires IsWriting.
+  void CancelWrite() { store_.CancelJob(); }
+
   void Tick(bool is_pinning);
 
   void SendTo(NodeId peer);
@@ -63,7 +66,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void OnSnapshotFailed(const Status& error) override;
   void SendSnapshotReply(NodeId peer, const Message& reply) override;
 
-  bool HasLogReached(double factor, uint64_t state_bytes) const;
+  double GetLogFillRatio(double allowed_bytes) const;
   SnapshotHeader DescribeAppliedState() const;
   Status Install(SnapshotImage& image);
   void HandleLoadFailure(const Status& error);

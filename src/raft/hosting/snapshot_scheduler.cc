@@ -7,6 +7,7 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr Duration kFullDiskLockTimeout = 120s;
+constexpr Duration kMaxBulkLoadPause = 2s;
 
 }  // namespace
 
@@ -14,12 +15,25 @@ constexpr Duration kFullDiskLockTimeout = 120s;
 // of all its replicas. So the node keeps the lock for one round.
 void SnapshotScheduler::Tick(const std::vector<GroupId>& pinning_groups) {
   HostedReplica* last_writer = directory_.FindReplica(last_group_);
-  if (last_writer != nullptr && last_writer->GetSnapshots().IsWriting()) return;
-  const size_t max_count = IsDiskNearlyFull() ? directory_.GetReplicas().size() : 1;
-  if (!IsDiskNearlyFull()) wait_start_time_ = host_.loop.Now();
+  if (last_writer != nullptr && last_writer->GetSnapshots().IsWriting()) {
+    return RequireLockAfterBulkLoad(last_writer->GetSnapshots());
+  }
+  bulk_load_time_.reset();
+  const size_t max_count = host_.log->IsDiskNearlyFull() ? directory_.GetReplicas().size() : 1;
+  if (!host_.log->IsDiskNearlyFull()) wait_start_time_ = host_.loop.Now();
   if (locked_snapshot_count_ < max_count && StartNextSnapshot(pinning_groups)) return;
   // Each waiting node tries the lock before this node's next tick.
   if (std::exchange(locked_snapshot_count_, 0) > 0) host_.file_system.UnlockDevice();
+}
+
+// When a load ends, every node is writing a snapshot. Only one may go on beside other traffic.
+void SnapshotScheduler::RequireLockAfterBulkLoad(ReplicaSnapshots& writer) {
+  if (!bulk_load_time_) return;
+  if (host_.log->IsBulkLoading()) bulk_load_time_ = host_.loop.Now();
+  if (host_.loop.Now() < *bulk_load_time_ + kMaxBulkLoadPause) return;
+  bulk_load_time_.reset();
+  if (!host_.file_system.TryLockDevice()) return writer.CancelWrite();
+  locked_snapshot_count_ = 1;
 }
 
 bool SnapshotScheduler::StartNextSnapshot(const std::vector<GroupId>& pinning_groups) {
@@ -35,8 +49,11 @@ bool SnapshotScheduler::StartNextSnapshot(const std::vector<GroupId>& pinning_gr
       ++locked_snapshot_count_;
       wait_start_time_ = host_.loop.Now();
     } else if (urgency != ReplicaSnapshots::Urgency::kOverdue ||
-               (IsDiskNearlyFull() && host_.loop.Now() < wait_start_time_ + kFullDiskLockTimeout)) {
+               (host_.log->IsDiskNearlyFull() &&
+                host_.loop.Now() < wait_start_time_ + kFullDiskLockTimeout)) {
       continue;
+    } else if (host_.log->IsBulkLoading()) {
+      bulk_load_time_ = host_.loop.Now();
     }
     last_group_ = next->first;
     snapshots.StartWrite();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "raft/hosting/replica_directory.h"
@@ -20,11 +21,13 @@ class SnapshotScheduler {
  private:
   // Returns false if no snapshot may start.
   bool StartNextSnapshot(const std::vector<GroupId>& pinning_groups);
-  bool IsDiskNearlyFull() const { return host_.log->GetSpaceLevel() != SpaceLevel::kAllWrites; }
+  void RequireLockAfterBulkLoad(ReplicaSnapshots& writer);
 
   HostContext& host_;
   ReplicaDirectory& directory_;
   GroupId last_group_ = 0;
+  // Set while a snapshot runs without the lock because of a bulk load: the last tick of that load.
+  std::optional<TimePoint> bulk_load_time_;
   size_t locked_snapshot_count_ = 0;  // Since this node took the lock; 0 if it does not hold it.
   TimePoint wait_start_time_ = host_.loop.Now();  // When it last had the lock or free space.
 };

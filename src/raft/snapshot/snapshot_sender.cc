@@ -33,15 +33,18 @@ void SnapshotSender::HandleReply(const Message& reply) {
     return;
   }
   if (reply.HasFlag(kRejected)) return Finish(0);
+  unused_buffer_ = std::move(window_.front());
   for (; first_sequence_ <= reply.sequence; ++first_sequence_) window_.pop_front();
   if (has_sent_last_block_ && window_.empty()) return Finish(index_);
+  is_retransmitting_ &= !window_.empty();
+  if (is_retransmitting_) SendBlock(0);
   ScheduleRetransmission(1);
   ReadNextBlock();
 }
 
 // The follower rejects a block that overtakes the header, so the header is acknowledged first.
 void SnapshotSender::ReadNextBlock() {
-  if (is_preparing_block_ || has_sent_last_block_ || first_sequence_ == 0 ||
+  if (is_preparing_block_ || is_retransmitting_ || has_sent_last_block_ || first_sequence_ == 0 ||
       window_.size() == kMaxInflightSnapshotBlocks) {
     return;
   }
@@ -67,7 +70,7 @@ void SnapshotSender::SendNextBlock() {
   next_block_time_ = loop_.Now() + std::max(rate_delay, log_.GetBulkIoDelay());
   is_preparing_block_ = false;
   has_sent_last_block_ = stream_->is_at_end;
-  window_.push_back(std::exchange(stream_->block, {}));
+  window_.push_back(std::exchange(stream_->block, std::exchange(unused_buffer_, {})));
   SendBlock(window_.size() - 1);
   if (window_.size() == 1) ScheduleRetransmission(1);
   ReadNextBlock();
@@ -89,7 +92,8 @@ void SnapshotSender::ScheduleRetransmission(int attempt_count) {
       RIDGEWAY_COVER("raft.snapshot_transfer_timed_out");
       return Finish(0);
     }
-    for (size_t index = 0; index < window_.size(); ++index) SendBlock(index);
+    is_retransmitting_ = true;
+    SendBlock(0);
     ScheduleRetransmission(attempt_count + 1);
   });
 }

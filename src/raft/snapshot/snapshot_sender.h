@@ -57,6 +57,8 @@ class SnapshotSender {
   uint64_t first_sequence_ = 0;     // Of the first block of `window_`.
   bool is_preparing_block_ = false;
   bool has_sent_last_block_ = false;
+  bool is_retransmitting_ = false;  // From a timeout until `window_` is empty, one block at a time.
+  std::string unused_buffer_;       // The capacity of the last acknowledged block.
   TimePoint next_block_time_;
   Timer pacing_timer_{loop_};
   Timer retransmission_timer_{loop_};

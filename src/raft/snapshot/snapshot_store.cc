@@ -44,7 +44,7 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
         handler_.OnSnapshotFailed(status);
       },
       [this] {
-        image_->SetWriteBytes(log_.HasLargeCommits() ? kBulkLoadWriteBytes : kSnapshotWriteBytes);
+        image_->SetWriteBytes(log_.IsBulkLoading() ? kBulkLoadWriteBytes : kSnapshotWriteBytes);
         return log_.GetBulkIoDelay();
       });
 }

@@ -58,6 +58,8 @@ class SnapshotStore {
   // Cancels a reception whose sender has gone silent.
   void Tick();
 
+  void CancelJob();
+
   // Cancels the job and removes the file.
   void RemoveFile();
 
@@ -77,7 +79,6 @@ class SnapshotStore {
   void StartJob(Job job, BackgroundLane lane, const SnapshotHeader& header,
                 std::unique_ptr<SnapshotLoader> loader);
   std::shared_ptr<SnapshotImage> EndJob();
-  void CancelJob();
   void StartReception(NodeId sender, const Message& block, LogIndex min_index,
                       StateMachine& state_machine);
   void StoreBlock(const Message& block);

@@ -31,7 +31,8 @@ constexpr Duration kMinBatchingSleep = 30us;
 // of all processes depend.
 constexpr Duration kMaxRealTimeBusyPeriod = 1ms;
 constexpr Duration kRealTimeSleep = 50us;
-// It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late.
+// It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late,
+// unless it has answered a lookup in that time.
 constexpr Duration kMaxBulkJobDuration = 20ms;
 constexpr Duration kRealTimeSleepForBulkJob = 300us;
 constexpr Duration kMaxSleep = 1h;
@@ -265,6 +266,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     const TimePoint end_time = Now() + kSliceLength;
     do {
       scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
+        if (work_class == WorkClass::kLookup) last_lookup_time_ = busy_since_;
         RunDeferredTasks([](Task& task) { task(); });
         FlushOutput();
         const Duration length = FinishTask();
@@ -316,8 +318,9 @@ class EpollEventLoop final : public LinuxEventLoop {
     const TimePoint now = Now();
     if (now - busy_since_ >= kMaxRealTimeBusyPeriod) {
       const auto& thread = background_threads_[static_cast<size_t>(BackgroundLane::kBulk)];
-      const bool is_job_late = thread && thread->GetJobStartTime() < now - kMaxBulkJobDuration;
-      std::this_thread::sleep_for(is_job_late ? kRealTimeSleepForBulkJob : kRealTimeSleep);
+      const bool should_yield = last_lookup_time_ < now - kMaxBulkJobDuration && thread &&
+                                thread->GetJobStartTime() < now - kMaxBulkJobDuration;
+      std::this_thread::sleep_for(should_yield ? kRealTimeSleepForBulkJob : kRealTimeSleep);
     }
     return now;
   }
@@ -361,6 +364,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   Descriptor signals_;
   const bool is_real_time_ = IsRealTimeThread();
   TimePoint busy_since_;
+  TimePoint last_lookup_time_;  // The start of the last busy period that answered a lookup.
   bool has_precise_wait_ = true;
   size_t postponed_iteration_count_ = 0;
   std::array<epoll_event, kMaxEventsPerIteration> events_{};

@@ -118,6 +118,12 @@ uint64_t SegmentPool::GetLargeBatchBytes() const {
   return total_bytes;
 }
 
+bool SegmentPool::HasSustainedLargeBatches() const {
+  const auto newest = files_.in_use.rbegin();
+  return HasLargeBatches() && files_.in_use.size() > 2 && newest[1].has_large_batches &&
+         newest[2].has_large_batches;
+}
+
 uint64_t SegmentPool::GetOverheadBytes() const {
   uint64_t total_bytes = 0;
   for (const Segment& segment : files_.in_use) {

@@ -37,6 +37,7 @@ class SegmentPool {
   Generation GetOldestGeneration() const { return files_.in_use.front().generation; }
   uint64_t GetRetainedBytes() const;
   uint64_t GetLargeBatchBytes() const;  // Of the segments in use with Segment::has_large_batches.
+  bool HasSustainedLargeBatches() const;
   bool HasLargeBatches() const { return mean_batch_bytes_ > kLargeBatchBytes / 4; }
 
   // The part of the segments in use that holds no live entry data.

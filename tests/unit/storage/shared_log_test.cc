@@ -89,7 +89,7 @@ TEST_F(SharedLogTest, CompactingPinningGroupsBoundsDiskUse) {
   EXPECT_EQ(recovered.groups[2].base_index, 1);
 }
 
-TEST_F(SharedLogTest, LargeCommitsAreDelayedUntilTheirGroupCompacts) {
+TEST_F(SharedLogTest, BulkLoadIsDelayedUntilItsGroupCompacts) {
   options.segment_bytes = 1 << 20;
   options.max_retained_bytes = 1 << 30;
   ASSERT_TRUE(Restart().ok());
@@ -101,6 +101,13 @@ TEST_F(SharedLogTest, LargeCommitsAreDelayedUntilTheirGroupCompacts) {
   };
   while (log->GetPinningGroups().empty() && index < 100) ASSERT_FALSE(is_commit_delayed());
   while (!is_commit_delayed()) ASSERT_LT(index, 100);
+  // After the load, the same log neither forces a snapshot nor delays a few large commits.
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_TRUE(WaitUntilDurable(1, log->Append(1, ++index, 1, 0, std::string(1000, 'x'))));
+  }
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(is_commit_delayed());
+  EXPECT_THAT(log->GetPinningGroups(), IsEmpty());
+  while (!is_commit_delayed()) ASSERT_LT(index, 2200);
   log->Compact(1, index, 1);
   simulator.RunFor(2s);
   EXPECT_THAT(log->GetPinningGroups(), IsEmpty());
