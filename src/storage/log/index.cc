@@ -14,10 +14,14 @@ void ClipFront(LogIndex first_index, Extent& extent) {
   extent.first_index = first_index;
 }
 
-std::vector<Extent> MergeExtents(const auto& extents, std::span<const MergedBatch> batches) {
+Generation GetGeneration(const Extent& extent) { return extent.location.generation; }
+
+std::vector<Extent> MergeExtents(const auto& begin, const auto& end,
+                                 std::span<const MergedBatch> batches) {
   std::vector<Extent> merged;
   auto batch = batches.begin();
-  for (const Extent& extent : extents) {
+  for (auto iterator = begin; iterator != end; ++iterator) {
+    const Extent& extent = *iterator;
     while (batch->source_end_offset <= extent.location.offset) ++batch;
     if (merged.empty() || merged.back().location != batch->location) {
       merged.push_back({batch->location, extent.first_index});
@@ -181,11 +185,10 @@ void Index::RelocateExtents(std::span<const MergedBatch> batches) {
   SegmentUsage& usage = usage_[generation];
   usage.stored_bytes = usage.live_bytes;
   for (auto& [id, group] : groups_) {
-    const auto range =
-        std::ranges::equal_range(group.extents, generation, {},
-                                 [](const Extent& extent) { return extent.location.generation; });
-    const std::vector<Extent> merged = MergeExtents(range, batches);
-    group.extents.erase(std::ranges::copy(merged, range.begin()).out, range.end());
+    const auto begin = std::ranges::lower_bound(group.extents, generation, {}, GetGeneration);
+    const auto end = std::ranges::upper_bound(group.extents, generation, {}, GetGeneration);
+    const std::vector<Extent> merged = MergeExtents(begin, end, batches);
+    group.extents.erase(std::ranges::copy(merged, begin).out, end);
   }
 }
 
