@@ -69,9 +69,14 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   std::vector<GroupId> flushing_groups_;
   DeferredTask flush_task_{loop, [this] { FlushReplicas(dirty_groups_, &HostedReplica::Flush); }};
 
-  GroupPacer read_pacer_{
-      loop, WorkClass::kReceive, options.batching_intervals_per_read_round,
-      [this](auto& groups) { FlushReplicas(groups, &HostedReplica::StartReads); }};
+  DeferredTask send_task_{loop, [this] { outbox.Flush(); }};
+  GroupPacer read_pacer_{loop, WorkClass::kReceive, options.batching_intervals_per_read_round,
+                         [this](auto& groups) {
+                           FlushReplicas(groups, &HostedReplica::StartReads);
+                           // Appends that are due before the next round share this round's
+                           // datagrams.
+                           append_pacer_.SendIfDueBy(read_pacer_.GetNextSendTime());
+                         }};
   GroupPacer append_pacer_{
       loop, WorkClass::kWrite, options.batching_intervals_per_append,
       [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
@@ -195,7 +200,7 @@ void HostImpl::FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedRepl
     if (replica != nullptr) deadline = std::min(deadline, (replica->*flush)());
   }
   flushing_groups_.clear();
-  outbox.Flush();
+  send_task_.Schedule();
   ScheduleWakeUp(deadline);
 }
 

@@ -37,10 +37,13 @@ void Follower::Flush() {
   Session& session = GetSession();
   const LogIndex index = GetAcknowledgeableIndex();
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
+  // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.
+  const uint16_t lane_flag =
+      GetFlagIf(state_.conditions.IsLoaded() && !session.is_reply_due, kDatagram);
   session.is_reply_due = false;
   session.acknowledged_index = index;
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,
-                              .flags = GetReplyFlags(),
+                              .flags = static_cast<uint16_t>(GetReplyFlags() | lane_flag),
                               .position = {.index = session.matched_index},
                               .index = index});
 }

@@ -8,6 +8,9 @@ namespace {
 // A batch of this size is worth a message of its own.
 constexpr size_t kFullBatchBytes = 32 << 10;
 
+// Leaves room in a datagram for the headers and for a confirmation request.
+constexpr size_t kMaxDatagramPayloadBytes = 1000;
+
 }  // namespace
 
 Progress* Replicator::FindFollower(NodeId node) {
@@ -86,12 +89,22 @@ void Replicator::SendCachedEntries(Progress& follower) {
   SendAppend(follower, index - follower.next_index);
 }
 
+// A datagram costs a third of a TLS message. If it is lost or overtaken, the follower rejects the
+// next append, which follows soon only under load. Probes and heartbeats use the connection, and so
+// does an append that could overtake large ones.
+bool Replicator::ShouldSendDatagram(const Progress& follower) const {
+  return state_.conditions.IsLoaded() && !follower.is_reply_needed &&
+         payload_.size() <= kMaxDatagramPayloadBytes &&
+         follower.inflights.GetBytes() < kFullBatchBytes / 2;
+}
+
 void Replicator::SendAppend(Progress& follower, size_t entry_count) {
   const LogIndex previous_index = std::max(follower.next_index - 1, state_.log.GetBase().index);
   const bool requests_sync =
       previous_index < sync_index_ && sync_index_ <= previous_index + entry_count;
   const uint16_t flags = GetFlagIf(follower.is_reply_needed, kReplyRequested) |
-                         GetFlagIf(requests_sync, kSyncRequested);
+                         GetFlagIf(requests_sync, kSyncRequested) |
+                         GetFlagIf(ShouldSendDatagram(follower), kDatagram);
   state_.Send(follower.node, {.type = MessageType::kAppend,
                               .flags = flags,
                               .position = state_.log.GetPosition(previous_index),

@@ -44,6 +44,7 @@ class Replicator {
   bool ShouldSendEntries(const Progress& follower) const;
   bool IsAppendDelayed(const Progress& follower) const;
   void SendCachedEntries(Progress& follower);
+  bool ShouldSendDatagram(const Progress& follower) const;
   void SendAppend(Progress& follower, size_t entry_count);
 
   ReplicaState& state_;

@@ -23,7 +23,14 @@ void GroupPacer::SkipDelay() {
   job_.Wake();
 }
 
+void GroupPacer::SendIfDueBy(TimePoint time) {
+  if (groups_.empty() || next_send_time_ > time) return;
+  timer_.Cancel();
+  RunSlice();
+}
+
 bool GroupPacer::RunSlice() {
+  if (groups_.empty()) return false;
   // The time lies between two polls, so that jitter does not postpone a send by a whole interval.
   const Duration interval = loop_.GetBatchingInterval();
   next_send_time_ = loop_.Now() + interval_count_ * interval - interval / 2;

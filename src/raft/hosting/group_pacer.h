@@ -22,6 +22,11 @@ class GroupPacer {
   // Ends the wait of the groups that were added.
   void SkipDelay();
 
+  // Sends inside this call if groups are waiting, and their wait would end by `time`.
+  void SendIfDueBy(TimePoint time);
+
+  TimePoint GetNextSendTime() const { return next_send_time_; }
+
  private:
   bool RunSlice();
 
