@@ -89,9 +89,9 @@ void Replicator::SendCachedEntries(Progress& follower) {
   SendAppend(follower, index - follower.next_index);
 }
 
-// A datagram costs a third of a TLS message. If it is lost or overtaken, the follower rejects the
-// next append, which follows soon only under load. Probes and heartbeats use the connection, and so
-// does an append that could overtake large ones.
+// A datagram costs less than half as much as a TLS message. If it is lost or overtaken, the
+// follower rejects the next append, which follows soon only under load. Probes and heartbeats use
+// the connection, and so does an append that could overtake large ones.
 bool Replicator::ShouldSendDatagram(const Progress& follower) const {
   return state_.conditions.IsLoaded() && !follower.is_reply_needed &&
          payload_.size() <= kMaxDatagramPayloadBytes &&

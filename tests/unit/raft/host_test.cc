@@ -227,6 +227,16 @@ class LoadedHostTest : public HostTest {
     return message_counts_[{kind, cluster.GetAddress(node)}];
   }
 
+  // Counts the datagrams, and all messages, that `node` gets while the leader proposes.
+  std::pair<size_t, size_t> CountAppends(NodeId node) {
+    const size_t datagram_count = CountMessages(simulation::MessageKind::kPeerDatagram, node, [&] {
+      cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
+    });
+    const size_t stream_count =
+        message_counts_[{simulation::MessageKind::kUrgentPeer, cluster.GetAddress(node)}];
+    return {datagram_count, datagram_count + stream_count};
+  }
+
   Duration MeasureCommitTime(ProposalPriority priority) {
     CheckedMachine& machine = *cluster.FindStateMachine(1, kGroup);
     const TimePoint start_time = cluster.GetSimulator().Now();
@@ -241,18 +251,22 @@ class LoadedHostTest : public HostTest {
 };
 
 TEST_F(LoadedHostTest, ProposalsShareOneAppendInEachMillisecond) {
-  const size_t append_count = CountMessages(simulation::MessageKind::kUrgentPeer, 2, [&] {
-    cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
+  const auto [datagram_count, total_count] = CountAppends(2);
+  EXPECT_GE(datagram_count, 19);
+  EXPECT_THAT(total_count, testing::AllOf(testing::Ge(20), testing::Le(25)));
+}
+
+TEST_F(LoadedHostTest, LostAppendDatagramsAreSentAgainOnTheConnection) {
+  cluster.GetNetwork().SetFilter([](const simulation::Message& message) {
+    return message.kind != simulation::MessageKind::kPeerDatagram;
   });
-  EXPECT_THAT(append_count, testing::AllOf(testing::Ge(20), testing::Le(25)));
+  // One heartbeat finds the gap, and the next one fetches the acknowledgement.
+  EXPECT_LT(MeasureCommitTime(ProposalPriority::kBatched), 90ms);
 }
 
 TEST_F(LoadedHostTest, FollowerBeyondTheQuorumGetsFewerAppendsAndStillServesReads) {
   ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
-  const size_t append_count = CountMessages(simulation::MessageKind::kUrgentPeer, 3, [&] {
-    cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand());
-  });
-  EXPECT_LE(append_count, 8);
+  EXPECT_LE(CountAppends(3).second, 8);
   for (int count = 0; count < 5; ++count) {
     MeasureCommitTime(ProposalPriority::kBatched);
     EXPECT_TRUE(cluster.ConfirmRead(3, kGroup, 1ms));
