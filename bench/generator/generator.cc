@@ -8,6 +8,7 @@
 #include "bench/measure/cpu_time.h"
 #include "cli/errors.h"
 #include "client/control.h"
+#include "ridgeway/client.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -30,6 +31,16 @@ struct ScanReader {
   std::function<void(ErrorCode)> done;
 };
 
+Status ListDirectory(const ClientConfig& config, const std::string& path,
+                     const std::function<void(const EntryPage&)>& on_page) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
+  for (const std::unique_ptr<Scan> scan = client->List(path);;) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+    if (page.empty()) return {};
+    on_page(page);
+  }
+}
+
 void ReadNextPage(const std::shared_ptr<ScanReader>& reader) {
   reader->scan->ReadPage([reader](Result<EntryPage> page) {
     if (!page.ok() || page->empty()) return reader->done(page.code());
@@ -48,15 +59,15 @@ Result<std::unique_ptr<Generator>> Generator::Create(const ClientConfig& config,
   RIDGEWAY_ASSIGN_OR_RETURN(clients,
                             ClientPool::Create(*loop, config, client_range.size(),
                                                /*has_outages=*/options.workload == "blip"));
-  return std::unique_ptr<Generator>(new Generator(std::move(loop), std::move(clients),
-                                                  config.timeout, options, plan, client_range));
+  return std::unique_ptr<Generator>(
+      new Generator(std::move(loop), std::move(clients), config, options, plan, client_range));
 }
 
 Generator::Generator(std::unique_ptr<LinuxEventLoop> loop, std::unique_ptr<ClientPool> clients,
-                     Duration timeout, RunOptions options, Plan plan, IndexRange client_range)
+                     ClientConfig config, RunOptions options, Plan plan, IndexRange client_range)
     : loop_(std::move(loop)),
       clients_(std::move(clients)),
-      timeout_(timeout),
+      config_(std::move(config)),
       options_(std::move(options)),
       plan_(std::move(plan)),
       client_range_(client_range),
@@ -80,7 +91,7 @@ uint64_t Generator::GetCountShare(uint64_t count) const {
 }
 
 bool Generator::BeginRequest(const Request& request, uint64_t count) {
-  if (pending_count_ >= kMaxPendingCount || arrival_time_ - request.scheduled_time > timeout_) {
+  if (pending_count_ >= kMaxPendingCount || arrival_time_ - request.scheduled_time > timeout()) {
     RecordFailure(request, "not_sent", count);
     return false;
   }
@@ -160,6 +171,17 @@ void Generator::ReadScan(std::unique_ptr<AsyncScan> scan,
       ScanReader{std::move(scan), std::move(on_page), std::move(done)}));
 }
 
+void Generator::ListInBackground(std::string path, std::function<void(const EntryPage&)> on_page,
+                                 std::function<void(ErrorCode)> done) {
+  const auto code = std::make_shared<ErrorCode>();
+  loop_->RunInBackground(
+      BackgroundLane::kScan,
+      [code, config = config_, path = std::move(path), on_page = std::move(on_page)] {
+        *code = ListDirectory(config, path, on_page).code();
+      },
+      [code, done = std::move(done)] { done(*code); });
+}
+
 void Generator::RunTasks(uint64_t count, uint64_t concurrency,
                          const std::function<void(uint64_t)>& start) {
   for (uint64_t index = 0; index < count || pending_count_ > 0;) {
@@ -186,7 +208,7 @@ Status Generator::ConnectClients(std::string_view path) {
 Result<pb::ControlReply> Generator::CallCluster(const pb::ControlRequest& request) {
   Result<pb::ControlReply> result = pb::ControlReply();
   RunTasks(1, 1, [&](uint64_t) {
-    SendControlRequest(clients_->GetClient(0), request, timeout_,
+    SendControlRequest(clients_->GetClient(0), request, timeout(),
                        [&](Result<pb::ControlReply> reply) {
                          result = std::move(reply);
                          EndTask();

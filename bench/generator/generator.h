@@ -37,7 +37,7 @@ class Generator {
   const RunOptions& options() const { return options_; }
   const Plan& plan() const { return plan_; }
   IndexRange client_range() const { return client_range_; }
-  Duration timeout() const { return timeout_; }
+  Duration timeout() const { return config_.timeout; }
   ClientPool& clients() { return *clients_; }
   Schedule& schedule() { return schedule_; }
   Random& random() { return random_; }
@@ -72,6 +72,11 @@ class Generator {
   void ReadScan(std::unique_ptr<AsyncScan> scan, std::function<void(const EntryPage&)> on_page,
                 std::function<void(ErrorCode)> done);
 
+  // Lists `path` with a new client on another thread, which also runs `on_page`. A long listing
+  // takes a whole core, so on the loop it would delay the requests of all other clients.
+  void ListInBackground(std::string path, std::function<void(const EntryPage&)> on_page,
+                        std::function<void(ErrorCode)> done);
+
   // Outside Run: starts tasks 0 to `count` - 1, at most `concurrency` at a time, and waits for
   // them. Each must call EndTask.
   void RunTasks(uint64_t count, uint64_t concurrency, const std::function<void(uint64_t)>& start);
@@ -91,7 +96,7 @@ class Generator {
 
  private:
   Generator(std::unique_ptr<LinuxEventLoop> loop, std::unique_ptr<ClientPool> clients,
-            Duration timeout, RunOptions options, Plan plan, IndexRange client_range);
+            ClientConfig config, RunOptions options, Plan plan, IndexRange client_range);
 
   bool IsFinished() const { return schedule_.IsEmpty() && pending_count_ == 0; }
   void RunIteration();
@@ -104,7 +109,7 @@ class Generator {
 
   std::unique_ptr<LinuxEventLoop> loop_;
   std::unique_ptr<ClientPool> clients_;
-  Duration timeout_;
+  ClientConfig config_;
   RunOptions options_;
   Plan plan_;
   IndexRange client_range_;

@@ -93,8 +93,8 @@ void CheckpointCoordinator::ListDirectory(int attempt) {
   const Request request{generator_.Now(), TrafficClass::kCheckpoint, RequestKind::kList};
   if (attempt > kMaxListAttemptCount || !generator_.BeginRequest(request)) return Abandon();
   const auto listing = std::make_shared<Listing>();
-  generator_.ReadScan(
-      GetClient().List(path_), [listing](const EntryPage& page) { listing->AddPage(page); },
+  generator_.ListInBackground(
+      path_, [listing](const EntryPage& page) { listing->AddPage(page); },
       [this, listing, request, attempt](ErrorCode code) {
         if (!generator_.EndRequest(request, code)) return ListDirectory(attempt + 1);
         Violation violation = CheckCode(code, ErrorCode::kOk);
