@@ -12,19 +12,20 @@ void SubtreeReader::Read(EntryVisitor visitor) {
     stack_.pop_back();
     const auto [directory, range] = position.remaining;
     const auto index = static_cast<ptrdiff_t>(stack_.size());
-    tree_.Scan({directory, range.first, position.last_name}, range.last,
-               [&, last_hash = range.last](const EntryKey& key, const StoredEntry& entry) {
-                 if (entry.attributes.is_directory() && !entry.delegated) {
-                   stack_.push_back({{entry.children_key}});
-                 }
-                 if (visitor(key, entry)) return true;
-                 // Below the subdirectories, so that the stack stays bounded by slice and depth.
-                 stack_.insert(stack_.begin() + index,
-                               {{key.directory, {key.hash, last_hash}}, std::string(key.name)});
-                 stopped = true;
-                 return false;
-               });
+    tree_->Scan({directory, range.first, position.last_name}, range.last,
+                [&, last_hash = range.last](const EntryKey& key, const StoredEntry& entry) {
+                  if (entry.attributes.is_directory() && !entry.delegated) {
+                    stack_.push_back({{entry.children_key}});
+                  }
+                  if (visitor(key, entry)) return true;
+                  // Below the subdirectories, so that the stack stays bounded by slice and depth.
+                  stack_.insert(stack_.begin() + index,
+                                {{key.directory, {key.hash, last_hash}}, std::string(key.name)});
+                  stopped = true;
+                  return false;
+                });
   }
+  if (stack_.empty()) tree_.reset();  // While it is pinned, each write copies a page.
 }
 
 }  // namespace ridgeway

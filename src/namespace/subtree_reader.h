@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,7 @@ class SubtreeReader {
     std::string last_name;  // The last visited name with hash `remaining.range.first`.
   };
 
-  EntryTree tree_;
+  std::optional<EntryTree> tree_;
   std::vector<Position> stack_;
 };
 

@@ -4,6 +4,7 @@
 #include "node/call_server.h"
 #include "node/clock_synchronizer.h"
 #include "node/cluster_snapshot.h"
+#include "node/connection_warmer.h"
 #include "node/control_service.h"
 #include "node/load_monitor.h"
 #include "node/local_replicas.h"
@@ -83,6 +84,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   ControlService control_service_;
   uint64_t misdirected_frame_count_ = 0;
   bool is_stopping_ = false;
+  ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map()};
   Timer stop_timer_;
 };
 

@@ -143,9 +143,10 @@ RequestRates LoadTracker::RecordRequest(const Request& request, double request_c
 }
 
 void LoadTracker::RecordDirectory(std::string_view directory, const RequestRates& rates) {
-  const double frame_rate = directories_.Add(directory, rates).write_frames_per_second;
+  const double previous_rate = directories_.EstimateWriteFrameRate(directory);
+  directories_.Add(directory, rates);
   const double threshold = hints_.hot_write_frames_per_second();
-  if (frame_rate >= threshold && frame_rate - rates.write_frames_per_second < threshold &&
+  if (previous_rate < threshold && directories_.EstimateWriteFrameRate(directory) >= threshold &&
       context_.loop.Now() >= next_hot_report_) {
     next_hot_report_ = context_.loop.Now() + kMinHotReportInterval;
     context_.node.request_report();

@@ -35,8 +35,10 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
   root.set_first_hash(partition.range.first);
   root.set_last_hash(partition.range.last);
   GetIntentIds(destination_);
-  caller_.Call(destination_, request, kProgressTimeout,
-               [this](const pb::ShardReply& reply) { OnImportOpened(reply); });
+  // On the lane of the chunks, so that no TLS handshake falls into the write hold.
+  caller_.Call(
+      destination_, request, kProgressTimeout,
+      [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerLane::kBulk);
 }
 
 void Migration::OnImportOpened(const pb::ShardReply& reply) {
