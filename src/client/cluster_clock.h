@@ -18,7 +18,8 @@ class ClusterClock {
     if (IsSynchronized(now) && issue_time_us < GetTimeUs(now) - kMaxDrift / 1us) return;
     issue_time_us_ = issue_time_us;
     synchronized_at_ = now;
-    next_refresh_at_ = now + kMaxAge / 2;
+    // Clients that start together must not ask together.
+    next_refresh_at_ = now + kMaxAge / 2 - kRefreshJitter + loop_.DrawDuration(2 * kRefreshJitter);
     local_wall_time_ = Duration(loop_.GetWallTimeNs());
   }
 
@@ -46,6 +47,7 @@ class ClusterClock {
   static constexpr Duration kMaxDrift = 2s;
   // Shards refuse the old time 5 minutes after the issue clock has jumped forward.
   static constexpr Duration kMaxAge = 3min;
+  static constexpr Duration kRefreshJitter = 8s;
   static constexpr Duration kRefreshRetryInterval = 10s;
 
   EventLoop& loop_;

@@ -73,7 +73,11 @@ bool TransferLeader(PlanningRound& round, const Node& node, const std::vector<Sh
   for (Shard* shard : shards) {
     const double cpu = shard->footprint.cpu - shard->footprint.follower_cpu;
     Node& target = **std::ranges::min_element(shard->replicas, {}, &Node::cpu);
-    if (cpu > round.options().min_busy_cpu / 2 && CanChangeLeader(round, *shard) &&
+    // With a smaller difference, the surplus shard would only pass from node to node.
+    const size_t target_shard_count =
+        std::ranges::count(round.model().shards(), &target, &Shard::leader);
+    if (target_shard_count + 1 < shards.size() && cpu > round.options().min_busy_cpu / 2 &&
+        CanChangeLeader(round, *shard) &&
         round.input().map.FindNode(target.id)->lifecycle() == pb::NodeRecord::ACTIVE &&
         IsEfficient(ComputeGain(node, target, cpu), cpu)) {
       ChangeLeader(round, *shard, target, DescribeOverload(round, node));

@@ -29,12 +29,12 @@ constexpr size_t kMaxPostponedIterationCount = 64;
 constexpr Duration kMinBatchingSleep = 30us;
 // A real-time thread that never sleeps starves its core's kernel workers, on which the disk syncs
 // of all processes depend.
-constexpr Duration kMaxRealTimeBusyPeriod = 1ms;
+constexpr Duration kMaxRealTimeBusyPeriod = 4ms;
 constexpr Duration kRealTimeSleep = 50us;
 // It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late,
 // unless it has answered a lookup in that time.
 constexpr Duration kMaxBulkJobDuration = 20ms;
-constexpr Duration kRealTimeSleepForBulkJob = 300us;
+constexpr Duration kRealTimeSleepForBulkJob = 1200us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 

@@ -56,7 +56,9 @@ class Admission {
   }
 
  private:
-  static constexpr Duration kBusyDelay = 500us;
+  // Reads on followers need more messages than on the leader. A lower threshold made a cluster near
+  // its capacity spread all reads, and so exceed it.
+  static constexpr Duration kBusyDelay = 3ms;
   static constexpr Duration kTargetDelay = 5ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
   // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
