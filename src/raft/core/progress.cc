@@ -33,6 +33,7 @@ void Progress::HandleRejection(const Message& reply, const EntryLog& log) {
     match_index = possible_match;
     quorum_index = std::min(quorum_index, possible_match);
   }
+  resend_index = log.GetLastIndex();
   next_index = std::min(next_index, possible_match + 1);
   is_reply_needed = true;
   StartProbing();

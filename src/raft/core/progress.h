@@ -45,7 +45,8 @@ struct Progress {
 
   NodeId node = kNoNode;
   LogIndex next_index = 0;
-  LogIndex match_index = 0;  // Durable on the follower.
+  LogIndex resend_index = 0;  // Entries up to here may have been lost, and avoid datagrams.
+  LogIndex match_index = 0;   // Durable on the follower.
   Inflights inflights;
   bool is_probing = false;
   TimePoint next_append_time;   // Small appends wait for it, unless `is_read_target`.
