@@ -21,3 +21,9 @@ timers and completions run between slices.
 | The simulator's CPU | A slice delays the next slice by its charge | Delaying all events of the process: they would have to be queued again for each slice |
 
 `OverloadScenarioTest` floods two shards of a node with seven times its capacity, and checks the shares and the third shard's latency.
+
+## Not done
+
+The refusals are still where they were: the stale drop, the sampled shedding of costly frames, and the byte bounds of each queue. One CoDel controller for
+each queue needs the client to follow the load that a server states, and belongs with that change. Heap compaction and reclamation still have timers of their own.
+The scheduler's effect on `peak` was not measured by itself.

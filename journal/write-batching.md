@@ -23,8 +23,7 @@ for up to 4 ms. An earlier series, in runs of 4 s at 600,000/s, was overloaded i
 
 With appends every 1 ms, before the lazy replica and with rounds 2 intervals apart, the profile still had about 6 µs of peer messages for
 each operation: TCP 2.7, OpenSSL 0.7 and datagrams 2.6. These are now costs for each second, which a higher rate divides further, but
-the budget of 1.2 µs at 900,000/s is not met. The next step would be to carry small appends and their acknowledgements in the
-confirmation datagrams, which flow between the same nodes anyway.
+the budget of 1.2 µs at 900,000/s is not met. Small appends and their acknowledgements have since [moved to datagrams](peak-stalls.md).
 
 ## Transactions
 
