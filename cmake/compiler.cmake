@@ -22,3 +22,17 @@ endif()
 if(RIDGEWAY_INJECT_BUGS)
   add_compile_definitions(RIDGEWAY_INJECT_BUGS)
 endif()
+
+# The two stages of scripts/optimize.
+if(RIDGEWAY_PROFILE STREQUAL "generate")
+  add_library(ridgeway_profile_dump OBJECT cmake/profile_dump.cc)
+  link_libraries($<BUILD_INTERFACE:ridgeway_profile_dump>)
+  add_compile_options(-fprofile-generate)
+  add_link_options(-fprofile-generate LINKER:--wrap=_exit,--wrap=_Exit)
+elseif(RIDGEWAY_PROFILE STREQUAL "use")
+  # Threads race on the counters, which needs the correction. Without partial training, functions
+  # that the training did not call would be optimized for size.
+  set(profile_options -fprofile-use -fprofile-correction -fprofile-partial-training)
+  add_compile_options(${profile_options} -Wno-missing-profile)
+  add_link_options(${profile_options})
+endif()
