@@ -75,7 +75,8 @@ time about 50 minutes on 2.
 
 `scripts/build` uses PGO with LTO for `ridgewayd` and `ridgeway-bench`. It builds them in a separate
 directory and copies them, so the tests, clang-tidy and the client libraries keep their flags.
-`scripts/demo` and `scripts/test` skip the step. LTO alone gains 2 to 5% of a node's user time, and
+`scripts/demo` and `scripts/test` skip the step, and so does `scripts/build` with fewer than 8 jobs,
+where 5% does not justify the build time. LTO alone gains 2 to 5% of a node's user time, and
 O3 at most 3% more, with overlapping ranges for `peak`, so O3 is not used. O3 with PGO was not tried.
 
 The node and the generators end with `_Exit` or `_exit`, which write no profile.
