@@ -8,6 +8,10 @@
 namespace ridgeway {
 namespace {
 
+// Functions, because GCC 12 reports -Wuninitialized for an AnyInvocable of a captureless lambda.
+bool ReportMoreWork() { return true; }
+bool ReportNoWork() { return false; }
+
 class JobSchedulerTest : public testing::Test {
  protected:
   // Returns the group of the job that ran.
@@ -28,11 +32,11 @@ class JobSchedulerTest : public testing::Test {
   JobScheduler scheduler_;
   std::map<GroupId, Duration> slice_lengths_ = {{1, 100us}, {2, 10us}};
   std::map<GroupId, Duration> cpu_times_;
-  Job busy_job_{scheduler_, WorkClass::kLookup, 1, [] { return true; }};
+  Job busy_job_{scheduler_, WorkClass::kLookup, 1, ReportMoreWork};
 };
 
 TEST_F(JobSchedulerTest, SharesCpuTimeAndNotSlices) {
-  Job other_job(scheduler_, WorkClass::kLookup, 2, [] { return true; });
+  Job other_job(scheduler_, WorkClass::kLookup, 2, ReportMoreWork);
   busy_job_.Wake();
   RunSlices(1000);
   cpu_times_.clear();
@@ -42,7 +46,7 @@ TEST_F(JobSchedulerTest, SharesCpuTimeAndNotSlices) {
 }
 
 TEST_F(JobSchedulerTest, BackgroundWorkGetsASmallShareAndDoesNotStarve) {
-  Job background_job(scheduler_, WorkClass::kBackground, 2, [] { return true; });
+  Job background_job(scheduler_, WorkClass::kBackground, 2, ReportMoreWork);
   busy_job_.Wake();
   background_job.Wake();
   RunSlices(1000);
@@ -50,7 +54,7 @@ TEST_F(JobSchedulerTest, BackgroundWorkGetsASmallShareAndDoesNotStarve) {
 }
 
 TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
-  Job light_job(scheduler_, WorkClass::kReceive, 2, [] { return false; });
+  Job light_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
   busy_job_.Wake();
   for (int round = 0; round < 100; ++round) {
     light_job.Wake();
@@ -61,8 +65,8 @@ TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
 
 TEST_F(JobSchedulerTest, JobMayBeDestroyedWhileReadyOrWhileItsSliceFinishes) {
   std::optional<Job> job;
-  job.emplace(scheduler_, WorkClass::kApply, 2, [] { return true; }).Wake();
-  job.emplace(scheduler_, WorkClass::kApply, 2, [] { return true; });
+  job.emplace(scheduler_, WorkClass::kApply, 2, ReportMoreWork).Wake();
+  job.emplace(scheduler_, WorkClass::kApply, 2, ReportMoreWork);
   EXPECT_FALSE(scheduler_.HasReadyJobs());
   job->Wake();
   scheduler_.RunSlice([&](WorkClass /*work_class*/, GroupId /*group*/) {
