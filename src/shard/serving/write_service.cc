@@ -94,7 +94,9 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     }
     if (request_.write_id.issued_at_us > max_issued_at_us) {
       Answer(waiter, {Disposition::kOverloaded});  // This node's issue clock may yet catch up.
-    } else if (backlog_keys_.contains(waiter.key)) {
+      continue;
+    }
+    if (backlog_keys_.contains(waiter.key)) {
       RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
     } else if (context_.state.IsFenced(request_)) {
       RIDGEWAY_COVER("shard.write_fenced_on_leader");
