@@ -42,6 +42,12 @@ Workload::Workload(WorkloadOptions options, std::vector<AsyncClient*> clients, C
     roots_.push_back(JoinPath(options_.directory, fmt::format("{}{}", kFlatPrefix, index)));
   }
   history().roots.insert(roots_.begin(), roots_.end());
+  if (options_.moving_fraction > 0) {
+    RIDGEWAY_CHECK(options_.flat_directory_count >= 2);
+    std::vector<std::string> paths(roots_.begin() + trees_.size(), roots_.end());
+    for (std::string& path : paths) path = JoinPath(path, "moving");
+    moving_directory_.emplace(std::move(paths), options_.large_directory_size);
+  }
 }
 
 bool Workload::IsFlatPath(std::string_view path) {
@@ -55,6 +61,9 @@ void Workload::CreateRoot(size_t root_index, int attempt_count, StatusCallback d
   if (root_index == roots_.size()) {
     for (size_t index = 0; index < options_.large_tree_count; ++index) {
       tasks_.push_back({{.kind = kMkdir, .path = JoinPath(roots_[index], "a")}});
+    }
+    if (moving_directory_) {
+      tasks_.push_back({{.kind = kMkdir, .path = moving_directory_->GetInitialPath()}});
     }
     return RunTasks(std::move(done));
   }
@@ -71,7 +80,7 @@ void Workload::CreateRoot(size_t root_index, int attempt_count, StatusCallback d
 
 void Workload::QueueLargeDirectory(const std::string& path) {
   for (size_t index = 0; index < options_.large_directory_size; ++index) {
-    tasks_.push_back({{.kind = kCreate, .path = JoinPath(path, fmt::format("file-{}", index))}});
+    tasks_.push_back({{.kind = kCreate, .path = GetInitialFilePath(path, index)}});
   }
 }
 
@@ -115,7 +124,9 @@ void Workload::FinishTask(Task task, const OperationRecord& result) {
   if (result.kind == kMkdir) {
     QueueLargeDirectory(result.path);
     const auto root = std::ranges::find(roots_, GetParentPath(result.path));
-    if (result.entry) trees_[root - roots_.begin()].AddEntry(result.path, *result.entry);
+    if (result.entry && !IsFlatPath(result.path)) {
+      trees_[root - roots_.begin()].AddEntry(result.path, *result.entry);
+    }
   }
   for (const NamedEntry& child : result.listing) {
     const std::string path = JoinPath(result.path, child.name);
@@ -125,16 +136,25 @@ void Workload::FinishTask(Task task, const OperationRecord& result) {
 }
 
 void Workload::StartOperation(size_t client_index, std::function<void()> done) {
-  const bool is_flat =
-      options_.flat_directory_count > 0 && random_.DrawChance(options_.flat_fraction);
-  ContendedTree* tree = is_flat ? nullptr : &trees_[random_.DrawBelow(trees_.size())];
-  OperationRecord operation = is_flat ? DrawFlatOperation() : tree->DrawOperation(random_);
+  MovingDirectory* directory = nullptr;
+  ContendedTree* tree = nullptr;
+  OperationRecord operation;
+  if (moving_directory_ && random_.DrawChance(options_.moving_fraction)) {
+    directory = &*moving_directory_;
+    operation = directory->DrawOperation(random_);
+  } else if (options_.flat_directory_count > 0 && random_.DrawChance(options_.flat_fraction)) {
+    operation = DrawFlatOperation();
+  } else {
+    tree = &trees_[random_.DrawBelow(trees_.size())];
+    operation = tree->DrawOperation(random_);
+  }
   operation.client = client_index;
-  recorder_.StartOperation(std::move(operation),
-                           [tree, done = std::move(done)](const OperationRecord& result) {
-                             if (tree != nullptr) tree->RecordResult(result);
-                             done();
-                           });
+  recorder_.StartOperation(std::move(operation), [directory, tree, done = std::move(done)](
+                                                     const OperationRecord& result) {
+    if (directory != nullptr) directory->RecordResult(result);
+    if (tree != nullptr) tree->RecordResult(result);
+    done();
+  });
 }
 
 OperationRecord Workload::DrawFlatOperation() {

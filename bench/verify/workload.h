@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "bench/verify/contended_tree.h"
+#include "bench/verify/moving_directory.h"
 #include "bench/verify/recorder.h"
 
 namespace ridgeway::verify {
@@ -27,6 +29,11 @@ struct WorkloadOptions {
   // another of these directories), updated or deleted. They get `flat_fraction` of the operations.
   size_t flat_directory_count = 2;
   double flat_fraction = 0.3;
+
+  // If positive, one more directory of `large_directory_size` files is renamed among the flat
+  // directories, of which there must be at least two. It gets this fraction of the operations,
+  // and `flat_fraction` applies to the others.
+  double moving_fraction = 0;
 };
 
 // A seeded workload that records its history. It has no I/O, threads or timers: the caller decides
@@ -76,6 +83,7 @@ class Workload {
   Recorder recorder_;
   std::vector<std::string> roots_;  // Those of the trees, then the flat directories.
   std::vector<ContendedTree> trees_;
+  std::optional<MovingDirectory> moving_directory_;
   std::vector<std::string> flat_paths_;  // The latest path of each file in a flat directory.
 
   std::deque<Task> tasks_;

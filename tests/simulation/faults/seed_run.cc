@@ -39,11 +39,10 @@ ClusterOptions DrawClusterOptions(Random& random) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
             options.max_retry_bytes = max_retry_bytes;
-            if (has_small_reserve) options.log.reserve_bytes = 32 << 10;
             options.raft.min_snapshot_log_bytes = snapshot_bytes;
             options.raft.max_cached_bytes = snapshot_bytes / 2;
             options.log.segment_bytes = 64 << 10;
-            options.log.reserve_bytes = 128 << 10;
+            options.log.reserve_bytes = has_small_reserve ? 32 << 10 : 128 << 10;
           }};
 }
 
@@ -58,7 +57,8 @@ class SeedRun {
         workload_({.seed = seed,
                    .tree_count = 3,
                    .large_tree_count = random_.DrawBool(0.2) ? 1U : 0U,
-                   .flat_fraction = 0.15},
+                   .flat_fraction = 0.15,
+                   .moving_fraction = random_.DrawBool(0.2) ? 0.2 : 0},
                   CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {}
 
   SeedResult Run() {
