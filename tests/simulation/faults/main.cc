@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <cstdio>
+#include <cstdlib>
 #include <thread>
 #include <vector>
 
@@ -43,27 +45,38 @@ int main(int argument_count, char** arguments) {
   std::atomic<uint64_t> passed_count = 0;
   std::atomic<uint64_t> failure_count = 0;
   std::atomic<uint64_t> operation_count = 0;
+  const auto print_summary = [&] {
+    if (prints_coverage) {
+      for (const auto& [name, count] : ridgeway::GetCoverageCounts()) {
+        fmt::print("{:12} {}\n", count, name);
+      }
+    }
+    fmt::print("{} operations\nseeds: {} passed, {} failed\n", operation_count.load(),
+               passed_count.load(), failure_count.load());
+    std::fflush(stdout);
+  };
   const auto run_seeds = [&] {
     for (uint64_t index = 0;
          failure_count < max_failure_count && (index = next_index++) < seed_count;) {
       running_seed = first_seed + index;
       const auto result = ridgeway::simulation::RunSeed(running_seed);
       operation_count += result.operation_count;
-      ++(result.failure.empty() ? passed_count : failure_count);
-      if (!result.failure.empty())
-        fmt::print(stderr, "seed {}: {}\n", running_seed, result.failure);
+      if (result.failure.empty()) {
+        ++passed_count;
+        continue;
+      }
+      fmt::print(stderr, "seed {}: {}\n", running_seed, result.failure);
+      // The same bug may keep another thread's seed running without end, so no thread is joined.
+      if (++failure_count == max_failure_count) {
+        print_summary();
+        std::_Exit(1);
+      }
     }
   };
   std::vector<std::thread> threads(thread_count);
   for (std::thread& thread : threads) thread = std::thread(run_seeds);
   for (std::thread& thread : threads) thread.join();
 
-  if (prints_coverage) {
-    for (const auto& [name, count] : ridgeway::GetCoverageCounts()) {
-      fmt::print("{:12} {}\n", count, name);
-    }
-  }
-  fmt::print("{} operations\nseeds: {} passed, {} failed\n", operation_count.load(),
-             passed_count.load(), failure_count.load());
+  print_summary();
   return failure_count == 0 ? 0 : 1;
 }
