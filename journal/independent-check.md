@@ -148,3 +148,58 @@ findings. The other five new checks have been seen to fail only on doctored hist
 
 The guarantees now also exclude from P4's 500 ms an overloaded shard or network, and from P5 the shards that share saturated
 nodes, for which [overload](../docs/overload.md#isolation) reports 2.9 times. The requirements have neither exclusion.
+
+## Check before release 0.2.0
+
+A model that wrote none of the system ran these checks on the release build of `5ab390d`, without profile-guided optimization.
+The load average of the 32-core VM was 15 to 110, so the runs test correctness and not latency. No run had a violation.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests/independent/run --duration 300` | 530,691 operations, 57 faults | 30 checks passed. Both of P5 were inconclusive, because their control stalled. Longest write for P4: 261 ms |
+| `verify --nodes 5 --faults all --duration 620 --seed 71` | 2.1M operations, 135 rounds | Passed. Longest write for P4: 208 ms |
+| The same with 4 nodes and seed 72, beside `peak` | 1.4M operations, 102 rounds | Passed, 287 ms. `peak` had no wrong answer in 4 runs of 140 s |
+| That cluster again for 150 s with seed 73, without `kill_all` and `mixed` | 469,318 operations, 31 rounds | Passed, 169 ms. `peak` had no wrong answer and no failed request |
+| `ridgeway-simulate`, from seed 500,000 | 4,000 seeds | Passed |
+| With the workload below, from seeds 600,000 and 610,000 | 500 and 40,000 seeds | Passed |
+| `scripts/check-injected-bugs` | 13 bugs | All caught: 11 by a seed, and `accept_old_confirmation` and `commit_old_term` only by a Raft test. `vote_from_old_disk` needed 1,946 of the 2,000 seeds |
+| 0.1.0 with 4 nodes, all killed under `peak` during directory renames across shards and two migration loops; then started with the new programs | 3 clusters of about 250,000 entries | Every acknowledged create and rename of the check was there, and each directory was whole and under one name |
+
+`peak` offered 100,000 operations/s to 500,000 entries. That enabled the paths of a loaded node: each node completed commits through
+io_uring and wrote over 30 snapshots, and segments were packed up to four times. `admin check` passed on the clusters of `verify`
+and on the upgraded ones.
+
+Beside `kill_all` and `mixed`, 1,689 requests of `peak` failed, and in one run the generator did not send another 996,394. Its
+processes, sampled in the next run, waited for a core for over half of the time.
+
+### Findings
+
+- **Streamed renames were hardly tested under faults:** 3 committed in 500 seeds. A fifth of the seeds now rename a directory of 300
+  files between the two flat directories, and 983 committed in 500 seeds, at 0.09 s of CPU for a seed. As a test of the workload, the
+  stream was changed to commit before its chunks were acknowledged; 2 of 200 seeds then failed.
+- **No seed had the small disk reserve** that 30% were meant to have, because a later assignment overwrote it. It now applies.
+- **`check-injected-bugs` did not end.** With `client_new_sequence`, seed 1 ran for over 8 minutes and used 3.5 GB, probably because
+  that bug also resets the retry backoff. Seed 14 had long failed. The simulator now exits when it reaches `--max-failures`.
+- **A few lookups stall for seconds when one node of a loaded cluster fails.** The longest of `peak` took 6.4 s while the longest write took
+  0.7 s. In one comparison with `kill,pause`, it took 3.3 s, and 3.0 s with 0.1.0. The cause was not found, and the host was overloaded.
+  The stall targets need a run on an idle machine.
+
+### Review of the code
+
+The review covered log commits, packing and recovery, snapshot storage and transfer, read rounds, datagram appends, the lazy follower,
+copy-on-write in the page tree, the directory cache, the client's call pool and timer, and the connection warmer. It found no defect.
+It did not cover the job scheduler, LZ4 batches, the splicing of a leaf's bytes or the client's route cache. A lost last append costs
+at most two heartbeats, 80 ms. That an io_uring commit survives a power loss rests on reading the code (`RWF_DSYNC`), and on no test.
+
+| Changed test | Verdict |
+| --- | --- |
+| `AbandonFreesSpaceAfterFullDisk` | As strict. The writer now buffers, so it needs larger blocks to reach the disk |
+| `LoadedHostTest` | As strict: the same limits now count both lanes. The range for read rounds moved from 50-150 to 45-65 with their longer interval |
+| `PlacementTest` | The entry counts and the number of new shards follow the new policy, and are still exact. Only a new test allows a spread of 2 |
+
+### Open gaps
+
+- A node keeps one identity for each certificate that was ever presented to it. Pending requests hold plain pointers to these for an
+  unlimited time, so eviction needs a reference count on the path of every request. Only the cluster's CA can add to that number.
+- A client's first create on a shard that logs only removals waits, and ends with `outcome_unknown`. `no_space` would be a wrong answer,
+  because a duplicate of the datagram can be applied later; see [the options](resource-limits.md#refusing-a-create-without-a-log-entry).
