@@ -56,6 +56,30 @@ Of the 15 µs, `sendmmsg` takes 7.6, `recvmmsg` 1.7, rounds 1.3, encryption 1.1,
 
 The load used to end with 31 shards on 16 nodes, after steps of 20 and 25. Shards now grow to 16M entries, and are added in multiples of the node count.
 
+## Against 0.1.0, on a VM with steadier CPU
+
+`7dd3d6c` and `5ab390d` alternated, each on a new cluster with 20M entries, at 500,000/s for 30 s. Before each run the echo took 9.5 to 10.0 µs
+at 1.2M/s, with a p99 of 0.8 to 1.0 ms in four runs, and 4.1 and 64 ms in the first two.
+
+| | 0.1.0 | `5ab390d` |
+| --- | --- | --- |
+| Server µs | 28.9, 29.0, 29.1 | 23.9, 23.4, 24.0 |
+| Generator µs | 23.7, 23.9, 24.1 | 21.4, 21.0, 21.7 |
+| Lookup p99, ms | 2.7, 3.8, 18.7 | 2.0, 1.5, 2.4 |
+| Write p99, ms | 8.8, 9.8, 11.0 | 11.4, 8.0, 12.1 |
+| Slowest request, ms | 177, 132, 141 | 71, 42, 60 |
+| Windows in the SLO, of 3 | 0, 0, 0 | 2, 2, 0 |
+| Steal, s | 4.2, 5.9, 2.9 | 3.2, 1.3, 14.0 |
+| Load, s; disk, GB | 26, 28, 27; 8.7 | 23, 22, 21; 5.0 |
+
+The write p99 did not improve. The two runs with 200M entries are in `docs/performance.md`. At 600,000/s the first seven windows had a write p99
+of 13 to 20 ms, and most later ones 7 to 10; snapshots left from the load are the likely cause. Five later valid windows missed only by a lookup
+p99 of 2.0 to 2.4 ms. At 500,000/s the one valid miss was a lookup p99 of 2.1 ms, at the start of a release and a checkpoint. The disk took
+3.2 KB for each write there, against 1.5 to 2.0 KB in shorter runs without a snapshot.
+
+Single short runs with 200M entries on the noisy VM, without profile-guided optimization: a kill at 420,000/s gave a slowest request of 147 ms.
+With that node still down, `lookup-batch` took 3.9 µs a path at 2.5M paths/s, `create` 33 µs at 400,000/s, and a quiet lookup 0.57 ms.
+
 ## Open
 
 - At 620,000/s, windows with under 0.5 s of steal had a lookup p99 of 1.8 to 2.2 ms outside the two cases above, and a write p99 of 8 to 9 ms. There is no margin.
