@@ -78,3 +78,15 @@ No rename of the second run made a boundary. Its partitions are the balancer's s
 | --- | --- |
 | Two shards that 0.1.0 left with 4,096 partitions each, each holding the other's children; killed; the balancer off | Renames that need a boundary succeeded at once. All 8,190 boundaries were gone after 77 s |
 | 400 directories of 20,000 files in 70 s, the balancer on | No failure; 328 merges; 140 partitions for 8 million entries |
+
+## After the speed work
+
+One run each at `528c200`, with 2,000 clients.
+
+| Nodes, offered rate, duration | Renames succeeded / failed | Rename p99 | Partitions |
+| --- | --- | --- | --- |
+| 4, 60,000/s, 290 s | 105,138 / 0 | 92 ms | Level at 133 |
+| 8, 130,000/s, 150 s, beside other tests | 103,142 / 5,333 | 8.8 s | Level at 266 |
+
+The second run also had 2.4M failed requests, and no split in its first 60 s. All creates go to the staging directory's shard, so that shard was
+probably overloaded; this was not traced. Neither run had a wrong answer, and `admin check` passed after both.
