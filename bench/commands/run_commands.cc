@@ -74,7 +74,7 @@ Status CheckRunArguments(Session& session, const RunArguments& arguments) {
 }
 
 // The machines of one run have only its start time in common.
-uint64_t DrawRunKey(const Placement& placement) {
+uint64_t GenerateRunKey(const Placement& placement) {
   if (placement.start_time_s) return MixBits(FromSeconds(*placement.start_time_s).count());
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -99,7 +99,7 @@ Status RunWorkload(Session& session, const RunArguments& arguments) {
   if (!arguments.output_path.empty())
     RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, ""));
   RunOptions options = arguments.options;
-  options.run_key = DrawRunKey(arguments.placement);
+  options.run_key = GenerateRunKey(arguments.placement);
   const NamespaceModel model(options.seed, options.entry_count);
   RIDGEWAY_RETURN_IF_ERROR(
       LoadNamespace(config, model, arguments.placement.generator_index, options.generator_count));

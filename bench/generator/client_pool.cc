@@ -6,7 +6,7 @@
 #include "cli/errors.h"
 #include "client/client_core.h"
 #include "client/client_factory.h"
-#include "runtime/linux/resolver.h"
+#include "runtime/linux/net/resolver.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -6,9 +6,9 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "bench/measure/measurements.h"
-#include "client/call_scheduler.h"
+#include "client/calls/call_scheduler.h"
 #include "ridgeway/async_client.h"
-#include "runtime/linux/client_network.h"
+#include "runtime/linux/client/client_network.h"
 
 namespace ridgeway::bench {
 

@@ -15,7 +15,7 @@ class ClientSampler {
   ClientSampler(const ClientPool& pool, Random& random, size_t client_count);
 
   // `client_count` must not decrease.
-  size_t DrawIndex(size_t client_count);
+  size_t GenerateIndex(size_t client_count);
 
  private:
   const ClientPool& pool_;

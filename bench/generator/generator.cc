@@ -175,7 +175,7 @@ void Generator::ListInBackground(std::string path, std::function<void(const Entr
                                  std::function<void(ErrorCode)> done) {
   const auto code = std::make_shared<ErrorCode>();
   loop_->RunInBackground(
-      BackgroundLane::kScan,
+      BackgroundExecutor::kScan,
       [code, config = config_, path = std::move(path), on_page = std::move(on_page)] {
         *code = ListDirectory(config, path, on_page).code();
       },

@@ -47,8 +47,8 @@ class Generator {
   double GetRateShare(double rate) const;
   uint64_t GetCountShare(uint64_t count) const;
 
-  size_t DrawClientIndex() { return client_sampler_.DrawIndex(clients_->size()); }
-  AsyncClient& DrawClient() { return clients_->GetClient(DrawClientIndex()); }
+  size_t GenerateClientIndex() { return client_sampler_.GenerateIndex(clients_->size()); }
+  AsyncClient& GenerateClient() { return clients_->GetClient(GenerateClientIndex()); }
 
   // The offset from the start of the run.
   Duration Now() const { return std::chrono::steady_clock::now() - start_time_; }

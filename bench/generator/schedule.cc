@@ -22,17 +22,17 @@ void Schedule::RunNext() {
   Arrival arrival = std::move(heap_.back());
   heap_.pop_back();
   arrival.stream->action(arrival.time);
-  DrawNextArrival(std::move(arrival.stream));
+  GenerateNextArrival(std::move(arrival.stream));
 }
 
 void Schedule::AddStream(Period period, double mean_gap_ns, uint64_t count, Action action) {
-  DrawNextArrival(std::make_unique<Stream>(Stream{static_cast<double>(period.begin.count()),
-                                                  static_cast<double>(period.end.count()),
-                                                  mean_gap_ns, count, std::move(action)}));
+  GenerateNextArrival(std::make_unique<Stream>(Stream{static_cast<double>(period.begin.count()),
+                                                      static_cast<double>(period.end.count()),
+                                                      mean_gap_ns, count, std::move(action)}));
 }
 
-void Schedule::DrawNextArrival(std::unique_ptr<Stream> stream) {
-  const double log_fraction = std::log(random_.DrawFraction());
+void Schedule::GenerateNextArrival(std::unique_ptr<Stream> stream) {
+  const double log_fraction = std::log(random_.GenerateFraction());
   if (stream->mean_gap_ns > 0) {
     stream->time_ns -= stream->mean_gap_ns * log_fraction;
     if (stream->time_ns >= stream->end_ns) return;

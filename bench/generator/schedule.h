@@ -55,7 +55,7 @@ class Schedule {
   };
 
   void AddStream(Period period, double mean_gap_ns, uint64_t count, Action action);
-  void DrawNextArrival(std::unique_ptr<Stream> stream);
+  void GenerateNextArrival(std::unique_ptr<Stream> stream);
 
   Random random_;
   std::vector<Arrival> heap_;

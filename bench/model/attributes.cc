@@ -18,13 +18,13 @@ struct FileAttributes {
 FileAttributes DeriveFileAttributes(uint64_t attribute_key) {
   Random random(attribute_key);
   FileAttributes attributes;
-  const uint64_t size_floor = uint64_t{1} << (10 + random.DrawBelow(20));
-  attributes.size = size_floor + random.DrawBelow(size_floor);
+  const uint64_t size_floor = uint64_t{1} << (10 + random.GenerateBelow(20));
+  attributes.size = size_floor + random.GenerateBelow(size_floor);
   // The two steps add up to less than kStorageServerCount, so the servers differ.
-  uint64_t server = random.DrawBelow(kStorageServerCount);
+  uint64_t server = random.GenerateBelow(kStorageServerCount);
   for (Location& location : attributes.locations) {
     location = {static_cast<uint32_t>(server % kStorageServerCount), random() >> 16};
-    server += 1 + random.DrawBelow(kStorageServerCount / 2 - 1);
+    server += 1 + random.GenerateBelow(kStorageServerCount / 2 - 1);
   }
   return attributes;
 }

@@ -19,9 +19,9 @@ std::vector<double> ComputeZipfWeights(uint64_t rank_count) {
 
 }  // namespace
 
-double BoundedPareto::Draw(Random& random) const {
+double BoundedPareto::Generate(Random& random) const {
   const double tail = std::pow(minimum / maximum, exponent);
-  return minimum * std::pow(std::lerp(tail, 1.0, random.DrawFraction()), -1 / exponent);
+  return minimum * std::pow(std::lerp(tail, 1.0, random.GenerateFraction()), -1 / exponent);
 }
 
 double BoundedPareto::ComputeMean() const {
@@ -44,7 +44,7 @@ EpochSampler::EpochSampler(IndexRange range, uint64_t key, IndexRange part, uint
   positions_.end = std::max(positions_.end, positions_.begin + 1);
 }
 
-uint64_t EpochSampler::Draw() {
+uint64_t EpochSampler::Generate() {
   if (position_ == positions_.end) {
     position_ = positions_.begin;
     key_ = DeriveKey(key_, 0);

@@ -14,7 +14,7 @@ struct BoundedPareto {
   double minimum = 0;
   double maximum = 0;
 
-  double Draw(Random& random) const;
+  double Generate(Random& random) const;
   double ComputeMean() const;
 };
 
@@ -26,7 +26,7 @@ class ZipfSampler {
   // Reassigns the ranks, which moves the hot set.
   void Reshuffle(uint64_t key) { indexes_by_rank_ = Permutation(range_.size(), key); }
 
-  uint64_t Draw(Random& random) const {
+  uint64_t Generate(Random& random) const {
     return range_.begin + indexes_by_rank_.Map(ranks_(random));
   }
 
@@ -42,7 +42,7 @@ class EpochSampler {
  public:
   EpochSampler(IndexRange range, uint64_t key, IndexRange part, uint64_t total);
 
-  uint64_t Draw();
+  uint64_t Generate();
 
  private:
   IndexRange range_;

@@ -14,14 +14,14 @@ class FileSampler {
   explicit FileSampler(const NamespaceModel& model) : model_(model) {}
   virtual ~FileSampler() = default;
 
-  FilePosition DrawFile();
+  FilePosition GenerateFile();
 
  protected:
   static constexpr size_t kGroupSize = 16;
   using Group = std::array<FilePosition, kGroupSize>;
 
  private:
-  virtual Group DrawGroup(const NamespaceModel& model) = 0;
+  virtual Group GenerateGroup(const NamespaceModel& model) = 0;
 
   const NamespaceModel& model_;
   Group group_;
@@ -35,7 +35,7 @@ class EpochFileSampler final : public FileSampler {
       : FileSampler(model), epoch_(epoch) {}
 
  private:
-  Group DrawGroup(const NamespaceModel& model) override;
+  Group GenerateGroup(const NamespaceModel& model) override;
 
   EpochSampler epoch_;
 };
@@ -48,7 +48,7 @@ class ZipfFileSampler final : public FileSampler {
       : FileSampler(model), directories_(directories), random_(random) {}
 
  private:
-  Group DrawGroup(const NamespaceModel& model) override;
+  Group GenerateGroup(const NamespaceModel& model) override;
 
   const ZipfSampler& directories_;
   Random& random_;

@@ -20,20 +20,20 @@ constexpr uint64_t kMaxDirectoryFileCount = 4'000'000;
 constexpr double kParetoExponent = 0.7;
 
 // P(count >= x) = x ^ -kParetoExponent. One directory takes at most half of its dataset.
-uint32_t DrawFileCount(uint64_t dataset_entry_count, uint64_t available_count, Random& random) {
+uint32_t GenerateFileCount(uint64_t dataset_entry_count, uint64_t available_count, Random& random) {
   const uint64_t limit =
       std::min({kMaxDirectoryFileCount, dataset_entry_count / 2, available_count});
-  const double count = std::pow(random.DrawFraction(), -1 / kParetoExponent);
+  const double count = std::pow(random.GenerateFraction(), -1 / kParetoExponent);
   const auto file_count = static_cast<uint32_t>(std::min(count, static_cast<double>(limit)));
   // One remaining entry would be a directory without a file.
   return available_count - file_count == 1 ? file_count + 1 : file_count;
 }
 
 // Levels below the dataset's root, with linearly falling probability.
-size_t DrawParentLevel(Random& random) {
+size_t GenerateParentLevel(Random& random) {
   constexpr size_t kLevelCount = NamespaceModel::kMaxDirectoryDepth - kDatasetDepth;
-  const size_t first_draw = random.DrawBelow(kLevelCount);
-  return std::min(first_draw, random.DrawBelow(kLevelCount));
+  const size_t first_draw = random.GenerateBelow(kLevelCount);
+  return std::min(first_draw, random.GenerateBelow(kLevelCount));
 }
 
 }  // namespace
@@ -59,15 +59,15 @@ void NamespaceModel::AddDataset(uint64_t entry_count, Random& random) {
     size_t level = 0;
     std::string path = root_path_;
     if (!directories_by_level.empty()) {
-      level = 1 + std::min(DrawParentLevel(random), directories_by_level.size() - 1);
+      level = 1 + std::min(GenerateParentLevel(random), directories_by_level.size() - 1);
       const std::vector<uint32_t>& candidates = directories_by_level[level - 1];
-      const uint32_t parent = candidates[random.DrawBelow(candidates.size())];
+      const uint32_t parent = candidates[random.GenerateBelow(candidates.size())];
       ++directories_[parent].subdirectory_count;
       path = GetDirectoryPath(parent);
     }
     if (level == directories_by_level.size()) directories_by_level.emplace_back();
     directories_by_level[level].push_back(directories_.size());
-    const uint32_t file_count = DrawFileCount(entry_count, remaining_count - 1, random);
+    const uint32_t file_count = GenerateFileCount(entry_count, remaining_count - 1, random);
     AddDirectory(std::move(path), kDatasetDepth + level, file_count);
     remaining_count -= 1 + file_count;
   }

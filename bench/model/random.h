@@ -32,14 +32,14 @@ class Random {
   uint64_t operator()() { return DeriveKey(seed_, counter_++); }
 
   // Uniform in [0, limit).
-  uint64_t DrawBelow(uint64_t limit) {
+  uint64_t GenerateBelow(uint64_t limit) {
     return static_cast<uint64_t>((static_cast<__uint128_t>((*this)()) * limit) >> 64);
   }
 
   // Uniform in (0, 1].
-  double DrawFraction() { return static_cast<double>(((*this)() >> 11) + 1) * 0x1p-53; }
+  double GenerateFraction() { return static_cast<double>(((*this)() >> 11) + 1) * 0x1p-53; }
 
-  bool DrawChance(double probability) { return DrawFraction() <= probability; }
+  bool GenerateChance(double probability) { return GenerateFraction() <= probability; }
 
  private:
   uint64_t seed_;

@@ -114,7 +114,8 @@ Cost RunLoadClient(int poller, const std::vector<int>& descriptors, TimePoint en
   Cost cost{0, -GetThreadCpuSeconds()};
   for (int pending_count = 0; Now() < end_time;) {
     for (; pending_count < kClientWindow; ++pending_count) {
-      send(descriptors[random.DrawBelow(descriptors.size())], datagram.data(), datagram.size(), 0);
+      send(descriptors[random.GenerateBelow(descriptors.size())], datagram.data(), datagram.size(),
+           0);
     }
     const int ready_count = epoll_wait(poller, events.data(), kClientWindow, kReceiveTimeoutMs);
     for (int index = 0; index < ready_count; ++index) {

@@ -150,7 +150,7 @@ class Loader {
   }
 
   void CreateDirectory(Generator& generator, std::string_view path, int attempt, Status& error) {
-    generator.DrawClient().Mkdir(
+    generator.GenerateClient().Mkdir(
         path, MakeMkdirOptions(model_.GetAttributeKey(path)),
         [this, &generator, path, attempt, &error](const Result<Entry>& result) {
           if (ShouldRetry(result.code(), attempt)) {

@@ -12,7 +12,7 @@
 #include "bench/run/cluster_monitor.h"
 #include "bench/run/progress.h"
 #include "bench/workloads/plans.h"
-#include "runtime/linux/thread_scheduling.h"
+#include "runtime/linux/loop/thread_scheduling.h"
 
 namespace ridgeway::bench {
 namespace {

@@ -19,35 +19,37 @@ constexpr double kArbitraryPathProbability = 0.1;
 constexpr std::array<uint64_t, kOperationNames.size()> kPercentages = {26, 6, 12, 12, 7,
                                                                        5,  4, 2,  26};
 
-std::string DrawName(Random& random) { return {static_cast<char>('a' + random.DrawBelow(3))}; }
+std::string GenerateName(Random& random) {
+  return {static_cast<char>('a' + random.GenerateBelow(3))};
+}
 
 }  // namespace
 
-OperationRecord ContendedTree::DrawOperation(Random& random) {
-  OperationRecord operation{.kind = DrawKind(random)};
+OperationRecord ContendedTree::GenerateOperation(Random& random) {
+  OperationRecord operation{.kind = GenerateKind(random)};
   switch (operation.kind) {
     case kList:
-      operation.path = random.DrawChance(0.3) ? root_ : DrawExistingPath(random, true);
+      operation.path = random.GenerateChance(0.3) ? root_ : GenerateExistingPath(random, true);
       break;
     case kUpdate:
     case kDelete:
-      operation.path = DrawExistingPath(random, false);
+      operation.path = GenerateExistingPath(random, false);
       break;
     case kRmdir:
     case kRemoveTree:
-      operation.path = DrawExistingPath(random, true);
+      operation.path = GenerateExistingPath(random, true);
       break;
     case kRename:
-      DrawRenamePaths(random, operation);
+      GenerateRenamePaths(random, operation);
       break;
     default:
-      operation.path = DrawChildPath(random);
+      operation.path = GenerateChildPath(random);
   }
-  if (operation.kind == kLookup && !last_rename_.path.empty() && random.DrawChance(0.5)) {
-    operation.path = random.DrawChance(0.5) ? last_rename_.path : last_rename_.destination;
-    if (random.DrawChance(0.4)) operation.path = JoinPath(operation.path, DrawName(random));
+  if (operation.kind == kLookup && !last_rename_.path.empty() && random.GenerateChance(0.5)) {
+    operation.path = random.GenerateChance(0.5) ? last_rename_.path : last_rename_.destination;
+    if (random.GenerateChance(0.4)) operation.path = JoinPath(operation.path, GenerateName(random));
   }
-  if (operation.kind == kUpdate && random.DrawChance(0.6)) {
+  if (operation.kind == kUpdate && random.GenerateChance(0.6)) {
     const ModelEntry* entry = estimate_.FindEntry(operation.path);
     operation.if_version = entry != nullptr ? entry->version : 1;
   }
@@ -55,50 +57,52 @@ OperationRecord ContendedTree::DrawOperation(Random& random) {
   return operation;
 }
 
-OperationKind ContendedTree::DrawKind(Random& random) const {
+OperationKind ContendedTree::GenerateKind(Random& random) const {
   if (undecided_write_count_ >= kMaxUndecidedWriteCount) return kLookup;
   size_t index = 0;
-  for (uint64_t rank = random.DrawBelow(100); rank >= kPercentages[index]; ++index) {
+  for (uint64_t rank = random.GenerateBelow(100); rank >= kPercentages[index]; ++index) {
     rank -= kPercentages[index];
   }
   const auto kind = static_cast<OperationKind>(index);
-  return kind == kRemoveTree && has_large_directory_ && random.DrawChance(0.8) ? kRename : kind;
+  return kind == kRemoveTree && has_large_directory_ && random.GenerateChance(0.8) ? kRename : kind;
 }
 
-std::string ContendedTree::DrawAnyPath(Random& random) const {
+std::string ContendedTree::GenerateAnyPath(Random& random) const {
   std::string path = root_;
-  for (uint64_t depth = 1 + random.DrawBelow(kMaxDepth); depth > 0; --depth) {
-    path = JoinPath(path, DrawName(random));
+  for (uint64_t depth = 1 + random.GenerateBelow(kMaxDepth); depth > 0; --depth) {
+    path = JoinPath(path, GenerateName(random));
   }
   return path;
 }
 
-std::string ContendedTree::DrawExistingPath(Random& random, bool is_directory) const {
+std::string ContendedTree::GenerateExistingPath(Random& random, bool is_directory) const {
   const std::vector<std::string> paths = GetPaths(is_directory);
-  if (paths.empty() || random.DrawChance(kArbitraryPathProbability)) return DrawAnyPath(random);
-  return paths[random.DrawBelow(paths.size())];
+  if (paths.empty() || random.GenerateChance(kArbitraryPathProbability))
+    return GenerateAnyPath(random);
+  return paths[random.GenerateBelow(paths.size())];
 }
 
-std::string ContendedTree::DrawChildPath(Random& random) const {
-  if (random.DrawChance(kArbitraryPathProbability)) return DrawAnyPath(random);
+std::string ContendedTree::GenerateChildPath(Random& random) const {
+  if (random.GenerateChance(kArbitraryPathProbability)) return GenerateAnyPath(random);
   std::vector<std::string> parents = GetDirectoryPaths();
   std::erase_if(parents, [&](std::string_view path) {
     return static_cast<size_t>(std::ranges::count(path.substr(root_.size()), '/')) >= kMaxDepth;
   });
-  const std::string& parent = parents[random.DrawBelow(parents.size())];
-  return JoinPath(parent, DrawName(random));
+  const std::string& parent = parents[random.GenerateBelow(parents.size())];
+  return JoinPath(parent, GenerateName(random));
 }
 
-void ContendedTree::DrawRenamePaths(Random& random, OperationRecord& rename) {
-  rename.replace = random.DrawChance(0.5);
+void ContendedTree::GenerateRenamePaths(Random& random, OperationRecord& rename) {
+  rename.replace = random.GenerateChance(0.5);
   const std::string_view last_parent = GetParentPath(last_rename_.destination);
-  if (last_parent.size() > root_.size() && undecided_write_count_ > 0 && random.DrawChance(0.3)) {
+  if (last_parent.size() > root_.size() && undecided_write_count_ > 0 &&
+      random.GenerateChance(0.3)) {
     // Crosses the last rename: if both succeeded, each directory would be below the other.
     rename.path = last_parent;
-    rename.destination = JoinPath(last_rename_.path, DrawName(random));
+    rename.destination = JoinPath(last_rename_.path, GenerateName(random));
   } else {
-    rename.path = DrawExistingPath(random, random.DrawChance(0.6));
-    rename.destination = DrawChildPath(random);
+    rename.path = GenerateExistingPath(random, random.GenerateChance(0.6));
+    rename.destination = GenerateChildPath(random);
   }
   last_rename_ = rename;
 }

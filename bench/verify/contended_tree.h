@@ -18,21 +18,21 @@ class ContendedTree {
       : root_(std::move(root)), has_large_directory_(has_large_directory), estimate_(roots) {}
 
   // The caller starts the operation, and passes its result to RecordResult.
-  OperationRecord DrawOperation(bench::Random& random);
+  OperationRecord GenerateOperation(bench::Random& random);
   void RecordResult(const OperationRecord& operation);
 
-  // Adds an entry that DrawOperation did not create to the estimate.
+  // Adds an entry that GenerateOperation did not create to the estimate.
   void AddEntry(const std::string& path, const Entry& entry);
 
   // The root, and the directories that probably exist below it.
   std::vector<std::string> GetDirectoryPaths() const;
 
  private:
-  OperationKind DrawKind(bench::Random& random) const;
-  std::string DrawAnyPath(bench::Random& random) const;
-  std::string DrawExistingPath(bench::Random& random, bool is_directory) const;
-  std::string DrawChildPath(bench::Random& random) const;
-  void DrawRenamePaths(bench::Random& random, OperationRecord& rename);
+  OperationKind GenerateKind(bench::Random& random) const;
+  std::string GenerateAnyPath(bench::Random& random) const;
+  std::string GenerateExistingPath(bench::Random& random, bool is_directory) const;
+  std::string GenerateChildPath(bench::Random& random) const;
+  void GenerateRenamePaths(bench::Random& random, OperationRecord& rename);
   std::vector<std::string> GetPaths(bool is_directory) const;
 
   std::string root_;

@@ -26,16 +26,17 @@ std::string GetInitialFilePath(std::string_view directory, size_t file_index) {
   return JoinPath(directory, fmt::format("file-{}", file_index));
 }
 
-OperationRecord MovingDirectory::DrawOperation(bench::Random& random) {
+OperationRecord MovingDirectory::GenerateOperation(bench::Random& random) {
   const bool can_write = undecided_write_count_ < kMaxUndecidedWriteCount;
-  OperationRecord operation{.kind = can_write ? kKinds[random.DrawBelow(kKinds.size())] : kLookup};
-  const size_t path_index = random.DrawBelow(paths_.size());
+  OperationRecord operation{.kind =
+                                can_write ? kKinds[random.GenerateBelow(kKinds.size())] : kLookup};
+  const size_t path_index = random.GenerateBelow(paths_.size());
   if (operation.kind == kRename) {
     operation.path = paths_[path_index];
     operation.destination = paths_[(path_index + 1) % paths_.size()];
   } else {
     const size_t file_index =
-        random.DrawBelow(random.DrawChance(0.5) ? kHotFileCount : file_count_);
+        random.GenerateBelow(random.GenerateChance(0.5) ? kHotFileCount : file_count_);
     operation.path = GetInitialFilePath(paths_[path_index], file_index);
   }
   if (operation.is_write()) ++undecided_write_count_;

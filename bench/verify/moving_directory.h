@@ -22,7 +22,7 @@ class MovingDirectory {
   const std::string& GetInitialPath() const { return paths_.front(); }
 
   // The caller starts the operation, and passes its result to RecordResult.
-  OperationRecord DrawOperation(bench::Random& random);
+  OperationRecord GenerateOperation(bench::Random& random);
   void RecordResult(const OperationRecord& operation);
 
  private:

@@ -105,7 +105,7 @@ void Workload::StartTasks() {
              (tasks_.front().operation.is_write() ? kMaxRunningWriteCount : kMaxRunningReadCount)) {
     Task task = std::move(tasks_.front());
     tasks_.pop_front();
-    task.operation.client = random_.DrawBelow(recorder_.clients().size());
+    task.operation.client = random_.GenerateBelow(recorder_.clients().size());
     ++running_task_count_;
     recorder_.StartOperation(task.operation, [this, task](const OperationRecord& result) {
       --running_task_count_;
@@ -139,14 +139,14 @@ void Workload::StartOperation(size_t client_index, std::function<void()> done) {
   MovingDirectory* directory = nullptr;
   ContendedTree* tree = nullptr;
   OperationRecord operation;
-  if (moving_directory_ && random_.DrawChance(options_.moving_fraction)) {
+  if (moving_directory_ && random_.GenerateChance(options_.moving_fraction)) {
     directory = &*moving_directory_;
-    operation = directory->DrawOperation(random_);
-  } else if (options_.flat_directory_count > 0 && random_.DrawChance(options_.flat_fraction)) {
-    operation = DrawFlatOperation();
+    operation = directory->GenerateOperation(random_);
+  } else if (options_.flat_directory_count > 0 && random_.GenerateChance(options_.flat_fraction)) {
+    operation = GenerateFlatOperation();
   } else {
-    tree = &trees_[random_.DrawBelow(trees_.size())];
-    operation = tree->DrawOperation(random_);
+    tree = &trees_[random_.GenerateBelow(trees_.size())];
+    operation = tree->GenerateOperation(random_);
   }
   operation.client = client_index;
   recorder_.StartOperation(std::move(operation), [directory, tree, done = std::move(done)](
@@ -157,22 +157,22 @@ void Workload::StartOperation(size_t client_index, std::function<void()> done) {
   });
 }
 
-OperationRecord Workload::DrawFlatOperation() {
+OperationRecord Workload::GenerateFlatOperation() {
   const std::string& directory =
-      roots_[trees_.size() + random_.DrawBelow(options_.flat_directory_count)];
+      roots_[trees_.size() + random_.GenerateBelow(options_.flat_directory_count)];
   const size_t file_count = flat_paths_.size();
-  if (random_.DrawChance(kListedNamesPerOperation / static_cast<double>(file_count + 50))) {
+  if (random_.GenerateChance(kListedNamesPerOperation / static_cast<double>(file_count + 50))) {
     return {.kind = kList, .path = directory};
   }
-  if (file_count == 0 || random_.DrawChance(0.4)) {
+  if (file_count == 0 || random_.GenerateChance(0.4)) {
     flat_paths_.push_back(JoinPath(directory, fmt::format("file-{}.tmp", file_count)));
     return {.kind = kCreate, .path = flat_paths_.back()};
   }
   const size_t max_age =
-      random_.DrawChance(0.7) ? std::min(file_count, kRecentFileCount) : file_count;
-  const size_t index = file_count - 1 - random_.DrawBelow(max_age);
+      random_.GenerateChance(0.7) ? std::min(file_count, kRecentFileCount) : file_count;
+  const size_t index = file_count - 1 - random_.GenerateBelow(max_age);
   std::string& path = flat_paths_[index];
-  const double rank = random_.DrawFraction();
+  const double rank = random_.GenerateFraction();
   if (rank < 0.2 && path.ends_with(".tmp")) {
     const std::string destination = JoinPath(directory, fmt::format("file-{}", index));
     return {.kind = kRename, .path = std::exchange(path, destination), .destination = destination};

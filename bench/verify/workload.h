@@ -76,7 +76,7 @@ class Workload {
   void RunTasks(StatusCallback done);
   void StartTasks();
   void FinishTask(Task task, const OperationRecord& result);
-  OperationRecord DrawFlatOperation();
+  OperationRecord GenerateFlatOperation();
 
   WorkloadOptions options_;
   bench::Random random_;

@@ -22,7 +22,7 @@ void CheckpointWriter::CreateDirectory() {
   const auto send = [this](const CheckpointStep::Completion& complete) {
     MkdirOptions options = MakeMkdirOptions(checkpoint_.token);
     options.exist_ok = true;
-    generator_.DrawClient().Mkdir(
+    generator_.GenerateClient().Mkdir(
         checkpoint_.staging_path, options,
         [complete](const Result<Entry>& result) { complete(result.code()); });
   };
@@ -48,8 +48,8 @@ void CheckpointWriter::CreateFile(const Request& request) {
     return FinishFile({});
   }
   const uint64_t token = tokens_();
-  const bool is_temporary = generator_.random().DrawChance(checkpoint_.temporary_fraction);
-  AsyncClient& client = generator_.DrawClient();
+  const bool is_temporary = generator_.random().GenerateChance(checkpoint_.temporary_fraction);
+  AsyncClient& client = generator_.GenerateClient();
   client.Create(FormatPath(token, is_temporary), MakeCreateOptions(token),
                 [this, &client, request, token, is_temporary](const Result<Entry>& result) {
                   const std::string path = FormatPath(token, is_temporary);
@@ -96,10 +96,11 @@ void CheckpointWriter::CreateMarkerIfDone() {
   const std::string path = checkpoint_.GetMarkerPath(generator_.client_range().begin);
   const auto send = [this, path](const CheckpointStep::Completion& complete) {
     const CheckpointMarker marker{names_, generator_.client_range().end};
-    generator_.DrawClient().Create(path, marker.Encode(), [complete](const Result<Entry>& result) {
-      // The coordinator can see an attempt in doubt, and rename the directory before this one.
-      complete(result.code() == ErrorCode::kNotFound ? ErrorCode::kExists : result.code());
-    });
+    generator_.GenerateClient().Create(
+        path, marker.Encode(), [complete](const Result<Entry>& result) {
+          // The coordinator can see an attempt in doubt, and rename the directory before this one.
+          complete(result.code() == ErrorCode::kNotFound ? ErrorCode::kExists : result.code());
+        });
   };
   RunCheckpointStep(generator_, checkpoint_,
                     {"marker", path, ErrorCode::kExists, send, [](bool) {}});

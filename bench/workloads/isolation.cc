@@ -119,7 +119,7 @@ class IsolationWorkload : public Workload {
           traffic_.try_emplace(traffic_class, generator_, model_, traffic_class).first->second;
       schedule.AddPoisson(run, generator_.GetRateShare(options_.rate / shard_count),
                           [this, &directories, &traffic](Duration time) {
-                            SendRequest(traffic, DrawFile(directories), time);
+                            SendRequest(traffic, GenerateFile(directories), time);
                           });
       if (traffic_class == TrafficClass::kTarget) continue;
       // Each keeps a socket until the end, so their number follows that of the other clients.
@@ -129,16 +129,16 @@ class IsolationWorkload : public Workload {
       schedule.AddPoisson(run, generator_.GetRateShare(new_client_rate / shard_count),
                           [this, &directories](Duration time) {
                             new_client_reads_.LookUpFile(generator_.clients().AddExtraClient(),
-                                                         DrawFile(directories), time);
+                                                         GenerateFile(directories), time);
                           });
     }
   }
 
   void SendRequest(ClassTraffic& traffic, FilePosition file, Duration time) {
-    if (generator_.random().DrawChance(kPeakWriteShare)) {
+    if (generator_.random().GenerateChance(kPeakWriteShare)) {
       return traffic.writes.CreateEntry(EntryType::kFile, file.directory, time);
     }
-    traffic.reads.LookUpFile(generator_.DrawClient(), file, time);
+    traffic.reads.LookUpFile(generator_.GenerateClient(), file, time);
   }
 
   // The load goes to one file, so that no split can spread it.
@@ -155,7 +155,7 @@ class IsolationWorkload : public Workload {
     generator_.schedule().AddPoisson(
         fault_period_, generator_.GetRateShare(GetIsolationOverloadRate(options_)),
         [this, file = FilePosition{found->second.front(), 0}](Duration time) {
-          overload_reads_.LookUpFile(generator_.DrawClient(), file, time);
+          overload_reads_.LookUpFile(generator_.GenerateClient(), file, time);
         });
     return Status();
   }
@@ -180,11 +180,11 @@ class IsolationWorkload : public Workload {
     });
   }
 
-  FilePosition DrawFile(const Directories& directories) {
+  FilePosition GenerateFile(const Directories& directories) {
     Random& random = generator_.random();
-    const uint32_t directory = directories[random.DrawBelow(directories.size())];
-    return {directory,
-            static_cast<uint32_t>(random.DrawBelow(model_.directories()[directory].file_count))};
+    const uint32_t directory = directories[random.GenerateBelow(directories.size())];
+    return {directory, static_cast<uint32_t>(
+                           random.GenerateBelow(model_.directories()[directory].file_count))};
   }
 
   Generator& generator_;

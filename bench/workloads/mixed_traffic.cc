@@ -33,7 +33,7 @@ void MixedTraffic::CreateInitialEntries(double rate) {
 
 void MixedTraffic::AddArrivals(Period period, double rate) {
   generator_.schedule().AddPoisson(period, generator_.GetRateShare(rate), [this](Duration time) {
-    random_.DrawChance(kWriteFraction) ? SendWrite(time) : SendRead(time);
+    random_.GenerateChance(kWriteFraction) ? SendWrite(time) : SendRead(time);
   });
 }
 
@@ -46,9 +46,10 @@ void MixedTraffic::AddHotSetMoves(Duration interval) {
 }
 
 void MixedTraffic::SendRead(Duration time) {
-  FilePosition file = random_.DrawChance(0.5) ? hot_files_.DrawFile() : epoch_.DrawFile();
-  AsyncClient& client = generator_.DrawClient();
-  const uint64_t percentile = random_.DrawBelow(100);
+  FilePosition file =
+      random_.GenerateChance(0.5) ? hot_files_.GenerateFile() : epoch_.GenerateFile();
+  AsyncClient& client = generator_.GenerateClient();
+  const uint64_t percentile = random_.GenerateBelow(100);
   if (percentile < 1) return reads_.ListDirectory(client, file.directory, kListLimit, time);
   if (percentile < 3) return reads_.LookUpDirectory(client, file.directory, time);
   if (percentile < 13) file.ordinal += model_.directories()[file.directory].file_count;
@@ -57,10 +58,10 @@ void MixedTraffic::SendRead(Duration time) {
 
 void MixedTraffic::SendWrite(Duration time) {
   const uint32_t directory =
-      random_.DrawChance(0.5)
-          ? hot_directories_.Draw(random_)
-          : uniform_directories_.begin + random_.DrawBelow(uniform_directories_.size());
-  const uint64_t permille = random_.DrawBelow(1000);
+      random_.GenerateChance(0.5)
+          ? hot_directories_.Generate(random_)
+          : uniform_directories_.begin + random_.GenerateBelow(uniform_directories_.size());
+  const uint64_t permille = random_.GenerateBelow(1000);
   if (permille < 500) return writes_.CreateEntry(EntryType::kFile, directory, time);
   if (permille < 750) return writes_.RemoveEntry(EntryType::kFile, directory, time);
   if (permille < 950) return writes_.RenameEntry(EntryType::kFile, directory, time);

@@ -56,8 +56,8 @@ class PublishWorkload : public Workload {
     VisitDirectories(&PublishedDirectory::Remove);
     // Only the last process finds them empty.
     generator_.RunTasks(2, 1, [this](uint64_t index) {
-      generator_.DrawClient().Rmdir(index == 0 ? parents_.staging : parents_.published,
-                                    [this](const Status&) { generator_.EndTask(); });
+      generator_.GenerateClient().Rmdir(index == 0 ? parents_.staging : parents_.published,
+                                        [this](const Status&) { generator_.EndTask(); });
     });
   }
 
@@ -68,7 +68,7 @@ class PublishWorkload : public Workload {
     options.exist_ok = true;
     Status status;
     generator_.RunTasks(1, 1, [&](uint64_t) {
-      generator_.DrawClient().Mkdir(path, options, [&](const Result<Entry>& result) {
+      generator_.GenerateClient().Mkdir(path, options, [&](const Result<Entry>& result) {
         if (!result.ok()) status = result.status();
         generator_.EndTask();
       });
@@ -82,9 +82,9 @@ class PublishWorkload : public Workload {
 
   void CreateFile(Duration time) {
     PublishedDirectory*& directory =
-        open_directories_[generator_.random().DrawBelow(kOpenDirectoryCount)];
+        open_directories_[generator_.random().GenerateBelow(kOpenDirectoryCount)];
     if (directory == nullptr || directory->IsFull()) {
-      const auto file_count = static_cast<uint32_t>(kFileCounts.Draw(generator_.random()));
+      const auto file_count = static_cast<uint32_t>(kFileCounts.Generate(generator_.random()));
       directory = &directories_.emplace_back(generator_, parents_, tokens_(), file_count, time);
     }
     directory->AddFile(time);

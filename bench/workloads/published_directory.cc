@@ -19,7 +19,7 @@ std::string FormatWriterPath(std::string_view directory, uint64_t token) {
 PublishedDirectory::PublishedDirectory(Generator& generator, const Parents& parents, uint64_t token,
                                        uint32_t file_count, Duration time)
     : generator_(generator),
-      writer_(generator.DrawClient()),
+      writer_(generator.GenerateClient()),
       parents_(parents),
       token_(token),
       file_count_(file_count),
@@ -92,7 +92,7 @@ void PublishedDirectory::LookUpPublishedFile() {
   const Request request{.scheduled_time = generator_.Now()};
   if (!last_file_ || !generator_.BeginRequest(request)) return;
   const std::string path = FormatWriterPath(GetPublishedPath(), last_file_->attribute_key);
-  generator_.DrawClient().Lookup(path, {}, [this, request, path](const Result<Entry>& result) {
+  generator_.GenerateClient().Lookup(path, {}, [this, request, path](const Result<Entry>& result) {
     if (generator_.EndRequest(request, result.code())) {
       generator_.ReportViolation("lookup", path, CheckEntry(result, last_file_));
     }

@@ -20,8 +20,8 @@ ReleaseTraffic::ReleaseTraffic(Generator& generator, const NamespaceModel& model
   const double manifest_rate = static_cast<double>(reader_count) / ToSeconds(period.length());
   generator.schedule().AddPoisson(
       period, generator.GetRateShare(rate - manifest_rate), [this](Duration time) {
-        const size_t reader = readers_.DrawIndex(started_reader_count_);
-        reads_.LookUpFile(generator_.clients().GetClient(reader), epoch_.DrawFile(), time);
+        const size_t reader = readers_.GenerateIndex(started_reader_count_);
+        reads_.LookUpFile(generator_.clients().GetClient(reader), epoch_.GenerateFile(), time);
       });
 }
 

@@ -144,8 +144,8 @@ class StandardWorkload : public Workload {
                       [this](Duration) { RIDGEWAY_CHECK(generator_.clients().Restart().ok()); });
     schedule.AddCounted({cut.end, cut.end + 1s}, generator_.clients().size(),
                         [this, client = size_t{0}](Duration time) mutable {
-                          reads_.LookUpFile(generator_.clients().GetClient(client++), DrawFile(),
-                                            time);
+                          reads_.LookUpFile(generator_.clients().GetClient(client++),
+                                            GenerateFile(), time);
                         });
   }
 
@@ -154,29 +154,29 @@ class StandardWorkload : public Workload {
     Schedule::Action send;
     if (options_.workload == "lookup") {
       send = [this](Duration time) {
-        reads_.LookUpFile(generator_.DrawClient(), DrawFile(), time);
+        reads_.LookUpFile(generator_.GenerateClient(), GenerateFile(), time);
       };
     } else if (options_.workload == "lookup-batch") {
       rate /= static_cast<double>(options_.batch_size);
       send = [this](Duration time) {
         std::vector<FilePosition> files(options_.batch_size);
-        std::ranges::generate(files, [this] { return DrawFile(); });
-        reads_.LookUpFiles(generator_.DrawClient(), files, time);
+        std::ranges::generate(files, [this] { return GenerateFile(); });
+        reads_.LookUpFiles(generator_.GenerateClient(), files, time);
       };
     } else if (options_.workload == "create") {
       send = [this](Duration time) {
-        writes_.CreateEntry(EntryType::kFile, DrawDirectory(), time);
+        writes_.CreateEntry(EntryType::kFile, GenerateDirectory(), time);
       };
     } else if (options_.workload == "rename") {
       writes_.CreateInitialEntries(model_.GetWholeRegion().directories, rate);
       send = [this](Duration time) {
-        writes_.RenameEntry(EntryType::kFile, DrawDirectory(), time);
+        writes_.RenameEntry(EntryType::kFile, GenerateDirectory(), time);
       };
     } else {
       RIDGEWAY_CHECK(options_.workload == "list");
       send = [this](Duration time) {
-        reads_.ListDirectory(generator_.DrawClient(), DrawFile().directory, options_.list_limit,
-                             time);
+        reads_.ListDirectory(generator_.GenerateClient(), GenerateFile().directory,
+                             options_.list_limit, time);
       };
     }
     generator_.schedule().AddPoisson(plan_.rated_period, rate, std::move(send));
@@ -202,8 +202,10 @@ class StandardWorkload : public Workload {
     coordinators_.emplace_back(generator_, checkpoint, std::move(actions), previous);
   }
 
-  FilePosition DrawFile() { return epoch_.DrawFile(); }
-  uint32_t DrawDirectory() { return generator_.random().DrawBelow(model_.directories().size()); }
+  FilePosition GenerateFile() { return epoch_.GenerateFile(); }
+  uint32_t GenerateDirectory() {
+    return generator_.random().GenerateBelow(model_.directories().size());
+  }
 
   std::vector<const WriteLedger*> GetLedgers() const {
     std::vector<const WriteLedger*> ledgers = {&writes_.ledger()};

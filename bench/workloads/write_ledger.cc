@@ -25,7 +25,7 @@ std::string WriterEntry::FormatPath(const NamespaceModel& model) const {
 std::optional<WriterEntry> WriteLedger::TakePresentEntry(EntryType type, Random& random) {
   std::deque<WriterEntry>& entries = GetPresent(type);
   if (entries.empty()) return std::nullopt;
-  std::swap(entries[random.DrawBelow(entries.size())], entries.back());
+  std::swap(entries[random.GenerateBelow(entries.size())], entries.back());
   const WriterEntry entry = entries.back();
   entries.pop_back();
   return entry;

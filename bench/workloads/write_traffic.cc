@@ -20,7 +20,7 @@ void WriteTraffic::SendCreation(EntryType type, uint32_t directory, Callback don
   const WriterEntry entry{.token = tokens_(),
                           .directory = directory,
                           .revision = revision_++,
-                          .client = static_cast<uint32_t>(generator_.DrawClientIndex()),
+                          .client = static_cast<uint32_t>(generator_.GenerateClientIndex()),
                           .type = type};
   auto on_result = [this, entry = entry, done](const Result<Entry>& result) mutable {
     done(result.code());
@@ -46,7 +46,7 @@ void WriteTraffic::CreateInitialEntries(IndexRange directories, double write_rat
   const uint64_t count = kMinCount + static_cast<uint64_t>(write_rate * kReserveSeconds);
   generator_.RunTasks(count, kConcurrency, [&](uint64_t index) {
     SendCreation(index % kEntriesPerDirectory == 0 ? EntryType::kDirectory : EntryType::kFile,
-                 directories.begin + generator_.random().DrawBelow(directories.size()),
+                 directories.begin + generator_.random().GenerateBelow(directories.size()),
                  [this](ErrorCode) { generator_.EndTask(); });
   });
 }
@@ -96,7 +96,7 @@ void WriteTraffic::RenameEntry(EntryType type, uint32_t other_directory, Duratio
   if (!source) return;
   WriterRename rename{*source, *source};
   rename.destination.revision = revision_++;
-  if (generator_.random().DrawChance(0.2)) rename.destination.directory = other_directory;
+  if (generator_.random().GenerateChance(0.2)) rename.destination.directory = other_directory;
   AsyncClient& client = generator_.clients().GetClient(source->client);
   client.Rename(rename.source.FormatPath(model_), rename.destination.FormatPath(model_), {},
                 [this, rename, time](const Result<std::optional<Entry>>& result) {

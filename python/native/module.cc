@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <pybind11/stl.h>
 
-#include "client/batch.h"
+#include "client/calls/batch.h"
 #include "client/client_core.h"
 #include "native/backend.h"
 #include "native/conversion.h"

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/path.h"
-#include "client/batch.h"
+#include "client/calls/batch.h"
 #include "client/client_core.h"
-#include "client/tree_scan.h"
+#include "client/scans/tree_scan.h"
 
 namespace ridgeway {
 namespace {

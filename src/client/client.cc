@@ -1,7 +1,7 @@
 #include "ridgeway/client.h"
 
-#include "client/batch.h"
 #include "client/blocking_driver.h"
+#include "client/calls/batch.h"
 
 namespace ridgeway {
 namespace {

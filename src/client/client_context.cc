@@ -4,7 +4,7 @@
 #include "base/errors.h"
 #include "client/client_factory.h"
 #include "client/context_impl.h"
-#include "runtime/linux/resolver.h"
+#include "runtime/linux/net/resolver.h"
 
 namespace ridgeway {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "client/dispatcher.h"
+#include "client/calls/dispatcher.h"
 #include "client/lookup_cache.h"
 
 namespace ridgeway {

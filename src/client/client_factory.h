@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/seeds.h"
+#include "client/routing/seeds.h"
 #include "ridgeway/async_client.h"
 #include "runtime/client_transport.h"
 #include "runtime/event_loop.h"

@@ -19,7 +19,8 @@ class ClusterClock {
     issue_time_us_ = issue_time_us;
     synchronized_at_ = now;
     // Clients that start together must not ask together.
-    next_refresh_at_ = now + kMaxAge / 2 - kRefreshJitter + loop_.DrawDuration(2 * kRefreshJitter);
+    next_refresh_at_ =
+        now + kMaxAge / 2 - kRefreshJitter + loop_.GenerateDuration(2 * kRefreshJitter);
     local_wall_time_ = Duration(loop_.GetWallTimeNs());
   }
 

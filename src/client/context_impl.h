@@ -7,11 +7,11 @@
 #include <tuple>
 #include <vector>
 
-#include "client/call_scheduler.h"
-#include "client/seeds.h"
+#include "client/calls/call_scheduler.h"
+#include "client/routing/seeds.h"
 #include "ridgeway/async_client.h"
-#include "runtime/linux/client_network.h"
-#include "runtime/linux/linux_event_loop.h"
+#include "runtime/linux/client/client_network.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 
 namespace ridgeway {
 

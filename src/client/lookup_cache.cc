@@ -17,7 +17,7 @@ void LookupCache::InsertLease(const std::string& path, std::optional<Entry> entr
   auto [position, is_new] = leases_.try_emplace(path);
   if (!is_new && position->second.requested_at > requested_at) return;
   position->second = {std::move(entry), requested_at,
-                      1.0F - static_cast<float>(loop_.DrawRandom() % 200) / 1000};
+                      1.0F - static_cast<float>(loop_.GenerateRandom() % 200) / 1000};
   if (leases_.size() <= max_entry_count_) return;
   // The successor is an arbitrary victim that needs no bookkeeping.
   leases_.erase(++position == leases_.end() ? leases_.begin() : position);

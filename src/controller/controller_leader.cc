@@ -88,7 +88,7 @@ void ControllerLeader::InitializeMap() {
 }
 
 void ControllerLeader::RunPeriodicWork() {
-  for (const NodeId node : tracker_.DetectSilentNodes()) context_.probe_node(node);
+  for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
   tracker_.RaiseFeatureVersion();
   key_rotator_.Advance(state_.map().settings());
   ScheduleReconciliation();

@@ -14,8 +14,8 @@ namespace ridgeway {
 namespace {
 
 // In report intervals. A node whose relay fails is silent for up to two.
-constexpr double kProbeSilence = 2.5;
-constexpr double kDownSilence = 4.5;
+constexpr double kProbeTimeout = 2.5;
+constexpr double kDownTimeout = 4.5;
 constexpr double kMaxCheckGap = 2;
 
 bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
@@ -68,8 +68,8 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
 bool NodeTracker::IsOvertaken(const pb::NodeReport& report) const {
   const auto last = last_sequences_.find(report.node());
   return last != last_sequences_.end() && report.sequence() < last->second &&
-         GetSilence(report.node()) <
-             kProbeSilence * GetReportInterval(editor_.map().nodes().size());
+         GetUnresponsiveDuration(report.node()) <
+             kProbeTimeout * GetReportInterval(editor_.map().nodes().size());
 }
 
 bool NodeTracker::AcceptHeartbeat(NodeId node) {
@@ -171,22 +171,22 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   return true;
 }
 
-std::vector<NodeId> NodeTracker::DetectSilentNodes() {
+std::vector<NodeId> NodeTracker::DetectUnresponsiveNodes() {
   const Duration interval = GetReportInterval(editor_.map().nodes().size());
   // If this process was paused, the silence was its own.
   if (loop_.Now() - last_check_ > kMaxCheckGap * interval) listening_since_ = loop_.Now();
   last_check_ = loop_.Now();
-  std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> unresponsive_nodes;
   for (const auto& [id, node] : editor_.map().nodes()) {
     if (!node.up()) continue;
-    const Duration silence = GetSilence(id);
-    if (silence > kDownSilence * interval) {
+    const Duration silence = GetUnresponsiveDuration(id);
+    if (silence > kDownTimeout * interval) {
       MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(silence)));
-    } else if (silence > kProbeSilence * interval) {
-      silent_nodes.push_back(id);
+    } else if (silence > kProbeTimeout * interval) {
+      unresponsive_nodes.push_back(id);
     }
   }
-  return silent_nodes;
+  return unresponsive_nodes;
 }
 
 Status NodeTracker::SetDraining(NodeId node, bool draining) {
@@ -221,7 +221,7 @@ Status NodeTracker::RemoveNode(NodeId node) {
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
   const ReportTable::NodeEntry* entry = reports_.FindNode(node.id());
   return GetNodeCondition(node, entry != nullptr && !entry->report.load().certificate_expired(),
-                          node.up() || GetSilence(node.id()) < replacement_delay_);
+                          node.up() || GetUnresponsiveDuration(node.id()) < replacement_delay_);
 }
 
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {
@@ -242,7 +242,7 @@ void NodeTracker::MarkDown(pb::NodeRecord node, std::string reason) {
   editor_.PutNode(std::move(node));
 }
 
-Duration NodeTracker::GetSilence(NodeId node) const {
+Duration NodeTracker::GetUnresponsiveDuration(NodeId node) const {
   const auto heard = last_heard_.find(node);
   return loop_.Now() - (heard == last_heard_.end() ? listening_since_
                                                    : std::max(heard->second, listening_since_));

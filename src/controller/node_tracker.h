@@ -35,7 +35,7 @@ class NodeTracker {
   // Marks the nodes that have stopped reporting as down. Returns those that soon will be, which the
   // caller must ask directly, since only their relays may have failed. Call it about once a report
   // interval.
-  std::vector<NodeId> DetectSilentNodes();
+  std::vector<NodeId> DetectUnresponsiveNodes();
 
   Status SetDraining(NodeId node, bool draining);
   Status RemoveNode(NodeId node);
@@ -53,7 +53,7 @@ class NodeTracker {
   void RetirePredecessors(const pb::NodeRecord& successor);
   void RetireNode(pb::NodeRecord node, std::string reason);
   void MarkDown(pb::NodeRecord node, std::string reason);
-  Duration GetSilence(NodeId node) const;
+  Duration GetUnresponsiveDuration(NodeId node) const;
   Result<pb::NodeRecord> GetMember(NodeId node) const;
 
   EventLoop& loop_;

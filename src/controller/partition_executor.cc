@@ -230,7 +230,7 @@ void PartitionExecutor::CallShard(ShardId shard, const pb::ShardAdminRequest& re
                                   Duration timeout, AdminCallback done) {
   pb::ShardRequest call;
   *call.mutable_admin() = request;
-  caller_.Call(shard, call.SerializeAsString(), PeerLane::kUrgent, timeout,
+  caller_.Call(shard, call.SerializeAsString(), PeerPriority::kUrgent, timeout,
                [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                  Result<pb::ShardReply> reply = ParseCallReply<pb::ShardReply>(bytes);
                  if (!reply.ok()) return done(reply.status());

@@ -143,7 +143,7 @@ const Node* FindOptionalDestination(const PlacementModel& model, const Group& gr
   return best;
 }
 
-void RelieveMemory(PlacementModel& model, Group& group) {
+void OffloadMemory(PlacementModel& model, Group& group) {
   for (const NodeId voter : std::vector(group.target_voters)) {
     const Node& source = model.GetNode(voter);
     const double fraction = source.GetMemoryFraction(0);
@@ -211,7 +211,7 @@ void Rebalance(PlacementModel& model, bool may_move_shared) {
   for (Group& group : model.groups()) {
     if (model.GetMoveCount() >= max_move_count) return;
     if (group.id == kControllerGroup) continue;
-    if (group.IsMovable()) RelieveMemory(model, group);
+    if (group.IsMovable()) OffloadMemory(model, group);
     // A move passes through an extra voter, so a group that waits for a repair makes none for
     // balance.
     const auto is_serving = [&](NodeId voter) { return model.GetNode(voter).IsServing(); };

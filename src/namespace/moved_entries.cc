@@ -24,18 +24,18 @@ void ReadCarriedChunk(SubtreeReader& reader,
   });
 }
 
-bool CanCarryDirectory(const Namespace& space, const EntrySlot& slot) {
+bool CanCarryDirectory(const Namespace& name_space, const EntrySlot& slot) {
   if (slot.parent.partition->HasBoundaryBelow(slot.path)) return false;
-  SubtreeReader reader(space.tree(), {slot.entry.children_key});
+  SubtreeReader reader(name_space.tree(), {slot.entry.children_key});
   ReadCarriedChunk(reader, [](const EntryKey&, const StoredEntry&) {});
   return reader.done();
 }
 
-std::string PackMovedEntries(const Namespace& space, const EntrySlot& slot) {
+std::string PackMovedEntries(const Namespace& name_space, const EntrySlot& slot) {
   EntryBatchBuilder batch;
   batch.Add(slot.key, slot.entry);
-  if (slot.is_directory() && !slot.is_delegated() && CanCarryDirectory(space, slot)) {
-    SubtreeReader(space.tree(), {slot.entry.children_key})
+  if (slot.is_directory() && !slot.is_delegated() && CanCarryDirectory(name_space, slot)) {
+    SubtreeReader(name_space.tree(), {slot.entry.children_key})
         .Read([&](const EntryKey& key, const StoredEntry& entry) {
           batch.Add(key, entry);
           return true;
@@ -53,7 +53,7 @@ StoredEntry GetMovedEntry(std::string_view batch) {
   return first;
 }
 
-void InsertMovedEntries(Namespace& space, const EntrySlot& slot, std::string_view batch,
+void InsertMovedEntries(Namespace& name_space, const EntrySlot& slot, std::string_view batch,
                         const FragmentMap& hints) {
   Partition& partition = *slot.parent.partition;
   absl::flat_hash_map<DirectoryKey, DirectoryKey> new_keys;
@@ -66,9 +66,9 @@ void InsertMovedEntries(Namespace& space, const EntrySlot& slot, std::string_vie
       partition.AddBoundary(slot.path, {entry.attributes.id, hints});
     } else if (entry.attributes.is_directory()) {
       RIDGEWAY_COVER("namespace.directory_carried");
-      entry.children_key = new_keys[old_entry.children_key] = space.AllocateId();
+      entry.children_key = new_keys[old_entry.children_key] = name_space.AllocateId();
     }
-    space.PutEntry(partition, key, entry);
+    name_space.PutEntry(partition, key, entry);
     return true;
   };
   RIDGEWAY_CHECK(VisitEntryBatch(batch, insert).ok());

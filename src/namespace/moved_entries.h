@@ -19,17 +19,17 @@ void ReadCarriedChunk(SubtreeReader& reader,
                       absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor);
 
 // Returns true if the directory in `slot` fits in one chunk and has no boundary below it.
-bool CanCarryDirectory(const Namespace& space, const EntrySlot& slot);
+bool CanCarryDirectory(const Namespace& name_space, const EntrySlot& slot);
 
 // Packs the entry in `slot`, followed by its descendants if CanCarryDirectory.
-std::string PackMovedEntries(const Namespace& space, const EntrySlot& slot);
+std::string PackMovedEntries(const Namespace& name_space, const EntrySlot& slot);
 
 // Returns the first entry of `batch`.
 StoredEntry GetMovedEntry(std::string_view batch);
 
 // Stores `batch` in the vacant `slot`. Carried directories get new keys, which cannot collide with
 // garbage or staged entries here, and which leave the old keys unused for ever.
-void InsertMovedEntries(Namespace& space, const EntrySlot& slot, std::string_view batch,
+void InsertMovedEntries(Namespace& name_space, const EntrySlot& slot, std::string_view batch,
                         const FragmentMap& hints);
 
 }  // namespace ridgeway

@@ -53,12 +53,12 @@ size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stor
 // Returns nesting_bytes for `root` with which it may have a path of `path_bytes`, if there are any.
 std::optional<size_t> FitNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes,
                                  size_t path_bytes) {
-  const auto fits = [&](size_t nesting_bytes) {
+  const auto is_within_limit = [&](size_t nesting_bytes) {
     return path_bytes + kMaxPathBytes + nesting_bytes <= kMaxRenamedPathBytes;
   };
-  if (fits(stored_bytes)) return stored_bytes;
+  if (is_within_limit(stored_bytes)) return stored_bytes;
   const size_t measured_bytes = MeasureNesting(tree, root, stored_bytes);
-  return fits(measured_bytes) ? std::optional(measured_bytes) : std::nullopt;
+  return is_within_limit(measured_bytes) ? std::optional(measured_bytes) : std::nullopt;
 }
 
 // Returns true if `stored_bytes` changed. At its maximum, it bars every rename to a longer path.
@@ -71,7 +71,7 @@ bool RaiseNesting(uint16_t& stored_bytes, size_t required_bytes) {
 
 }  // namespace
 
-void RecordNesting(Namespace& space, Partition& partition, std::string_view path,
+void RecordNesting(Namespace& name_space, Partition& partition, std::string_view path,
                    size_t nesting_bytes) {
   std::string_view remainder = GetRelativePath(path, partition.prefix);
   RaiseNesting(partition.nesting_bytes, 1 + remainder.size() + nesting_bytes);
@@ -79,34 +79,36 @@ void RecordNesting(Namespace& space, Partition& partition, std::string_view path
   for (std::string_view name = GetFirstComponent(remainder); name.size() < remainder.size();
        name = GetFirstComponent(remainder)) {
     remainder.remove_prefix(name.size() + 1);
-    const EntryKey key{ancestor.children_key, HashName(space.hash_seed(), name), name};
-    RIDGEWAY_CHECK(space.tree().Find(key, ancestor));
+    const EntryKey key{ancestor.children_key, HashName(name_space.hash_seed(), name), name};
+    RIDGEWAY_CHECK(name_space.tree().Find(key, ancestor));
     if (RaiseNesting(ancestor.nesting_bytes, 1 + remainder.size() + nesting_bytes)) {
-      space.PutEntry(partition, key, ancestor);
+      name_space.PutEntry(partition, key, ancestor);
     }
   }
 }
 
-bool AdmitDirectoryRename(Namespace& space, EntrySlot& slot, std::string_view destination) {
+bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination) {
   if (destination.size() <= slot.path.size()) return true;
   StoredEntry& entry = slot.entry;
   const std::optional<size_t> nesting_bytes =
-      FitNesting(space.tree(), {entry.children_key}, entry.nesting_bytes, destination.size());
+      FitNesting(name_space.tree(), {entry.children_key}, entry.nesting_bytes, destination.size());
   if (nesting_bytes && *nesting_bytes != entry.nesting_bytes) {
     entry.nesting_bytes = *nesting_bytes;
-    space.PutEntry(*slot.parent.partition, slot.key, entry);
+    name_space.PutEntry(*slot.parent.partition, slot.key, entry);
   }
   return nesting_bytes.has_value();
 }
 
-bool CanRenamePartitions(const Namespace& space, std::string_view source,
+bool CanRenamePartitions(const Namespace& name_space, std::string_view source,
                          std::string_view destination) {
   if (destination.size() <= source.size()) return true;
-  return std::ranges::all_of(space.partitions().FindBelow(source), [&](const Partition* partition) {
-    const size_t prefix_bytes = partition->prefix.size() - source.size() + destination.size();
-    const EntryRange children{partition->directory_key, partition->range};
-    return FitNesting(space.tree(), children, partition->nesting_bytes, prefix_bytes).has_value();
-  });
+  return std::ranges::all_of(
+      name_space.partitions().FindBelow(source), [&](const Partition* partition) {
+        const size_t prefix_bytes = partition->prefix.size() - source.size() + destination.size();
+        const EntryRange children{partition->directory_key, partition->range};
+        return FitNesting(name_space.tree(), children, partition->nesting_bytes, prefix_bytes)
+            .has_value();
+      });
 }
 
 }  // namespace ridgeway

@@ -14,16 +14,16 @@
 namespace ridgeway {
 
 // Accounts for a directory with `nesting_bytes` that moves to `path`, an entry of `partition`.
-void RecordNesting(Namespace& space, Partition& partition, std::string_view path,
+void RecordNesting(Namespace& name_space, Partition& partition, std::string_view path,
                    size_t nesting_bytes);
 
 // Returns false if a rename of the directory in `slot` to `destination` could make a path of its
 // partition too long. Otherwise it may lower the entry's nesting_bytes, in `slot` too.
-bool AdmitDirectoryRename(Namespace& space, EntrySlot& slot, std::string_view destination);
+bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination);
 
 // Returns false if a rename of `source` to `destination` could make a path too long in one of the
 // partitions at or below `source`.
-bool CanRenamePartitions(const Namespace& space, std::string_view source,
+bool CanRenamePartitions(const Namespace& name_space, std::string_view source,
                          std::string_view destination);
 
 }  // namespace ridgeway

@@ -82,9 +82,9 @@ Partition* PartitionTable::FindByDirectory(EntryId directory_id, NameHash hash) 
 
 std::vector<Partition*> PartitionTable::FindFragments(EntryId directory_id, HashRange range) const {
   std::vector<Partition*> fragments;
-  for (auto each = by_directory_.lower_bound({directory_id, 0});
-       each != by_directory_.end() && each->first.first == directory_id; ++each) {
-    if (each->second->range.Overlaps(range)) fragments.push_back(each->second.get());
+  for (auto iterator = by_directory_.lower_bound({directory_id, 0});
+       iterator != by_directory_.end() && iterator->first.first == directory_id; ++iterator) {
+    if (iterator->second->range.Overlaps(range)) fragments.push_back(iterator->second.get());
   }
   return fragments;
 }

@@ -6,19 +6,19 @@
 
 namespace ridgeway {
 
-Partition* FindRenamedPartition(const Namespace& space, EntryId directory_id) {
-  Partition* partition = space.partitions().FindByDirectory(directory_id, 0);
+Partition* FindRenamedPartition(const Namespace& name_space, EntryId directory_id) {
+  Partition* partition = name_space.partitions().FindByDirectory(directory_id, 0);
   return partition != nullptr && partition->created_by_rename ? partition : nullptr;
 }
 
-void KeepBoundary(Namespace& space, EntryId directory_id) {
-  if (Partition* partition = FindRenamedPartition(space, directory_id)) {
+void KeepBoundary(Namespace& name_space, EntryId directory_id) {
+  if (Partition* partition = FindRenamedPartition(name_space, directory_id)) {
     partition->created_by_rename = false;
     partition->outgoing = {};
   }
 }
 
-Partition& DelegateDirectory(Namespace& space, EntrySlot& slot) {
+Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot) {
   Partition& parent = *slot.parent.partition;
   parent.outgoing = {};
   Partition child{.prefix = std::string(slot.path),
@@ -27,23 +27,23 @@ Partition& DelegateDirectory(Namespace& space, EntrySlot& slot) {
                   .mtime_ns = slot.entry.attributes.mtime_ns,
                   .nesting_bytes = std::exchange(slot.entry.nesting_bytes, 0)};
   const std::string start = std::string(GetRelativePath(slot.path, parent.prefix)) + '/';
-  for (auto each = parent.boundaries.lower_bound(start);
-       each != parent.boundaries.end() && each->first.starts_with(start);
-       each = parent.boundaries.erase(each)) {
-    child.boundaries.emplace(each->first.substr(start.size()), std::move(each->second));
+  for (auto iterator = parent.boundaries.lower_bound(start);
+       iterator != parent.boundaries.end() && iterator->first.starts_with(start);
+       iterator = parent.boundaries.erase(iterator)) {
+    child.boundaries.emplace(iterator->first.substr(start.size()), std::move(iterator->second));
   }
-  Partition& inserted = space.InsertPartition(std::move(child));
+  Partition& inserted = name_space.InsertPartition(std::move(child));
   Boundary boundary{inserted.directory_id};
-  boundary.hints.Assign({inserted.range, space.shard(), inserted.version});
+  boundary.hints.Assign({inserted.range, name_space.shard(), inserted.version});
   parent.AddBoundary(slot.path, std::move(boundary));
   slot.entry.delegated = true;
-  space.PutEntry(parent, slot.key, slot.entry);
+  name_space.PutEntry(parent, slot.key, slot.entry);
   return inserted;
 }
 
-void CutPartition(Namespace& space, Partition& partition, NameHash hash) {
+void CutPartition(Namespace& name_space, Partition& partition, NameHash hash) {
   RIDGEWAY_CHECK(partition.range.first < hash && hash <= partition.range.last);
-  Partition low = space.ExtractPartition(partition);
+  Partition low = name_space.ExtractPartition(partition);
   BoundaryMap boundaries = std::exchange(low.boundaries, {});
   low.outgoing = {};
   low.created_by_rename = false;
@@ -51,52 +51,55 @@ void CutPartition(Namespace& space, Partition& partition, NameHash hash) {
   low.range.last = hash - 1;
   high.range.first = hash;
   for (auto& [relative_path, boundary] : boundaries) {
-    const bool is_low = HashName(space.hash_seed(), GetFirstComponent(relative_path)) < hash;
+    const bool is_low = HashName(name_space.hash_seed(), GetFirstComponent(relative_path)) < hash;
     (is_low ? low : high).boundaries.emplace(relative_path, std::move(boundary));
   }
-  space.InsertPartition(std::move(low));
-  space.InsertPartition(std::move(high));
+  name_space.InsertPartition(std::move(low));
+  name_space.InsertPartition(std::move(high));
 }
 
-Partition& JoinFragments(Namespace& space, Partition& low, Partition& high) {
+Partition& JoinFragments(Namespace& name_space, Partition& low, Partition& high) {
   RIDGEWAY_CHECK(low.directory_id == high.directory_id && low.range.last + 1 == high.range.first);
-  Partition joined = space.ExtractPartition(low);
-  Partition absorbed = space.ExtractPartition(high);
+  Partition joined = name_space.ExtractPartition(low);
+  Partition absorbed = name_space.ExtractPartition(high);
   joined.range.last = absorbed.range.last;
   joined.boundaries.merge(absorbed.boundaries);
   joined.nesting_bytes = std::max(joined.nesting_bytes, absorbed.nesting_bytes);
   joined.outgoing = {};
-  return space.InsertPartition(std::move(joined));
+  return name_space.InsertPartition(std::move(joined));
 }
 
-void MergeIntoParent(Namespace& space, Partition& partition, EntrySlot& slot) {
+void MergeIntoParent(Namespace& name_space, Partition& partition, EntrySlot& slot) {
   RIDGEWAY_CHECK(partition.range.IsFull() && slot.entry.attributes.id == partition.directory_id);
   Partition& parent = *slot.parent.partition;
   parent.outgoing = {};
   parent.RemoveBoundary(slot.path);
   slot.entry.delegated = false;
   slot.entry.nesting_bytes = partition.nesting_bytes;
-  space.PutEntry(parent, slot.key, slot.entry);
-  if (partition.nesting_bytes > 0) RecordNesting(space, parent, slot.path, partition.nesting_bytes);
+  name_space.PutEntry(parent, slot.key, slot.entry);
+  if (partition.nesting_bytes > 0)
+    RecordNesting(name_space, parent, slot.path, partition.nesting_bytes);
   // `slot` may point into the prefix of `partition`, so this comes last.
-  Partition child = space.ExtractPartition(partition);
+  Partition child = name_space.ExtractPartition(partition);
   for (auto& [relative_path, boundary] : child.boundaries) {
     parent.AddBoundary(JoinPath(child.prefix, relative_path), std::move(boundary));
   }
 }
 
-void RenamePartitions(Namespace& space, std::string_view old_prefix, std::string_view new_prefix) {
-  for (Partition* partition : space.partitions().FindBelow(old_prefix)) {
-    Partition renamed = space.ExtractPartition(*partition);
+void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
+                      std::string_view new_prefix) {
+  for (Partition* partition : name_space.partitions().FindBelow(old_prefix)) {
+    Partition renamed = name_space.ExtractPartition(*partition);
     renamed.prefix = JoinPath(new_prefix, GetRelativePath(renamed.prefix, old_prefix));
-    space.InsertPartition(std::move(renamed));
+    name_space.InsertPartition(std::move(renamed));
   }
 }
 
-void DestroyPartitions(Namespace& space, std::string_view prefix) {
-  for (Partition* partition : space.partitions().FindBelow(prefix)) {
-    space.store().AddGarbage(GarbageKind::kRemoved, {partition->directory_key, partition->range});
-    space.ExtractPartition(*partition);
+void DestroyPartitions(Namespace& name_space, std::string_view prefix) {
+  for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
+    name_space.store().AddGarbage(GarbageKind::kRemoved,
+                                  {partition->directory_key, partition->range});
+    name_space.ExtractPartition(*partition);
   }
 }
 

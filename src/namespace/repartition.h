@@ -15,27 +15,28 @@ inline constexpr size_t kMaxPartitionsPerShard = 4096;
 inline constexpr size_t kReservedPartitionCount = 256;
 
 // Returns the partition of `directory_id` if it is created_by_rename, or null.
-Partition* FindRenamedPartition(const Namespace& space, EntryId directory_id);
+Partition* FindRenamedPartition(const Namespace& name_space, EntryId directory_id);
 
 // Makes such a partition permanent, and cancels its migration to its parent.
-void KeepBoundary(Namespace& space, EntryId directory_id);
+void KeepBoundary(Namespace& name_space, EntryId directory_id);
 
 // Makes the directory in `slot`, which is not delegated, a boundary. Updates `slot.entry`.
-Partition& DelegateDirectory(Namespace& space, EntrySlot& slot);
+Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot);
 
 // Cuts `partition` so that a new fragment starts at `hash`, which is above its first hash.
-void CutPartition(Namespace& space, Partition& partition, NameHash hash);
+void CutPartition(Namespace& name_space, Partition& partition, NameHash hash);
 
 // Joins two adjacent fragments of one directory.
-Partition& JoinFragments(Namespace& space, Partition& low, Partition& high);
+Partition& JoinFragments(Namespace& name_space, Partition& low, Partition& high);
 
 // Undoes DelegateDirectory. `partition` has the full range, and `slot` holds its entry.
-void MergeIntoParent(Namespace& space, Partition& partition, EntrySlot& slot);
+void MergeIntoParent(Namespace& name_space, Partition& partition, EntrySlot& slot);
 
 // Replaces `old_prefix` in the prefix of each partition at or below it.
-void RenamePartitions(Namespace& space, std::string_view old_prefix, std::string_view new_prefix);
+void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
+                      std::string_view new_prefix);
 
 // Removes each partition at or below `prefix`, and makes its entries garbage.
-void DestroyPartitions(Namespace& space, std::string_view prefix);
+void DestroyPartitions(Namespace& name_space, std::string_view prefix);
 
 }  // namespace ridgeway

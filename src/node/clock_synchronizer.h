@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
+#include "node/cluster_map/map_copy.h"
 #include "node/local_replicas.h"
-#include "node/map_copy.h"
-#include "node/peer_messenger.h"
+#include "node/rpc/peer_messenger.h"
 #include "runtime/cluster_time.h"
 
 namespace ridgeway {

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/cluster_status.h"
-#include "node/controller_call.h"
-#include "node/frame_replies.h"
+#include "node/control/cluster_status.h"
+#include "node/control/frame_replies.h"
+#include "node/rpc/controller_call.h"
 
 namespace ridgeway {
 namespace {

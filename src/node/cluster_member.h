@@ -1,20 +1,20 @@
 #pragma once
 
-#include "node/call_client.h"
-#include "node/call_server.h"
 #include "node/clock_synchronizer.h"
-#include "node/cluster_snapshot.h"
-#include "node/connection_warmer.h"
-#include "node/control_service.h"
-#include "node/load_monitor.h"
+#include "node/cluster_map/map_copy.h"
+#include "node/cluster_map/map_relay.h"
+#include "node/cluster_map/map_writer.h"
+#include "node/control/cluster_snapshot.h"
+#include "node/control/control_service.h"
 #include "node/local_replicas.h"
-#include "node/map_copy.h"
-#include "node/map_relay.h"
-#include "node/map_writer.h"
-#include "node/node_metrics.h"
-#include "node/peer_messenger.h"
-#include "node/report_collector.h"
-#include "node/reporter.h"
+#include "node/reporting/load_monitor.h"
+#include "node/reporting/node_metrics.h"
+#include "node/reporting/report_collector.h"
+#include "node/reporting/reporter.h"
+#include "node/rpc/call_client.h"
+#include "node/rpc/call_server.h"
+#include "node/rpc/connection_warmer.h"
+#include "node/rpc/peer_messenger.h"
 
 namespace ridgeway {
 

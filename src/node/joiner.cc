@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "node/node_files.h"
-#include "node/peer_envelope.h"
+#include "node/rpc/peer_envelope.h"
 
 namespace ridgeway {
 namespace {
@@ -24,7 +24,7 @@ Joiner::Joiner(const NodeRuntime& runtime, const NodeOptions& options, SeedList&
       options_(options),
       seeds_(seeds),
       done_(std::move(done)),
-      token_(runtime.loop.DrawRandom() | 1),
+      token_(runtime.loop.GenerateRandom() | 1),
       start_time_(runtime.loop.Now()),
       next_warning_time_(start_time_ + kWarningInterval),
       retry_timer_(runtime.loop) {
@@ -41,7 +41,7 @@ void Joiner::SendRequests() {
   std::string header;
   AppendEnvelope({}, header);
   for (const Address& seed : seeds_.TakeNextAddresses()) {
-    runtime_.peer_network.Send(seed, PeerLane::kUrgent, header, message.SerializeAsString());
+    runtime_.peer_network.Send(seed, PeerPriority::kUrgent, header, message.SerializeAsString());
   }
   const TimePoint now = runtime_.loop.Now();
   if (now >= next_warning_time_) {
@@ -71,7 +71,7 @@ void Joiner::HandleMessage(const Address& sender, std::string_view message) {
   *identity.mutable_cluster() = parsed.join_reply().cluster();
   auto status = std::make_shared<Status>();
   runtime_.loop.RunInBackground(
-      BackgroundLane::kLog,
+      BackgroundExecutor::kLog,
       [&file_system = runtime_.file_system, identity, status] {
         *status = SaveIdentity(file_system, identity);
       },

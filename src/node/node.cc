@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/errors.h"
-#include "node/frame_replies.h"
+#include "node/control/frame_replies.h"
 #include "node/node_files.h"
 
 namespace ridgeway {

@@ -30,7 +30,7 @@ void SeedList::Resolve() {
   resolution_time_.reset();
   auto resolved = std::make_shared<std::vector<Address>>();
   loop_.RunInBackground(
-      BackgroundLane::kScan,
+      BackgroundExecutor::kScan,
       [resolve = options_.resolve_seeds, resolved] { *resolved = resolve(); },
       guard_.Wrap([this, resolved] {
         addresses_ = std::move(*resolved);

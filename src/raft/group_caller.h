@@ -23,7 +23,7 @@ class GroupCaller {
   // Finds the leader, and sends `request` again after a leader change, a disconnection or silence,
   // so the handler must be idempotent. Runs `done` exactly once, never inside this call: with a
   // reply that a handler produced for this call, or with unavailable after `timeout`.
-  virtual void Call(GroupId group, std::string request, PeerLane lane, Duration timeout,
+  virtual void Call(GroupId group, std::string request, PeerPriority priority, Duration timeout,
                     CallCallback done) = 0;
 };
 

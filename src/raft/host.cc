@@ -14,7 +14,7 @@ namespace {
 
 // Followers exchange no messages, so each reports its disk stamp to all members this often. That
 // also keeps open the connections that an election needs.
-constexpr uint64_t kTicksPerStamp = 5;
+constexpr uint64_t kTicksPerDiskVersion = 5;
 
 class HostImpl final : public Host, private HostContext, private SharedLog::Handler {
  public:
@@ -59,7 +59,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void DetectLoopDelay();
   void ScheduleWakeUp(TimePoint deadline);
   void WakeUpReplicas();
-  void SendStamps();
+  void SendDiskVersions();
   void AdvanceHandover();
 
   ReplicaDirectory directory_{*this};
@@ -108,11 +108,11 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
   if (has_failed_ || sender == kNoNode || sender == node) return;
   ByteReader reader(message);
   if (reader.ReadFixed<uint8_t>() != kPacketVersion) reader.Fail();
-  const DiskStamp stamp = ReadDiskStamp(reader);
-  if (reader.ok()) witness.RecordStamp(sender, stamp);
+  const DiskVersion disk_version = ReadDiskVersion(reader);
+  if (reader.ok()) witness.RecordDiskVersion(sender, disk_version);
   while (!reader.empty()) {
     const Message decoded = ReadMessage(reader);
-    if (reader.ok()) directory_.HandleMessage(sender, stamp, decoded);
+    if (reader.ok()) directory_.HandleMessage(sender, disk_version, decoded);
   }
   if (!reader.ok()) spdlog::debug("dropped a malformed Raft packet from node {}", sender);
   flush_task_.Schedule();
@@ -217,7 +217,7 @@ void HostImpl::Tick() {
   }
   snapshot_scheduler_.Tick(pinning_groups);
   witness.SaveIfDue();
-  if (++tick_count_ % kTicksPerStamp == 0) SendStamps();
+  if (++tick_count_ % kTicksPerDiskVersion == 0) SendDiskVersions();
   if (is_stopping) AdvanceHandover();
 }
 
@@ -254,10 +254,10 @@ void HostImpl::WakeUpReplicas() {
   ScheduleWakeUp(next_deadline);
 }
 
-void HostImpl::SendStamps() {
+void HostImpl::SendDiskVersions() {
   for (const auto& [id, replica] : directory_.GetReplicas()) {
     for (const NodeId member : ListMembers(replica.GetState().GetMembership())) {
-      if (member != node) outbox.AddStamp(member);
+      if (member != node) outbox.AddDiskVersion(member);
     }
   }
 }

@@ -12,18 +12,18 @@
 
 namespace ridgeway {
 
-// Work in one lane runs in submission order. A lane never waits for another.
-enum class BackgroundLane : uint8_t {
+// Work in one executor runs in submission order. An executor never waits for another.
+enum class BackgroundExecutor : uint8_t {
   kLog,   // Log writes and syncs: latency-critical.
   kBulk,  // Snapshot files and other long work, at low CPU priority.
   kScan,  // Walks of pinned trees for migration and sizing.
-  // The lane kBulk, at a higher CPU priority: work on which a replica waits to catch up.
+  // The executor kBulk, at a higher CPU priority: work on which a replica waits to catch up.
   kRecovery,
 };
 
-// Returns the lane whose order the work of `lane` follows.
-constexpr BackgroundLane GetOrderingLane(BackgroundLane lane) {
-  return lane == BackgroundLane::kRecovery ? BackgroundLane::kBulk : lane;
+// Returns the executor whose order the work of `executor` follows.
+constexpr BackgroundExecutor GetOrderingExecutor(BackgroundExecutor executor) {
+  return executor == BackgroundExecutor::kRecovery ? BackgroundExecutor::kBulk : executor;
 }
 
 // The clock, the randomness and the scheduler of one single-threaded process. Protocol code uses no
@@ -45,7 +45,7 @@ class EventLoop {
   virtual int64_t GetWallTimeNs() const = 0;
 
   // Uniform and, outside the simulator, seeded by the operating system. Not for keys.
-  virtual uint64_t DrawRandom() = 0;
+  virtual uint64_t GenerateRandom() = 0;
 
   virtual TimerId StartTimer(Duration delay, Task task) = 0;
 
@@ -64,15 +64,18 @@ class EventLoop {
   // For a job whose steps vary in length: returns true if its slice has time for another step.
   virtual bool HasSliceTimeLeft() = 0;
 
-  // Runs `work` on the thread of `lane`, then `done` on the loop. Both are destroyed on the loop.
-  virtual void RunInBackground(BackgroundLane lane, Task work, Task done) = 0;
+  // Runs `work` on the thread of `executor`, then `done` on the loop. Both are destroyed on the
+  // loop.
+  virtual void RunInBackground(BackgroundExecutor executor, Task work, Task done) = 0;
 
   // Zero on a quiet loop. Under load, the interval at which the loop polls the network; work with a
   // high fixed cost may then wait for a few intervals to form larger batches.
   virtual Duration GetBatchingInterval() const = 0;
 
   // Returns a uniform duration in [0, limit].
-  Duration DrawDuration(Duration limit) { return Duration(DrawRandom() % (limit.count() + 1)); }
+  Duration GenerateDuration(Duration limit) {
+    return Duration(GenerateRandom() % (limit.count() + 1));
+  }
 };
 
 // A restartable timer that its destructor cancels.

@@ -10,7 +10,7 @@ namespace ridgeway {
 inline constexpr size_t kMaxPeerMessageBytes = 64 << 20;
 inline constexpr size_t kMaxPeerDatagramBytes = 1180;  // Fits the minimum MTU of IPv6.
 
-enum class PeerLane : uint8_t {
+enum class PeerPriority : uint8_t {
   // These two have a connection each, so bulk data never delays a heartbeat.
   kUrgent,
   kBulk,
@@ -40,9 +40,9 @@ class PeerNetwork {
   virtual void SetHandler(Handler* handler) = 0;
 
   // Queues the concatenation of `header` and `body` as one message, for the flush that ends this
-  // loop iteration. Drops it if the bounded queue of that peer and lane is full. Never calls the
-  // handler. `peer` may be the local address.
-  virtual void Send(const Address& peer, PeerLane lane, std::string_view header,
+  // loop iteration. Drops it if the bounded queue of that peer and priority is full. Never calls
+  // the handler. `peer` may be the local address.
+  virtual void Send(const Address& peer, PeerPriority priority, std::string_view header,
                     std::string_view body) = 0;
 };
 

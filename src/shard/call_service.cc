@@ -37,11 +37,11 @@ Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   };
 }
 
-pb::ShardReply AnswerDescribe(const Namespace& space, std::string_view path) {
+pb::ShardReply AnswerDescribe(const Namespace& name_space, std::string_view path) {
   pb::ShardReply reply;
   RouteList& routes = *reply.mutable_admin()->mutable_routes();
-  for (const Partition* partition : space.partitions().FindBelow(path)) {
-    if (partition->prefix == path) routes.Add(partition->GetRoute(space.shard()));
+  for (const Partition* partition : name_space.partitions().FindBelow(path)) {
+    if (partition->prefix == path) routes.Add(partition->GetRoute(name_space.shard()));
   }
   return reply;
 }
@@ -81,10 +81,11 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
 pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
   const ShardState& state = context_.state;
   if (request.has_status()) return AnswerStatusQuery(state, renames_, request.status());
-  if (request.has_locate()) return AnswerLocate(state.space, request.locate());
-  if (request.has_admin()) return AnswerDescribe(state.space, request.admin().describe().path());
+  if (request.has_locate()) return AnswerLocate(state.name_space, request.locate());
+  if (request.has_admin())
+    return AnswerDescribe(state.name_space, request.admin().describe().path());
   pb::ShardReply reply;
-  DescribeSubtree(state.space, request.probe_prefix(), reply);
+  DescribeSubtree(state.name_space, request.probe_prefix(), reply);
   return reply;
 }
 
@@ -100,22 +101,22 @@ void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallb
   const std::string_view path = GetRoutedPath(command);
   if (path.empty()) return commands_.Run(command, std::move(respond));
   // Waiting here could deadlock with the barrier's owner, which may wait for this source intent.
-  if (conflicts_.IsBarred(path)) {
+  if (conflicts_.IsBlocked(path)) {
     return respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
   }
 
-  const Namespace& space = context_.state.space;
-  auto add_redirect = [&space, path = std::string(path), respond = std::move(respond),
+  const Namespace& name_space = context_.state.name_space;
+  auto add_redirect = [&name_space, path = std::string(path), respond = std::move(respond),
                        hint = RouteHint{request.route_directory_id(), request.route_hash()}](
                           const pb::ShardReply& reply) mutable {
     if (reply.outcome() != pb::ShardReply::NOT_OWNER) return respond(reply);
     pb::ShardReply redirect = reply;
-    AddRedirectRoutes(space, GetEntryRouteKey(space.hash_seed(), path), hint,
+    AddRedirectRoutes(name_space, GetEntryRouteKey(name_space.hash_seed(), path), hint,
                       *redirect.mutable_routes());
     respond(redirect);
   };
   // A redirect is only a hint, so it needs no log entry.
-  if (!space.Resolve(GetEntryRouteKey(space.hash_seed(), path)).owned()) {
+  if (!name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), path)).owned()) {
     return add_redirect(CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER).reply);
   }
   commands_.Run(command, std::move(add_redirect));

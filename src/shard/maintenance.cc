@@ -26,7 +26,7 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
 
 void Maintenance::Schedule() {
   const ShardState& state = context_.state;
-  if (state.space.store().HasGarbage() && !std::exchange(is_reclaiming_, true)) {
+  if (state.name_space.store().HasGarbage() && !std::exchange(is_reclaiming_, true)) {
     reclaim_timer_.Start(kReclaimDelay, [this] { Reclaim(); });
   }
   if (!tick_timer_.IsRunning() && (!state.intents.intents().empty() || hint_updater_.HasWork())) {

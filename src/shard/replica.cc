@@ -55,7 +55,7 @@ struct Replica::Components {
         watermark_clock(context),
         load(context),
         cuts(node.loop),
-        compactor(node.loop, state.space.store()) {}
+        compactor(node.loop, state.name_space.store()) {}
 
   void ProposeResolve(pb::Resolve resolve) {
     if (!leader || state.intents.FindByTransaction(resolve.transaction()).empty()) return;
@@ -117,7 +117,7 @@ struct Replica::Components {
     CommandResult result = ApplyCommand(state, command);
     if (state.counters.migrations() != migration_count) {
       const auto record = state.transactions.find(command.decide().number());
-      if (record != state.transactions.end()) load.ObserveDeparture(record->second.migration());
+      if (record != state.transactions.end()) load.ObserveMigration(record->second.migration());
     }
     if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN &&
         state.last_intent_id != last_intent_id) {
@@ -156,27 +156,28 @@ Replica::Replica(ShardId shard, const ReplicaContext& context, raft::Group& grou
 Replica::~Replica() = default;
 
 void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
-  Components& parts = *components_;
+  Components& components = *components_;
   if ((frame.empty() || frame.size() > kMaxRequestFrameBytes) &&
-      !parts.responder.AcceptLongPathFrame(origin, frame)) {
+      !components.responder.AcceptLongPathFrame(origin, frame)) {
     return;
   }
 
   const auto operation = static_cast<Operation>(frame[0]);
   const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
-  ReadService& reads = is_scan ? parts.scans : parts.lookups;
-  const TimePoint now = parts.context.loop.Now();
+  ReadService& reads = is_scan ? components.scans : components.lookups;
+  const TimePoint now = components.context.loop.Now();
   const Duration delay = now - arrival + (IsWrite(operation) ? 0ns : reads.GetBacklogDelay(now));
-  parts.admission.ObserveDelay(operation, now, delay);
-  parts.load.ObserveFrame(origin, frame, parts.admission.GetQueue(operation).GetOfferedRatio());
-  if (parts.admission.ShouldShed(frame, delay)) {
-    parts.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
+  components.admission.ObserveDelay(operation, now, delay);
+  components.load.ObserveFrame(origin, frame,
+                               components.admission.GetQueue(operation).GetOfferedRatio());
+  if (components.admission.ShouldShed(frame, delay)) {
+    components.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
   } else if (!IsWrite(operation)) {
     reads.Enqueue(origin, frame, arrival);
-  } else if (parts.leader) {
-    parts.leader->writes.Enqueue(origin, frame, arrival, delay);
+  } else if (components.leader) {
+    components.leader->writes.Enqueue(origin, frame, arrival, delay);
   } else {
-    parts.responder.RedirectWrites(origin, frame);
+    components.responder.RedirectWrites(origin, frame);
   }
 }
 
@@ -196,11 +197,11 @@ void Replica::DropLargeCuts(uint64_t max_bytes) {
 pb::ShardSummary Replica::GetSummary() const {
   const ShardState& state = components_->state;
   pb::ShardSummary summary;
-  summary.set_entry_count(state.space.tree().entry_count());
-  summary.set_memory_bytes(state.space.tree().GetMemoryBytes());
+  summary.set_entry_count(state.name_space.tree().entry_count());
+  summary.set_memory_bytes(state.name_space.tree().GetMemoryBytes());
   summary.set_retry_bytes(state.retries.GetBytes());
-  summary.set_partition_count(state.space.partitions().size());
-  summary.set_route_version(state.space.version_clock());
+  summary.set_partition_count(state.name_space.partitions().size());
+  summary.set_route_version(state.name_space.version_clock());
   *summary.mutable_counters() = state.counters;
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
@@ -209,10 +210,10 @@ pb::ShardSummary Replica::GetSummary() const {
 }
 
 std::vector<pb::Route> Replica::GetRoutes() const {
-  const Namespace& space = components_->state.space;
+  const Namespace& name_space = components_->state.name_space;
   std::vector<pb::Route> routes;
-  for (const Partition* partition : space.partitions().FindBelow("/")) {
-    routes.push_back(partition->GetRoute(space.shard()));
+  for (const Partition* partition : name_space.partitions().FindBelow("/")) {
+    routes.push_back(partition->GetRoute(name_space.shard()));
   }
   return routes;
 }
@@ -228,24 +229,24 @@ const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
 const ShardState& Replica::state() const { return components_->state; }
 
 void Replica::Apply(LogIndex /*index*/, std::string_view command) {
-  Components& parts = *components_;
-  const uint64_t version_clock = parts.state.space.version_clock();
-  ByteReader reader(DecompressLogEntry(command, parts.decompressed_entry));
+  Components& components = *components_;
+  const uint64_t version_clock = components.state.name_space.version_clock();
+  ByteReader reader(DecompressLogEntry(command, components.decompressed_entry));
   const auto kind = reader.ReadFixed<LogEntryKind>();
   if (kind == LogEntryKind::kWriteBatch) {
-    parts.ApplyWriteBatch(reader);
+    components.ApplyWriteBatch(reader);
   } else if (kind == LogEntryKind::kCommand) {
-    parts.ApplyShardCommand(command, reader.remaining());
+    components.ApplyShardCommand(command, reader.remaining());
   } else {
-    return parts.ReportUnknownEntry();
+    return components.ReportUnknownEntry();
   }
-  if (parts.leader) {
-    parts.leader->coordinator.AdvanceMigrations();
-    parts.leader->boundary_merger.Schedule();
-    parts.leader->maintenance.Schedule();
+  if (components.leader) {
+    components.leader->coordinator.AdvanceMigrations();
+    components.leader->boundary_merger.ScheduleScan();
+    components.leader->maintenance.Schedule();
   }
-  if (parts.state.space.version_clock() != version_clock) {
-    parts.context.node.on_routes_changed(parts.state.shard());
+  if (components.state.name_space.version_clock() != version_clock) {
+    components.context.node.on_routes_changed(components.state.shard());
   }
 }
 
@@ -256,23 +257,24 @@ std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
 uint64_t Replica::EstimateSnapshotBytes() const { return components_->state.GetBytes(); }
 
 std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
-  return CreateShardLoader(components_->state, [&parts = *components_] {
-    parts.OnIntentsResolved();
-    parts.watermark_clock.OnWatermarkChanged();
-    parts.context.node.on_routes_changed(parts.state.shard());
+  return CreateShardLoader(components_->state, [&components = *components_] {
+    components.OnIntentsResolved();
+    components.watermark_clock.OnWatermarkChanged();
+    components.context.node.on_routes_changed(components.state.shard());
   });
 }
 
 void Replica::OnLeadershipStarted() {
-  Components& parts = *components_;
-  parts.leader = std::make_unique<Leader>(parts.context, parts.responder, parts.read_barrier,
-                                          parts.resolver, parts.watermark_clock);
-  parts.state.space.SetEffectSink(
-      std::bind_front(&Coordinator::GetEffectBuffer, &parts.leader->coordinator));
+  Components& components = *components_;
+  components.leader =
+      std::make_unique<Leader>(components.context, components.responder, components.read_barrier,
+                               components.resolver, components.watermark_clock);
+  components.state.name_space.SetEffectSink(
+      std::bind_front(&Coordinator::GetEffectBuffer, &components.leader->coordinator));
 }
 
 void Replica::OnLeadershipEnded() {
-  components_->state.space.SetEffectSink(nullptr);
+  components_->state.name_space.SetEffectSink(nullptr);
   components_->leader->writes.RejectAll();
   components_->leader.reset();
 }

@@ -42,7 +42,7 @@ constexpr uint64_t kBulkSegmentsBeforeDelay = 12;
 constexpr Duration kDelayPerBulkSegment = 8ms;
 constexpr Duration kMaxLargeCommitInterval = 80ms;
 
-// The one batch in flight. The log lane owns it from submission to completion.
+// The one batch in flight. The log executor owns it from submission to completion.
 struct Commit {
   void Encode() {
     if (!std::exchange(is_encoded, true)) FinishBatch(manifest, location, header, batch);
@@ -148,7 +148,7 @@ class SegmentedLog final : public SharedLog {
         ErrorCode::kNotFound, fmt::format("group {} has no durable entry {}", group, first_index)));
     // Segments are recycled on kBulk, whose order kRecovery shares, so only after this read.
     loop_.RunInBackground(
-        BackgroundLane::kRecovery,
+        BackgroundExecutor::kRecovery,
         [result, &file_system = file_system_, manifest = manifest_, group, max_bytes,
          extents = index_.FindExtents(group, first_index, last_index, max_bytes)] {
           if (extents.empty()) return;
@@ -251,7 +251,8 @@ class SegmentedLog final : public SharedLog {
       SubmitCommit();
   }
 
-  // Saves the three wake-ups of the log lane's thread, which dominate the cost of a small commit.
+  // Saves the three wake-ups of the log executor's thread, which dominate the cost of a small
+  // commit.
   bool SubmitAsyncCommit() {
     commit_->Encode();
     return file_system_.StartDurableWrite(*commit_->file, commit_->location.offset, commit_->batch,
@@ -277,7 +278,7 @@ class SegmentedLog final : public SharedLog {
 
   void SubmitCommit() {
     loop_.RunInBackground(
-        BackgroundLane::kLog, [commit = commit_] { commit->Run(); },
+        BackgroundExecutor::kLog, [commit = commit_] { commit->Run(); },
         guard_.Wrap([this] { OnCommitDone(); }));
   }
 
@@ -343,13 +344,13 @@ class SegmentedLog final : public SharedLog {
     free_space_timer_.Start(kFreeSpacePollInterval, [this] { PollDisk(); });
   }
 
-  // Not on the bulk lane, which may be busy filling the disk with a snapshot.
+  // Not on the bulk executor, which may be busy filling the disk with a snapshot.
   void PollDisk() {
     if (std::exchange(is_polling_, true)) return;
     unpolled_bytes_ = 0;
     auto usage = std::make_shared<wal::DiskUsage>();
     loop_.RunInBackground(
-        BackgroundLane::kLog,
+        BackgroundExecutor::kLog,
         [usage, &file_system = file_system_, reserve_file = reserve_file_] {
           *usage = MeasureDisk(file_system, *reserve_file);
         },
@@ -367,7 +368,7 @@ class SegmentedLog final : public SharedLog {
   wal::SegmentPool segments_;
   uint64_t synced_position_;
 
-  const std::shared_ptr<wal::ReserveFile> reserve_file_;  // Used on BackgroundLane::kLog.
+  const std::shared_ptr<wal::ReserveFile> reserve_file_;  // Used on BackgroundExecutor::kLog.
   wal::SpacePolicy space_policy_;
   SpaceLevel space_level_ = SpaceLevel::kAllWrites;
   const uint64_t poll_interval_bytes_;
@@ -407,7 +408,8 @@ Result<std::unique_ptr<SharedLog>> SharedLog::Open(EventLoop& loop, FileSystem& 
   RIDGEWAY_RETURN_IF_ERROR(file_system.GetFreeBytes().status());
   auto reserve_file = std::make_shared<wal::ReserveFile>(
       file_system, wal::SpacePolicy(options.reserve_bytes).GetFullReserveFileBytes());
-  const wal::Manifest new_manifest{loop.DrawRandom(), static_cast<uint32_t>(options.block_bytes)};
+  const wal::Manifest new_manifest{loop.GenerateRandom(),
+                                   static_cast<uint32_t>(options.block_bytes)};
   auto state = RecoverLog(file_system, new_manifest, recovered);
   while (state.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForRecovery()) {
     state = RecoverLog(file_system, new_manifest, recovered);

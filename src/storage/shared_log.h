@@ -76,7 +76,7 @@ struct SharedLogOptions {
 // The write-ahead log of one node, shared by all its Raft groups.
 //
 // Writes are buffered, and committed in batches, small ones through FileSystem::StartDurableWrite
-// and the others on BackgroundLane::kLog. The writes of one group
+// and the others on BackgroundExecutor::kLog. The writes of one group
 // become durable in order, so a crash keeps a prefix of them. There is no order between groups. A
 // group exists from its first write until RemoveGroup. Callers bound the buffered bytes with
 // GetUnsyncedBytes.
@@ -141,7 +141,7 @@ class SharedLog {
   // end of this loop iteration, or directly after the commit in flight.
   virtual void CommitNow() = 0;
 
-  // Reads, on BackgroundLane::kRecovery, consecutive entries from `first_index` to at most
+  // Reads, on BackgroundExecutor::kRecovery, consecutive entries from `first_index` to at most
   // `last_index`, as they are durable at the time of the call. Returns at least one entry, and
   // stops after about `max_bytes`. Fails with not_found if `first_index` is compacted or not
   // durable, and with corruption if the data is damaged.

@@ -10,11 +10,11 @@ namespace {
 
 void Mutate(simulation::Random& random, std::string& input) {
   if (input.empty()) return;
-  const size_t offset = random.DrawBelow(input.size());
-  const size_t byte_count = random.DrawBetween(1, 12);
-  switch (random.DrawBelow(5)) {
+  const size_t offset = random.GenerateBelow(input.size());
+  const size_t byte_count = random.GenerateBetween(1, 12);
+  switch (random.GenerateBelow(5)) {
     case 0:
-      input[offset] = static_cast<char>(input[offset] ^ (1 << random.DrawBelow(8)));
+      input[offset] = static_cast<char>(input[offset] ^ (1 << random.GenerateBelow(8)));
       break;
     case 1:  // The largest varints and lengths.
       input.insert(offset, byte_count, '\xff');
@@ -23,7 +23,7 @@ void Mutate(simulation::Random& random, std::string& input) {
       input.erase(offset, byte_count);
       break;
     case 3:
-      input.insert(offset, input.substr(random.DrawBelow(input.size()), byte_count));
+      input.insert(offset, input.substr(random.GenerateBelow(input.size()), byte_count));
       break;
     default:
       input.resize(offset);
@@ -42,7 +42,7 @@ TEST_P(MutationTest, AcceptsValidInputAndSurvivesMutations) {
     std::string input = valid_input;
     do {
       Mutate(random, input);
-    } while (random.DrawBool(0.4));
+    } while (random.GenerateBool(0.4));
     if (!target.run(input)) ++rejected_count;
   }
   EXPECT_GT(rejected_count, 0);

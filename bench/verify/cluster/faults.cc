@@ -17,7 +17,7 @@ class FaultInjector {
       : cluster_(cluster), random_(random), states_(cluster.nodes().size(), NodeState::kRunning) {}
 
   Status Inject(FaultKind kind) {
-    const size_t index = random_.DrawBelow(states_.size());
+    const size_t index = random_.GenerateBelow(states_.size());
     switch (kind) {
       case FaultKind::kNone:
         return Status();
@@ -52,7 +52,7 @@ class FaultInjector {
   }
 
   void Sleep(Duration minimum, Duration maximum) {
-    std::this_thread::sleep_for(minimum + (maximum - minimum) * random_.DrawFraction());
+    std::this_thread::sleep_for(minimum + (maximum - minimum) * random_.GenerateFraction());
   }
 
  private:
@@ -87,7 +87,7 @@ class FaultInjector {
     for (const NodeDirectory& node : cluster_.nodes()) {
       if (node.number() != number) others.push_back(node.number());
     }
-    const uint64_t variant = random_.DrawBelow(3);
+    const uint64_t variant = random_.GenerateBelow(3);
     if (variant == 0) others.push_back(kClientEndpoint);
     const bool resets_peers = variant == 1;
     RIDGEWAY_RETURN_IF_ERROR(CutLinks({number}, others, /*is_one_way=*/resets_peers));
@@ -97,12 +97,12 @@ class FaultInjector {
 
   Status CutRandomLinks() {
     std::array<EndpointList, 3> sides;  // The third side reaches both others.
-    sides[random_.DrawBelow(sides.size())].push_back(kClientEndpoint);
+    sides[random_.GenerateBelow(sides.size())].push_back(kClientEndpoint);
     for (const NodeDirectory& node : cluster_.nodes()) {
-      sides[random_.DrawChance(0.15) ? 2 : random_.DrawBelow(2)].push_back(node.number());
+      sides[random_.GenerateChance(0.15) ? 2 : random_.GenerateBelow(2)].push_back(node.number());
     }
     RIDGEWAY_RETURN_IF_ERROR(HealNetwork());
-    return CutLinks(sides[0], sides[1], random_.DrawChance(0.3));
+    return CutLinks(sides[0], sides[1], random_.GenerateChance(0.3));
   }
 
   Status CutLinks(const EndpointList& first_side, const EndpointList& second_side,
@@ -116,15 +116,15 @@ class FaultInjector {
   Status HealNetwork() { return cluster_.network() ? cluster_.network()->Heal() : Status(); }
 
   Status RunMixedStep() {
-    if (cluster_.network() && random_.DrawChance(0.3)) {
-      return random_.DrawChance(0.5) ? CutRandomLinks() : HealNetwork();
+    if (cluster_.network() && random_.GenerateChance(0.3)) {
+      return random_.GenerateChance(0.5) ? CutRandomLinks() : HealNetwork();
     }
     for (size_t index = 0; index < states_.size(); ++index) {
-      if (random_.DrawChance(0.5)) RIDGEWAY_RETURN_IF_ERROR(RestoreNode(index));
+      if (random_.GenerateChance(0.5)) RIDGEWAY_RETURN_IF_ERROR(RestoreNode(index));
     }
-    const size_t index = random_.DrawBelow(states_.size());
+    const size_t index = random_.GenerateBelow(states_.size());
     if (states_[index] != NodeState::kRunning) return Status();
-    return random_.DrawChance(0.5) ? KillNode(index) : PauseNode(index);
+    return random_.GenerateChance(0.5) ? KillNode(index) : PauseNode(index);
   }
 
   TargetCluster& cluster_;

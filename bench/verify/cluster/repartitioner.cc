@@ -15,12 +15,13 @@ constexpr uint64_t kMaxFragmentCount = 4;
 
 void Repartitioner::StartChange(std::function<void()> done) {
   std::vector<std::string> paths = workload_.GetDirectoryPaths();
-  if (random_.DrawChance(0.2) && std::ranges::any_of(paths, Workload::IsFlatPath)) {
+  if (random_.GenerateChance(0.2) && std::ranges::any_of(paths, Workload::IsFlatPath)) {
     std::erase_if(paths, std::not_fn(Workload::IsFlatPath));
   }
-  PartitionChange change{.path = paths[random_.DrawBelow(paths.size())], .started_at = clock_()};
+  PartitionChange change{.path = paths[random_.GenerateBelow(paths.size())],
+                         .started_at = clock_()};
   SendControlRequest(
-      client_, DrawRequest(change.path), kChangeTimeout,
+      client_, GenerateRequest(change.path), kChangeTimeout,
       [this, change, done = std::move(done)](const Result<pb::ControlReply>& reply) mutable {
         if (reply.ok() && reply->has_status()) {
           for (const pb::GroupStatus& shard : reply->status().shards()) {
@@ -34,17 +35,17 @@ void Repartitioner::StartChange(std::function<void()> done) {
       });
 }
 
-pb::ControlRequest Repartitioner::DrawRequest(const std::string& path) {
+pb::ControlRequest Repartitioner::GenerateRequest(const std::string& path) {
   pb::ControlRequest request;
-  const double rank = random_.DrawFraction();
+  const double rank = random_.GenerateFraction();
   if (shards_.empty()) {
     request.mutable_status();
   } else if (rank < 0.5) {
     request.mutable_migrate()->set_path(path);
-    request.mutable_migrate()->set_destination(shards_[random_.DrawBelow(shards_.size())]);
+    request.mutable_migrate()->set_destination(shards_[random_.GenerateBelow(shards_.size())]);
   } else if (rank < 0.8) {
     request.mutable_split()->set_path(path);
-    request.mutable_split()->set_fragment_count(2 + random_.DrawBelow(kMaxFragmentCount - 1));
+    request.mutable_split()->set_fragment_count(2 + random_.GenerateBelow(kMaxFragmentCount - 1));
   } else {
     request.mutable_merge()->set_path(path);
   }

@@ -29,7 +29,7 @@ class Repartitioner {
   const std::vector<PartitionChange>& changes() const { return changes_; }
 
  private:
-  pb::ControlRequest DrawRequest(const std::string& path);
+  pb::ControlRequest GenerateRequest(const std::string& path);
 
   AsyncClient& client_;
   const Workload& workload_;

@@ -96,7 +96,7 @@ void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& 
     shard.replicas.push_back({shard.id, node, cut_id, Connect(status, node, config)});
   }
   std::stable_partition(shard.replicas.begin(), shard.replicas.end(),
-                        [&](const Replica& each) { return each.node != group.leader(); });
+                        [&](const Replica& candidate) { return candidate.node != group.leader(); });
 }
 
 // A client that has one seed and sends only control requests never contacts another node.

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/path.h"
-#include "client/scan_frontier.h"
+#include "client/scans/scan_frontier.h"
 #include "protocol/page.h"
 
 namespace ridgeway {

@@ -6,8 +6,8 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/deployment/config_files.h"
-#include "runtime/linux/resolver.h"
-#include "runtime/linux/socket.h"
+#include "runtime/linux/net/resolver.h"
+#include "runtime/linux/net/socket.h"
 
 namespace ridgeway {
 namespace {

@@ -48,13 +48,13 @@ void DistributeUnmeasuredEntries(const ClusterModel::Shard& shard) {
   std::vector<PartitionHistory*> unmeasured;
   for (const Partition* partition : shard.partitions) {
     if (HasKnownSize(*partition)) {
-      entry_count -= partition->footprint().entry_count;
+      entry_count -= partition->usage().entry_count;
     } else {
       unmeasured.push_back(partition->history);
     }
   }
   for (PartitionHistory* history : unmeasured) {
-    history->footprint.entry_count = std::max(entry_count, 0.0) / unmeasured.size();
+    history->usage.entry_count = std::max(entry_count, 0.0) / unmeasured.size();
   }
 }
 
@@ -62,16 +62,16 @@ void DistributeUnmeasuredEntries(const ClusterModel::Shard& shard) {
 void ShiftEntries(const PlannedMove& move, std::string_view path,
                   std::vector<double>& entry_counts) {
   if (!move.split_path || path.size() <= move.split_path->size()) {
-    entry_counts[move.source - kFirstShard] -= move.footprint.entry_count;
+    entry_counts[move.source - kFirstShard] -= move.usage.entry_count;
   }
-  entry_counts[move.destination - kFirstShard] += move.footprint.entry_count;
+  entry_counts[move.destination - kFirstShard] += move.usage.entry_count;
 }
 
 }  // namespace
 
 double CountEntries(std::span<const Partition> partitions) {
   double entry_count = 0;
-  for (const Partition& partition : partitions) entry_count += partition.footprint().entry_count;
+  for (const Partition& partition : partitions) entry_count += partition.usage().entry_count;
   return entry_count;
 }
 
@@ -200,20 +200,19 @@ void ClusterModel::ObserveReports(double weight) {
     PartitionHistory& known = *partition.history;
     partition.report = report;
     if (report->has_entry_count()) {
-      known.footprint.entry_count = report->entry_count();
-      known.peak_entry_count = std::max(known.peak_entry_count, known.footprint.entry_count);
+      known.usage.entry_count = report->entry_count();
+      known.peak_entry_count = std::max(known.peak_entry_count, known.usage.entry_count);
       known.is_measured = true;
     }
     if (input_.now >= known.load_frozen_until) {
-      known.footprint.cpu += weight * (cpu - known.footprint.cpu);
-      known.footprint.follower_cpu +=
-          weight * (report->follower_cpu() - known.footprint.follower_cpu);
+      known.usage.cpu += weight * (cpu - known.usage.cpu);
+      known.usage.follower_cpu += weight * (report->follower_cpu() - known.usage.follower_cpu);
     }
     if (cpu > options_.cold_cpu) known.last_warm = input_.now;
   }
 }
 
-// A footprint charges all reads to the leader, so this moves the followers' part to their nodes.
+// A usage charges all reads to the leader, so this moves the followers' part to their nodes.
 void ClusterModel::ObserveFollowerReads(double weight, BalancerHistory& history) {
   absl::flat_hash_map<NodeId, double> observations;
   for (const auto& [id, node] : nodes_) {
@@ -245,32 +244,32 @@ void ClusterModel::EstimateUnknownSizes() {
   }
   for (const Partition& partition : partitions_) {
     if (partition.shard->summary != nullptr || HasKnownSize(partition)) continue;
-    partition.history->footprint.entry_count =
+    partition.history->usage.entry_count =
         reported_entry_count / std::max<size_t>(reported_partition_count, 1);
     awaits_shard_sizes_ |= input_.now - partition.history->first_seen < kFirstReportTimeout;
   }
 }
 
-void ClusterModel::SumFootprints() {
+void ClusterModel::SumUsage() {
   EstimateUnknownSizes();
   for (const Partition& partition : partitions_) {
-    AddFootprint(*partition.shard, partition.footprint());
+    AddUsage(*partition.shard, partition.usage());
   }
   for (const auto& [id, node] : nodes_) mean_node_cpu_ += node.cpu / nodes_.size();
   for (const Shard& shard : shards_) {
-    mean_shard_entry_count_ += shard.footprint.entry_count / shards_.size();
+    mean_shard_entry_count_ += shard.usage.entry_count / shards_.size();
   }
   size_cap_ = std::clamp<double>(mean_shard_entry_count_ / options_.caps_per_shard,
                                  options_.min_size_cap, options_.max_size_cap);
 }
 
-void ClusterModel::AddFootprint(Shard& shard, const Footprint& footprint) {
-  shard.footprint.entry_count += footprint.entry_count;
-  shard.footprint.cpu += footprint.cpu;
-  shard.footprint.follower_cpu += footprint.follower_cpu;
+void ClusterModel::AddUsage(Shard& shard, const ResourceUsage& usage) {
+  shard.usage.entry_count += usage.entry_count;
+  shard.usage.cpu += usage.cpu;
+  shard.usage.follower_cpu += usage.follower_cpu;
   for (Node* node : shard.replicas) {
-    node->entry_count += footprint.entry_count;
-    node->cpu += node == shard.leader ? footprint.cpu : footprint.follower_cpu;
+    node->entry_count += usage.entry_count;
+    node->cpu += node == shard.leader ? usage.cpu : usage.follower_cpu;
   }
 }
 
@@ -305,7 +304,7 @@ const std::vector<double>& ClusterModel::GetEntryCountsBelow(std::string_view pa
   for (auto partition = std::ranges::lower_bound(partitions_, path, {}, GetPath);
        partition != partitions_.end() && partition->path().starts_with(path); ++partition) {
     if (!HasPathPrefix(partition->path(), path)) continue;
-    entry_counts[partition->shard->id - kFirstShard] += partition->footprint().entry_count;
+    entry_counts[partition->shard->id - kFirstShard] += partition->usage().entry_count;
   }
   for (const PlannedMove* move : applied_moves_) {
     if (HasPathPrefix(move->path, path)) ShiftEntries(*move, path, entry_counts);
@@ -339,8 +338,8 @@ void ClusterModel::ApplyMove(const PlannedMove& move) {
     Shard& source = GetShard(move.source);
     Shard& destination = GetShard(move.destination);
     // During a handover the source may have withdrawn its route before the destination reports one.
-    if (partition != nullptr || move.split_path) AddFootprint(source, move.footprint.Scale(-1));
-    AddFootprint(destination, move.footprint);
+    if (partition != nullptr || move.split_path) AddUsage(source, move.usage.Scale(-1));
+    AddUsage(destination, move.usage);
     ++source.outgoing_count;
     ++destination.incoming_count;
   }
@@ -353,7 +352,7 @@ void ClusterModel::ApplyMove(const PlannedMove& move) {
 }
 
 void ClusterModel::TransferLeadership(Shard& shard, Node& leader) {
-  const double cpu = shard.footprint.cpu - shard.footprint.follower_cpu;
+  const double cpu = shard.usage.cpu - shard.usage.follower_cpu;
   shard.leader->cpu -= cpu;
   --shard.leader->leader_count;
   shard.leader = &leader;

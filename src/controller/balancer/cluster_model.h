@@ -46,7 +46,7 @@ class ClusterModel {
     bool has_all_replicas = false;
     const pb::ShardSummary* summary = nullptr;
     const pb::ShardLoad* report = nullptr;  // The leader's.
-    Footprint footprint;
+    ResourceUsage usage;
     std::vector<Partition*> partitions;  // Those that it has now.
     size_t incoming_count = 0;
     size_t outgoing_count = 0;
@@ -61,7 +61,7 @@ class ClusterModel {
 
     const std::string& path() const { return route->prefix(); }
     HashRange range() const { return {route->first_hash(), route->last_hash()}; }
-    const Footprint& footprint() const { return history->footprint; }
+    const ResourceUsage& usage() const { return history->usage; }
   };
 
   // How much each shard holds of one directory and of each of its ancestors, as the sum of the
@@ -83,7 +83,7 @@ class ClusterModel {
 
   // Adds the partitions' footprints to their shards and nodes, with an estimated entry count for
   // each partition that is not measured yet. Call it once, before ApplyMove.
-  void SumFootprints();
+  void SumUsage();
 
   std::map<NodeId, Node>& nodes() { return nodes_; }  // Those that are up.
   std::vector<Shard>& shards() { return shards_; }
@@ -122,7 +122,7 @@ class ClusterModel {
   void ObserveReports(double weight);
   void ObserveFollowerReads(double weight, BalancerHistory& history);
   void EstimateUnknownSizes();
-  void AddFootprint(Shard& shard, const Footprint& footprint);
+  void AddUsage(Shard& shard, const ResourceUsage& usage);
   const std::vector<double>& GetEntryCountsBelow(std::string_view path);
 
   const BalancerInput& input_;

@@ -17,12 +17,12 @@
 namespace ridgeway {
 
 // The resources that a partition takes.
-struct Footprint {
+struct ResourceUsage {
   double entry_count = 0;
   double cpu = 0;           // On the leader's node.
   double follower_cpu = 0;  // On each follower's node.
 
-  Footprint Scale(double factor) const {
+  ResourceUsage Scale(double factor) const {
     return {entry_count * factor, cpu * factor, follower_cpu * factor};
   }
 };
@@ -34,8 +34,8 @@ enum class PartitionOrigin : uint8_t {
 };
 
 struct PartitionHistory {
-  Footprint footprint;       // The load is smoothed.
-  bool is_measured = false;  // Otherwise `footprint.entry_count` is an estimate.
+  ResourceUsage usage;       // The load is smoothed.
+  bool is_measured = false;  // Otherwise `usage.entry_count` is an estimate.
   PartitionOrigin origin = PartitionOrigin::kForeign;
   double peak_entry_count = 0;
   TimePoint last_seen;
@@ -47,7 +47,7 @@ struct PartitionHistory {
   Duration cooldown{};
 };
 
-struct Departure {
+struct MigrationRecord {
   HashRange range;
   ShardId shard = 0;
   TimePoint time;
@@ -61,7 +61,7 @@ struct PlannedMove {
   HashRange range;
   ShardId source = 0;
   ShardId destination = 0;
-  Footprint footprint;
+  ResourceUsage usage;
   std::string reason;
   State state = State::kQueued;
   // Until a piece of a split has its own route, it counts as a part of the partition with this
@@ -86,9 +86,9 @@ struct NodeHistory {
 
 // The siblings of a write-hot directory.
 struct WatchedPattern {
-  std::string hot_path;     // The latest sibling that was write-hot.
-  Footprint peak;           // Of that sibling.
-  Footprint previous_peak;  // Of the one before it. Zero if there was none.
+  std::string hot_path;         // The latest sibling that was write-hot.
+  ResourceUsage peak;           // Of that sibling.
+  ResourceUsage previous_peak;  // Of the one before it. Zero if there was none.
   TimePoint last_hot;
   int remaining_split_count = 0;  // Until a sibling is write-hot again.
 };
@@ -98,7 +98,7 @@ struct BalancerHistory {
   uint64_t last_action_id = 0;
   // By directory id and first hash. Its iteration order must not affect a decision.
   absl::node_hash_map<std::pair<EntryId, NameHash>, PartitionHistory> partitions;
-  std::map<EntryId, std::vector<Departure>> departures;
+  std::map<EntryId, std::vector<MigrationRecord>> departures;
   std::list<PlannedMove> moves;
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;

@@ -47,7 +47,7 @@ PlanningRound::Pieces CutEvenly(const std::string& path, HashRange range, uint64
 
 // The number of fragments for a directory that is expected to reach `peak`, which is zero if
 // unknown. A power of two, so that a later split into more fragments leaves no slivers.
-size_t ChooseFragmentCount(PlanningRound& round, const Footprint& peak) {
+size_t ChooseFragmentCount(PlanningRound& round, const ResourceUsage& peak) {
   const ClusterModel& model = round.model();
   if (peak.cpu == 0) return model.max_fragment_count();
   const double fragment_cpu =
@@ -72,7 +72,7 @@ class FragmentPlacer {
     const HashRange range{piece.first_hash(), piece.last_hash()};
     const auto get_rank = [&](const Shard& shard) {
       return std::tuple(hash_counts_[shard.leader->id], &shard != source.shard, shard.leader->cpu,
-                        shard.footprint.entry_count);
+                        shard.usage.entry_count);
     };
     Shard* best = source.shard;
     for (Shard& shard : round_.model().shards()) {
@@ -99,11 +99,11 @@ bool SplitWide(PlanningRound& round, const std::string& path, double cpu, size_t
     return false;
   }
   FragmentPlacer placer(round);
-  const auto split = [&](Partition& source, HashRange range, const Footprint& footprint) {
-    const auto place_piece = [&](const pb::SplitPiece& piece, const Footprint&) -> Shard& {
+  const auto split = [&](Partition& source, HashRange range, const ResourceUsage& usage) {
+    const auto place_piece = [&](const pb::SplitPiece& piece, const ResourceUsage&) -> Shard& {
       return placer.PlacePiece(source, piece);
     };
-    round.PlanSplit(source, CutEvenly(path, range, fragment_count), footprint,
+    round.PlanSplit(source, CutEvenly(path, range, fragment_count), usage,
                     PartitionOrigin::kLoadSplit, place_piece, reason);
     round.history().wide_splits[path] = round.now();
   };
@@ -130,14 +130,14 @@ bool SplitWide(PlanningRound& round, const std::string& path, double cpu, size_t
     }
   }
   for (Partition* fragment : wide_fragments) {
-    split(*fragment, fragment->range(), fragment->footprint());
+    split(*fragment, fragment->range(), fragment->usage());
   }
   return !wide_fragments.empty();
 }
 
-// Returns the footprint that `directory` is expected to reach, or zero if no sibling preceded it.
-Footprint WatchSiblings(PlanningRound& round, std::string_view path,
-                        const HotDirectory& directory) {
+// Returns the usage that `directory` is expected to reach, or zero if no sibling preceded it.
+ResourceUsage WatchSiblings(PlanningRound& round, std::string_view path,
+                            const HotDirectory& directory) {
   auto& patterns = round.history().watched_patterns;
   const std::string pattern(directory.sibling_pattern);
   if (!patterns.contains(pattern) && patterns.size() == kMaxWatchedPatternCount) {

@@ -62,7 +62,7 @@ void RestorePreferredLeaders(PlanningRound& round) {
     if (group.leader_override() == kNoNode || shard.leader == nullptr) continue;
     const auto preferred = std::ranges::find(shard.replicas, group.preferred_leader(), &Node::id);
     if (preferred == shard.replicas.end() || !CanChangeLeader(round, shard)) continue;
-    const double cpu = (*preferred)->cpu + shard.footprint.cpu - shard.footprint.follower_cpu;
+    const double cpu = (*preferred)->cpu + shard.usage.cpu - shard.usage.follower_cpu;
     if (cpu <= std::max(shard.leader->cpu, round.options().min_busy_cpu)) {
       ChangeLeader(round, shard, **preferred, "its preferred leader had capacity again");
     }
@@ -71,7 +71,7 @@ void RestorePreferredLeaders(PlanningRound& round) {
 
 bool TransferLeader(PlanningRound& round, const Node& node, const std::vector<Shard*>& shards) {
   for (Shard* shard : shards) {
-    const double cpu = shard->footprint.cpu - shard->footprint.follower_cpu;
+    const double cpu = shard->usage.cpu - shard->usage.follower_cpu;
     Node& target = **std::ranges::min_element(shard->replicas, {}, &Node::cpu);
     // With a smaller difference, the surplus shard would only pass from node to node.
     const size_t target_shard_count =
@@ -115,18 +115,18 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
     // nothing.
     const double min_gain =
         std::min(kMinGainFraction * round.model().mean_node_cpu(),
-                 0.8 * source->footprint.cpu / std::max<size_t>(source->partitions.size(), 1));
+                 0.8 * source->usage.cpu / std::max<size_t>(source->partitions.size(), 1));
     for (Partition* partition : source->partitions) {
       if (!round.IsMovable(*partition)) continue;
-      const Footprint& footprint = partition->footprint();
+      const ResourceUsage& usage = partition->usage();
       // A load that has ended since it entered the average is no reason to move.
-      const double cpu = std::min<double>(footprint.cpu, 2 * partition->report->cpu());
-      const double cost = (kRedirectCpuSeconds + kCopyCpuSecondsPerEntry * footprint.entry_count) /
+      const double cpu = std::min<double>(usage.cpu, 2 * partition->report->cpu());
+      const double cost = (kRedirectCpuSeconds + kCopyCpuSecondsPerEntry * usage.entry_count) /
                           ToSeconds(round.options().payback_time);
       for (Shard* destination : destinations) {
-        const double gain = std::min(cpu, ComputeGain(node, *destination->leader, footprint.cpu));
-        if (gain >= min_gain && gain - cost > best.net_gain && IsEfficient(gain, footprint.cpu) &&
-            round.CanAccept(*destination, footprint) &&
+        const double gain = std::min(cpu, ComputeGain(node, *destination->leader, usage.cpu));
+        if (gain >= min_gain && gain - cost > best.net_gain && IsEfficient(gain, usage.cpu) &&
+            round.CanAccept(*destination, usage) &&
             !round.HasRecentlyLeft(*partition, partition->range(), *destination)) {
           best = {partition, destination, gain - cost};
         }
@@ -136,17 +136,17 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
   return best;
 }
 
-Shard& PlaceHotPiece(PlanningRound& round, const Partition& source, const Footprint& footprint) {
+Shard& PlaceHotPiece(PlanningRound& round, const Partition& source, const ResourceUsage& usage) {
   Shard* best = source.shard;
   for (Shard& shard : round.model().shards()) {
-    if (round.CanAccept(shard, footprint) && shard.leader->cpu < best->leader->cpu &&
+    if (round.CanAccept(shard, usage) && shard.leader->cpu < best->leader->cpu &&
         !round.HasRecentlyLeft(source, source.range(), shard)) {
       best = &shard;
     }
   }
-  const double gain = ComputeGain(*source.shard->leader, *best->leader, footprint.cpu);
-  const bool helps = footprint.cpu > round.options().cold_cpu && IsEfficient(gain, footprint.cpu);
-  return helps ? *best : *source.shard;
+  const double gain = ComputeGain(*source.shard->leader, *best->leader, usage.cpu);
+  const bool is_beneficial = usage.cpu > round.options().cold_cpu && IsEfficient(gain, usage.cpu);
+  return is_beneficial ? *best : *source.shard;
 }
 
 // Splits the hottest partition if it has most of the load that the node must lose, or of a node's
@@ -157,28 +157,27 @@ bool SplitHotPartition(PlanningRound& round, const Node& node, const std::vector
   for (const Shard* source : sources) {
     for (Partition* partition : source->partitions) {
       if (!partition->report->load_split().empty() && round.IsMovable(*partition) &&
-          (hottest == nullptr || partition->footprint().cpu > hottest->footprint().cpu)) {
+          (hottest == nullptr || partition->usage().cpu > hottest->usage().cpu)) {
         hottest = partition;
       }
     }
   }
   if (hottest == nullptr) return false;
-  const Footprint footprint = hottest->footprint();
+  const ResourceUsage usage = hottest->usage();
   const double mean_cpu = round.model().mean_node_cpu();
-  if (footprint.cpu < mean_cpu / 2 ||
-      3 * move_gain > std::min(footprint.cpu, node.cpu - mean_cpu)) {
+  if (usage.cpu < mean_cpu / 2 || 3 * move_gain > std::min(usage.cpu, node.cpu - mean_cpu)) {
     return false;
   }
-  const auto place_piece = [&](const pb::SplitPiece&, const Footprint& piece) -> Shard& {
+  const auto place_piece = [&](const pb::SplitPiece&, const ResourceUsage& piece) -> Shard& {
     return PlaceHotPiece(round, *hottest, piece);
   };
   round.PlanSplit(
-      *hottest, hottest->report->load_split(), footprint, PartitionOrigin::kLoadSplit, place_piece,
-      fmt::format("it was offered {:.3f} cores; {}", footprint.cpu, DescribeOverload(round, node)));
+      *hottest, hottest->report->load_split(), usage, PartitionOrigin::kLoadSplit, place_piece,
+      fmt::format("it was offered {:.3f} cores; {}", usage.cpu, DescribeOverload(round, node)));
   return true;
 }
 
-void RelieveNode(PlanningRound& round, const Node& node) {
+void OffloadNode(PlanningRound& round, const Node& node) {
   std::vector<Shard*> shards;
   for (Shard& shard : round.model().shards()) {
     if (shard.leader != &node) continue;
@@ -194,8 +193,9 @@ void RelieveNode(PlanningRound& round, const Node& node) {
 // The node's excess load harms the requests that find it busy, so its utilization weighs the
 // excess.
 double ComputeOverloadDelaySeconds(PlanningRound& round, const Node& node) {
-  const double harm = (node.cpu - round.model().mean_node_cpu()) * node.cpu;
-  return std::clamp(kRedirectCpuSeconds / harm, ToSeconds(round.options().min_overload_delay),
+  const double overload_cost = (node.cpu - round.model().mean_node_cpu()) * node.cpu;
+  return std::clamp(kRedirectCpuSeconds / overload_cost,
+                    ToSeconds(round.options().min_overload_delay),
                     ToSeconds(round.options().max_overload_delay));
 }
 
@@ -232,7 +232,7 @@ void BalanceLoad(PlanningRound& round) {
   }
   std::ranges::stable_sort(overloaded_nodes, std::greater(), &Node::cpu);
   overloaded_nodes.resize(std::min(overloaded_nodes.size(), kMaxNodesPerRound));
-  for (const Node* node : overloaded_nodes) RelieveNode(round, *node);
+  for (const Node* node : overloaded_nodes) OffloadNode(round, *node);
 }
 
 }  // namespace ridgeway

@@ -93,7 +93,7 @@ bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
   Partition* parent = round.model().FindParent(fragments[0].path());
   if (parent == nullptr || parent->is_locked || !parent->history->is_measured ||
       (entry_count > kNegligibleSize * size_cap &&
-       parent->footprint().entry_count + entry_count > kMaxMergedSize * size_cap) ||
+       parent->usage().entry_count + entry_count > kMaxMergedSize * size_cap) ||
       !CanGather(round, fragments, *parent->shard)) {
     return false;
   }
@@ -108,7 +108,7 @@ void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
     const double entry_count = CountEntries(pair);
     if (entry_count > kSmallSize * round.model().size_cap()) continue;
     const Shard& destination =
-        *pair[pair[1].footprint().entry_count > pair[0].footprint().entry_count].shard;
+        *pair[pair[1].usage().entry_count > pair[0].usage().entry_count].shard;
     if (CanGather(round, pair, destination)) return StartMerge(round, pair, destination, nullptr);
   }
 }

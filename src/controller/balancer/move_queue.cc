@@ -23,9 +23,8 @@ constexpr double kSmallEntryCount = 4096;
 
 void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
   PartitionHistory& history = *partition.history;
-  if (partition.report->has_entry_count())
-    move.footprint.entry_count = history.footprint.entry_count;
-  history.footprint = move.footprint;
+  if (partition.report->has_entry_count()) move.usage.entry_count = history.usage.entry_count;
+  history.usage = move.usage;
   history.origin = move.origin;
   history.peak_entry_count = 0;
   history.last_warm = round.now();
@@ -33,7 +32,7 @@ void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
   move.split_path.reset();
 }
 
-void RecordDeparture(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
+void RecordMigration(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
   partition.history->load_frozen_until = round.now() + kLoadFreezeTime;
   round.history().departures[partition.route->directory_id()].push_back(
       {move.range, move.source, round.now()});
@@ -46,11 +45,11 @@ bool UpdateMove(PlanningRound& round, PlannedMove& move) {
   if (partition != nullptr) {
     if (move.split_path) AdoptPiece(round, move, *partition);
     if (partition->shard->id != move.source) {
-      RecordDeparture(round, move, *partition);
+      RecordMigration(round, move, *partition);
       return false;
     }
     if (move.destination == move.source) return false;
-    move.footprint = partition->footprint();
+    move.usage = partition->usage();
   }
   if (move.state == State::kRunning) return true;
   return round.now() < move.deadline && move.failure_count < kMaxFailureCount &&
@@ -68,7 +67,7 @@ void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partiti
       {.change = std::move(migrate),
        .description = fmt::format("{} from shard {} to shard {} ({:.0f} entries, {:.3f} cores)",
                                   FormatPartition(move.path, move.range), move.source,
-                                  move.destination, move.footprint.entry_count, move.footprint.cpu),
+                                  move.destination, move.usage.entry_count, move.usage.cpu),
        .reason = move.reason});
 }
 
@@ -77,14 +76,14 @@ void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partiti
 void TrackPlannedMoves(PlanningRound& round) {
   BalancerHistory& history = round.history();
   for (auto& [directory_id, departures] : history.departures) {
-    std::erase_if(departures, [&](const Departure& departure) {
+    std::erase_if(departures, [&](const MigrationRecord& departure) {
       return round.now() - departure.time >= round.options().return_delay;
     });
   }
   std::erase_if(history.departures, [](const auto& item) { return item.second.empty(); });
   history.moves.remove_if([&](PlannedMove& move) { return !UpdateMove(round, move); });
 
-  round.model().SumFootprints();
+  round.model().SumUsage();
   for (const PlannedMove& move : history.moves) round.model().ApplyMove(move);
   for (const auto& [action_id, paths] : history.running_merges) {
     for (const std::string& path : paths) {
@@ -101,7 +100,7 @@ void StartQueuedMoves(PlanningRound& round) {
   size_t large_count = 0;
   const auto count_move = [&](const PlannedMove& move) {
     importing_shards.insert(move.destination);
-    if (move.footprint.entry_count <= kSmallEntryCount) return;
+    if (move.usage.entry_count <= kSmallEntryCount) return;
     ++export_counts[move.source];
     ++large_count;
   };
@@ -119,7 +118,7 @@ void StartQueuedMoves(PlanningRound& round) {
       continue;
     }
     // A report may be a whole interval old, and a small move is urgent and cheap to attempt.
-    if (move.footprint.entry_count > kSmallEntryCount &&
+    if (move.usage.entry_count > kSmallEntryCount &&
         (!destination.summary->can_import() || large_count >= max_large_count ||
          export_counts[move.source] >= kMaxExportCount)) {
       continue;

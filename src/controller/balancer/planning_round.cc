@@ -36,12 +36,12 @@ std::string FormatPartition(std::string_view path, HashRange range) {
   return fmt::format("{} [{:08x}-{:08x}]", QuoteText(path), range.first, range.last);
 }
 
-bool PlanningRound::CanAccept(const Shard& destination, const Footprint& footprint) const {
+bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usage) const {
   return destination.has_all_replicas &&
          destination.summary->partition_count() < kMaxPartitionCount &&
          std::ranges::all_of(destination.replicas, [&](const Node* node) {
            return node->accepts_entries &&
-                  node->GetMemoryFraction(footprint.entry_count) < options_.high_memory_watermark;
+                  node->GetMemoryFraction(usage.entry_count) < options_.high_memory_watermark;
          });
 }
 
@@ -59,7 +59,7 @@ bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range,
   }
   const auto found = history_.departures.find(directory_id);
   return found != history_.departures.end() &&
-         std::ranges::any_of(found->second, [&](const Departure& departure) {
+         std::ranges::any_of(found->second, [&](const MigrationRecord& departure) {
            return departure.shard == shard.id && departure.range.Overlaps(range);
          });
 }
@@ -88,12 +88,12 @@ void PlanningRound::PlanMove(Partition& partition, Shard& destination, std::stri
              .range = partition.range(),
              .source = partition.shard->id,
              .destination = destination.id,
-             .footprint = partition.footprint(),
+             .usage = partition.usage(),
              .reason = std::move(reason)});
 }
 
 void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
-                              const Footprint& footprint, PartitionOrigin origin,
+                              const ResourceUsage& usage, PartitionOrigin origin,
                               PlacementFunction place_piece, const std::string& reason) {
   partition.is_locked = true;
   partition.history->locked_until = now() + 2 * GetReportInterval(model_.nodes().size());
@@ -113,12 +113,12 @@ void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
   std::vector<const pb::SplitPiece*> order(pieces.pointer_begin(), pieces.pointer_end());
   std::ranges::stable_sort(order, {}, &pb::SplitPiece::share);
   for (const pb::SplitPiece* piece : order) {
-    const Footprint piece_footprint = footprint.Scale(piece->share());
+    const ResourceUsage fragment_usage = usage.Scale(piece->share());
     QueueMove({.path = piece->path(),
                .range = {piece->first_hash(), piece->last_hash()},
                .source = partition.shard->id,
-               .destination = place_piece(*piece, piece_footprint).id,
-               .footprint = piece_footprint,
+               .destination = place_piece(*piece, fragment_usage).id,
+               .usage = fragment_usage,
                .reason = "follows a split: " + reason,
                .state = PlannedMove::State::kAwaitingSplit,
                .split_path = partition.path(),

@@ -18,8 +18,8 @@ class PlanningRound {
   using Partition = ClusterModel::Partition;
   using Pieces = google::protobuf::RepeatedPtrField<pb::SplitPiece>;
 
-  // Returns where a piece with `footprint` should be.
-  using PlacementFunction = absl::FunctionRef<Shard&(const pb::SplitPiece&, const Footprint&)>;
+  // Returns where a piece with `usage` should be.
+  using PlacementFunction = absl::FunctionRef<Shard&(const pb::SplitPiece&, const ResourceUsage&)>;
 
   PlanningRound(const BalancerInput& input, const BalancerOptions& options,
                 BalancerHistory& history)
@@ -31,8 +31,8 @@ class PlanningRound {
   BalancerHistory& history() { return history_; }
   ClusterModel& model() { return model_; }
 
-  // True if `destination` is healthy, and has memory for `footprint`.
-  bool CanAccept(const Shard& destination, const Footprint& footprint) const;
+  // True if `destination` is healthy, and has memory for `usage`.
+  bool CanAccept(const Shard& destination, const ResourceUsage& usage) const;
 
   // True if any of `range` in the partition's directory left `shard` within the return delay.
   bool HasRecentlyLeft(const Partition& partition, HashRange range, const Shard& shard) const;
@@ -45,8 +45,8 @@ class PlanningRound {
   // Queues a move that corrects an imbalance, and doubles the partition's cooldown.
   void PlanMove(Partition& partition, Shard& destination, std::string reason);
 
-  // Splits `partition`, and queues the moves of the pieces. Their shares divide `footprint`.
-  void PlanSplit(Partition& partition, const Pieces& pieces, const Footprint& footprint,
+  // Splits `partition`, and queues the moves of the pieces. Their shares divide `usage`.
+  void PlanSplit(Partition& partition, const Pieces& pieces, const ResourceUsage& usage,
                  PartitionOrigin origin, PlacementFunction place_piece, const std::string& reason);
 
   void StartCooldown(Partition& partition) const;
@@ -73,7 +73,7 @@ std::string FormatPartition(std::string_view path, HashRange range);
 void TrackPlannedMoves(PlanningRound& round);     // move_queue.cc
 void SplitHotDirectories(PlanningRound& round);   // hot_directory_rule.cc
 void SplitLargePartitions(PlanningRound& round);  // size_rules.cc
-void RelieveMemory(PlanningRound& round);
+void OffloadMemory(PlanningRound& round);
 void BalanceLoad(PlanningRound& round);  // load_rule.cc
 void BalanceSizes(PlanningRound& round);
 void MergeColdPartitions(PlanningRound& round);  // merge_rule.cc

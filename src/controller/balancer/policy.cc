@@ -21,7 +21,7 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   TrackPlannedMoves(round);
   SplitHotDirectories(round);
   SplitLargePartitions(round);
-  RelieveMemory(round);
+  OffloadMemory(round);
   BalanceLoad(round);
   BalanceSizes(round);
   MergeColdPartitions(round);

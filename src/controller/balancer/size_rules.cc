@@ -21,7 +21,7 @@ constexpr size_t kMaxQueuedMovesPerShard = 16;
 // A piece below this part of the size cap is not worth a move.
 constexpr double kMinMovedSize = 0.1;
 // Staying costs nothing, so a move must lower the concentration by this part of an even share.
-constexpr double kStayBonus = 0.25;
+constexpr double kMoveThreshold = 0.25;
 // An import leaves many partitions just under the size cap, where any later write would split them.
 constexpr Duration kSettledAge = 30s;
 constexpr double kSettledSizeFactor = 1.25;
@@ -43,9 +43,9 @@ double GetLargeFragmentSize(PlanningRound& round) {
 }
 
 // Scattering prepares for readers. If they are here already, the load rule knows better.
-bool IsReadMostly(PlanningRound& round, const Footprint& footprint) {
-  return footprint.cpu > round.options().cold_cpu &&
-         footprint.follower_cpu < kReadMostlyFollowerRatio * footprint.cpu;
+bool IsReadMostly(PlanningRound& round, const ResourceUsage& usage) {
+  return usage.cpu > round.options().cold_cpu &&
+         usage.follower_cpu < kReadMostlyFollowerRatio * usage.cpu;
 }
 
 // A directory with a fragment for each node gains nothing from more of them, and each further
@@ -54,7 +54,7 @@ bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
   const double max_entry_count = partition.history->origin == PartitionOrigin::kLoadSplit
                                      ? round.options().max_size_cap
                                      : GetLargeFragmentSize(round);
-  return partition.footprint().entry_count <= max_entry_count &&
+  return partition.usage().entry_count <= max_entry_count &&
          round.model().FindFragments(partition.path()).size() >=
              round.model().max_fragment_count() &&
          std::ranges::all_of(partition.report->size_split(), [&](const pb::SplitPiece& piece) {
@@ -66,31 +66,30 @@ bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
 bool WouldUndoManualChange(PlanningRound& round, const Partition& partition) {
   return round.WasChangedManually(partition.path(), round.options().manual_change_cooldown) &&
          (partition.range().IsFull() ||
-          partition.footprint().entry_count <= GetLargeFragmentSize(round));
+          partition.usage().entry_count <= GetLargeFragmentSize(round));
 }
 
 // True if a move for the sake of size would give the load rule something to undo.
-bool WouldOverload(PlanningRound& round, const Shard& destination, const Footprint& footprint,
+bool WouldOverload(PlanningRound& round, const Shard& destination, const ResourceUsage& usage,
                    double watermark) {
   const double limit =
       std::max(round.options().min_busy_cpu, watermark * round.model().mean_node_cpu());
-  return footprint.cpu > round.options().cold_cpu &&
-         destination.leader->cpu + footprint.cpu > limit;
+  return usage.cpu > round.options().cold_cpu && destination.leader->cpu + usage.cpu > limit;
 }
 
 // Returns the shard that holds the least of the piece's directory `path` and of its ancestors.
-Shard& ScatterPiece(PlanningRound& round, const Partition& source, std::string_view path,
-                    const Footprint& footprint) {
+Shard& PlaceFragment(PlanningRound& round, const Partition& source, std::string_view path,
+                     const ResourceUsage& usage) {
   ClusterModel& model = round.model();
-  if (footprint.entry_count < kMinMovedSize * model.size_cap()) return *source.shard;
+  if (usage.entry_count < kMinMovedSize * model.size_cap()) return *source.shard;
   const ClusterModel::Concentration concentration = model.ComputeConcentration(path, source.path());
-  double best_score = concentration.GetScore(*source.shard, -footprint.entry_count) - kStayBonus;
+  double best_score = concentration.GetScore(*source.shard, -usage.entry_count) - kMoveThreshold;
   Shard* best = source.shard;
   for (Shard& shard : model.shards()) {
     const double score = concentration.GetScore(shard, 0);
-    if (score < best_score && &shard != source.shard && round.CanAccept(shard, footprint) &&
-        (shard.leader->cpu + footprint.cpu < source.shard->leader->cpu ||
-         !WouldOverload(round, shard, footprint, round.options().high_watermark)) &&
+    if (score < best_score && &shard != source.shard && round.CanAccept(shard, usage) &&
+        (shard.leader->cpu + usage.cpu < source.shard->leader->cpu ||
+         !WouldOverload(round, shard, usage, round.options().high_watermark)) &&
         !round.HasRecentlyLeft(source, source.range(), shard)) {
       best_score = score;
       best = &shard;
@@ -105,23 +104,23 @@ Partition* FindPartitionToShed(PlanningRound& round, const Shard& source, const 
                                double max_entry_count) {
   std::vector<Partition*> candidates;
   for (Partition* partition : source.partitions) {
-    const Footprint& footprint = partition->footprint();
-    if (footprint.entry_count <= max_entry_count &&
-        footprint.entry_count >= kMinMovedSize * round.model().size_cap() &&
-        round.IsMovable(*partition) && round.CanAccept(destination, footprint) &&
-        !WouldOverload(round, destination, footprint, round.options().low_watermark) &&
+    const ResourceUsage& usage = partition->usage();
+    if (usage.entry_count <= max_entry_count &&
+        usage.entry_count >= kMinMovedSize * round.model().size_cap() &&
+        round.IsMovable(*partition) && round.CanAccept(destination, usage) &&
+        !WouldOverload(round, destination, usage, round.options().low_watermark) &&
         !round.HasRecentlyLeft(*partition, partition->range(), destination)) {
       candidates.push_back(partition);
     }
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const Partition* partition) {
-    return partition->footprint().entry_count;
+    return partition->usage().entry_count;
   });
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   Partition* best = nullptr;
   double best_gain = 0;
   for (Partition* partition : candidates) {
-    const double entry_count = partition->footprint().entry_count;
+    const double entry_count = partition->usage().entry_count;
     const auto concentration =
         round.model().ComputeConcentration(partition->path(), partition->path());
     const double gain = entry_count * (concentration.GetScore(source, -entry_count) -
@@ -140,8 +139,7 @@ std::vector<Shard*> SortShardsBySize(ClusterModel& model) {
   for (Shard& shard : model.shards()) {
     if (shard.leader != nullptr) shards.push_back(&shard);
   }
-  std::ranges::stable_sort(shards, {},
-                           [](const Shard* shard) { return shard->footprint.entry_count; });
+  std::ranges::stable_sort(shards, {}, [](const Shard* shard) { return shard->usage.entry_count; });
   return shards;
 }
 
@@ -176,28 +174,28 @@ void SplitLargePartitions(PlanningRound& round) {
   if (model.awaits_shard_sizes()) return;
   size_t split_count = 0;
   for (Partition& partition : model.partitions()) {
-    const Footprint footprint = partition.footprint();
+    const ResourceUsage usage = partition.usage();
     if (partition.is_locked || partition.report->size_split().empty() ||
-        footprint.entry_count <= GetSplitEntryCount(round, partition) ||
+        usage.entry_count <= GetSplitEntryCount(round, partition) ||
         IsSplitRedundant(round, partition) ||
         partition.shard->outgoing_count > kMaxQueuedMovesPerShard ||
         WouldUndoManualChange(round, partition)) {
       continue;
     }
     const auto place_piece = [&](const pb::SplitPiece& piece,
-                                 const Footprint& piece_footprint) -> Shard& {
-      if (IsReadMostly(round, footprint)) return *partition.shard;
-      return ScatterPiece(round, partition, piece.path(), piece_footprint);
+                                 const ResourceUsage& fragment_usage) -> Shard& {
+      if (IsReadMostly(round, usage)) return *partition.shard;
+      return PlaceFragment(round, partition, piece.path(), fragment_usage);
     };
-    round.PlanSplit(partition, partition.report->size_split(), footprint,
-                    PartitionOrigin::kSizeSplit, place_piece,
+    round.PlanSplit(partition, partition.report->size_split(), usage, PartitionOrigin::kSizeSplit,
+                    place_piece,
                     fmt::format("it had {:.0f} entries, and the size cap was {:.0f}",
-                                footprint.entry_count, model.size_cap()));
+                                usage.entry_count, model.size_cap()));
     if (++split_count == kMaxSplitsPerRound) return;
   }
 }
 
-void RelieveMemory(PlanningRound& round) {
+void OffloadMemory(PlanningRound& round) {
   size_t node_count = 0;
   for (const auto& [id, node] : round.model().nodes()) {
     bool& is_shedding = round.history().nodes[id].is_shedding_memory;
@@ -219,8 +217,8 @@ void BalanceSizes(PlanningRound& round) {
        count < kMaxPairsPerRound && !sources.empty() && destination != destinations.end();
        ++count, sources.pop_back()) {
     const Shard& source = *sources.back();
-    const double source_count = source.footprint.entry_count;
-    const double destination_count = (*destination)->footprint.entry_count;
+    const double source_count = source.usage.entry_count;
+    const double destination_count = (*destination)->usage.entry_count;
     const double gap = source_count - destination_count;
     const bool is_uneven = source_count > round.options().high_size_watermark * mean_count ||
                            destination_count < round.options().low_size_watermark * mean_count;

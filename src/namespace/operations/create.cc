@@ -9,7 +9,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   if (source_.exists) return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
 
-  attributes.id = space_.AllocateId();
+  attributes.id = name_space_.AllocateId();
   attributes.type = is_mkdir ? EntryType::kDirectory : EntryType::kFile;
   attributes.size = is_mkdir ? 0 : request.size.value_or(0);
   attributes.mtime_ns = request.mtime_ns.value_or(environment.wall_time_ns);
@@ -19,7 +19,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
   source_.entry.nesting_bytes = 0;
-  space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+  name_space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
 
   attributes.locations.clear();  // The client knows them, so the retry table need not keep them.
   return Finish(ErrorCode::kOk, &attributes);

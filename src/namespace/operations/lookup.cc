@@ -6,12 +6,12 @@
 
 namespace ridgeway {
 
-void LookUpPaths(const Namespace& space, std::span<EntrySlot* const> slots) {
+void LookUpPaths(const Namespace& name_space, std::span<EntrySlot* const> slots) {
   RIDGEWAY_CHECK(slots.size() <= EntryTree::kMaxBatchSize);
   std::array<EntrySlot*, EntryTree::kMaxBatchSize> walks;
   size_t walk_count = 0;
   for (EntrySlot* slot : slots) {
-    Partition* start = space.partitions().FindByKey({slot->path, 0});
+    Partition* start = name_space.partitions().FindByKey({slot->path, 0});
     slot->parent = {.partition = start};
     slot->exists = start != nullptr && start->prefix.size() == slot->path.size();
     if (slot->exists) {
@@ -21,7 +21,7 @@ void LookUpPaths(const Namespace& space, std::span<EntrySlot* const> slots) {
       walks[walk_count++] = slot;
     }
   }
-  space.ResolveParents({walks.data(), walk_count});
+  name_space.ResolveParents({walks.data(), walk_count});
 
   std::array<EntryLookup*, EntryTree::kMaxBatchSize> entries;
   size_t entry_count = 0;
@@ -29,7 +29,7 @@ void LookUpPaths(const Namespace& space, std::span<EntrySlot* const> slots) {
     slot->exists = false;
     if (slot->parent.found()) entries[entry_count++] = slot;
   }
-  space.tree().FindMany({entries.data(), entry_count});
+  name_space.tree().FindMany({entries.data(), entry_count});
 }
 
 }  // namespace ridgeway

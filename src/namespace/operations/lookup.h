@@ -8,6 +8,6 @@ namespace ridgeway {
 
 // Looks up the `path` of each of up to EntryTree::kMaxBatchSize `slots`, and sets its `parent`,
 // `exists` and `entry`. A boundary directory is answered by its own partition.
-void LookUpPaths(const Namespace& space, std::span<EntrySlot* const> slots);
+void LookUpPaths(const Namespace& name_space, std::span<EntrySlot* const> slots);
 
 }  // namespace ridgeway

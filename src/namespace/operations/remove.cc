@@ -6,7 +6,7 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
   if (const ErrorCode error = CheckSourceFile(request); error != ErrorCode::kOk) {
     return Finish(error);
   }
-  space_.EraseEntry(source_);
+  name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }
 
@@ -17,14 +17,14 @@ WriteOutcome WriteExecutor::RemoveDirectory(bool recursive, const WriteEnvironme
 
   Partition& partition = *source_.parent.partition;
   const DirectoryKey children = source_.entry.children_key;
-  if (!space_.store().IsEmpty({children})) {
+  if (!name_space_.store().IsEmpty({children})) {
     if (!recursive) return Finish(ErrorCode::kNotEmpty);
     if (partition.HasBoundaryBelow(source_.path)) {
       return StartTransaction(/*delegate_source=*/environment.is_legacy);
     }
-    space_.DiscardChildren(partition, children);
+    name_space_.DiscardChildren(partition, children);
   }
-  space_.EraseEntry(source_);
+  name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk);
 }
 

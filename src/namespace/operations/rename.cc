@@ -6,7 +6,7 @@
 namespace ridgeway {
 
 // The checks come in the order of Linux's renameat2.
-ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
+ErrorCode CheckRename(const Namespace& name_space, std::string_view source_path,
                       std::optional<EntryType> source_type, const EntrySlot& destination,
                       bool replace, bool requires_directory) {
   if (!destination.parent.found()) return destination.parent.error;
@@ -21,7 +21,7 @@ ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
     return destination.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory;
   }
   if (destination.is_directory() && !destination.is_delegated() &&
-      !space.store().IsEmpty({destination.entry.children_key})) {
+      !name_space.store().IsEmpty({destination.entry.children_key})) {
     return ErrorCode::kNotEmpty;
   }
   return ErrorCode::kOk;
@@ -29,14 +29,14 @@ ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
 
 WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironment& environment) {
   if (IsRootPath(request.destination)) return Finish(ErrorCode::kInvalidArgument);
-  space_.FindEntry(request.destination, destination_);
+  name_space_.FindEntry(request.destination, destination_);
   const bool has_local_children = source_.is_directory() && !source_.is_delegated();
 
   bool is_local = false;
   if (destination_.parent.owned()) {
     const auto source_type =
         source_.exists ? std::optional(source_.entry.attributes.type) : std::nullopt;
-    const ErrorCode error = CheckRename(space_, request.path, source_type, destination_,
+    const ErrorCode error = CheckRename(name_space_, request.path, source_type, destination_,
                                         request.replace, request.requires_directory);
     if (error != ErrorCode::kOk || request.path == request.destination) return Finish(error);
 
@@ -51,22 +51,22 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     is_local = children_can_follow && !source_.is_delegated() && !destination_.is_delegated();
   }
   if (has_local_children && !environment.is_legacy) {
-    if (!AdmitDirectoryRename(space_, source_, request.destination)) {
+    if (!AdmitDirectoryRename(name_space_, source_, request.destination)) {
       return Finish(ErrorCode::kNameTooLong);
     }
     if (is_local) {
-      RecordNesting(space_, *destination_.parent.partition, request.destination,
+      RecordNesting(name_space_, *destination_.parent.partition, request.destination,
                     source_.entry.nesting_bytes);
     }
   }
   if (is_local) return RenameLocally();
   return StartTransaction(environment.is_legacy && has_local_children &&
-                          !CanCarryDirectory(space_, source_));
+                          !CanCarryDirectory(name_space_, source_));
 }
 
 WriteOutcome WriteExecutor::RenameLocally() {
-  space_.EraseEntry(source_);
-  space_.PutEntry(*destination_.parent.partition, destination_.key, source_.entry);
+  name_space_.EraseEntry(source_);
+  name_space_.PutEntry(*destination_.parent.partition, destination_.key, source_.entry);
   return Finish(ErrorCode::kOk, destination_.exists ? &destination_.entry.attributes : nullptr);
 }
 

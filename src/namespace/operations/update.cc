@@ -20,7 +20,7 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
                                                                       : environment.wall_time_ns);
   ++attributes.version;
   if (request.has_locations) attributes.locations = request.locations;
-  space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+  name_space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
   return Finish(ErrorCode::kOk, &attributes);
 }
 

@@ -9,7 +9,7 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
                                     const EntrySlot* resolved) {
   is_legacy_ = environment.is_legacy;
   if (request.operation == Operation::kMkdir) {
-    const Partition* own = space_.partitions().FindByKey({request.path, 0});
+    const Partition* own = name_space_.partitions().FindByKey({request.path, 0});
     if (own != nullptr && own->prefix == request.path) {
       const std::string_view entry = EncodeResultEntry(own->GetDirectoryAttributes());
       return {.result = {.error = ErrorCode::kExists, .entry = entry}, .partition = own};
@@ -22,9 +22,9 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
     source_.parent = resolved->parent;
     source_.key = resolved->key;
   } else {
-    space_.ResolveParent(request.path, source_);
+    name_space_.ResolveParent(request.path, source_);
   }
-  space_.LoadEntry(source_);
+  name_space_.LoadEntry(source_);
   if (!source_.parent.owned()) return {.result = {Disposition::kNotOwner}};
   if (!source_.parent.found()) return Finish(source_.parent.error);
   if (source_.parent.partition->outgoing.held) {
@@ -79,10 +79,10 @@ WriteOutcome WriteExecutor::Finish(ErrorCode error, const Entry* entry) {
 
 WriteOutcome WriteExecutor::StartTransaction(bool delegate_source) {
   if (delegate_source) {
-    if (space_.partitions().size() >= kMaxPartitionsPerShard) {
+    if (name_space_.partitions().size() >= kMaxPartitionsPerShard) {
       return {.result = {Disposition::kRefused}};
     }
-    DelegateDirectory(space_, source_).created_by_rename = true;
+    DelegateDirectory(name_space_, source_).created_by_rename = true;
   }
   return {.kind = WriteOutcome::Kind::kNeedsTransaction};
 }

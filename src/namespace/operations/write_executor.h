@@ -36,7 +36,7 @@ struct WriteOutcome {
 // Executes the writes that one shard can complete alone. Each operation has its own source file.
 class WriteExecutor {
  public:
-  explicit WriteExecutor(Namespace& space) : space_(space) {}
+  explicit WriteExecutor(Namespace& name_space) : name_space_(name_space) {}
 
   // The paths of `request` are canonical and not locked. If `resolved` has a parent that is found,
   // it is the current result of ResolveParent for `request.path`, and saves that call. The entry of
@@ -62,14 +62,16 @@ class WriteExecutor {
   ErrorCode CheckSourceFile(const Request& request) const;
 
   // A legacy write compares and returns the stored counter.
-  uint64_t GetVersionBase(EntryId id) const { return is_legacy_ ? 0 : space_.GetVersionBase(id); }
+  uint64_t GetVersionBase(EntryId id) const {
+    return is_legacy_ ? 0 : name_space_.GetVersionBase(id);
+  }
 
   std::string_view EncodeResultEntry(const Entry& entry);
   WriteOutcome Finish(ErrorCode error, const Entry* entry = nullptr);
   // Only a legacy write makes its source a boundary by itself.
   WriteOutcome StartTransaction(bool delegate_source);
 
-  Namespace& space_;
+  Namespace& name_space_;
   EntrySlot source_;
   EntrySlot destination_;
   bool is_legacy_ = false;  // Of the current write.
@@ -79,7 +81,7 @@ class WriteExecutor {
 // The POSIX result of a rename, given the source's type (nothing if it is missing) and the owned
 // `destination`. A delegated directory that would be replaced counts as empty: its fragments
 // decide.
-ErrorCode CheckRename(const Namespace& space, std::string_view source_path,
+ErrorCode CheckRename(const Namespace& name_space, std::string_view source_path,
                       std::optional<EntryType> source_type, const EntrySlot& destination,
                       bool replace, bool requires_directory);
 

@@ -19,12 +19,12 @@
 #include "node/http/http_server.h"
 #include "node/node.h"
 #include "node/node_files.h"
-#include "runtime/linux/background_thread.h"
-#include "runtime/linux/linux_file_system.h"
-#include "runtime/linux/node_endpoint.h"
-#include "runtime/linux/resolver.h"
-#include "runtime/linux/socket.h"
-#include "runtime/linux/thread_scheduling.h"
+#include "runtime/linux/files/linux_file_system.h"
+#include "runtime/linux/loop/background_thread.h"
+#include "runtime/linux/loop/thread_scheduling.h"
+#include "runtime/linux/net/resolver.h"
+#include "runtime/linux/net/socket.h"
+#include "runtime/linux/server/node_endpoint.h"
 #include "storage/tree/arena_pool.h"
 
 namespace ridgeway {

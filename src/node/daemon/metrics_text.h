@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "node/node_metrics.h"
-#include "runtime/linux/node_endpoint.h"
-#include "runtime/linux/slice_monitor.h"
+#include "node/reporting/node_metrics.h"
+#include "runtime/linux/loop/slice_monitor.h"
+#include "runtime/linux/server/node_endpoint.h"
 
 namespace ridgeway {
 

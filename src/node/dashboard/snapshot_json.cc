@@ -7,7 +7,7 @@
 
 #include "base/name_hash.h"
 #include "base/path.h"
-#include "node/top_report.h"
+#include "node/reporting/top_report.h"
 
 namespace ridgeway {
 namespace {

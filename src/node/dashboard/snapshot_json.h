@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "node/cluster_snapshot.h"
+#include "node/control/cluster_snapshot.h"
 
 namespace ridgeway {
 

@@ -26,7 +26,7 @@ void Election::HandleTimeout() {
   if (state_.options.use_leader_leases && HasLiveLeader()) return RestartTimeout();
   if (state_.CanCampaign()) return StartPreVote(/*is_transfer=*/false);
   QueryMembership();
-  ScheduleCampaign(state_.IsVoter() ? DrawRetryDelay() : state_.options.election_timeout);
+  ScheduleCampaign(state_.IsVoter() ? GenerateRetryDelay() : state_.options.election_timeout);
 }
 
 void Election::HandleLeaderContact(NodeId leader) {
@@ -88,7 +88,7 @@ bool Election::DecideVote(NodeId candidate, const Message& request) {
   if (request.term < state_.term) return false;
   if (request.term > state_.term) {
     state_.BecomeFollower(request.term);
-    ScheduleCampaign(DrawRetryDelay());
+    ScheduleCampaign(GenerateRetryDelay());
   }
   if (state_.is_recovering || request.term <= state_.metadata.abstention_term) {
     RIDGEWAY_COVER("raft.vote_withheld");
@@ -109,9 +109,9 @@ void Election::HandleVoteReply(NodeId sender, const Message& reply) {
   if (!is_campaigning || reply.nonce != campaign_nonce_) return;
   if (reply.HasFlag(kRejected) && reply.term > state_.term) {
     state_.BecomeFollower(reply.term);
-    ScheduleCampaign(DrawRetryDelay());
+    ScheduleCampaign(GenerateRetryDelay());
   } else if (reply.HasFlag(kRejected)) {
-    deadline_ = std::min(deadline_, state_.environment.Now() + DrawRetryDelay());
+    deadline_ = std::min(deadline_, state_.environment.Now() + GenerateRetryDelay());
   } else {
     InsertNode(supporters_, sender);
     CountVotes();
@@ -130,9 +130,9 @@ void Election::StartPreVote(bool is_transfer) {
   is_transfer_ = is_transfer;
   state_.leader = kNoNode;
   state_.role = Role::kPreCandidate;
-  ScheduleCampaign(DrawRetryDelay());
+  ScheduleCampaign(GenerateRetryDelay());
   // Retries of one pre-vote share a nonce, so that replies count however slow they are.
-  if (pre_vote_term_ != GetCampaignTerm()) campaign_nonce_ = state_.environment.DrawRandom();
+  if (pre_vote_term_ != GetCampaignTerm()) campaign_nonce_ = state_.environment.GenerateRandom();
   pre_vote_term_ = GetCampaignTerm();
   RequestVotes(MessageType::kPreVote);
 }
@@ -146,8 +146,8 @@ void Election::StartVote() {
   ++state_.election_count;
   // The backoff lets an election finish on disks whose syncs outlast the timeout.
   failed_campaign_count_ = std::min(failed_campaign_count_ + 1, kMaxBackoffFactor);
-  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ + DrawRetryDelay());
-  campaign_nonce_ = state_.environment.DrawRandom();
+  ScheduleCampaign(state_.options.election_timeout * failed_campaign_count_ + GenerateRetryDelay());
+  campaign_nonce_ = state_.environment.GenerateRandom();
   RequestVotes(MessageType::kVote);
 }
 
@@ -213,9 +213,9 @@ Duration Election::GetStaggerDelay() const {
   return state_.options.campaign_stagger * ((rank + state_.group) % candidate_count + penalty);
 }
 
-Duration Election::DrawRetryDelay() {
+Duration Election::GenerateRetryDelay() {
   const Duration minimum = 2 * state_.options.campaign_stagger;
-  return minimum + Duration(state_.environment.DrawRandom() % (minimum.count() + 1));
+  return minimum + Duration(state_.environment.GenerateRandom() % (minimum.count() + 1));
 }
 
 }  // namespace ridgeway::raft

@@ -46,7 +46,7 @@ class Election {
   bool IsUpToDate(LogPosition position) const;
   uint64_t GetCampaignTerm() const;
   Duration GetStaggerDelay() const;
-  Duration DrawRetryDelay();
+  Duration GenerateRetryDelay();
 
   ReplicaState& state_;
   TimePoint deadline_;

@@ -39,7 +39,7 @@ void Follower::Flush() {
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
   // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.
   const uint16_t lane_flag =
-      GetFlagIf(state_.conditions.IsLoaded() && !session.is_reply_due, kDatagram);
+      GetFlagIf(state_.conditions.IsBatching() && !session.is_reply_due, kDatagram);
   session.is_reply_due = false;
   session.acknowledged_index = index;
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,

@@ -32,7 +32,7 @@ struct GroupMetadata {
   // The replica may have forgotten a vote in any term up to this one, so it casts none in them.
   uint64_t abstention_term = 0;
 
-  // The disk epoch (see DiskWitness) in which this state is known to be complete.
+  // The disk epoch (see RollbackDetector) in which this state is known to be complete.
   uint64_t trusted_epoch = 0;
 
   // The peer whose message created the replica: its only contact until it learns a membership.

@@ -89,11 +89,12 @@ void Leader::AdvanceCommitIndex() {
 bool Leader::Tick() {
   const TimePoint now = state_.environment.Now();
   const bool may_suspect = now >= state_.conditions.suspicion_time;
-  const TimePoint silence_start = now - state_.options.election_timeout;
+  const TimePoint unresponsive_since = now - state_.options.election_timeout;
   current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_reply_needed = true;
-    if (may_suspect && follower.reply_time < silence_start) HandlePeerDisconnected(follower.node);
+    if (may_suspect && follower.reply_time < unresponsive_since)
+      HandlePeerDisconnected(follower.node);
   }
   // Only a follower that is ahead of this disk qualifies, so a stall of all disks moves nothing.
   if (state_.conditions.is_disk_stalled) {
@@ -101,7 +102,8 @@ bool Leader::Tick() {
     TransferLeadership(kNoNode);
   }
   return !may_suspect || HasQuorum(state_.GetVoters(), [&](NodeId voter) {
-    return voter == state_.self || replicator_.FindFollower(voter)->quorum_time >= silence_start;
+    return voter == state_.self ||
+           replicator_.FindFollower(voter)->quorum_time >= unresponsive_since;
   });
 }
 

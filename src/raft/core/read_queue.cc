@@ -5,7 +5,7 @@
 namespace ridgeway::raft {
 
 ReadQueue::ReadQueue(ReplicaState& state)
-    : state_(state), nonce_(state.environment.DrawRandom()), retry_timer_(state.options) {}
+    : state_(state), nonce_(state.environment.GenerateRandom()), retry_timer_(state.options) {}
 
 std::optional<ReadQueue::Request> ReadQueue::TakeRequest() {
   const bool has_work = issued_ticket_ > indexed_ticket_ && state_.leader != kNoNode;

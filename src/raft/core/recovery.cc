@@ -13,7 +13,9 @@ constexpr int kSoleVoterTimeoutCount = 4;
 }  // namespace
 
 Recovery::Recovery(ReplicaState& state)
-    : state_(state), nonce_(state.environment.DrawRandom()), start_time_(state.environment.Now()) {
+    : state_(state),
+      nonce_(state.environment.GenerateRandom()),
+      start_time_(state.environment.Now()) {
   state_.is_recovering = !IsBugInjected("vote_from_old_disk");
 }
 

@@ -32,7 +32,7 @@ struct Conditions {
   // Until this time silence proves nothing, since the local event loop itself was delayed.
   TimePoint suspicion_time;
 
-  bool IsLoaded() const { return lazy_append_interval > Duration::zero(); }
+  bool IsBatching() const { return lazy_append_interval > Duration::zero(); }
 };
 
 inline EntryView ViewEntry(const LogEntry& entry) {

@@ -93,7 +93,7 @@ void Replicator::SendCachedEntries(Progress& follower) {
 // follower rejects the next append, which follows soon only under load. Probes and heartbeats use
 // the connection, and so does an append that could overtake large ones.
 bool Replicator::ShouldSendDatagram(const Progress& follower) const {
-  return state_.conditions.IsLoaded() && !follower.is_reply_needed &&
+  return state_.conditions.IsBatching() && !follower.is_reply_needed &&
          follower.next_index > follower.resend_index &&
          payload_.size() <= kMaxDatagramPayloadBytes &&
          follower.inflights.GetBytes() < kFullBatchBytes / 2;

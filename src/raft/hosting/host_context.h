@@ -1,8 +1,8 @@
 #pragma once
 
 #include "raft/host.h"
-#include "raft/hosting/disk_witness.h"
 #include "raft/hosting/outbox.h"
+#include "raft/hosting/rollback_detector.h"
 
 namespace ridgeway::raft {
 
@@ -45,7 +45,7 @@ class HostContext {
   const NodeId node;
   const Options options;
   const std::unique_ptr<SharedLog> log;
-  DiskWitness witness;
+  RollbackDetector witness;
   Outbox outbox;
 
   bool is_stopping = false;

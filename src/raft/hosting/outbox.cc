@@ -16,7 +16,8 @@ constexpr size_t kFullDatagramBytes = kMaxPeerDatagramBytes - 160;
 
 void Outbox::Add(NodeId peer, const Message& message) {
   const bool is_datagram = message.HasFlag(kDatagram);
-  const Destination destination(peer, is_datagram ? PeerLane::kDatagram : PeerLane::kUrgent);
+  const Destination destination(peer,
+                                is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
   std::string& packet = GetPacket(destination);
   AppendMessage(message, packet);
   if (packet.size() >= (is_datagram ? kFullDatagramBytes : kFullPacketBytes)) {
@@ -35,7 +36,7 @@ void Outbox::Flush() {
 void Outbox::SendBulk(NodeId peer, const Message& message) {
   std::string packet(kHeaderReserveBytes, '\0');
   AppendMessage(message, packet);
-  SendPacket({peer, PeerLane::kBulk}, packet);
+  SendPacket({peer, PeerPriority::kBulk}, packet);
 }
 
 std::string& Outbox::GetPacket(Destination destination) {
@@ -51,7 +52,7 @@ std::string& Outbox::GetPacket(Destination destination) {
 void Outbox::SendPacket(Destination destination, std::string& packet) {
   header_.clear();
   AppendFixed(kPacketVersion, header_);
-  AppendDiskStamp(witness_.GetOwnStamp(), header_);
+  AppendDiskVersion(rollback_detector_.GetOwnDiskVersion(), header_);
   const size_t offset = kHeaderReserveBytes - header_.size();
   header_.copy(packet.data() + offset, header_.size());
   transport_.Send(destination.first, destination.second, std::string_view(packet).substr(offset));

@@ -31,12 +31,13 @@ Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup>&& groups) {
 
 void ReplicaDirectory::StartRecoveredReplicas() {
   for (const GroupId id : std::exchange(uncleared_tombstones_, {})) host_.log->Reset(id, 0, 0);
-  // Nothing else uses the scan lane yet, so two snapshots load at a time.
+  // Nothing else uses the scan executor yet, so two snapshots load at a time.
   bool uses_scan_lane = false;
   for (auto& [id, group] : std::exchange(recovered_groups_, {})) {
     HostedReplica& replica = replicas_.try_emplace(id, host_, id, group).first->second;
     group = {};
-    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundLane::kScan : BackgroundLane::kRecovery);
+    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundExecutor::kScan
+                                               : BackgroundExecutor::kRecovery);
     uses_scan_lane = !uses_scan_lane;
   }
 }
@@ -54,10 +55,10 @@ void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters) 
   (replica == nullptr ? CreateReplica(id, kNoNode) : *replica).UpdateConsensus().Bootstrap(voters);
 }
 
-void ReplicaDirectory::HandleMessage(NodeId sender, const DiskStamp& stamp,
+void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_version,
                                      const Message& message) {
   if (message.type == MessageType::kRecoveryQuery) {
-    return AnswerRecoveryQuery(sender, stamp, message);
+    return AnswerRecoveryQuery(sender, disk_version, message);
   }
   if (message.type == MessageType::kMembershipQuery || message.type == MessageType::kPreVote) {
     NotifyIfRemoved(sender, message.group);
@@ -99,12 +100,13 @@ bool ReplicaDirectory::ShouldCreateReplica(const Message& message) const {
   return is_append ? message.commit_index > removal.index : message.position > removal;
 }
 
-void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp,
+void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version,
                                            const Message& query) {
-  Message reply{.type = MessageType::kRecoveryReply,
-                .flags = GetFlagIf(host_.witness.HasRolledBack(sender, stamp), kRollbackSeen),
-                .group = query.group,
-                .nonce = query.nonce};
+  Message reply{
+      .type = MessageType::kRecoveryReply,
+      .flags = GetFlagIf(host_.witness.HasRolledBack(sender, disk_version), kRollbackSeen),
+      .group = query.group,
+      .nonce = query.nonce};
   KnownPosition newest;
   if (const HostedReplica* replica = FindReplica(query.group)) {
     reply.term = replica->GetTerm();

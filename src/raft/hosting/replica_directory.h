@@ -27,12 +27,12 @@ class ReplicaDirectory {
   void Bootstrap(GroupId id, const std::vector<NodeId>& voters);
 
   // `stamp` is from the packet that carried `message`.
-  void HandleMessage(NodeId sender, const DiskStamp& stamp, const Message& message);
+  void HandleMessage(NodeId sender, const DiskVersion& disk_version, const Message& message);
 
  private:
   HostedReplica& CreateReplica(GroupId id, NodeId creator);
   bool ShouldCreateReplica(const Message& message) const;
-  void AnswerRecoveryQuery(NodeId sender, const DiskStamp& stamp, const Message& query);
+  void AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version, const Message& query);
   void NotifyIfRemoved(NodeId sender, GroupId id);
   void HandleRemoval(HostedReplica& replica, const Message& removal);
 

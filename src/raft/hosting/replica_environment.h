@@ -11,7 +11,7 @@ class ReplicaEnvironment : public Environment {
   ReplicaEnvironment(HostContext& host, GroupId id) : host_(host), id_(id) {}
 
   TimePoint Now() const final { return host_.loop.Now(); }
-  uint64_t DrawRandom() final { return host_.loop.DrawRandom(); }
+  uint64_t GenerateRandom() final { return host_.loop.GenerateRandom(); }
   void Send(NodeId peer, const Message& message) final { host_.outbox.Add(peer, message); }
   size_t CountGroupsLedWith(NodeId peer) const final { return host_.CountGroupsLedWith(peer); }
 

@@ -28,8 +28,8 @@ ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
   RestartLogCount();
 }
 
-void ReplicaSnapshots::Load(BackgroundLane lane) {
-  store_.Load(state_machine_.CreateLoader(), lane);
+void ReplicaSnapshots::Load(BackgroundExecutor executor) {
+  store_.Load(state_machine_.CreateLoader(), executor);
 }
 
 ReplicaSnapshots::RequiredSpace ReplicaSnapshots::GetRequiredSpace() const {
@@ -203,7 +203,7 @@ void ReplicaSnapshots::SendBulk(NodeId peer, Message message) {
 // The random factor makes the replicas of a group take their snapshots at different times.
 void ReplicaSnapshots::RestartLogCount(uint64_t log_bytes) {
   log_bytes_ = log_bytes;
-  threshold_factor_ = 1 + static_cast<double>(host_.loop.DrawRandom() % 256) / 1024;
+  threshold_factor_ = 1 + static_cast<double>(host_.loop.GenerateRandom() % 256) / 1024;
 }
 
 }  // namespace ridgeway::raft

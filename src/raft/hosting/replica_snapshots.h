@@ -32,7 +32,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   };
   RequiredSpace GetRequiredSpace() const;
 
-  void Load(BackgroundLane lane);
+  void Load(BackgroundExecutor executor);
   void RemoveFile() { store_.RemoveFile(); }
 
   void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }

@@ -7,15 +7,15 @@
 
 namespace ridgeway::raft {
 
-// Runs long blocking work as a sequence of short steps, so that it shares its lane with other work
-// and can be cancelled. Destruction cancels it; a step that is already queued still runs.
+// Runs long blocking work as a sequence of short steps, so that it shares its executor with other
+// work and can be cancelled. Destruction cancels it; a step that is already queued still runs.
 class BackgroundSteps {
  public:
   // Runs in the background and owns its data. Returns true while further steps remain.
   using Step = absl::AnyInvocable<Result<bool>()>;
   using Callback = absl::AnyInvocable<void(const Status&)>;
 
-  BackgroundSteps(EventLoop& loop, BackgroundLane lane) : loop_(loop), lane_(lane) {}
+  BackgroundSteps(EventLoop& loop, BackgroundExecutor executor) : loop_(loop), lane_(executor) {}
 
   // Runs `done` on the loop after the last step or the first error. It may destroy this object.
   // `get_delay`, if set, is called on the loop and returns the time to wait before the next step.
@@ -27,7 +27,7 @@ class BackgroundSteps {
   void QueueStep(const std::shared_ptr<Job>& job);
 
   EventLoop& loop_;
-  const BackgroundLane lane_;
+  const BackgroundExecutor lane_;
   CallbackGuard guard_;
 };
 

@@ -18,11 +18,11 @@ SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Opti
       log_(log),
       options_(options),
       index_(header.position.index),
-      nonce_(loop.DrawRandom()),
+      nonce_(loop.GenerateRandom()),
       stream_(std::make_shared<Stream>(Stream{std::move(source), EncodeSnapshotHeader(header)})),
       send_(std::move(send)),
       done_(std::move(done)),
-      steps_(loop, BackgroundLane::kRecovery) {
+      steps_(loop, BackgroundExecutor::kRecovery) {
   SendNextBlock();
 }
 

@@ -28,14 +28,14 @@ Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
 
 }  // namespace
 
-void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane lane) {
-  StartJob(Job::kLoad, lane, {.group = group_}, std::move(loader));
+void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor) {
+  StartJob(Job::kLoad, executor, {.group = group_}, std::move(loader));
   steps_->Run([image = image_] { return image->LoadNextBlock(); },
               [this](const Status& status) { handler_.OnSnapshotLoaded(status, *EndJob()); });
 }
 
 void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source) {
-  StartJob(Job::kWrite, BackgroundLane::kBulk, header, nullptr);
+  StartJob(Job::kWrite, BackgroundExecutor::kBulk, header, nullptr);
   steps_->Run(
       [image = image_, source = std::move(source)] { return CopyBlocks(*source, *image); },
       [this](const Status& status) {
@@ -75,7 +75,7 @@ void SnapshotStore::Tick() {
 void SnapshotStore::RemoveFile() {
   CancelJob();
   loop_.RunInBackground(
-      BackgroundLane::kBulk,
+      BackgroundExecutor::kBulk,
       [&file_system = file_system_, name = GetSnapshotFileName(group_)] {
         const Status status = file_system.Remove(name);
         if (status.ok() || status.code() == ErrorCode::kNotFound) return;
@@ -84,12 +84,12 @@ void SnapshotStore::RemoveFile() {
       [] {});
 }
 
-void SnapshotStore::StartJob(Job job, BackgroundLane lane, const SnapshotHeader& header,
+void SnapshotStore::StartJob(Job job, BackgroundExecutor executor, const SnapshotHeader& header,
                              std::unique_ptr<SnapshotLoader> loader) {
   RIDGEWAY_CHECK(IsIdle());
   job_ = job;
   image_ = std::make_shared<SnapshotImage>(file_system_, header, std::move(loader));
-  steps_ = std::make_unique<BackgroundSteps>(loop_, lane);
+  steps_ = std::make_unique<BackgroundSteps>(loop_, executor);
 }
 
 std::shared_ptr<SnapshotImage> SnapshotStore::EndJob() {
@@ -99,12 +99,13 @@ std::shared_ptr<SnapshotImage> SnapshotStore::EndJob() {
   return std::move(image_);
 }
 
-// All writes use one lane, so the steps that are still queued run before this and any later job.
+// All writes use one executor, so the steps that are still queued run before this and any later
+// job.
 void SnapshotStore::CancelJob() {
   if (job_ == Job::kWrite || job_ == Job::kReceive) {
     RIDGEWAY_COVER("raft.snapshot_cancelled");
     loop_.RunInBackground(
-        BackgroundLane::kBulk, [image = image_] { image->Abandon(); }, [] {});
+        BackgroundExecutor::kBulk, [image = image_] { image->Abandon(); }, [] {});
   }
   job_ = Job::kNone;
   steps_.reset();
@@ -119,7 +120,7 @@ void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex
     return SendReply(sender, block.nonce, 0, /*is_accepted=*/false);
   }
   CancelJob();
-  StartJob(Job::kReceive, BackgroundLane::kRecovery, *header, state_machine.CreateLoader());
+  StartJob(Job::kReceive, BackgroundExecutor::kRecovery, *header, state_machine.CreateLoader());
   reception_ = {
       .sender = sender, .nonce = block.nonce, .stored_count = 1, .block_time = loop_.Now()};
   SendReply(sender, block.nonce, 0, /*is_accepted=*/true);

@@ -48,7 +48,7 @@ class SnapshotStore {
   uint64_t GetPartialBytes() const { return IsIdle() || IsLoading() ? 0 : image_->GetSizeBytes(); }
 
   // Each requires IsIdle.
-  void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundLane lane);
+  void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor);
   void Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source);
 
   // Accepts a kSnapshotBlock. Rejects a transfer whose index is below `min_index`.
@@ -76,7 +76,7 @@ class SnapshotStore {
     TimePoint block_time;
   };
 
-  void StartJob(Job job, BackgroundLane lane, const SnapshotHeader& header,
+  void StartJob(Job job, BackgroundExecutor executor, const SnapshotHeader& header,
                 std::unique_ptr<SnapshotLoader> loader);
   std::shared_ptr<SnapshotImage> EndJob();
   void StartReception(NodeId sender, const Message& block, LogIndex min_index,

@@ -101,7 +101,7 @@ NonceSequence::NonceSequence(Direction direction) {
   prefix_ = prefix_ << 1 | static_cast<uint32_t>(direction);
 }
 
-Nonce NonceSequence::DrawNonce() {
+Nonce NonceSequence::GenerateNonce() {
   ++counter_;
   Nonce nonce;
   std::memcpy(nonce.data(), &prefix_, sizeof(prefix_));

@@ -48,7 +48,7 @@ class NonceSequence {
   NonceSequence(const NonceSequence&) = delete;
   NonceSequence& operator=(const NonceSequence&) = delete;
 
-  Nonce DrawNonce();
+  Nonce GenerateNonce();
 
  private:
   uint64_t counter_ = 0;

@@ -63,7 +63,7 @@ struct ReplyHeader {
   DatagramType type = DatagramType::kReplyFrame;
   uint8_t fragment_index = 0;
   uint8_t fragment_count = 1;
-  uint32_t train_id = 0;  // Shared by the fragments of one frame.
+  uint32_t reply_id = 0;  // Shared by the fragments of one frame.
   Nonce nonce{};
 };
 

@@ -32,7 +32,8 @@ void ChunkSender::CallDestination(std::unique_ptr<pb::ShardRequest> request) {
   auto on_reply = [this, request = std::move(request)](const pb::ShardReply& reply) mutable {
     OnReply(std::move(request), reply);
   };
-  caller_.Call(destination_, sent_request, progress_timeout_, std::move(on_reply), PeerLane::kBulk);
+  caller_.Call(destination_, sent_request, progress_timeout_, std::move(on_reply),
+               PeerPriority::kBulk);
 }
 
 void ChunkSender::OnReply(std::unique_ptr<pb::ShardRequest> request, const pb::ShardReply& reply) {

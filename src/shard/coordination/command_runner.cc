@@ -66,7 +66,7 @@ void CommandRunner::OnCommandApplied(std::string_view entry, CommandResult resul
     RIDGEWAY_COVER("shard.younger_transaction_dies");
     return proposal.done(result.reply);
   }
-  RIDGEWAY_COVER("shard.command_parked");
+  RIDGEWAY_COVER("shard.command_waits_for_lock");
   const TimePoint deadline = proposal.wait_deadline;
   conflicts_.Wait(std::move(*result.conflict), deadline,
                   [this, entry = std::string(entry), proposal = std::move(proposal),

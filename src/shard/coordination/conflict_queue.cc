@@ -38,14 +38,14 @@ void ConflictQueue::Wait(Conflict conflict, TimePoint deadline, Callback resume)
   }
 }
 
-bool ConflictQueue::IsBarred(std::string_view path) const {
+bool ConflictQueue::IsBlocked(std::string_view path) const {
   return std::ranges::any_of(barriers_, [&](const Barrier& barrier) {
     return path.size() > barrier.path.size() && HasPathPrefix(path, barrier.path);
   });
 }
 
 void ConflictQueue::WaitForBarrier(std::string_view path, TimePoint deadline, Callback resume) {
-  RIDGEWAY_COVER("shard.rename_barred");
+  RIDGEWAY_COVER("shard.rename_blocked");
   Add({std::nullopt, std::string(path), deadline, std::move(resume)});
 }
 
@@ -62,7 +62,7 @@ void ConflictQueue::Poll() {
   std::vector<std::pair<Callback, bool>> resumed;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const bool is_ready = waiter->conflict ? HasEnded(context_.state, *waiter->conflict)
-                                           : !IsBarred(waiter->barred_path);
+                                           : !IsBlocked(waiter->blocked_path);
     if (!is_ready && now < waiter->deadline) {
       ++waiter;
       continue;

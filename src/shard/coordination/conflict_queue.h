@@ -22,7 +22,7 @@ class ConflictQueue {
   // Runs `resume` once `conflict` has ended, after `deadline`, or at once if the queue is full.
   void Wait(Conflict conflict, TimePoint deadline, Callback resume);
 
-  bool IsBarred(std::string_view path) const;
+  bool IsBlocked(std::string_view path) const;
   void WaitForBarrier(std::string_view path, TimePoint deadline, Callback resume);
 
   // Resumes the commands that no longer have to wait: at once, unless the queue is long.
@@ -31,7 +31,7 @@ class ConflictQueue {
  private:
   struct Waiter {
     std::optional<Conflict> conflict;
-    std::string barred_path;  // If there is no conflict.
+    std::string blocked_path;  // If there is no conflict.
     TimePoint deadline;
     Callback resume;
   };

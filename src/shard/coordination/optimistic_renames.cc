@@ -18,17 +18,17 @@ OptimisticRenames::OptimisticRenames(const ShardContext& context, Task before_pr
     : context_(context),
       before_prepare_(std::move(before_prepare)),
       caller_(context),
-      last_number_(kMinNumber + context.loop.DrawRandom() / 4) {}
+      last_number_(kMinNumber + context.loop.GenerateRandom() / 4) {}
 
 bool OptimisticRenames::IsEligible(const Request& request) {
   const ShardState& state = context_.state;
-  const Namespace& space = state.space;
+  const Namespace& name_space = state.name_space;
   if (IsRootPath(request.path) || IsRootPath(request.destination) ||
-      space.Resolve(GetEntryRouteKey(space.hash_seed(), request.destination)).owned() ||
+      name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), request.destination)).owned() ||
       FindLockConflict(state, request.path, LockScope::kSubtree)) {
     return false;
   }
-  space.FindEntry(request.path, source_);
+  name_space.FindEntry(request.path, source_);
   return source_.exists && !source_.is_directory() && !source_.parent.partition->outgoing.held;
 }
 
@@ -42,7 +42,7 @@ void OptimisticRenames::Prepare(const Request& request, ProposeCallback propose)
   pb::Intent& intent = *call.mutable_command()->mutable_prepare();
   *intent.mutable_transaction() = MakeTransactionId(context_.state.shard(), prepared.transaction,
                                                     request.write_id.issued_at_us);
-  DescribeRename(context_.state.space, request, source_, *intent.mutable_destination());
+  DescribeRename(context_.state.name_space, request, source_, *intent.mutable_destination());
   auto on_reply = [this, prepared, propose = std::move(propose)](
                       ShardId shard, const pb::ShardReply& reply) mutable {
     prepared.shard = shard;

@@ -4,20 +4,20 @@
 
 namespace ridgeway {
 
-void DescribeRename(const Namespace& space, const Request& request, const EntrySlot& source,
+void DescribeRename(const Namespace& name_space, const Request& request, const EntrySlot& source,
                     pb::DestinationIntent& intent) {
   intent.set_path(std::string(request.destination));
   intent.set_source_path(std::string(request.path));
   intent.set_replace(request.replace);
   intent.set_requires_directory(request.requires_directory);
   intent.set_records_nesting(source.is_directory());
-  DescribeSource(space, source, intent);
+  DescribeSource(name_space, source, intent);
 }
 
-void DescribeSource(const Namespace& space, const EntrySlot& source,
+void DescribeSource(const Namespace& name_space, const EntrySlot& source,
                     pb::DestinationIntent& intent) {
-  if (source.exists) intent.set_entries(PackMovedEntries(space, source));
-  if (source.is_directory()) intent.set_version_clock(space.version_clock());
+  if (source.exists) intent.set_entries(PackMovedEntries(name_space, source));
+  if (source.is_directory()) intent.set_version_clock(name_space.version_clock());
 }
 
 pb::ShardRequest Preparation::MakePrepareRequest() const {

@@ -10,11 +10,12 @@ namespace ridgeway {
 inline constexpr Duration kPrepareTimeout = 200ms;
 
 // Fills `intent` for the rename `request`, whose source is in `source`.
-void DescribeRename(const Namespace& space, const Request& request, const EntrySlot& source,
+void DescribeRename(const Namespace& name_space, const Request& request, const EntrySlot& source,
                     pb::DestinationIntent& intent);
 
 // The part of DescribeRename that changes when `source` is delegated.
-void DescribeSource(const Namespace& space, const EntrySlot& source, pb::DestinationIntent& intent);
+void DescribeSource(const Namespace& name_space, const EntrySlot& source,
+                    pb::DestinationIntent& intent);
 
 // The first phase of one transaction on its coordinator's leader. It lives until the decision is
 // applied. It is not replicated: a new leader aborts each undecided transaction.

@@ -40,7 +40,7 @@ struct ShardCaller::RoutedCall {
 };
 
 void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
-                       ShardReplyCallback done, PeerLane lane) {
+                       ShardReplyCallback done, PeerPriority lane) {
   context_.node.caller.Call(
       shard, request.SerializeAsString(), lane, timeout,
       guard_.Wrap([done = std::move(done)](const Result<std::string_view>& bytes) mutable {
@@ -61,12 +61,12 @@ void ShardCaller::SendAbort(ShardId shard, const pb::TransactionId& transaction)
 }
 
 pb::Route ShardCaller::FindFirstHop(const RouteKey& key) const {
-  const Namespace& space = context_.state.space;
-  const Resolution local = space.Resolve(key);
-  if (local.owned()) return local.partition->GetRoute(space.shard());
+  const Namespace& name_space = context_.state.name_space;
+  const Resolution local = name_space.Resolve(key);
+  if (local.owned()) return local.partition->GetRoute(name_space.shard());
   RouteList routes;
-  AddRedirectRoutes(space, key, {.directory_id = 0}, routes);
-  const std::optional<pb::Route> hinted = SelectRoute(routes, space.hash_seed(), key, {});
+  AddRedirectRoutes(name_space, key, {.directory_id = 0}, routes);
+  const std::optional<pb::Route> hinted = SelectRoute(routes, name_space.hash_seed(), key, {});
   const std::optional<pb::Route> listed = context_.node.cluster.FindRoute(key);
   if (listed && (!hinted || listed->prefix().size() > hinted->prefix().size())) return *listed;
   return hinted.value_or(GetInitialRootRoute());

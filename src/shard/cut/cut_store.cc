@@ -17,20 +17,20 @@ constexpr size_t kMaxCutCount = 4;
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;
 
-Result<pb::CutReply> Walk(const Namespace& space, std::string_view encoded) {
+Result<pb::CutReply> Walk(const Namespace& name_space, std::string_view encoded) {
   ByteReader reader(encoded);
   Request request;
   if (!DecodeRequest(reader, request) || request.operation != Operation::kWalk ||
       !IsCanonicalPath(request.path)) {
     return Status(ErrorCode::kInvalidArgument, "the walk request of a cut is malformed");
   }
-  const Resolution resolution = space.Resolve({request.path, request.cursor.hash});
+  const Resolution resolution = name_space.Resolve({request.path, request.cursor.hash});
   if (!resolution.found()) {
     return Status(ErrorCode::kNotFound, fmt::format("the cut of shard {} has no directory {}",
-                                                    space.shard(), QuoteText(request.path)));
+                                                    name_space.shard(), QuoteText(request.path)));
   }
   pb::CutReply reply;
-  ScanPage(space, GetOwnedRange(resolution), resolution.directory_id, request,
+  ScanPage(name_space, GetOwnedRange(resolution), resolution.directory_id, request,
            *reply.mutable_page());
   return reply;
 }
@@ -43,7 +43,7 @@ pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
 
 // The memory of the tree's heap that the present state does not use.
 int64_t GetOverheadBytes(const ShardState& state) {
-  const EntryTree& tree = state.space.tree();
+  const EntryTree& tree = state.name_space.tree();
   return static_cast<int64_t>(tree.GetHeapBytes() - tree.GetMemoryBytes());
 }
 
@@ -51,7 +51,7 @@ int64_t GetOverheadBytes(const ShardState& state) {
 
 CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
     : image(std::make_shared<ShardImage>(state)),
-      space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
+      name_space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
       expiry_timer(loop),
       initial_overhead_bytes(GetOverheadBytes(state)) {}
 
@@ -95,11 +95,11 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   cut.is_used = true;
   SetExpiry(request.cut_id(), kIdleTimeout);
   if (request.has_keep_alive()) return respond(pb::CutReply());
-  if (request.has_walk()) return respond(Walk(cut.space, request.walk()));
+  if (request.has_walk()) return respond(Walk(cut.name_space, request.walk()));
   if (request.has_audit_offset()) return ReadAudit(cut, request.audit_offset(), std::move(respond));
   pb::CutReply reply;
-  reply.mutable_ids()->set_id_base(cut.space.id_base());
-  reply.mutable_ids()->set_max_id(cut.space.GetMaxId());
+  reply.mutable_ids()->set_id_base(cut.name_space.id_base());
+  reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
   for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {
     pb::Route& route = *reply.add_partitions();
     route.set_directory_id(partition.route().directory_id());
@@ -112,7 +112,7 @@ void CutStore::ReadAudit(const Cut& cut, uint64_t offset, CutCallback respond) {
   if (!cut.audit->empty()) return respond(MakeAuditReply(*cut.audit, offset));
   auto result = std::make_shared<std::string>();
   loop_.RunInBackground(
-      BackgroundLane::kScan,
+      BackgroundExecutor::kScan,
       [result, image = cut.image] { *result = AuditShard(*image).SerializeAsString(); },
       [result, audit = cut.audit, offset, respond = std::move(respond)]() mutable {
         *audit = std::move(*result);

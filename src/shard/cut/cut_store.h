@@ -27,7 +27,7 @@ class CutStore {
     Cut(EventLoop& loop, const ShardState& state);
 
     std::shared_ptr<const ShardImage> image;  // Shared with a running audit.
-    Namespace space;
+    Namespace name_space;
     // A serialized pb::ShardAudit. Empty until an audit has ended, which may be after the cut.
     std::shared_ptr<std::string> audit = std::make_shared<std::string>();
     Timer expiry_timer;

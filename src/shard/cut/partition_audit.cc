@@ -43,7 +43,8 @@ class PartitionAuditor {
     auto node = unvisited_.extract(boundary.directory_id);
     if (node.empty()) return Report(path, "is delegated, but no shard owns it");
     std::vector<const pb::Partition*>& fragments = node.mapped();
-    std::ranges::sort(fragments, {}, [](const auto* each) { return each->route().first_hash(); });
+    std::ranges::sort(fragments, {},
+                      [](const auto* fragment) { return fragment->route().first_hash(); });
     uint64_t next_hash = 0;
     for (const pb::Partition* fragment : fragments) {
       const pb::Route& route = fragment->route();

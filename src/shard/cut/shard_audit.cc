@@ -125,19 +125,19 @@ class ShardAuditor {
 }  // namespace
 
 pb::ShardAudit AuditShard(const ShardImage& image) {
-  const pb::NamespaceState& space = image.metadata.space();
+  const pb::NamespaceState& name_space = image.metadata.space();
   pb::ShardAudit audit;
   audit.set_shard(image.shard);
   audit.set_digest(ComputeDigest(image));
-  *audit.mutable_space()->mutable_partitions() = space.partitions();
-  *audit.mutable_space()->mutable_forwardings() = space.forwardings();
+  *audit.mutable_space()->mutable_partitions() = name_space.partitions();
+  *audit.mutable_space()->mutable_forwardings() = name_space.forwardings();
 
   ShardAuditor auditor(image, audit);
-  for (const pb::Partition& partition : space.partitions()) {
+  for (const pb::Partition& partition : name_space.partitions()) {
     auditor.AuditPartition(Partition::FromProto(partition));
   }
-  for (const pb::GarbageRange& root : space.removed_garbage()) auditor.CountUnreachable(root);
-  for (const pb::GarbageRange& root : space.migrated_garbage()) auditor.CountUnreachable(root);
+  for (const pb::GarbageRange& root : name_space.removed_garbage()) auditor.CountUnreachable(root);
+  for (const pb::GarbageRange& root : name_space.migrated_garbage()) auditor.CountUnreachable(root);
   for (const pb::Intent& intent : image.metadata.intents()) {
     *audit.add_intents() = intent.transaction();
     const pb::ImportIntent& staged = GetStaging(intent);

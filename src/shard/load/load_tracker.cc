@@ -38,8 +38,8 @@ constexpr double kMinLoadSplitCpu = 0.02;
 constexpr double kMinReportedCpu = 1e-5;
 constexpr Duration kMinHotReportInterval = 250ms;
 constexpr Duration kNewDirectoryLifetime = 1s;
-constexpr Duration kDepartureLifetime = 60s;
-constexpr size_t kMaxDepartureCount = 256;
+constexpr Duration kMigrationRecordLifetime = 60s;
+constexpr size_t kMaxMigrationRecordCount = 256;
 
 double GetCpuSeconds(Operation operation) {
   if (IsWrite(operation)) return kWriteCpuSeconds;
@@ -110,7 +110,7 @@ void LoadTracker::ScheduleNextSample(double unit_count) {
   units_per_sample_ =
       std::clamp(units_per_second_ / kSamplesPerSecond, kMinUnitsPerSample, kMaxUnitsPerSample);
   // Exponential gaps give a frame the same probability wherever it is in a periodic pattern.
-  const double uniform = (static_cast<double>(context_.loop.DrawRandom() >> 11) + 1) * 0x1p-53;
+  const double uniform = (static_cast<double>(context_.loop.GenerateRandom() >> 11) + 1) * 0x1p-53;
   units_until_sample_ = 1 + static_cast<int64_t>(-std::log(uniform) * units_per_sample_);
 }
 
@@ -126,14 +126,14 @@ RequestRates LoadTracker::RecordRequest(const Request& request, double request_c
   }
   rates.Scale(1 / kDecaySeconds);
 
-  const Namespace& space = context_.state.space;
-  const Resolution resolution = space.Resolve(GetRouteKey(space.hash_seed(), request));
+  const Namespace& name_space = context_.state.name_space;
+  const Resolution resolution = name_space.Resolve(GetRouteKey(name_space.hash_seed(), request));
   if (!resolution.owned()) return rates;
   const Partition& partition = *resolution.partition;
-  const RouteKey key = GetAccessedKey(space.hash_seed(), request, partition);
+  const RouteKey key = GetAccessedKey(name_space.hash_seed(), request, partition);
   partitions_[GetPartitionKey(partition)].Add(rates);
   // A split can only name a directory that exists.
-  if (!space.Resolve(key).found()) return rates;
+  if (!name_space.Resolve(key).found()) return rates;
   RecordDirectory(key.directory, rates);
   RecordRecentRequest(partition, key, rates.cpu);
   if (const int growth = GetGrowth(request.operation); growth != 0) {
@@ -186,13 +186,13 @@ void LoadTracker::ObserveNewDirectory(std::string_view path) {
   context_.node.request_report();
 }
 
-void LoadTracker::ObserveDeparture(const pb::Route& route) {
-  if (departures_.size() == kMaxDepartureCount) departures_.pop_front();
+void LoadTracker::ObserveMigration(const pb::Route& route) {
+  if (migration_records_.size() == kMaxMigrationRecordCount) migration_records_.pop_front();
   pb::DepartedPartition departure;
   departure.set_directory_id(route.directory_id());
   departure.set_first_hash(route.first_hash());
   departure.set_last_hash(route.last_hash());
-  departures_.emplace_back(context_.loop.Now(), std::move(departure));
+  migration_records_.emplace_back(context_.loop.Now(), std::move(departure));
 }
 
 void LoadTracker::SetHints(const pb::BalancerHints& hints) {
@@ -206,7 +206,7 @@ pb::ShardLoad LoadTracker::CreateReport() {
   report.set_shard(context_.state.shard());
   if (total_.cpu > 0) total_.CopyTo(*report.mutable_total());
   AddPartitions(report);
-  AddDepartures(report);
+  AddMigrationRecords(report);
   clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
   directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
   for (pb::HotKey& directory : *report.mutable_directories()) {
@@ -225,12 +225,12 @@ pb::ShardLoad LoadTracker::CreateReport() {
   return report;
 }
 
-void LoadTracker::AddDepartures(pb::ShardLoad& report) {
+void LoadTracker::AddMigrationRecords(pb::ShardLoad& report) {
   const TimePoint now = context_.loop.Now();
-  std::erase_if(departures_,
-                [now](const auto& item) { return now - item.first >= kDepartureLifetime; });
+  std::erase_if(migration_records_,
+                [now](const auto& item) { return now - item.first >= kMigrationRecordLifetime; });
   if (!context_.group.IsLeader()) return;
-  for (auto& [time, departure] : departures_) {
+  for (auto& [time, departure] : migration_records_) {
     departure.set_age_ms((now - time) / 1ms);
     *report.add_departures() = departure;
   }
@@ -241,7 +241,7 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
   const bool is_leader = context_.group.IsLeader();
   if (!is_leader && partitions_.empty()) return;
   std::vector<std::pair<RequestRates, const Partition*>> ranked;
-  for (const Partition* partition : context_.state.space.partitions().FindBelow("/")) {
+  for (const Partition* partition : context_.state.name_space.partitions().FindBelow("/")) {
     const auto found = partitions_.find(GetPartitionKey(*partition));
     if (found != partitions_.end()) {
       ranked.emplace_back(found->second, partition);
@@ -273,19 +273,19 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
 
 void LoadTracker::AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const {
   if (load.cpu() < kMinLoadSplitCpu) return;
-  const Namespace& space = context_.state.space;
+  const Namespace& name_space = context_.state.name_space;
   std::vector<WeightedKey> samples;
   for (const RecentRequest& recent : recent_requests_) {
     if (recent.partition != GetPartitionKey(partition) || recent.version != partition.version) {
       continue;
     }
     // A subdirectory may have become a boundary since, which does not change the version.
-    const Resolution resolution = space.Resolve({recent.key.directory, recent.key.hash});
+    const Resolution resolution = name_space.Resolve({recent.key.directory, recent.key.hash});
     if (resolution.found() && resolution.partition == &partition) samples.push_back(recent.key);
   }
   if (samples.size() < kMinLoadSplitSampleCount) return;
   const std::vector<pb::SplitPiece> pieces = PlanSplit(
-      {space.hash_seed(), partition.prefix, partition.range, kLoadSplitPieceCount}, samples);
+      {name_space.hash_seed(), partition.prefix, partition.range, kLoadSplitPieceCount}, samples);
   load.mutable_load_split()->Assign(pieces.begin(), pieces.end());
 }
 

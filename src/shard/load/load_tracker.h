@@ -32,7 +32,7 @@ class LoadTracker {
 
   // Called on every replica when the partition of `route` has migrated away. The reports repeat it
   // for a minute, so that a new leader of the controller does not send the partition back.
-  void ObserveDeparture(const pb::Route& route);
+  void ObserveMigration(const pb::Route& route);
 
   // Also starts the next size measurement, so call it periodically.
   void SetHints(const pb::BalancerHints& hints);
@@ -62,7 +62,7 @@ class LoadTracker {
   void RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu);
   void DecayRates();
   void AddPartitions(pb::ShardLoad& report);
-  void AddDepartures(pb::ShardLoad& report);
+  void AddMigrationRecords(pb::ShardLoad& report);
   void AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const;
 
   const ShardContext& context_;
@@ -83,7 +83,7 @@ class LoadTracker {
   pb::BalancerHints hints_;
   TimePoint next_hot_report_;
   std::deque<std::pair<TimePoint, std::string>> new_directories_;
-  std::deque<std::pair<TimePoint, pb::DepartedPartition>> departures_;
+  std::deque<std::pair<TimePoint, pb::DepartedPartition>> migration_records_;
   size_t next_partition_index_ = 0;
   PartitionSizer sizer_;
 };

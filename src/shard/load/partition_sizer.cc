@@ -31,7 +31,7 @@ void PartitionSizer::Update(uint64_t max_entry_count) {
   std::erase_if(measurements_, [this](const auto& item) {
     const auto [directory_id, first_hash] = item.first;
     const Partition* partition =
-        context_.state.space.partitions().FindByDirectory(directory_id, first_hash);
+        context_.state.name_space.partitions().FindByDirectory(directory_id, first_hash);
     return max_entry_count_ == 0 || partition == nullptr || partition->range.first != first_hash;
   });
   StartNextWalk();
@@ -83,7 +83,7 @@ const Partition* PartitionSizer::FindPartitionToWalk() const {
   double max_urgency = 0;
   double estimated_count = 0;
   TimePoint oldest_time = context_.loop.Now() - kMinRefreshInterval;
-  for (const Partition* partition : state.space.partitions().FindBelow("/")) {
+  for (const Partition* partition : state.name_space.partitions().FindBelow("/")) {
     if (const double urgency = GetWalkUrgency(*partition); urgency > max_urgency) {
       max_urgency = urgency;
       most_urgent = partition;
@@ -98,8 +98,9 @@ const Partition* PartitionSizer::FindPartitionToWalk() const {
   }
   if (most_urgent != nullptr) return most_urgent;
   // Samples miss remove_tree and incoming renames, but the shard's exact count reveals them.
-  const auto exact_count = static_cast<double>(state.space.tree().entry_count());
-  const bool is_comparable = !state.space.store().HasGarbage() && state.intents.import() == nullptr;
+  const auto exact_count = static_cast<double>(state.name_space.tree().entry_count());
+  const bool is_comparable =
+      !state.name_space.store().HasGarbage() && state.intents.import() == nullptr;
   const bool is_wrong =
       std::abs(estimated_count - exact_count) > kMaxShardErrorFraction * exact_count + 0.5;
   return is_comparable && is_wrong ? oldest : nullptr;
@@ -111,13 +112,14 @@ void PartitionSizer::StartNextWalk() {
   if (partition == nullptr) return;
   walked_partition_ = GetPartitionKey(*partition);
   growth_during_walk_ = 0;
-  const Namespace& space = context_.state.space;
+  const Namespace& name_space = context_.state.name_space;
   auto result = std::make_shared<Measurement>(Measurement{
       .shape = ComputeShape(*partition), .limit = max_entry_count_, .time = context_.loop.Now()});
   context_.loop.RunInBackground(
-      BackgroundLane::kScan,
-      [result, tree = space.tree(), directory = partition->directory_key,
-       problem = SplitProblem{space.hash_seed(), partition->prefix, partition->range}]() mutable {
+      BackgroundExecutor::kScan,
+      [result, tree = name_space.tree(), directory = partition->directory_key,
+       problem =
+           SplitProblem{name_space.hash_seed(), partition->prefix, partition->range}]() mutable {
         const PartitionWalk walk = WalkPartition(tree, {directory, problem.range}, problem.prefix);
         result->entry_count = walk.entry_count;
         if (walk.entry_count <= result->limit) return;

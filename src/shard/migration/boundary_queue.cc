@@ -3,8 +3,8 @@
 namespace ridgeway {
 
 void BoundaryQueue::PushChanges(const BoundaryMap& boundaries) {
-  BoundaryList changes = DiffBoundaries(known_, boundaries);
-  ApplyBoundaryChanges(changes, known_);
+  BoundaryList changes = DiffBoundaries(queued_boundaries_, boundaries);
+  ApplyBoundaryChanges(changes, queued_boundaries_);
   for (pb::Boundary& change : changes) {
     size_bytes_ += change.ByteSizeLong();
     changes_.push_back(std::move(change));

@@ -19,7 +19,7 @@ class BoundaryQueue {
   BoundaryList PopChanges(size_t target_bytes);
 
  private:
-  BoundaryMap known_;
+  BoundaryMap queued_boundaries_;
   std::deque<pb::Boundary> changes_;
   size_t size_bytes_ = 0;
 };

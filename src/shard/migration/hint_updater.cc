@@ -19,20 +19,20 @@ bool HasOpenMigration(const ShardState& state, EntryId directory_id) {
 }  // namespace
 
 bool HintUpdater::HasWork() const {
-  const auto& forwardings = context_.state.space.forwardings();
+  const auto& forwardings = context_.state.name_space.forwardings();
   return forwardings.size() > forwardings.count(kRootId);
 }
 
 // At random, so that a record whose target or parent is down delays no other.
 std::optional<pb::Route> HintUpdater::SelectForwarding() const {
   RouteList candidates;
-  for (const auto& [directory_id, forwarding] : context_.state.space.forwardings()) {
+  for (const auto& [directory_id, forwarding] : context_.state.name_space.forwardings()) {
     if (directory_id != kRootId && !HasOpenMigration(context_.state, directory_id)) {
       AppendDirectoryRoutes(directory_id, forwarding, candidates);
     }
   }
   if (candidates.empty()) return std::nullopt;
-  return candidates[static_cast<int>(context_.loop.DrawRandom() % candidates.size())];
+  return candidates[static_cast<int>(context_.loop.GenerateRandom() % candidates.size())];
 }
 
 void HintUpdater::Advance() {
@@ -71,18 +71,18 @@ void HintUpdater::Drop(const pb::Route& forwarding) {
   });
 }
 
-pb::ShardReply AnswerLocate(const Namespace& space, const pb::Route& forwarding) {
+pb::ShardReply AnswerLocate(const Namespace& name_space, const pb::Route& forwarding) {
   pb::ShardReply reply;
   const HashRange range = GetRange(forwarding);
-  const auto onward = space.forwardings().find(forwarding.directory_id());
-  if (onward != space.forwardings().end() && onward->second.Overlaps(range)) {
+  const auto onward = name_space.forwardings().find(forwarding.directory_id());
+  if (onward != name_space.forwardings().end() && onward->second.Overlaps(range)) {
     RIDGEWAY_COVER("shard.forwarding_chain");
     reply.set_outcome(pb::ShardReply::CONFLICT);
     return reply;
   }
   for (const Partition* fragment :
-       space.partitions().FindFragments(forwarding.directory_id(), range)) {
-    *reply.add_routes() = fragment->GetRoute(space.shard());
+       name_space.partitions().FindFragments(forwarding.directory_id(), range)) {
+    *reply.add_routes() = fragment->GetRoute(name_space.shard());
   }
   return reply;
 }

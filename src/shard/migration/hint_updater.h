@@ -29,6 +29,6 @@ class HintUpdater {
 };
 
 // The target's answer, after a read confirmation.
-pb::ShardReply AnswerLocate(const Namespace& space, const pb::Route& forwarding);
+pb::ShardReply AnswerLocate(const Namespace& name_space, const pb::Route& forwarding);
 
 }  // namespace ridgeway

@@ -38,7 +38,7 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
   // On the lane of the chunks, so that no TLS handshake falls into the write hold.
   caller_.Call(
       destination_, request, kProgressTimeout,
-      [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerLane::kBulk);
+      [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerPriority::kBulk);
 }
 
 void Migration::OnImportOpened(const pb::ShardReply& reply) {
@@ -57,7 +57,7 @@ void Migration::OnImportOpened(const pb::ShardReply& reply) {
 
 void Migration::StartCopy() {
   if (const Partition* partition = context_.state.FindExportedPartition(id_.number())) {
-    reader_.emplace(context_.state.space.tree(),
+    reader_.emplace(context_.state.name_space.tree(),
                     EntryRange{partition->directory_key, partition->range});
     boundaries_.PushChanges(partition->boundaries);
   }
@@ -151,8 +151,8 @@ void Migration::SendLastChunk(const Partition& partition) {
   chunk.set_effects(std::move(effects_));
   *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
   *chunk.mutable_prepare() = partition.ToProtoWithoutBoundaries(destination_);
-  chunk.set_version_clock(context_.state.space.version_clock());
-  chunk.set_id_base(context_.state.space.id_base());
+  chunk.set_version_clock(context_.state.name_space.version_clock());
+  chunk.set_id_base(context_.state.name_space.id_base());
   sender_->Send(std::move(chunk));
 }
 

@@ -34,11 +34,11 @@ class Admission {
     const bool is_costly = frame.size() >= kMinCostlyFrameBytes ||
                            (operation != Operation::kLookup && !IsWrite(operation));
     return is_costly && GetQueue(operation).GetStandingDelay(now_) > kTargetDelay &&
-           delay > 2 * kTargetDelay && loop_.DrawRandom() % kShedPeriod == 0;
+           delay > 2 * kTargetDelay && loop_.GenerateRandom() % kShedPeriod == 0;
   }
 
-  uint32_t DrawRetryAfterUs() {
-    return DrawRetryAfterUs(std::max(GetStandingDelay(), kTargetDelay));
+  uint32_t GenerateRetryAfterUs() {
+    return GenerateRetryAfterUs(std::max(GetStandingDelay(), kTargetDelay));
   }
 
   // A follower learns from the log how long writes wait at the leader.
@@ -50,9 +50,10 @@ class Admission {
 
   // For a write that came to a follower. If the leader works but is behind, the write's earlier
   // attempt is probably still in its queue, and another would only lengthen that. Otherwise 0.
-  uint32_t DrawLeaderRetryAfterUs() {
+  uint32_t GenerateLeaderRetryAfterUs() {
     if (leader_delay_ == Duration::zero() || loop_.Now() >= leader_delay_expiry_) return 0;
-    return DrawRetryAfterUs(leader_delay_ / 2) + (leader_delay_ / 2 + kLeaderDelayLifetime) / 1us;
+    return GenerateRetryAfterUs(leader_delay_ / 2) +
+           (leader_delay_ / 2 + kLeaderDelayLifetime) / 1us;
   }
 
  private:
@@ -70,8 +71,8 @@ class Admission {
     return std::max(reads_.GetStandingDelay(now_), writes_.GetStandingDelay(now_));
   }
 
-  uint32_t DrawRetryAfterUs(Duration delay) {
-    return static_cast<uint32_t>((delay + loop_.DrawDuration(2 * delay)) / 1us);
+  uint32_t GenerateRetryAfterUs(Duration delay) {
+    return static_cast<uint32_t>((delay + loop_.GenerateDuration(2 * delay)) / 1us);
   }
 
   EventLoop& loop_;

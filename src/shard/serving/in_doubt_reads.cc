@@ -39,7 +39,7 @@ std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_
                              }
                            });
   if (!is_owned) {
-    const uint64_t hash_seed = state.space.hash_seed();
+    const uint64_t hash_seed = state.name_space.hash_seed();
     if (const auto* import =
             state.intents.FindPreparedImport(hash_seed, GetRouteKey(hash_seed, request))) {
       intent_ids.push_back(import->id());
@@ -80,13 +80,13 @@ InDoubtReads::Read InDoubtReads::RemoveRead(ReadMap::iterator iterator) {
 
 void InDoubtReads::OnIntentsResolved() {
   std::vector<Read> retried;
-  for (auto each = reads_.begin(); each != reads_.end();) {
-    const Read& read = each->second.read;
+  for (auto iterator = reads_.begin(); iterator != reads_.end();) {
+    const Read& read = iterator->second.read;
     if (std::ranges::all_of(read.intent_ids,
                             [&](uint64_t id) { return context_.state.intents.Contains(id); })) {
-      ++each;
+      ++iterator;
     } else {
-      retried.push_back(RemoveRead(each++));
+      retried.push_back(RemoveRead(iterator++));
     }
   }
   for (const Read& read : retried) retry_(read.origin, read.request, read.arrival);

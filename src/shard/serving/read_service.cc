@@ -132,7 +132,7 @@ void ReadService::ServeBatch() {
     read.slot.path = read.request.path;
     if (read.request.operation == Operation::kLookup) slots[slot_count++] = &read.slot;
   }
-  LookUpPaths(context_.state.space, {slots.data(), slot_count});
+  LookUpPaths(context_.state.name_space, {slots.data(), slot_count});
 
   for (Read& read : reads) {
     if (read.request.operation == Operation::kLookup) {
@@ -152,15 +152,15 @@ void ReadService::ServeLookup(const Read& read) {
   if (!slot.exists) return Answer(read, slot.parent, {.error = slot.GetMissingError()});
   payload_.clear();
   const Entry& entry = slot.entry.attributes;
-  AppendEntry(entry, payload_, context_.state.space.GetVersionBase(entry.id));
+  AppendEntry(entry, payload_, context_.state.name_space.GetVersionBase(entry.id));
   Answer(read, slot.parent, {.entry = payload_});
 }
 
 void ReadService::ServeScan(const Read& read) {
   ++context_.metrics.page_count;
-  const Namespace& space = context_.state.space;
+  const Namespace& name_space = context_.state.name_space;
   const ScanCursor& cursor = read.request.cursor;
-  const Resolution resolution = space.Resolve({read.request.path, cursor.hash});
+  const Resolution resolution = name_space.Resolve({read.request.path, cursor.hash});
   Reply reply{.error = resolution.error};
   if (resolution.found()) {
     if (cursor.directory_id != 0 && cursor.directory_id != resolution.directory_id) {
@@ -168,7 +168,8 @@ void ReadService::ServeScan(const Read& read) {
                .payload = "the directory was replaced while it was listed"};
     } else {
       payload_.clear();
-      ScanPage(space, GetOwnedRange(resolution), resolution.directory_id, read.request, payload_);
+      ScanPage(name_space, GetOwnedRange(resolution), resolution.directory_id, read.request,
+               payload_);
       reply.payload = payload_;
     }
   }

@@ -50,9 +50,9 @@ Status CheckRequest(const Principal& principal, const Request& request) {
 // node's table, with the locations of all their shards, are added only if they lead further.
 void Responder::AddCorrection(const Principal& principal, const Request& request,
                               pb::RouteUpdate& update) const {
-  const Namespace& space = context_.state.space;
-  const RouteKey key = GetRouteKey(space.hash_seed(), request);
-  AddPackedRedirect(space, key, request.route, update);
+  const Namespace& name_space = context_.state.name_space;
+  const RouteKey key = GetRouteKey(name_space.hash_seed(), request);
+  AddPackedRedirect(name_space, key, request.route, update);
   const std::optional<pb::Route> table_route = context_.node.cluster.FindRoute(key);
   if (!table_route) return;
   const bool is_redundant = std::ranges::any_of(update.shard_routes(), [&](const pb::Route& route) {
@@ -65,15 +65,15 @@ void Responder::AddCorrection(const Principal& principal, const Request& request
 
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
                                     Disposition disposition, const Partition* partition) {
-  const Namespace& space = context_.state.space;
+  const Namespace& name_space = context_.state.name_space;
   pb::RouteUpdate update;
   if (partition != nullptr) {
-    *update.add_shard_routes() = partition->GetRoute(space.shard());
+    *update.add_shard_routes() = partition->GetRoute(name_space.shard());
   } else if (disposition == Disposition::kNotOwner) {
     ++context_.metrics.redirect_count;
     AddCorrection(*origin.principal, request, update);
   }
-  context_.node.cluster.AddLocations(space.shard(), update);
+  context_.node.cluster.AddLocations(name_space.shard(), update);
   return update.SerializeAsString();
 }
 
@@ -83,9 +83,9 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
   reply.busy = admission_.IsBusy();
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;
-    reply.retry_after_us = admission_.DrawRetryAfterUs();
+    reply.retry_after_us = admission_.GenerateRetryAfterUs();
   } else if (reply.disposition == Disposition::kNotLeader && IsWrite(request.operation)) {
-    reply.retry_after_us = admission_.DrawLeaderRetryAfterUs();
+    reply.retry_after_us = admission_.GenerateLeaderRetryAfterUs();
   }
   if (partition != nullptr && partition->directory_id == request.route.directory_id &&
       partition->version == request.route.version) {

@@ -20,8 +20,8 @@ constexpr Duration kMaxFencedWriteDelay = 50ms;
 // multiply the queue, and so sustain it.
 constexpr Duration kMinBacklogDelay = 20ms;
 constexpr size_t kMaxTransactionCount = 1024;
-constexpr size_t kMaxParkedBytes = 8 << 20;
-constexpr Duration kMaxParkTime = 400ms;
+constexpr size_t kMaxWaitingBytes = 8 << 20;
+constexpr Duration kMaxWaitTime = 400ms;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 
@@ -61,7 +61,7 @@ WriteResult WriteService::CheckSpace(std::string_view path) const {
     return {Disposition::kRefused};
   }
   EntrySlot slot;
-  context_.state.space.FindEntry(path, slot);
+  context_.state.name_space.FindEntry(path, slot);
   // Any other answer must be linearizable, so it needs the create itself.
   if (!slot.parent.found() || slot.exists) return {Disposition::kRefused};
   RIDGEWAY_COVER("shard.create_refused_without_log_entry");
@@ -120,7 +120,7 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
 bool WriteService::StartsSubtreeTransaction(const Request& request) const {
   if (!MayNeedTransaction(request.operation) || IsRootPath(request.path)) return false;
   EntrySlot slot;
-  context_.state.space.FindEntry(request.path, slot);
+  context_.state.name_space.FindEntry(request.path, slot);
   return slot.is_delegated();
 }
 
@@ -131,7 +131,8 @@ void WriteService::ProposeRequest(const Waiter& waiter, std::string_view encoded
 }
 
 void WriteService::StartRename(const Waiter& waiter, std::string_view encoded) {
-  if (conflicts_.IsBarred(request_.path)) return Park(waiter, encoded, std::nullopt, request_.path);
+  if (conflicts_.IsBlocked(request_.path))
+    return EnqueueWaiter(waiter, encoded, std::nullopt, request_.path);
   if (!renames_.IsEligible(request_)) return ProposeRequest(waiter, encoded);
   const WriteKey key = waiter.key;
   // A retransmission replaces the first attempt, with whose intent its own prepare would conflict.
@@ -193,31 +194,31 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
         {.disposition = result.disposition, .error = result.error, .entry = result.entry},
         applied.partition);
   } else if (applied.conflict) {
-    RIDGEWAY_COVER("shard.write_parked");
-    Park(waiter, encoded, applied.conflict, request.path);
+    RIDGEWAY_COVER("shard.write_waits_for_lock");
+    EnqueueWaiter(waiter, encoded, applied.conflict, request.path);
   } else {
     in_transaction_[applied.transaction] = waiter;
   }
   proposed_.pop_front();
 }
 
-void WriteService::Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
-                        std::string_view path) {
-  if (parked_bytes_ >= kMaxParkedBytes) return Answer(waiter, {Disposition::kOverloaded});
-  parked_bytes_ += sizeof(Waiter) + encoded.size();
-  if (waiter.park_deadline == TimePoint()) {
-    waiter.park_deadline = context_.loop.Now() + kMaxParkTime;
+void WriteService::EnqueueWaiter(Waiter waiter, std::string_view encoded,
+                                 std::optional<Conflict> conflict, std::string_view path) {
+  if (waiting_bytes_ >= kMaxWaitingBytes) return Answer(waiter, {Disposition::kOverloaded});
+  waiting_bytes_ += sizeof(Waiter) + encoded.size();
+  if (waiter.wait_deadline == TimePoint()) {
+    waiter.wait_deadline = context_.loop.Now() + kMaxWaitTime;
   }
-  auto resume = [this, position = parked_.insert(parked_.end(), waiter),
+  auto resume = [this, position = waiters_.insert(waiters_.end(), waiter),
                  encoded = std::string(encoded)](bool timed_out) {
     Propose(*position, encoded, /*refuse_on_conflict=*/timed_out);
-    parked_.erase(position);
-    parked_bytes_ -= sizeof(Waiter) + encoded.size();
+    waiters_.erase(position);
+    waiting_bytes_ -= sizeof(Waiter) + encoded.size();
   };
   if (conflict) {
-    conflicts_.Wait(std::move(*conflict), waiter.park_deadline, std::move(resume));
+    conflicts_.Wait(std::move(*conflict), waiter.wait_deadline, std::move(resume));
   } else {
-    conflicts_.WaitForBarrier(path, waiter.park_deadline, std::move(resume));
+    conflicts_.WaitForBarrier(path, waiter.wait_deadline, std::move(resume));
   }
 }
 
@@ -241,7 +242,7 @@ void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {
 
 void WriteService::RejectAll() {
   for (const Waiter& waiter : proposed_) Answer(waiter, {Disposition::kNotLeader});
-  for (const Waiter& waiter : parked_) Answer(waiter, {Disposition::kNotLeader});
+  for (const Waiter& waiter : waiters_) Answer(waiter, {Disposition::kNotLeader});
   for (const auto& [number, waiter] : in_transaction_) Answer(waiter, {Disposition::kNotLeader});
   for (const auto& [key, attempt] : preparing_) Answer(attempt.waiter, {Disposition::kNotLeader});
 }

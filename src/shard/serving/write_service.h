@@ -52,7 +52,7 @@ class WriteService {
     WriteKey key;
     uint64_t request_id = 0;
     TimePoint sampled_arrival;  // Set if the write is a latency sample.
-    TimePoint park_deadline;    // Set when the write is first parked.
+    TimePoint wait_deadline;    // Set when the write is first parked.
     TimePoint proposed_at;
   };
 
@@ -70,8 +70,8 @@ class WriteService {
   void StartRename(const Waiter& waiter, std::string_view encoded);
   void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
                const PreparedDestination& destination = {});
-  void Park(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
-            std::string_view path);
+  void EnqueueWaiter(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
+                     std::string_view path);
   void RecordLatency(const Waiter& waiter);
   void Answer(const Waiter& waiter, const WriteResult& result);
 
@@ -89,8 +89,8 @@ class WriteService {
   TimePoint batch_time_;
   std::deque<Waiter> proposed_;
   absl::btree_set<WriteKey> backlog_keys_;  // The part of `proposed_` that joined a long queue.
-  std::list<Waiter> parked_;
-  size_t parked_bytes_ = 0;
+  std::list<Waiter> waiters_;
+  size_t waiting_bytes_ = 0;
   std::map<uint64_t, Waiter> in_transaction_;
   std::map<WriteKey, Attempt> preparing_;
 };

@@ -77,14 +77,14 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       return ApplyUpdateHints(state, command.update_hints());
     case pb::ShardCommand::kDropForwarding: {
       const pb::Route& route = command.drop_forwarding();
-      state.space.RemoveForwarding(route.directory_id(), GetRange(route), route.version());
+      state.name_space.RemoveForwarding(route.directory_id(), GetRange(route), route.version());
       break;
     }
     case pb::ShardCommand::kRaiseIdBase:
-      state.space.RaiseIdBase(command.raise_id_base());
+      state.name_space.RaiseIdBase(command.raise_id_base());
       break;
     case pb::ShardCommand::kReclaimEntryCount:
-      state.space.store().Reclaim(command.reclaim_entry_count());
+      state.name_space.store().Reclaim(command.reclaim_entry_count());
       break;
     case pb::ShardCommand::kReleaseResults:
       for (const pb::ClientWrite& write : command.release_results().lowest_writes()) {

@@ -23,7 +23,7 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent);
 CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk);
 // Adds the partitions at or below `prefix`, their boundaries, and all forwarding records, each
 // without its prefix.
-void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply);
+void DescribeSubtree(const Namespace& name_space, std::string_view prefix, pb::ShardReply& reply);
 void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, RouteList& routes);
 
 // resolution.cc

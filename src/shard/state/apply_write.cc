@@ -27,7 +27,7 @@ std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& req
   if (outcome.kind == WriteOutcome::Kind::kHeld) return FindHoldConflict(*outcome.partition);
   if (outcome.result.disposition != Disposition::kNotOwner) return std::nullopt;
   // The source of a migration redirects before the destination has activated the partition.
-  const uint64_t hash_seed = state.space.hash_seed();
+  const uint64_t hash_seed = state.name_space.hash_seed();
   const pb::Intent* import =
       state.intents.FindPreparedImport(hash_seed, GetRouteKey(hash_seed, request));
   if (import == nullptr) return std::nullopt;
@@ -65,7 +65,7 @@ WriteOutcome DecidePreparedRename(ShardState& state, const PreparedDestination& 
     state.counters.set_aborted_transactions(state.counters.aborted_transactions() + 1);
     return {.result = {Disposition::kRefused}};
   }
-  state.space.EraseEntry(source);
+  state.name_space.EraseEntry(source);
   pb::Transaction& record = state.transactions[destination.transaction];
   *record.mutable_id() = MakeTransactionId(state.shard(), destination.transaction);
   record.set_committed(true);
@@ -93,7 +93,7 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     RIDGEWAY_COVER("shard.expired_write");
     return {.result = WriteResult{Disposition::kExpired}};
   }
-  if (state.fences.Covers(state.space.hash_seed(), request)) {
+  if (state.fences.Covers(state.name_space.hash_seed(), request)) {
     RIDGEWAY_COVER("shard.write_fenced_at_apply");
     return {.result = WriteResult{Disposition::kNotOwner}};
   }

@@ -16,10 +16,10 @@ void CountWritePause(pb::ShardCounters& counters, uint64_t pause_us) {
 
 // A fence above a partition that stays would refuse that partition's writes too.
 void AddFence(ShardState& state, const Partition& moved, int64_t end_time_us) {
-  for (const Partition* partition : state.space.partitions().FindBelow(moved.prefix)) {
+  for (const Partition* partition : state.name_space.partitions().FindBelow(moved.prefix)) {
     if (partition->directory_id != moved.directory_id &&
         moved.range.Contains(
-            GetFragmentHash(state.space.hash_seed(), {partition->prefix}, moved.prefix))) {
+            GetFragmentHash(state.name_space.hash_seed(), {partition->prefix}, moved.prefix))) {
       return;
     }
   }
@@ -42,9 +42,9 @@ bool DecideMigration(ShardState& state, const pb::Route& migration, const pb::De
     CountWritePause(state.counters, decide.write_pause_us());
     return false;
   }
-  const Partition moved = state.space.ExtractPartition(*partition);
-  state.space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
-  state.space.forwardings()[moved.directory_id].Assign(
+  const Partition moved = state.name_space.ExtractPartition(*partition);
+  state.name_space.store().AddGarbage(GarbageKind::kMigrated, {moved.directory_key, moved.range});
+  state.name_space.forwardings()[moved.directory_id].Assign(
       {moved.range, migration.shard(), moved.version + 1});
   if (decide.fence_end_time_us() != 0) AddFence(state, moved, decide.fence_end_time_us());
   state.counters.set_migrations(state.counters.migrations() + 1);
@@ -70,7 +70,7 @@ WriteResult GetWriteResult(const pb::Decide& decide) {
 
 CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& request) {
   Partition* partition =
-      state.space.partitions().FindByDirectory(request.directory_id(), request.first_hash());
+      state.name_space.partitions().FindByDirectory(request.directory_id(), request.first_hash());
   if (partition == nullptr ||
       partition->range != HashRange{request.first_hash(), request.last_hash()}) {
     return CommandResult::FromOutcome(
@@ -82,7 +82,7 @@ CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& requ
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   if (request.purpose() == pb::MigrateRequest::PLACEMENT)
-    KeepBoundary(state.space, request.directory_id());
+    KeepBoundary(state.name_space, request.directory_id());
   CommandResult result;
   *result.reply.add_routes() = partition->GetRoute(request.destination());
   if (request.destination() == state.shard()) return result;

@@ -68,9 +68,9 @@ std::vector<const pb::Intent*> IntentTable::FindByTransaction(
     const pb::TransactionId& transaction) const {
   std::vector<const pb::Intent*> found;
   const auto key = GetTransactionKey(transaction);
-  for (auto each = by_transaction_.lower_bound({key, 0});
-       each != by_transaction_.end() && each->first.first == key; ++each) {
-    found.push_back(each->second);
+  for (auto iterator = by_transaction_.lower_bound({key, 0});
+       iterator != by_transaction_.end() && iterator->first.first == key; ++iterator) {
+    found.push_back(iterator->second);
   }
   return found;
 }

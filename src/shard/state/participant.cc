@@ -35,10 +35,10 @@ bool CanAcceptStream(const ShardState& state, const pb::StreamSize& stream) {
   return chunk_count <= kMaxIncomingChunkCount;
 }
 
-pb::Intent ReserveStreamKeys(Namespace& space, pb::Intent intent) {
+pb::Intent ReserveStreamKeys(Namespace& name_space, pb::Intent intent) {
   if (intent.destination().has_stream()) {
     pb::GarbageRange& root = *intent.mutable_destination()->mutable_staged()->mutable_root();
-    root.set_directory_key(space.AllocateIds(intent.destination().stream().directory_count()));
+    root.set_directory_key(name_space.AllocateIds(intent.destination().stream().directory_count()));
     root.set_last_hash(kMaxNameHash);
   }
   return intent;
@@ -51,7 +51,7 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
     return CommandResult::FromConflict(std::move(*conflict));
   }
   EntrySlot slot;
-  state.space.FindEntry(destination.path(), slot);
+  state.name_space.FindEntry(destination.path(), slot);
   if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
   // It must not wait: the hold may itself wait for this transaction's source intent.
   if (is_new && slot.parent.partition->outgoing.held) {
@@ -63,8 +63,9 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   if (!destination.entries().empty()) {
     source_type = GetMovedEntry(destination.entries()).attributes.type;
   }
-  const ErrorCode error = CheckRename(state.space, destination.source_path(), source_type, slot,
-                                      destination.replace(), destination.requires_directory());
+  const ErrorCode error =
+      CheckRename(state.name_space, destination.source_path(), source_type, slot,
+                  destination.replace(), destination.requires_directory());
   if (error != ErrorCode::kOk) return CommandResult::FromError(error);
   if (is_new && destination.has_stream() && !CanAcceptStream(state, destination.stream())) {
     return CommandResult::FromError(ErrorCode::kUnavailable);
@@ -73,7 +74,7 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   CommandResult result;
   if (slot.exists) {
     AppendEntry(slot.entry.attributes, *result.reply.mutable_replaced_entry(),
-                state.space.GetVersionBase(slot.entry.attributes.id));
+                state.name_space.GetVersionBase(slot.entry.attributes.id));
   }
   if (slot.is_delegated()) {
     RIDGEWAY_COVER("shard.rename_replaces_delegated_directory");
@@ -109,25 +110,25 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
   const pb::SubtreeIntent& subtree = intent.subtree();
   if (subtree.action() == pb::SubtreeIntent::DESTROY_IF_EMPTY &&
       !IsBugInjected("skip_fragment_empty_check")) {
-    for (const Partition* partition : state.space.partitions().FindBelow(subtree.prefix())) {
-      if (!state.space.store().IsEmpty({partition->directory_key, partition->range})) {
+    for (const Partition* partition : state.name_space.partitions().FindBelow(subtree.prefix())) {
+      if (!state.name_space.store().IsEmpty({partition->directory_key, partition->range})) {
         return CommandResult::FromError(ErrorCode::kNotEmpty);
       }
     }
   }
   if (is_new && subtree.limits_path_length() &&
-      !CanRenamePartitions(state.space, subtree.prefix(), subtree.new_prefix())) {
+      !CanRenamePartitions(state.name_space, subtree.prefix(), subtree.new_prefix())) {
     return CommandResult::FromError(ErrorCode::kNameTooLong);
   }
   CommandResult result;
-  DescribeSubtree(state.space, subtree.prefix(), result.reply);
+  DescribeSubtree(state.name_space, subtree.prefix(), result.reply);
   return result;
 }
 
 // Waiting for a handover could deadlock: its last chunk may wait for this transaction's lock on the
 // destination.
-void CancelHandovers(const Namespace& space, std::string_view prefix) {
-  for (Partition* partition : space.partitions().FindBelow(prefix)) {
+void CancelHandovers(const Namespace& name_space, std::string_view prefix) {
+  for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
     if (!partition->outgoing.held) continue;
     RIDGEWAY_COVER("shard.subtree_cancels_handover");
     partition->outgoing = {};
@@ -150,16 +151,16 @@ void AppendDirectoryRoutes(EntryId directory_id, const FragmentMap& fragments, R
   }
 }
 
-void DescribeSubtree(const Namespace& space, std::string_view prefix, pb::ShardReply& reply) {
-  for (const Partition* partition : space.partitions().FindBelow(prefix)) {
+void DescribeSubtree(const Namespace& name_space, std::string_view prefix, pb::ShardReply& reply) {
+  for (const Partition* partition : name_space.partitions().FindBelow(prefix)) {
     pb::Route& route = *reply.add_routes();
     route.set_directory_id(partition->directory_id);
-    SetFragment({partition->range, space.shard(), partition->version}, route);
+    SetFragment({partition->range, name_space.shard(), partition->version}, route);
     for (const auto& [relative_path, boundary] : partition->boundaries) {
       AppendDirectoryRoutes(boundary.directory_id, boundary.hints, *reply.mutable_boundary_hints());
     }
   }
-  for (const auto& [directory_id, forwarding] : space.forwardings()) {
+  for (const auto& [directory_id, forwarding] : name_space.forwardings()) {
     AppendDirectoryRoutes(directory_id, forwarding, *reply.mutable_forwardings());
   }
 }
@@ -171,9 +172,9 @@ CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent) {
                          : intent.has_subtree()   ? CheckSubtree(state, intent, is_new)
                                                   : CheckImport(state, intent, is_new);
   if (result.reply.outcome() != pb::ShardReply::OK) return result;
-  if (is_new && intent.has_subtree()) CancelHandovers(state.space, intent.subtree().prefix());
+  if (is_new && intent.has_subtree()) CancelHandovers(state.name_space, intent.subtree().prefix());
   const pb::Intent& stored =
-      is_new ? state.AddIntent(ReserveStreamKeys(state.space, intent)) : *existing;
+      is_new ? state.AddIntent(ReserveStreamKeys(state.name_space, intent)) : *existing;
   result.reply.set_id(stored.id());
   result.reply.set_first_directory_key(stored.destination().staged().root().directory_key());
   return result;
@@ -200,9 +201,9 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     }
     *staged.mutable_prepared() = chunk.prepare();
     staged.set_version_clock(chunk.version_clock());
-    state.space.RaiseIdBase(chunk.id_base());
+    state.name_space.RaiseIdBase(chunk.id_base());
   }
-  EntryStore& store = state.space.store();
+  EntryStore& store = state.name_space.store();
   store.PutBatch(chunk.entries());
   if (!chunk.has_prepare() || !IsBugInjected("lose_migration_tail")) {
     ReplayEffects(chunk.effects(), store);

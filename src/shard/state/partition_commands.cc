@@ -19,7 +19,7 @@ std::optional<Conflict> FindConflict(const ShardState& state, std::string_view p
 
 CommandResult DescribeFragments(const ShardState& state, EntryId directory_id) {
   CommandResult result;
-  for (const Partition* partition : state.space.partitions().FindFragments(directory_id, {})) {
+  for (const Partition* partition : state.name_space.partitions().FindFragments(directory_id, {})) {
     *result.reply.add_routes() = partition->GetRoute(state.shard());
   }
   return result;
@@ -33,13 +33,13 @@ CommandResult MakeNotOwner(const ShardState& state, std::string_view subject) {
 // Makes `path` a boundary. On success, the reply's id is the directory's.
 CommandResult SplitDirectory(ShardState& state, std::string_view path) {
   CommandResult result;
-  for (const Partition* partition : state.space.partitions().FindBelow(path)) {
+  for (const Partition* partition : state.name_space.partitions().FindBelow(path)) {
     if (partition->prefix != path) continue;
     result.reply.set_id(partition->directory_id);
     return result;
   }
   EntrySlot slot;
-  if (!IsRootPath(path)) state.space.FindEntry(path, slot);
+  if (!IsRootPath(path)) state.name_space.FindEntry(path, slot);
   if (!slot.parent.owned() || slot.is_delegated()) return MakeNotOwner(state, QuoteText(path));
   if (!slot.is_directory()) {
     return CommandResult::FromError(
@@ -49,7 +49,7 @@ CommandResult SplitDirectory(ShardState& state, std::string_view path) {
   if (auto conflict = FindHoldConflict(*slot.parent.partition)) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
-  result.reply.set_id(DelegateDirectory(state.space, slot).directory_id);
+  result.reply.set_id(DelegateDirectory(state.name_space, slot).directory_id);
   state.counters.set_splits(state.counters.splits() + 1);
   return result;
 }
@@ -58,14 +58,14 @@ CommandResult RemoveBoundary(ShardState& state, Partition& partition) {
   const std::string path = partition.prefix;
   if (IsRootPath(path)) return DescribeFragments(state, kRootId);
   EntrySlot slot;
-  state.space.FindEntry(path, slot);
+  state.name_space.FindEntry(path, slot);
   if (!partition.range.IsFull() || !slot.is_delegated()) {
     return MakeNotOwner(state, fmt::format("all fragments and the parent of {}", QuoteText(path)));
   }
   if (auto conflict = FindHoldConflict(*slot.parent.partition)) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
-  MergeIntoParent(state.space, partition, slot);
+  MergeIntoParent(state.name_space, partition, slot);
   state.counters.set_merges(state.counters.merges() + 1);
   CommandResult result;
   *result.reply.add_routes() = slot.parent.partition->GetRoute(state.shard());
@@ -78,7 +78,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
   if (auto conflict = FindLockConflict(state, request.path(), LockScope::kPath)) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
-  const PartitionTable& partitions = state.space.partitions();
+  const PartitionTable& partitions = state.name_space.partitions();
   if (partitions.size() + request.cut_hashes_size() >= kMaxPartitionsPerShard) {
     return CommandResult::FromError(ErrorCode::kNoSpace,
                                     fmt::format("shard {} would exceed its limit of {} partitions",
@@ -88,7 +88,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
   if (split.reply.outcome() != pb::ShardReply::OK) return split;
 
   const EntryId directory_id = split.reply.id();
-  if (request.keeps_boundary()) KeepBoundary(state.space, directory_id);
+  if (request.keeps_boundary()) KeepBoundary(state.name_space, directory_id);
   bool was_cut = false;
   for (const NameHash hash : request.cut_hashes()) {
     Partition* partition = partitions.FindByDirectory(directory_id, hash);
@@ -96,7 +96,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
     if (auto conflict = FindHoldConflict(*partition)) {
       return CommandResult::FromConflict(std::move(*conflict));
     }
-    CutPartition(state.space, *partition, hash);
+    CutPartition(state.name_space, *partition, hash);
     was_cut = true;
   }
   if (was_cut) state.counters.set_splits(state.counters.splits() + 1);
@@ -106,7 +106,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
 CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {
   const HashRange range{request.first_hash(), request.last_hash()};
   std::vector<Partition*> fragments =
-      state.space.partitions().FindFragments(request.directory_id(), range);
+      state.name_space.partitions().FindFragments(request.directory_id(), range);
   std::erase_if(fragments, [&](const Partition* fragment) {
     return fragment->range.first < range.first || fragment->range.last > range.last;
   });
@@ -120,7 +120,7 @@ CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {
   for (size_t index = 1; index < fragments.size(); ++index) {
     Partition* next = fragments[index];
     if (current->range.last + 1 == next->range.first) {
-      next = &JoinFragments(state.space, *current, *next);
+      next = &JoinFragments(state.name_space, *current, *next);
       state.counters.set_merges(state.counters.merges() + 1);
     }
     current = next;
@@ -131,26 +131,26 @@ CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {
 
 CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& request) {
   if (!state.intents.Contains(request.intent_id()) ||
-      state.space.partitions().size() >= request.max_partition_count()) {
+      state.name_space.partitions().size() >= request.max_partition_count()) {
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   EntrySlot slot;
-  state.space.FindEntry(state.intents.intents().at(request.intent_id()).source().path(), slot);
+  state.name_space.FindEntry(state.intents.intents().at(request.intent_id()).source().path(), slot);
   RIDGEWAY_CHECK(slot.is_directory() && !slot.is_delegated());
   RIDGEWAY_COVER("shard.delegated_by_transaction");
-  DelegateDirectory(state.space, slot).created_by_rename = true;
+  DelegateDirectory(state.name_space, slot).created_by_rename = true;
   return {};
 }
 
 CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id) {
-  Partition* partition = FindRenamedPartition(state.space, directory_id);
+  Partition* partition = FindRenamedPartition(state.name_space, directory_id);
   if (partition == nullptr) return {};
   if (auto conflict = FindConflict(state, partition->prefix, {partition})) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
   // A merge cancels the parent's migration, so a series of renames would starve that.
   const Resolution parent =
-      state.space.Resolve(GetEntryRouteKey(state.space.hash_seed(), partition->prefix));
+      state.name_space.Resolve(GetEntryRouteKey(state.name_space.hash_seed(), partition->prefix));
   if (parent.found() && parent.partition->outgoing.transaction != 0) {
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
@@ -161,7 +161,7 @@ CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id
 CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update) {
   const pb::Route& first = update.routes(0);
   EntrySlot slot;
-  state.space.FindEntry(first.prefix(), slot);
+  state.name_space.FindEntry(first.prefix(), slot);
   if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
   // A rename or a migration may have copied the old hints, so the forwarding record must stay.
   if (auto conflict = FindConflict(state, first.prefix(), {slot.parent.partition})) {

@@ -23,9 +23,9 @@ struct NextHop {
   FragmentMap fragments;
 };
 
-NextHop FindNextHop(const Namespace& space, const RouteKey& key, const RouteHint& hint) {
-  if (const auto found = space.forwardings().find(hint.directory_id);
-      found != space.forwardings().end()) {
+NextHop FindNextHop(const Namespace& name_space, const RouteKey& key, const RouteHint& hint) {
+  if (const auto found = name_space.forwardings().find(hint.directory_id);
+      found != name_space.forwardings().end()) {
     if (const Fragment* fragment = found->second.Find(hint.hash)) {
       RIDGEWAY_COVER("shard.forwarded");
       NextHop hop{{}, hint.directory_id, hint.hash};
@@ -33,15 +33,15 @@ NextHop FindNextHop(const Namespace& space, const RouteKey& key, const RouteHint
       return hop;
     }
   }
-  const Resolution resolution = space.Resolve(key);
+  const Resolution resolution = name_space.Resolve(key);
   if (resolution.owned() || resolution.partition == nullptr) return {};
   const std::string_view prefix = resolution.boundary_path;
   const Boundary& boundary = resolution.partition->GetBoundary(prefix);
-  NextHop hop{prefix, boundary.directory_id, GetFragmentHash(space.hash_seed(), key, prefix),
+  NextHop hop{prefix, boundary.directory_id, GetFragmentHash(name_space.hash_seed(), key, prefix),
               boundary.hints};
   // The hints are updated in the background, and until then lead back to this shard.
-  if (const auto found = space.forwardings().find(boundary.directory_id);
-      found != space.forwardings().end()) {
+  if (const auto found = name_space.forwardings().find(boundary.directory_id);
+      found != name_space.forwardings().end()) {
     for (const Fragment& fragment : found->second.fragments()) hop.fragments.Assign(fragment);
   }
   return hop;
@@ -49,9 +49,9 @@ NextHop FindNextHop(const Namespace& space, const RouteKey& key, const RouteHint
 
 }  // namespace
 
-void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteHint& hint,
+void AddRedirectRoutes(const Namespace& name_space, const RouteKey& key, const RouteHint& hint,
                        RouteList& routes) {
-  const NextHop hop = FindNextHop(space, key, hint);
+  const NextHop hop = FindNextHop(name_space, key, hint);
   const std::span<const Fragment> fragments = hop.fragments.fragments();
   const bool all_fit = CanListAllFragments(fragments.size(), hop.prefix.size());
   for (const Fragment& fragment : fragments) {
@@ -59,17 +59,17 @@ void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteH
   }
 }
 
-void AddPackedRedirect(const Namespace& space, const RouteKey& key, const RouteHint& hint,
+void AddPackedRedirect(const Namespace& name_space, const RouteKey& key, const RouteHint& hint,
                        pb::RouteUpdate& update) {
-  const NextHop hop = FindNextHop(space, key, hint);
+  const NextHop hop = FindNextHop(name_space, key, hint);
   const std::span<const Fragment> fragments = hop.fragments.fragments();
   if (const Fragment* owner = hop.fragments.Find(hop.hash))
     hop.AddRoute(*owner, *update.mutable_shard_routes());
   if (fragments.empty()) {
     // A fence refuses a write even if its partition has come back.
-    const Resolution resolution = space.Resolve(key);
+    const Resolution resolution = name_space.Resolve(key);
     if (resolution.owned())
-      *update.add_shard_routes() = resolution.partition->GetRoute(space.shard());
+      *update.add_shard_routes() = resolution.partition->GetRoute(name_space.shard());
   }
   if (fragments.size() < 2 || fragments.size() > kMaxPackedFragmentCount) return;
   std::vector<CompactRoute> routes;

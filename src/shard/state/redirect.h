@@ -3,16 +3,16 @@
 #include "namespace/namespace.h"
 #include "protocol/frame.h"
 
-// The next hop for a `key` that `space` does not own: the forwarding record of `hint` if there is
-// one, or else the fragments of the delegated directory that the walk reaches, if any.
+// The next hop for a `key` that `name_space` does not own: the forwarding record of `hint` if there
+// is one, or else the fragments of the delegated directory that the walk reaches, if any.
 namespace ridgeway {
 
 // For another shard.
-void AddRedirectRoutes(const Namespace& space, const RouteKey& key, const RouteHint& hint,
+void AddRedirectRoutes(const Namespace& name_space, const RouteKey& key, const RouteHint& hint,
                        RouteList& routes);
 
 // For a client. Only the fragment of `key` is a full route, and the others are packed.
-void AddPackedRedirect(const Namespace& space, const RouteKey& key, const RouteHint& hint,
+void AddPackedRedirect(const Namespace& name_space, const RouteKey& key, const RouteHint& hint,
                        pb::RouteUpdate& update);
 
 }  // namespace ridgeway

@@ -15,46 +15,47 @@ bool DestroysPartitions(const pb::Intent* intent) {
          intent->subtree().action() == pb::SubtreeIntent::DESTROY_IF_EMPTY;
 }
 
-void CommitSource(Namespace& space, const pb::SourceIntent& source) {
+void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   EntrySlot slot;
-  space.FindEntry(source.path(), slot);
+  name_space.FindEntry(source.path(), slot);
   RIDGEWAY_CHECK(slot.exists);
-  space.EraseEntry(slot);
+  name_space.EraseEntry(slot);
   if (slot.is_directory() && !slot.is_delegated()) {
-    space.DiscardChildren(*slot.parent.partition, slot.entry.children_key);
+    name_space.DiscardChildren(*slot.parent.partition, slot.entry.children_key);
   }
 }
 
-void CommitDestination(Namespace& space, const pb::DestinationIntent& destination) {
+void CommitDestination(Namespace& name_space, const pb::DestinationIntent& destination) {
   EntrySlot slot;
-  space.FindEntry(destination.path(), slot);
+  name_space.FindEntry(destination.path(), slot);
   RIDGEWAY_CHECK(slot.parent.found());
-  if (slot.exists) space.EraseEntry(slot);
-  space.ObserveVersion(destination.version_clock());
+  if (slot.exists) name_space.EraseEntry(slot);
+  name_space.ObserveVersion(destination.version_clock());
   if (destination.records_nesting()) {
-    RecordNesting(space, *slot.parent.partition, slot.path,
+    RecordNesting(name_space, *slot.parent.partition, slot.path,
                   GetMovedEntry(destination.entries()).nesting_bytes);
   }
   if (!destination.has_stream()) {
-    return InsertMovedEntries(space, slot, destination.entries(), FragmentMap(destination.hints()));
+    return InsertMovedEntries(name_space, slot, destination.entries(),
+                              FragmentMap(destination.hints()));
   }
   RIDGEWAY_COVER("shard.directory_streamed");
   StoredEntry directory = GetMovedEntry(destination.entries());
   directory.children_key = destination.staged().root().directory_key();
-  space.PutEntry(*slot.parent.partition, slot.key, directory);
-  space.AdoptChildren(*slot.parent.partition, directory.children_key);
+  name_space.PutEntry(*slot.parent.partition, slot.key, directory);
+  name_space.AdoptChildren(*slot.parent.partition, directory.children_key);
 }
 
 void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
-  Namespace& space = state.space;
+  Namespace& name_space = state.name_space;
   RIDGEWAY_CHECK(staged.has_prepared());
   Partition partition = Partition::FromProto(staged.prepared());
   ApplyBoundaryChanges(staged.boundary_changes(), partition.boundaries);
   partition.outgoing = {};
-  space.RemoveForwarding(partition.directory_id, partition.range, UINT64_MAX);
-  space.ObserveVersion(staged.version_clock());
+  name_space.RemoveForwarding(partition.directory_id, partition.range, UINT64_MAX);
+  name_space.ObserveVersion(staged.version_clock());
   const uint64_t version = partition.version + 1;
-  space.InsertPartition(std::move(partition), version);
+  name_space.InsertPartition(std::move(partition), version);
   // After a conflict, BoundaryMerger tries again.
   if (staged.merges_into_parent()) {
     ApplyMergeRenamedDirectory(state, staged.prepared().route().directory_id());
@@ -62,24 +63,25 @@ void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
 }
 
 void CommitIntent(ShardState& state, const pb::Intent& intent) {
-  Namespace& space = state.space;
-  if (intent.has_source()) return CommitSource(space, intent.source());
-  if (intent.has_destination()) return CommitDestination(space, intent.destination());
+  Namespace& name_space = state.name_space;
+  if (intent.has_source()) return CommitSource(name_space, intent.source());
+  if (intent.has_destination()) return CommitDestination(name_space, intent.destination());
   if (intent.has_staged()) return CommitImport(state, intent.staged());
-  if (DestroysPartitions(&intent)) return DestroyPartitions(space, intent.subtree().prefix());
+  if (DestroysPartitions(&intent)) return DestroyPartitions(name_space, intent.subtree().prefix());
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
-    RenamePartitions(space, intent.subtree().prefix(), intent.subtree().new_prefix());
+    RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
   }
 }
 
-void AbortIntent(Namespace& space, const pb::Intent& intent) {
+void AbortIntent(Namespace& name_space, const pb::Intent& intent) {
   const pb::ImportIntent& staged = GetStaging(intent);
   // An import that a delayed duplicate opened gets no chunk, and its root may be live here.
   if (staged.chunk_count() == 0) return;
   RIDGEWAY_COVER("shard.staged_entries_discarded");
   const pb::GarbageRange& root = staged.root();
-  space.store().AddGarbage(intent.has_staged() ? GarbageKind::kMigrated : GarbageKind::kRemoved,
-                           {root.directory_key(), {root.first_hash(), root.last_hash()}});
+  name_space.store().AddGarbage(
+      intent.has_staged() ? GarbageKind::kMigrated : GarbageKind::kRemoved,
+      {root.directory_key(), {root.first_hash(), root.last_hash()}});
 }
 
 }  // namespace
@@ -94,7 +96,7 @@ void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
     if (std::find(committed_ids.begin(), committed_ids.end(), intent.id()) != committed_ids.end()) {
       CommitIntent(state, intent);
     } else {
-      AbortIntent(state.space, intent);
+      AbortIntent(state.name_space, intent);
     }
   }
 }

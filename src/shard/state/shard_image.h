@@ -9,10 +9,10 @@ namespace ridgeway {
 struct ShardImage {
   explicit ShardImage(const ShardState& state)
       : shard(state.shard()),
-        hash_seed(state.space.hash_seed()),
+        hash_seed(state.name_space.hash_seed()),
         retries(state.retries),
-        tree(state.space.tree()) {
-    *metadata.mutable_space() = state.space.SaveState();
+        tree(state.name_space.tree()) {
+    *metadata.mutable_space() = state.name_space.SaveState();
     for (const auto& [id, intent] : state.intents.intents()) *metadata.add_intents() = intent;
     for (const auto& [number, record] : state.transactions) *metadata.add_transactions() = record;
     for (const auto& [end_time_us, fence] : state.fences.fences()) *metadata.add_fences() = fence;

@@ -21,12 +21,12 @@ Partition* ShardState::FindExportedPartition(uint64_t number) const {
   if (found == transactions.end()) return nullptr;
   const pb::Route& route = found->second.migration();
   Partition* partition =
-      space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
+      name_space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
   return partition != nullptr && partition->outgoing.transaction == number ? partition : nullptr;
 }
 
 bool ShardState::IsFenced(const Request& write) const {
-  return fences.Covers(space.hash_seed(), write) &&
+  return fences.Covers(name_space.hash_seed(), write) &&
          (retries.IsUnseen(write.write_id) || IsBugInjected("fence_ignores_retry_table"));
 }
 
@@ -38,7 +38,8 @@ bool ShardState::HasIntentOn(const Partition& partition) const {
       return;
     }
     const auto& path = intent.has_source() ? intent.source().path() : intent.destination().path();
-    found |= space.partitions().FindByKey(GetEntryRouteKey(space.hash_seed(), path)) == &partition;
+    found |= name_space.partitions().FindByKey(GetEntryRouteKey(name_space.hash_seed(), path)) ==
+             &partition;
   });
   return found;
 }

@@ -15,20 +15,21 @@ namespace ridgeway {
 // The replicated state of one shard. Only the Apply functions of this directory modify it. They are
 // deterministic and never wait: a command that meets a lock changes nothing and reports a Conflict.
 struct ShardState {
-  ShardState(ShardId shard, uint64_t hash_seed) : space(shard, hash_seed), executor(space) {}
+  ShardState(ShardId shard, uint64_t hash_seed)
+      : name_space(shard, hash_seed), executor(name_space) {}
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
 
-  ShardId shard() const { return space.shard(); }
+  ShardId shard() const { return name_space.shard(); }
 
   // The memory of the entries and the retry table.
-  uint64_t GetBytes() const { return space.tree().GetMemoryBytes() + retries.GetBytes(); }
+  uint64_t GetBytes() const { return name_space.tree().GetMemoryBytes() + retries.GetBytes(); }
 
   // An import must not meet stale entries under the directory keys that it brings. One that
   // `merges_into_parent` adds no partition, and two full shards may each need it from the other.
   bool CanImport(bool merges_into_parent = false) const {
-    return intents.import() == nullptr && !space.store().HasMigratedGarbage() &&
-           (merges_into_parent || space.partitions().size() < kMaxPartitionsPerShard);
+    return intents.import() == nullptr && !name_space.store().HasMigratedGarbage() &&
+           (merges_into_parent || name_space.partitions().size() < kMaxPartitionsPerShard);
   }
 
   pb::Transaction& BeginTransaction(int64_t issued_at_us);
@@ -44,7 +45,7 @@ struct ShardState {
   // too.
   bool IsFenced(const Request& write) const;
 
-  Namespace space;
+  Namespace name_space;
   WriteExecutor executor;
   RetryTable retries;
   FenceTable fences;

@@ -81,8 +81,8 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     if (!metadata_.has_space()) {
       return Status(ErrorCode::kCorruption, "the shard snapshot has no metadata block");
     }
-    state_.space = Namespace(state_.shard(), state_.space.hash_seed(), metadata_.space(),
-                             tree_loader_.Finish());
+    state_.name_space = Namespace(state_.shard(), state_.name_space.hash_seed(), metadata_.space(),
+                                  tree_loader_.Finish());
     state_.retries = std::move(retries_);
     state_.intents = IntentTable();
     for (const pb::Intent& intent : metadata_.intents()) state_.intents.Add(intent);

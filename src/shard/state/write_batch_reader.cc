@@ -54,7 +54,7 @@ std::span<const WriteBatchReader::Write> WriteBatchReader::ReadGroup(ByteReader&
 
 // The steps in the retry table alternate with those in the namespace, which hide their misses.
 void WriteBatchReader::PrepareWrites(std::span<Write> writes, const ShardState& state) {
-  const Namespace& name_space = state.space;
+  const Namespace& name_space = state.name_space;
   Batch<EntrySlot*> slots;
   for (size_t index = 0; index < writes.size(); ++index) {
     const Request& request = writes[index].request;

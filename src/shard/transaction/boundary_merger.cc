@@ -22,23 +22,23 @@ BoundaryMerger::BoundaryMerger(const ShardContext& context, CommandRunner& comma
       coordinator_(coordinator),
       caller_(context),
       scan_timer_(context.loop) {
-  Schedule();
+  ScheduleScan();
 }
 
-void BoundaryMerger::Schedule() {
-  if (idle_version_ == context_.state.space.version_clock() || scan_timer_.IsRunning()) return;
+void BoundaryMerger::ScheduleScan() {
+  if (idle_version_ == context_.state.name_space.version_clock() || scan_timer_.IsRunning()) return;
   scan_timer_.Start(kScanInterval, [this] { ScanPartitions(); });
 }
 
 void BoundaryMerger::ScanPartitions() {
-  const Namespace& space = context_.state.space;
-  idle_version_ = space.version_clock();
-  for (const Partition* partition : space.partitions().FindBelow("/")) {
+  const Namespace& name_space = context_.state.name_space;
+  idle_version_ = name_space.version_clock();
+  for (const Partition* partition : name_space.partitions().FindBelow("/")) {
     if (!partition->created_by_rename) continue;
     idle_version_.reset();
     if (!pending_directories_.insert(partition->directory_id).second) continue;
-    const RouteKey entry_key = GetEntryRouteKey(space.hash_seed(), partition->prefix);
-    if (space.Resolve(entry_key).owned()) {
+    const RouteKey entry_key = GetEntryRouteKey(name_space.hash_seed(), partition->prefix);
+    if (name_space.Resolve(entry_key).owned()) {
       MergeLocally(partition->directory_id);
       continue;
     }
@@ -46,7 +46,7 @@ void BoundaryMerger::ScanPartitions() {
     queue->second.push_back(partition->directory_id);
     if (is_new) LocateParent(queue->first);
   }
-  Schedule();
+  ScheduleScan();
 }
 
 void BoundaryMerger::MergeLocally(EntryId directory_id) {
@@ -58,9 +58,9 @@ void BoundaryMerger::MergeLocally(EntryId directory_id) {
 }
 
 void BoundaryMerger::LocateParent(ShardId queue_key) {
-  const Namespace& space = context_.state.space;
+  const Namespace& name_space = context_.state.name_space;
   for (std::deque<EntryId>& queue = queues_.at(queue_key); !queue.empty(); queue.pop_front()) {
-    const Partition* partition = FindRenamedPartition(space, queue.front());
+    const Partition* partition = FindRenamedPartition(name_space, queue.front());
     if (partition == nullptr) {
       pending_directories_.erase(queue.front());
       continue;
@@ -68,7 +68,7 @@ void BoundaryMerger::LocateParent(ShardId queue_key) {
     // Only the shard that stores the directory's entry accepts its hints.
     pb::ShardRequest request;
     *request.mutable_command()->mutable_update_hints()->add_routes() =
-        partition->GetRoute(space.shard());
+        partition->GetRoute(name_space.shard());
     return caller_.CallOwner(partition->prefix, std::move(request), kPrepareTimeout,
                              [this, queue_key](ShardId owner, const pb::ShardReply& reply) {
                                reply.outcome() == pb::ShardReply::OK
@@ -81,7 +81,7 @@ void BoundaryMerger::LocateParent(ShardId queue_key) {
 
 void BoundaryMerger::Migrate(ShardId queue_key, ShardId destination) {
   if (migration_count_ == kMaxMigrationCount ||
-      context_.state.space.forwardings().size() >= kMaxForwardingCount) {
+      context_.state.name_space.forwardings().size() >= kMaxForwardingCount) {
     return FinishAttempt(queue_key, ErrorCode::kUnavailable);
   }
   ++migration_count_;
@@ -110,8 +110,9 @@ void BoundaryMerger::FinishAttempt(ShardId queue_key, ErrorCode result) {
   pending_directories_.erase(queue.front());
   queue.pop_front();
   if (result == ErrorCode::kOk) return LocateParent(queue_key);
-  const Duration delay =
-      result == ErrorCode::kUnavailable ? context_.loop.DrawDuration(kMaxRetryDelay) : kErrorDelay;
+  const Duration delay = result == ErrorCode::kUnavailable
+                             ? context_.loop.GenerateDuration(kMaxRetryDelay)
+                             : kErrorDelay;
   context_.loop.StartTimer(delay, guard_.Wrap([this, queue_key] { LocateParent(queue_key); }));
 }
 

@@ -17,7 +17,7 @@ class BoundaryMerger {
   BoundaryMerger(const ShardContext& context, CommandRunner& commands, Coordinator& coordinator);
 
   // Called after each log entry.
-  void Schedule();
+  void ScheduleScan();
 
  private:
   void ScanPartitions();

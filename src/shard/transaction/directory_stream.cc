@@ -8,11 +8,11 @@ namespace ridgeway {
 DirectoryStream::DirectoryStream(const ShardContext& context, DirectoryKey children_key)
     : context_(context),
       children_key_(children_key),
-      reader_(context.state.space.tree(), {children_key}),
+      reader_(context.state.name_space.tree(), {children_key}),
       directory_indexes_{{children_key, 0}},
       timer_(context.loop) {}
 
-void DirectoryStream::Measure(DoneCallback done) {
+void DirectoryStream::MeasureDirectory(DoneCallback done) {
   ReadCarriedChunk(reader_, [this](const EntryKey&, const StoredEntry& entry) {
     if (entry.attributes.is_directory()) {
       directory_indexes_.emplace(entry.children_key, directory_indexes_.size());
@@ -21,11 +21,11 @@ void DirectoryStream::Measure(DoneCallback done) {
   size_.set_chunk_count(size_.chunk_count() + 1);
   size_.set_directory_count(directory_indexes_.size());
   if (reader_.done() || size_.chunk_count() == kMaxStreamChunkCount) return done(reader_.done());
-  timer_.Start({}, [this, done = std::move(done)]() mutable { Measure(std::move(done)); });
+  timer_.Start({}, [this, done = std::move(done)]() mutable { MeasureDirectory(std::move(done)); });
 }
 
 void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, DoneCallback done) {
-  reader_ = SubtreeReader(context_.state.space.tree(), {children_key_});
+  reader_ = SubtreeReader(context_.state.name_space.tree(), {children_key_});
   first_new_key_ = vote.first_directory_key();
   sender_ =
       std::make_unique<ChunkSender>(context_, destination, vote.id(), kPrepareTimeout,

@@ -20,7 +20,7 @@ class DirectoryStream {
   DirectoryStream(const ShardContext& context, DirectoryKey children_key);
 
   // Computes size(), in short steps. Fails if the directory exceeds kMaxStreamChunkCount.
-  void Measure(DoneCallback done);
+  void MeasureDirectory(DoneCallback done);
   const pb::StreamSize& size() const { return size_; }
 
   // `vote` is the reply of `destination` to a prepare with size().

@@ -11,7 +11,7 @@ namespace {
 // then cannot keep the others' writes waiting.
 constexpr size_t kMaxUnprobedShardCount = 2;
 
-using Need = SourceDelegator::Need;
+using DelegationRequirement = SourceDelegator::DelegationRequirement;
 
 pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::string_view prefix,
                                     std::string_view new_prefix = {}) {
@@ -42,15 +42,16 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request)) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
-  const Namespace& space = context.state.space;
+  const Namespace& name_space = context.state.name_space;
   EntrySlot source;
-  space.FindEntry(request.path, source);
+  name_space.FindEntry(request.path, source);
   source_id_ = source.entry.attributes.id;
-  if (request.operation == Operation::kRename) DescribeRename(space, request, source, destination_);
-  if (!source.is_directory() || source.is_delegated() || CanCarryDirectory(space, source)) {
+  if (request.operation == Operation::kRename)
+    DescribeRename(name_space, request, source, destination_);
+  if (!source.is_directory() || source.is_delegated() || CanCarryDirectory(name_space, source)) {
     PrepareParticipants(source);
   } else if (source.parent.partition->HasBoundaryBelow(source.path)) {
-    DelegateSource(Need::kRequired);
+    DelegateSource(DelegationRequirement::kRequired);
   } else {
     MeasureStream(source.entry.children_key);
   }
@@ -71,23 +72,23 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
 
 void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
   stream_ = std::make_unique<DirectoryStream>(context_, children_key);
-  stream_->Measure([this](bool fits) {
-    if (!fits) return DelegateSource(Need::kRequired);
+  stream_->MeasureDirectory([this](bool is_within_limit) {
+    if (!is_within_limit) return DelegateSource(DelegationRequirement::kRequired);
     *destination_.mutable_stream() = stream_->size();
     PrepareDestination();
   });
 }
 
-void NamespacePreparation::DelegateSource(Need need) {
+void NamespacePreparation::DelegateSource(DelegationRequirement requirement) {
   auto on_reply = [this](const pb::ShardReply& reply) {
     if (!AcceptVote(reply)) return;
     EntrySlot source;
-    context_.state.space.FindEntry(source_subtree_.prefix(), source);
+    context_.state.name_space.FindEntry(source_subtree_.prefix(), source);
     destination_.clear_stream();
-    DescribeSource(context_.state.space, source, destination_);
+    DescribeSource(context_.state.name_space, source, destination_);
     PrepareParticipants(source);
   };
-  delegator_.Delegate(source_intent_id_, source_id_, need, guard_.Wrap(on_reply));
+  delegator_.Delegate(source_intent_id_, source_id_, requirement, guard_.Wrap(on_reply));
 }
 
 void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
@@ -114,8 +115,8 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
   if (destination_.has_stream()) {
     const auto error = static_cast<ErrorCode>(reply.error());
-    if (error == ErrorCode::kUnavailable) return DelegateSource(Need::kOptional);
-    if (error == ErrorCode::kNoSpace) return DelegateSource(Need::kRequired);
+    if (error == ErrorCode::kUnavailable) return DelegateSource(DelegationRequirement::kOptional);
+    if (error == ErrorCode::kNoSpace) return DelegateSource(DelegationRequirement::kRequired);
   }
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());

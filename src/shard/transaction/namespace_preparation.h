@@ -33,7 +33,7 @@ class NamespacePreparation final : public Preparation {
   };
 
   void MeasureStream(DirectoryKey children_key);
-  void DelegateSource(SourceDelegator::Need need);
+  void DelegateSource(SourceDelegator::DelegationRequirement requirement);
   void PrepareParticipants(const EntrySlot& source);
   void PrepareDestination();
   void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);

@@ -17,12 +17,12 @@ constexpr Duration kWaiterLifetime = 1s;
 
 }  // namespace
 
-void SourceDelegator::Delegate(uint64_t intent_id, EntryId directory_id, Need need,
-                               ShardReplyCallback done) {
-  const bool is_required = need == Need::kRequired;
+void SourceDelegator::Delegate(uint64_t intent_id, EntryId directory_id,
+                               DelegationRequirement requirement, ShardReplyCallback done) {
+  const bool is_required = requirement == DelegationRequirement::kRequired;
   const size_t limit = is_required ? kRequiredBoundaryLimit : kOptionalBoundaryLimit;
   const size_t earlier_count = is_required ? EnqueueWaiter(directory_id) : 0;
-  if (context_.state.space.partitions().size() + earlier_count >= limit) {
+  if (context_.state.name_space.partitions().size() + earlier_count >= limit) {
     return done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
   }
   pb::ShardCommand command;

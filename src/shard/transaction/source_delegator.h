@@ -14,7 +14,7 @@ namespace ridgeway {
 // time out.
 class SourceDelegator {
  public:
-  enum class Need : uint8_t {
+  enum class DelegationRequirement : uint8_t {
     kOptional,  // The directory can be streamed once its destination is less busy.
     kRequired,
   };
@@ -23,7 +23,8 @@ class SourceDelegator {
       : context_(context), commands_(commands) {}
 
   // The SourceIntent `intent_id` locks the directory `directory_id`. `done` may run at once.
-  void Delegate(uint64_t intent_id, EntryId directory_id, Need need, ShardReplyCallback done);
+  void Delegate(uint64_t intent_id, EntryId directory_id, DelegationRequirement requirement,
+                ShardReplyCallback done);
 
  private:
   struct Waiter {

@@ -184,7 +184,7 @@ void SegmentPool::Maintain() {
 // The newest segment goes first, because it frees a spare and its entries stay live the longest.
 bool SegmentPool::StartPacking() {
   if (!std::exchange(is_packing_check_due_, false)) return false;
-  // During a bulk load, snapshots free the segments and need all of the lane.
+  // During a bulk load, snapshots free the segments and need all of the executor.
   if (GetRetainedBytes() <= options_.min_packing_bytes || HasLargeBatches()) return false;
   const auto source = std::find_if(files_.in_use.rbegin(), files_.in_use.rend(),
                                    [&](const Segment& segment) { return ShouldPack(segment); });
@@ -227,7 +227,7 @@ void SegmentPool::RunStep(absl::AnyInvocable<Status()> step,
     Maintain();
   };
   loop_.RunInBackground(
-      BackgroundLane::kBulk, [status, step = std::move(step)]() mutable { *status = step(); },
+      BackgroundExecutor::kBulk, [status, step = std::move(step)]() mutable { *status = step(); },
       guard_.Wrap([this, status, resume, done = std::move(done)]() mutable {
         if (done) done(*status);
         if (status->ok()) return resume();

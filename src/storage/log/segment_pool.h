@@ -17,7 +17,8 @@ struct SegmentFiles {
 };
 
 // Decides where each batch goes. Prepares spare segments and packs full ones on
-// BackgroundLane::kBulk. A commit never waits for that: without a spare, the current segment grows.
+// BackgroundExecutor::kBulk. A commit never waits for that: without a spare, the current segment
+// grows.
 class SegmentPool {
  public:
   SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,

@@ -8,10 +8,10 @@ class ChurnTest : public ClusterFixture {
  protected:
   void RunRandomStep() {
     Random& random = simulator_.GetRandom();
-    const size_t index = random.DrawBelow(cluster_->GetNodeCount());
+    const size_t index = random.GenerateBelow(cluster_->GetNodeCount());
     Machine& machine = cluster_->GetMachine(index);
-    const Duration outage = random.DrawDuration(0s, random.DrawBool(0.5) ? 200ms : 5s);
-    switch (random.DrawBelow(7)) {
+    const Duration outage = random.GenerateDuration(0s, random.GenerateBool(0.5) ? 200ms : 5s);
+    switch (random.GenerateBelow(7)) {
       case 0:
         machine.Kill();
         break;
@@ -41,7 +41,7 @@ class ChurnTest : public ClusterFixture {
     simulator_.GetNetwork().Heal();
     machine.Resume();
     if (!machine.IsRunning()) cluster_->StartNode(index);
-    simulator_.RunFor(random.DrawDuration(0s, random.DrawBool(0.5) ? 30ms : 1s));
+    simulator_.RunFor(random.GenerateDuration(0s, random.GenerateBool(0.5) ? 30ms : 1s));
   }
 
  private:

@@ -85,7 +85,7 @@ TEST_P(ControlTest, SplitSurvivesTheLossOfTheSourcesLeader) {
   StartCluster({.node_count = 6});
   FillDirectory("/a");
   simulator_.Schedule(
-      simulator_.GetRandom().DrawDuration(1ms, 40ms),
+      simulator_.GetRandom().GenerateDuration(1ms, 40ms),
       [&machine = cluster_->GetMachine(GetLeaderIndex(kFirstShard))] { machine.LosePower(); });
   const Result<pb::ControlReply> reply = Split("/a", 6);
   ASSERT_TRUE(reply.ok()) << reply.status().ToString();

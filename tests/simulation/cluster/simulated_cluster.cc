@@ -55,14 +55,14 @@ struct ReplyWaiter final : ClientTransport::Handler {
 SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options)
     : simulator_(simulator),
       options_(std::move(options)),
-      hash_seed_(simulator.GetRandom().Draw()) {
+      hash_seed_(simulator.GetRandom().Generate()) {
   ConfigureLoggingOnce();
   for (size_t index = 0; index < options_.node_count; ++index) {
     slots_.push_back({&simulator.AddMachine()});
   }
   client_process_ = &simulator.AddMachine().Start();
   RIDGEWAY_CHECK(BootstrapCluster(GetMachine(0).GetDisk(),
-                                  {.cluster_id = simulator.GetRandom().Draw() | 1,
+                                  {.cluster_id = simulator.GetRandom().Generate() | 1,
                                    .hash_seed = hash_seed_,
                                    .replica_count = options_.replica_count,
                                    .initial_node_count = static_cast<uint32_t>(slots_.size())})
@@ -128,7 +128,7 @@ NodeOptions SimulatedCluster::CreateNodeOptions(size_t index, Process& process) 
           "domain-{}", options_.domain_count == 0 ? index : index % options_.domain_count),
       .resolve_seeds = [seeds] { return seeds; },
       .generate_ticket_secret =
-          [&process] { return fmt::format("{:032x}", process.GetLoop().DrawRandom()); },
+          [&process] { return fmt::format("{:032x}", process.GetLoop().GenerateRandom()); },
       .on_fatal_error =
           [this, index, &process](const Status& error) {
             fatal_errors_.push_back(error);

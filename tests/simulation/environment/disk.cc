@@ -78,7 +78,7 @@ Result<std::unique_ptr<File>> Disk::Open(const std::string& name, OpenMode mode)
   if (mode == OpenMode::kExisting && !exists) return MakeNotFoundError(name);
   if (mode == OpenMode::kCreateOrTruncate) {
     CountMutation();
-    if (!exists) image_.ChangeDirectory({{}, name, random_.Draw()});
+    if (!exists) image_.ChangeDirectory({{}, name, random_.Generate()});
     Inode& inode = image_.inodes[image_.directory.at(name)];
     if (exists) inode.Truncate(0);
   }
@@ -152,7 +152,7 @@ DiskImage Disk::CopyImage() {
 void Disk::RestoreCopy(const DiskImage& image) {
   DiskImage copy;
   for (const auto& [name, old_inode_number] : image.directory) {
-    const uint64_t inode_number = random_.Draw();
+    const uint64_t inode_number = random_.Generate();
     copy.directory[name] = inode_number;
     copy.inodes[inode_number] = image.inodes.at(old_inode_number);
   }
@@ -168,7 +168,7 @@ void Disk::RollBack(const DiskImage& image) {
 void Disk::FlipBit(const std::string& name, uint64_t offset) {
   Inode& inode = image_.inodes.at(image_.directory.at(name));
   RIDGEWAY_CHECK(offset < inode.GetContents().size());
-  inode.FlipBit(offset, static_cast<int>(random_.DrawBelow(8)));
+  inode.FlipBit(offset, static_cast<int>(random_.GenerateBelow(8)));
 }
 
 bool Disk::FlipRandomBit(std::string_view name_prefix) {
@@ -178,8 +178,8 @@ bool Disk::FlipRandomBit(std::string_view name_prefix) {
     if (size_bytes > 0 && name.starts_with(name_prefix)) candidates.emplace_back(name, size_bytes);
   }
   if (candidates.empty()) return false;
-  const auto& [name, size_bytes] = candidates[random_.DrawBelow(candidates.size())];
-  FlipBit(name, random_.DrawBelow(size_bytes));
+  const auto& [name, size_bytes] = candidates[random_.GenerateBelow(candidates.size())];
+  FlipBit(name, random_.GenerateBelow(size_bytes));
   return true;
 }
 

@@ -14,7 +14,7 @@ namespace ridgeway::simulation {
 
 // May be changed at any time.
 struct DiskConditions {
-  // The duration of one background task on BackgroundLane::kLog or kBulk.
+  // The duration of one background task on BackgroundExecutor::kLog or kBulk.
   Duration min_latency = 100us;
   Duration max_latency = 1ms;
   bool is_stalled = false;  // No such task completes.

@@ -12,9 +12,9 @@ void WriteAt(uint64_t offset, std::string_view data, std::string& contents) {
 }
 
 // The extremes find different bugs than a fair coin does.
-double DrawSurvivalProbability(Random& random) {
+double GenerateSurvivalProbability(Random& random) {
   constexpr std::array kProbabilities = {0.0, 0.5, 0.9, 1.0};
-  return kProbabilities[random.DrawBelow(kProbabilities.size())];
+  return kProbabilities[random.GenerateBelow(kProbabilities.size())];
 }
 
 void ApplyChange(const DiskImage::DirectoryChange& change, DiskImage::Directory& directory) {
@@ -55,9 +55,9 @@ void Inode::FlipBit(uint64_t offset, int bit_index) {
 void Inode::LosePower(Random& random, size_t block_bytes) {
   if (unsynced_changes_.empty()) return;
   constexpr double kTearProbability = 0.05;
-  const double survival_probability = DrawSurvivalProbability(random);
+  const double survival_probability = GenerateSurvivalProbability(random);
   for (const Change& change : unsynced_changes_) {
-    if (change.is_truncation && random.DrawBool(survival_probability)) {
+    if (change.is_truncation && random.GenerateBool(survival_probability)) {
       synced_contents_.resize(change.offset);
     }
     for (size_t start = 0; start < change.data.size();) {
@@ -65,9 +65,9 @@ void Inode::LosePower(Random& random, size_t block_bytes) {
       std::string_view block =
           std::string_view(change.data).substr(start, block_bytes - offset % block_bytes);
       start += block.size();
-      if (!random.DrawBool(survival_probability)) continue;
-      if (random.DrawBool(kTearProbability))
-        block = block.substr(0, random.DrawBelow(block.size()));
+      if (!random.GenerateBool(survival_probability)) continue;
+      if (random.GenerateBool(kTearProbability))
+        block = block.substr(0, random.GenerateBelow(block.size()));
       WriteAt(offset, block, synced_contents_);
     }
   }
@@ -86,9 +86,9 @@ void DiskImage::SyncDirectory() {
 }
 
 void DiskImage::LosePower(Random& random, size_t block_bytes) {
-  const double survival_probability = DrawSurvivalProbability(random);
+  const double survival_probability = GenerateSurvivalProbability(random);
   for (const DirectoryChange& change : unsynced_changes) {
-    if (random.DrawBool(survival_probability)) ApplyChange(change, synced_directory);
+    if (random.GenerateBool(survival_probability)) ApplyChange(change, synced_directory);
   }
   unsynced_changes.clear();
   directory = synced_directory;

@@ -43,7 +43,7 @@ void DeliverRequest(ClientEndpoint& client, const Address& node, GroupId destina
     std::memcpy(origin.session.data(), &client.id, sizeof(client.id));
     receiver->GetClientPort().Receive(destination, origin, std::move(frame));
   } else if (RefusesConnection(simulator, node, sender.GetAddress())) {
-    sender.GetLoop().StartTimer(simulator.GetNetwork().DrawLatency(), [&client, node] {
+    sender.GetLoop().StartTimer(simulator.GetNetwork().GenerateLatency(), [&client, node] {
       if (client.handler != nullptr) client.handler->OnUnreachable(node);
     });
   }
@@ -51,7 +51,7 @@ void DeliverRequest(ClientEndpoint& client, const Address& node, GroupId destina
 
 }  // namespace
 
-void SimulatedPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_view header,
+void SimulatedPeerNetwork::Send(const Address& peer, PeerPriority lane, std::string_view header,
                                 std::string_view body) {
   RIDGEWAY_CHECK(header.size() + body.size() <= kMaxPeerMessageBytes);
   std::string bytes;
@@ -61,7 +61,7 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerLane lane, std::string_
                                         MessageKind::kPeerDatagram};
   const auto lane_index = static_cast<size_t>(lane);
   Transmit(process_, {kKinds.at(lane_index), process_.GetAddress(), peer, bytes},
-           lane == PeerLane::kDatagram ? nullptr : &last_arrivals_[peer].at(lane_index),
+           lane == PeerPriority::kDatagram ? nullptr : &last_arrivals_[peer].at(lane_index),
            [this, peer, lane](std::string message) { Deliver(peer, lane, std::move(message)); });
 }
 
@@ -75,12 +75,12 @@ void SimulatedPeerNetwork::ResetConnections() {
   }
 }
 
-void SimulatedPeerNetwork::Deliver(const Address& peer, PeerLane lane, std::string message) {
+void SimulatedPeerNetwork::Deliver(const Address& peer, PeerPriority lane, std::string message) {
   Simulator& simulator = process_.GetSimulator();
   const Address& sender = process_.GetAddress();
   Process* receiver = simulator.FindProcess(peer);
   if (receiver == nullptr) {
-    if (lane != PeerLane::kDatagram && RefusesConnection(simulator, peer, sender)) {
+    if (lane != PeerPriority::kDatagram && RefusesConnection(simulator, peer, sender)) {
       ScheduleDisconnection(peer);
     }
     return;
@@ -93,9 +93,10 @@ void SimulatedPeerNetwork::Deliver(const Address& peer, PeerLane lane, std::stri
 }
 
 void SimulatedPeerNetwork::ScheduleDisconnection(const Address& peer) {
-  process_.GetLoop().StartTimer(process_.GetSimulator().GetNetwork().DrawLatency(), [this, peer] {
-    if (handler_ != nullptr) handler_->OnPeerDisconnected(peer);
-  });
+  process_.GetLoop().StartTimer(process_.GetSimulator().GetNetwork().GenerateLatency(),
+                                [this, peer] {
+                                  if (handler_ != nullptr) handler_->OnPeerDisconnected(peer);
+                                });
 }
 
 void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view frame) {

@@ -24,14 +24,14 @@ class SimulatedPeerNetwork final : public PeerNetwork {
   explicit SimulatedPeerNetwork(Process& process) : process_(process) {}
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
-  void Send(const Address& peer, PeerLane lane, std::string_view header,
+  void Send(const Address& peer, PeerPriority lane, std::string_view header,
             std::string_view body) override;
 
   // Tells every connected peer that this process is gone, as the kernel does after a kill.
   void ResetConnections();
 
  private:
-  void Deliver(const Address& peer, PeerLane lane, std::string message);
+  void Deliver(const Address& peer, PeerPriority lane, std::string message);
   void ScheduleDisconnection(const Address& peer);
 
   Process& process_;

@@ -33,33 +33,35 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
   scheduler_.AddToTrace(message.bytes);
   Random& random = scheduler_.GetRandom();
   if ((filter_ && !filter_(message)) || IsBlocked(message.source, message.destination) ||
-      random.DrawBool(conditions_.loss_probability)) {
+      random.GenerateBool(conditions_.loss_probability)) {
     return {};
   }
   Delays delays;
   if (message.kind == MessageKind::kPeerDatagram) {
-    if (random.DrawBool(conditions_.peer_datagram_replay_probability)) {
-      delays.push_back(random.DrawDuration(conditions_.min_latency, conditions_.max_long_delay));
+    if (random.GenerateBool(conditions_.peer_datagram_replay_probability)) {
+      delays.push_back(
+          random.GenerateDuration(conditions_.min_latency, conditions_.max_long_delay));
     }
-    if (random.DrawBool(conditions_.peer_datagram_loss_probability)) return delays;
+    if (random.GenerateBool(conditions_.peer_datagram_loss_probability)) return delays;
   }
-  delays.push_back(DrawDelay(connection_time));
-  if (random.DrawBool(conditions_.duplication_probability)) delays.push_back(DrawDelay(nullptr));
+  delays.push_back(GenerateDelay(connection_time));
+  if (random.GenerateBool(conditions_.duplication_probability))
+    delays.push_back(GenerateDelay(nullptr));
   return delays;
 }
 
-Duration Network::DrawLatency() {
-  return scheduler_.GetRandom().DrawDuration(conditions_.min_latency, conditions_.max_latency);
+Duration Network::GenerateLatency() {
+  return scheduler_.GetRandom().GenerateDuration(conditions_.min_latency, conditions_.max_latency);
 }
 
-Duration Network::DrawDelay(TimePoint* connection_time) {
+Duration Network::GenerateDelay(TimePoint* connection_time) {
   Random& random = scheduler_.GetRandom();
-  const Duration latency = DrawLatency();
-  if (random.DrawBool(conditions_.long_delay_probability)) {
-    return latency + random.DrawDuration(Duration::zero(), conditions_.max_long_delay);
+  const Duration latency = GenerateLatency();
+  if (random.GenerateBool(conditions_.long_delay_probability)) {
+    return latency + random.GenerateDuration(Duration::zero(), conditions_.max_long_delay);
   }
-  if (random.DrawBool(conditions_.reorder_probability)) {
-    return latency + random.DrawDuration(Duration::zero(), 10 * conditions_.max_latency);
+  if (random.GenerateBool(conditions_.reorder_probability)) {
+    return latency + random.GenerateDuration(Duration::zero(), 10 * conditions_.max_latency);
   }
   if (connection_time == nullptr) return latency;
   *connection_time = std::max(*connection_time, scheduler_.Now() + latency);

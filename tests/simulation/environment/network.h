@@ -74,10 +74,10 @@ class Network {
   // of one connection in order, and is null for a datagram.
   Delays Transmit(const Message& message, TimePoint* connection_time);
 
-  Duration DrawLatency();
+  Duration GenerateLatency();
 
  private:
-  Duration DrawDelay(TimePoint* connection_time);
+  Duration GenerateDelay(TimePoint* connection_time);
 
   Scheduler& scheduler_;
   NetworkConditions conditions_;

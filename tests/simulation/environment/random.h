@@ -13,22 +13,22 @@ class Random {
  public:
   explicit Random(uint64_t seed) : engine_(seed) {}
 
-  uint64_t Draw() { return engine_(); }
+  uint64_t Generate() { return engine_(); }
 
   // Uniform in [0, limit). Requires `limit` > 0.
-  uint64_t DrawBelow(uint64_t limit) { return Draw() % limit; }
+  uint64_t GenerateBelow(uint64_t limit) { return Generate() % limit; }
 
   // Uniform in [minimum, maximum].
-  uint64_t DrawBetween(uint64_t minimum, uint64_t maximum) {
-    return minimum + DrawBelow(maximum - minimum + 1);
+  uint64_t GenerateBetween(uint64_t minimum, uint64_t maximum) {
+    return minimum + GenerateBelow(maximum - minimum + 1);
   }
-  Duration DrawDuration(Duration minimum, Duration maximum) {
-    return minimum + Duration(DrawBelow((maximum - minimum).count() + 1));
+  Duration GenerateDuration(Duration minimum, Duration maximum) {
+    return minimum + Duration(GenerateBelow((maximum - minimum).count() + 1));
   }
 
   // Returns true with the given probability.
-  bool DrawBool(double probability) {
-    return probability > 0 && static_cast<double>(Draw() >> 11) * 0x1p-53 < probability;
+  bool GenerateBool(double probability) {
+    return probability > 0 && static_cast<double>(Generate() >> 11) * 0x1p-53 < probability;
   }
 
  private:

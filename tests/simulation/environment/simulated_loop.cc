@@ -36,21 +36,22 @@ void SimulatedLoop::Defer(Task task) {
 
 void SimulatedLoop::Yield(Task task) { StartTimer(kIterationDuration, std::move(task)); }
 
-void SimulatedLoop::RunInBackground(BackgroundLane lane, Task work, Task done) {
+void SimulatedLoop::RunInBackground(BackgroundExecutor executor, Task work, Task done) {
   if (is_stopped_) return;
-  lane = GetOrderingLane(lane);
-  GetJobs(lane).push_back({std::move(work), std::move(done)});
-  if (GetJobs(lane).size() == 1) StartJob(lane);
+  executor = GetOrderingExecutor(executor);
+  GetJobs(executor).push_back({std::move(work), std::move(done)});
+  if (GetJobs(executor).size() == 1) StartJob(executor);
 }
 
 void SimulatedLoop::InterruptDiskWork() {
   if (disk_.HasCrashPoint()) return;
   Random& random = scheduler_.GetRandom();
-  disk_.SetCrashPoint(random.DrawBelow(random.DrawBetween(2, kMaxMutationsBeforeCrash + 1)));
-  std::array lanes = {BackgroundLane::kLog, BackgroundLane::kBulk};
-  if (random.DrawBool(0.5)) std::swap(lanes[0], lanes[1]);
-  for (const BackgroundLane lane : lanes) {
-    if (!GetJobs(lane).empty()) GetJobs(lane).front().work();
+  disk_.SetCrashPoint(
+      random.GenerateBelow(random.GenerateBetween(2, kMaxMutationsBeforeCrash + 1)));
+  std::array executors = {BackgroundExecutor::kLog, BackgroundExecutor::kBulk};
+  if (random.GenerateBool(0.5)) std::swap(executors[0], executors[1]);
+  for (const BackgroundExecutor executor : executors) {
+    if (!GetJobs(executor).empty()) GetJobs(executor).front().work();
   }
 }
 
@@ -94,24 +95,24 @@ void SimulatedLoop::RunSlice() {
   if (job_scheduler_.HasReadyJobs()) ScheduleSlice();
 }
 
-void SimulatedLoop::StartJob(BackgroundLane lane) {
+void SimulatedLoop::StartJob(BackgroundExecutor executor) {
   const DiskConditions& conditions = disk_.GetConditions();
   Random& random = scheduler_.GetRandom();
   const Duration latency =
-      lane == BackgroundLane::kScan
-          ? random.DrawDuration(kIterationDuration, kMaxScanLatency)
-          : random.DrawDuration(conditions.min_latency, conditions.max_latency);
-  StartTimer(latency, [this, lane] { FinishJob(lane); });
+      executor == BackgroundExecutor::kScan
+          ? random.GenerateDuration(kIterationDuration, kMaxScanLatency)
+          : random.GenerateDuration(conditions.min_latency, conditions.max_latency);
+  StartTimer(latency, [this, executor] { FinishJob(executor); });
 }
 
-void SimulatedLoop::FinishJob(BackgroundLane lane) {
-  if (lane != BackgroundLane::kScan && disk_.GetConditions().is_stalled) {
-    StartTimer(kStallPollInterval, [this, lane] { FinishJob(lane); });
+void SimulatedLoop::FinishJob(BackgroundExecutor executor) {
+  if (executor != BackgroundExecutor::kScan && disk_.GetConditions().is_stalled) {
+    StartTimer(kStallPollInterval, [this, executor] { FinishJob(executor); });
     return;
   }
-  BackgroundJob job = std::move(GetJobs(lane).front());
-  GetJobs(lane).pop_front();
-  if (!GetJobs(lane).empty()) StartJob(lane);
+  BackgroundJob job = std::move(GetJobs(executor).front());
+  GetJobs(executor).pop_front();
+  if (!GetJobs(executor).empty()) StartJob(executor);
   job.work();
   if (job.done) job.done();
 }

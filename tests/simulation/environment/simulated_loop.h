@@ -20,14 +20,14 @@ class SimulatedLoop final : public EventLoop {
 
   TimePoint Now() const override { return scheduler_.Now(); }
   int64_t GetWallTimeNs() const override;
-  uint64_t DrawRandom() override { return scheduler_.GetRandom().Draw(); }
+  uint64_t GenerateRandom() override { return scheduler_.GetRandom().Generate(); }
   TimerId StartTimer(Duration delay, Task task) override;
   void CancelTimer(TimerId timer) override { scheduler_.Cancel(timer); }
   void Defer(Task task) override;
   void Yield(Task task) override;
   JobScheduler& GetScheduler() override { return job_scheduler_; }
   bool HasSliceTimeLeft() override;
-  void RunInBackground(BackgroundLane lane, Task work, Task done) override;
+  void RunInBackground(BackgroundExecutor executor, Task work, Task done) override;
 
   // Alternates every 500 ms, so that each run covers both modes and the changes between them.
   Duration GetBatchingInterval() const override {
@@ -65,14 +65,14 @@ class SimulatedLoop final : public EventLoop {
   };
   static constexpr size_t kLaneCount = 3;
 
-  std::deque<BackgroundJob>& GetJobs(BackgroundLane lane) {
-    return jobs_.at(static_cast<size_t>(lane));
+  std::deque<BackgroundJob>& GetJobs(BackgroundExecutor executor) {
+    return jobs_.at(static_cast<size_t>(executor));
   }
   void RunDeferredTasks();
   void ScheduleSlice();
   void RunSlice();
-  void StartJob(BackgroundLane lane);
-  void FinishJob(BackgroundLane lane);
+  void StartJob(BackgroundExecutor executor);
+  void FinishJob(BackgroundExecutor executor);
 
   Scheduler& scheduler_;
   Disk& disk_;

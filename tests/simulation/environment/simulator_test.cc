@@ -26,7 +26,7 @@ struct Server final : PeerNetwork::Handler, ClientPort::Handler {
     process.GetClientPort().Send(origin, frame);
   }
   void Send(const Machine& peer, std::string_view message) {
-    process.GetPeerNetwork().Send(peer.GetAddress(), PeerLane::kUrgent, {}, message);
+    process.GetPeerNetwork().Send(peer.GetAddress(), PeerPriority::kUrgent, {}, message);
   }
 
   Process& process;
@@ -131,7 +131,7 @@ TEST_F(SimulatorTest, StalledDiskDelaysBackgroundWork) {
   bool is_done = false;
   first_machine.GetDisk().GetConditions().is_stalled = true;
   first.process.GetLoop().RunInBackground(
-      BackgroundLane::kLog, [] {}, [&] { is_done = true; });
+      BackgroundExecutor::kLog, [] {}, [&] { is_done = true; });
   EXPECT_FALSE(simulator.RunUntil([&] { return is_done; }, 1s));
   first_machine.GetDisk().GetConditions().is_stalled = false;
   EXPECT_TRUE(simulator.RunUntil([&] { return is_done; }, 1s));
@@ -159,7 +159,8 @@ TEST(PowerLossTest, InterruptedTaskLeavesAnySubsetOfItsBlocksAndAllSyncedData) {
     const auto file = *disk.Open("file", FileSystem::OpenMode::kCreateOrTruncate);
     ASSERT_TRUE(file->Write(0, "s--").ok() && file->Sync().ok() && disk.SyncDirectory().ok());
     servers.first.process.GetLoop().RunInBackground(
-        BackgroundLane::kLog, [&] { EXPECT_TRUE(file->Write(1, "ab").ok() && file->Sync().ok()); },
+        BackgroundExecutor::kLog,
+        [&] { EXPECT_TRUE(file->Write(1, "ab").ok() && file->Sync().ok()); },
         [] { ADD_FAILURE() << "completion ran after the power loss"; });
     servers.first_machine.LosePower();
     servers.simulator.RunFor(1s);

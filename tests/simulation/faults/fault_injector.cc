@@ -12,39 +12,40 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
       cluster_(cluster),
       random_(simulator.GetRandom()),
       clients_(std::move(clients)),
-      mean_interval_(random_.DrawDuration(100ms, 900ms)) {
+      mean_interval_(random_.GenerateDuration(100ms, 900ms)) {
   for (uint8_t kind = 0; kind < static_cast<uint8_t>(Kind::kCount); ++kind) {
-    if (random_.DrawBool(0.35)) kinds_.push_back(static_cast<Kind>(kind));
+    if (random_.GenerateBool(0.35)) kinds_.push_back(static_cast<Kind>(kind));
   }
-  if (random_.DrawBool(0.5)) step_fault_probability_ = 0.01;
-  DrawNetworkConditions();
+  if (random_.GenerateBool(0.5)) step_fault_probability_ = 0.01;
+  GenerateNetworkConditions();
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
     cluster.GetMachine(index).GetDisk().GetConditions().max_latency =
-        random_.DrawBool(0.15) ? 20ms : 1ms;
+        random_.GenerateBool(0.15) ? 20ms : 1ms;
   }
   if (!kinds_.empty()) ScheduleFault();
 }
 
-void FaultInjector::DrawNetworkConditions() {
+void FaultInjector::GenerateNetworkConditions() {
   const auto draw_probability = [&](double limit) {
-    return random_.DrawBool(0.5) ? limit * static_cast<double>(random_.DrawBelow(100)) / 100 : 0;
+    return random_.GenerateBool(0.5) ? limit * static_cast<double>(random_.GenerateBelow(100)) / 100
+                                     : 0;
   };
   simulator_.GetNetwork().GetConditions() = {
-      .max_latency = random_.DrawBool(0.3) ? 3ms : 300us,
+      .max_latency = random_.GenerateBool(0.3) ? 3ms : 300us,
       .loss_probability = draw_probability(0.02),
       .duplication_probability = draw_probability(0.1),
       .reorder_probability = draw_probability(0.1),
       .long_delay_probability = draw_probability(0.02),
-      .max_long_delay = random_.DrawBool(0.5) ? 100ms : 2000ms,
+      .max_long_delay = random_.GenerateBool(0.5) ? 100ms : 2000ms,
       .peer_datagram_loss_probability = draw_probability(1),
       .peer_datagram_replay_probability = draw_probability(1)};
 }
 
 void FaultInjector::ScheduleFault() {
-  simulator_.Schedule(random_.DrawDuration({}, 2 * mean_interval_), [this] {
+  simulator_.Schedule(random_.GenerateDuration({}, 2 * mean_interval_), [this] {
     if (is_healed_) return;
-    const Kind kind = kinds_[random_.DrawBelow(kinds_.size())];
-    Inject(kind, random_.DrawBelow(cluster_.GetNodeCount()));
+    const Kind kind = kinds_[random_.GenerateBelow(kinds_.size())];
+    Inject(kind, random_.GenerateBelow(cluster_.GetNodeCount()));
     ScheduleFault();
   });
 }
@@ -61,19 +62,19 @@ void FaultInjector::OnEvent() {
                                           [](const auto& each) { return each.second.committed(); }),
                     import != nullptr && import->staged().has_prepared(), state.last_intent_id};
     if (std::exchange(steps_[state.shard()], step) != step &&
-        random_.DrawBool(step_fault_probability_)) {
+        random_.GenerateBool(step_fault_probability_)) {
       target = index;
     }
   });
   if (!target) return;
   constexpr Kind kStepKinds[] = {Kind::kKill, Kind::kKill, Kind::kPowerLoss, Kind::kPause,
                                  Kind::kIsolation};
-  Inject(kStepKinds[random_.DrawBelow(std::size(kStepKinds))], *target);
+  Inject(kStepKinds[random_.GenerateBelow(std::size(kStepKinds))], *target);
 }
 
 void FaultInjector::Undo(Task undo) {
-  const Duration limit = random_.DrawBool(0.5) ? 50ms : 900ms;
-  simulator_.Schedule(random_.DrawDuration(1ms, limit), std::move(undo));
+  const Duration limit = random_.GenerateBool(0.5) ? 50ms : 900ms;
+  simulator_.Schedule(random_.GenerateDuration(1ms, limit), std::move(undo));
 }
 
 void FaultInjector::Restart(size_t index) {
@@ -115,26 +116,26 @@ void FaultInjector::Inject(Kind kind, size_t index) {
       return Undo([&network] { network.Heal(); });
     case Kind::kOneWayPartition:
       for (const Address& other : cluster_.GetAddresses()) {
-        if (other == machine.GetAddress() || random_.DrawBool(0.3)) continue;
-        random_.DrawBool(0.5) ? network.BlockOneWay(machine.GetAddress(), other)
-                              : network.BlockOneWay(other, machine.GetAddress());
+        if (other == machine.GetAddress() || random_.GenerateBool(0.3)) continue;
+        random_.GenerateBool(0.5) ? network.BlockOneWay(machine.GetAddress(), other)
+                                  : network.BlockOneWay(other, machine.GetAddress());
       }
       return Undo([&network] { network.Heal(); });
     case Kind::kClientPartition:
-      network.BlockOneWay(machine.GetAddress(), clients_[random_.DrawBelow(clients_.size())]);
+      network.BlockOneWay(machine.GetAddress(), clients_[random_.GenerateBelow(clients_.size())]);
       return Undo([&network] { network.Heal(); });
     case Kind::kDiskStall:
       disk.is_stalled = true;
       return Undo([&disk] { disk.is_stalled = false; });
     case Kind::kFullDisk:
-      if (random_.DrawBool(0.7)) return FillDisk(index);
+      if (random_.GenerateBool(0.7)) return FillDisk(index);
       for (size_t each = 0; each < cluster_.GetNodeCount(); ++each) FillDisk(each);
       return;
     case Kind::kDiskDamage:
       return DamageDisk(damaged_index_.value_or(index));
     case Kind::kClockJump:
-      return machine.JumpWallClock(random_.DrawDuration(-1h, 1h) *
-                                   (random_.DrawBool(0.5) ? 1 : 365 * 24));
+      return machine.JumpWallClock(random_.GenerateDuration(-1h, 1h) *
+                                   (random_.GenerateBool(0.5) ? 1 : 365 * 24));
     default:
       return TransferLeadership(index);
   }
@@ -144,7 +145,7 @@ void FaultInjector::Inject(Kind kind, size_t index) {
 void FaultInjector::Isolate(const Address& node) {
   std::vector<Address> others = cluster_.GetAddresses();
   std::erase(others, node);
-  const Address minority[] = {node, clients_[random_.DrawBelow(clients_.size())]};
+  const Address minority[] = {node, clients_[random_.GenerateBelow(clients_.size())]};
   simulator_.GetNetwork().Partition(minority, others);
 }
 
@@ -159,7 +160,7 @@ void FaultInjector::DamageDisk(size_t index) {
   }
   if (!old_image_) return;
   machine.LosePower();
-  const uint64_t choice = random_.DrawBelow(4);
+  const uint64_t choice = random_.GenerateBelow(4);
   if (choice == 0) {
     disk.Erase();
   } else if (choice == 1) {

@@ -48,7 +48,7 @@ class FaultInjector {
   // records, and prepared imports, and the last intent id.
   using Step = std::tuple<size_t, size_t, size_t, bool, uint64_t>;
 
-  void DrawNetworkConditions();
+  void GenerateNetworkConditions();
   void ScheduleFault();
   void Inject(Kind kind, size_t index);
   void Isolate(const Address& node);

@@ -12,13 +12,14 @@ namespace {
 constexpr Duration kCheckInterval = 150ms;
 
 std::string DescribeWork(const ShardState& state) {
-  const auto& forwardings = state.space.forwardings();
+  const auto& forwardings = state.name_space.forwardings();
   if (!state.transactions.empty()) return state.transactions.begin()->second.ShortDebugString();
   if (!state.intents.intents().empty()) {
     return state.intents.intents().begin()->second.ShortDebugString();
   }
-  if (state.space.store().HasGarbage()) return "garbage";
-  if (std::ranges::any_of(state.space.partitions().FindBelow("/"), &Partition::created_by_rename)) {
+  if (state.name_space.store().HasGarbage()) return "garbage";
+  if (std::ranges::any_of(state.name_space.partitions().FindBelow("/"),
+                          &Partition::created_by_rename)) {
     return "a boundary that a rename made";
   }
   return forwardings.size() > forwardings.count(kRootId) ? "a forwarding record" : "";

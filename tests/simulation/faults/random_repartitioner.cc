@@ -15,7 +15,7 @@ RandomRepartitioner::RandomRepartitioner(Simulator& simulator, SimulatedCluster&
 }
 
 void RandomRepartitioner::ScheduleAction() {
-  simulator_.Schedule(random_.DrawDuration({}, 2 * mean_interval_), guard_.Wrap([this] {
+  simulator_.Schedule(random_.GenerateDuration({}, 2 * mean_interval_), guard_.Wrap([this] {
     Act();
     ScheduleAction();
   }));
@@ -24,68 +24,68 @@ void RandomRepartitioner::ScheduleAction() {
 void RandomRepartitioner::Act() {
   std::vector<std::pair<size_t, const ShardState*>> candidates;
   VisitReplicas(cluster_, [&](size_t node_index, raft::Group&, const Replica& replica) {
-    if (replica.state().space.partitions().size() > 0) {
+    if (replica.state().name_space.partitions().size() > 0) {
       candidates.emplace_back(node_index, &replica.state());
     }
   });
   if (candidates.empty()) return;
-  const auto [node_index, state] = candidates[random_.DrawBelow(candidates.size())];
+  const auto [node_index, state] = candidates[random_.GenerateBelow(candidates.size())];
   ClusterMember& node = *cluster_.FindMember(node_index);
   const uint32_t shard_count = node.map_copy().map().GetShardCount();
   if (shard_count == 0) return;
   pb::ShardRequest request;
-  *request.mutable_admin() = DrawRequest(*state, shard_count);
+  *request.mutable_admin() = GenerateRequest(*state, shard_count);
   cluster_.GetMachine(node_index)
       .GetProcess()
       ->GetLoop()
       .StartTimer({}, [&node, shard = state->shard(), bytes = request.SerializeAsString()] {
-        node.caller().Call(shard, bytes, PeerLane::kUrgent, 500ms, [](const auto&) {});
+        node.caller().Call(shard, bytes, PeerPriority::kUrgent, 500ms, [](const auto&) {});
       });
 }
 
-std::string RandomRepartitioner::DrawDirectory(const ShardState& state,
-                                               const Partition& partition) {
+std::string RandomRepartitioner::GenerateDirectory(const ShardState& state,
+                                                   const Partition& partition) {
   std::string path = partition.prefix;
   EntryRange entries{partition.directory_key, partition.range};
   do {
     std::vector<std::pair<std::string, DirectoryKey>> children;
-    state.space.tree().Scan({entries.directory, entries.range.first}, entries.range.last,
-                            [&](const EntryKey& key, const StoredEntry& entry) {
-                              if (entry.attributes.is_directory() && !entry.delegated) {
-                                children.emplace_back(key.name, entry.children_key);
-                              }
-                              return true;
-                            });
+    state.name_space.tree().Scan({entries.directory, entries.range.first}, entries.range.last,
+                                 [&](const EntryKey& key, const StoredEntry& entry) {
+                                   if (entry.attributes.is_directory() && !entry.delegated) {
+                                     children.emplace_back(key.name, entry.children_key);
+                                   }
+                                   return true;
+                                 });
     if (children.empty()) break;
-    const auto& [name, children_key] = children[random_.DrawBelow(children.size())];
+    const auto& [name, children_key] = children[random_.GenerateBelow(children.size())];
     path = JoinPath(path, name);
     entries = {children_key};
-  } while (random_.DrawBool(0.6));
+  } while (random_.GenerateBool(0.6));
   return path;
 }
 
-pb::ShardAdminRequest RandomRepartitioner::DrawRequest(const ShardState& state,
-                                                       uint32_t shard_count) {
-  const std::vector<Partition*> partitions = state.space.partitions().FindBelow("/");
-  const Partition& partition = *partitions[random_.DrawBelow(partitions.size())];
+pb::ShardAdminRequest RandomRepartitioner::GenerateRequest(const ShardState& state,
+                                                           uint32_t shard_count) {
+  const std::vector<Partition*> partitions = state.name_space.partitions().FindBelow("/");
+  const Partition& partition = *partitions[random_.GenerateBelow(partitions.size())];
   pb::ShardAdminRequest request;
-  const uint64_t choice = random_.DrawBelow(100);
+  const uint64_t choice = random_.GenerateBelow(100);
   if (choice < 20) {
-    request.mutable_split()->set_path(DrawDirectory(state, partition));
+    request.mutable_split()->set_path(GenerateDirectory(state, partition));
   } else if (choice < 30) {
     request.mutable_split()->set_path(partition.prefix);
     request.mutable_split()->add_cut_hashes(
-        random_.DrawBetween(partition.range.first, partition.range.last));
+        random_.GenerateBetween(partition.range.first, partition.range.last));
   } else if (choice < 75) {
     pb::MigrateRequest& migrate = *request.mutable_migrate();
     migrate.set_directory_id(partition.directory_id);
     migrate.set_first_hash(partition.range.first);
     migrate.set_last_hash(partition.range.last);
-    migrate.set_destination(random_.DrawBetween(kFirstShard, shard_count));
+    migrate.set_destination(random_.GenerateBetween(kFirstShard, shard_count));
   } else if (choice < 99) {
     request.mutable_merge()->set_directory_id(partition.directory_id);
     request.mutable_merge()->set_last_hash(kMaxNameHash);
-    request.mutable_merge()->set_into_parent(random_.DrawBool(0.7));
+    request.mutable_merge()->set_into_parent(random_.GenerateBool(0.7));
   } else {
     request.mutable_begin_cut()->set_shard_count(shard_count);
   }

@@ -17,8 +17,8 @@ class RandomRepartitioner {
  private:
   void ScheduleAction();
   void Act();
-  pb::ShardAdminRequest DrawRequest(const ShardState& state, uint32_t shard_count);
-  std::string DrawDirectory(const ShardState& state, const Partition& partition);
+  pb::ShardAdminRequest GenerateRequest(const ShardState& state, uint32_t shard_count);
+  std::string GenerateDirectory(const ShardState& state, const Partition& partition);
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;

@@ -24,17 +24,17 @@ constexpr Duration kFaultPhase = 3s;
 constexpr Duration kProgressTimeout = 120s;
 
 // Small limits, so that a run has snapshots, log truncation and segment recycling.
-ClusterOptions DrawClusterOptions(Random& random) {
-  const size_t node_count = random.DrawBetween(3, 6);
-  const uint64_t snapshot_bytes = random.DrawBool(0.6) ? 8 << 10 : 1 << 20;
-  const Duration replacement_delay = random.DrawBool(0.3) ? 500ms : 20s;
-  const size_t relay_fan_out = random.DrawBool(0.5) ? 2 : 16;
-  const uint64_t max_retry_bytes = random.DrawBool(0.3) ? 6 << 10 : 1 << 20;
-  const bool has_small_reserve = random.DrawBool(0.3);  // A full disk then soon stops the log.
-  const uint32_t replica_count = node_count >= 5 && random.DrawBool(0.2) ? 5 : 3;
+ClusterOptions GenerateClusterOptions(Random& random) {
+  const size_t node_count = random.GenerateBetween(3, 6);
+  const uint64_t snapshot_bytes = random.GenerateBool(0.6) ? 8 << 10 : 1 << 20;
+  const Duration replacement_delay = random.GenerateBool(0.3) ? 500ms : 20s;
+  const size_t relay_fan_out = random.GenerateBool(0.5) ? 2 : 16;
+  const uint64_t max_retry_bytes = random.GenerateBool(0.3) ? 6 << 10 : 1 << 20;
+  const bool has_small_reserve = random.GenerateBool(0.3);  // A full disk then soon stops the log.
+  const uint32_t replica_count = node_count >= 5 && random.GenerateBool(0.2) ? 5 : 3;
   return {.node_count = node_count,
           .replica_count = replica_count,
-          .domain_count = random.DrawBool(0.5) ? replica_count : node_count,
+          .domain_count = random.GenerateBool(0.5) ? replica_count : node_count,
           .configure_node = [=](size_t, NodeOptions& options) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
@@ -51,14 +51,14 @@ class SeedRun {
   explicit SeedRun(uint64_t seed)
       : simulator_(seed),
         random_(simulator_.GetRandom()),
-        cluster_(simulator_, DrawClusterOptions(random_)),
+        cluster_(simulator_, GenerateClusterOptions(random_)),
         checker_(simulator_, cluster_),
 
         workload_({.seed = seed,
                    .tree_count = 3,
-                   .large_tree_count = random_.DrawBool(0.2) ? 1U : 0U,
+                   .large_tree_count = random_.GenerateBool(0.2) ? 1U : 0U,
                    .flat_fraction = 0.15,
-                   .moving_fraction = random_.DrawBool(0.2) ? 0.2 : 0},
+                   .moving_fraction = random_.GenerateBool(0.2) ? 0.2 : 0},
                   CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {}
 
   SeedResult Run() {
@@ -73,7 +73,7 @@ class SeedRun {
   std::vector<AsyncClient*> CreateClients() {
     std::vector<AsyncClient*> clients;
     for (size_t index = 0; index < kClientCount; ++index) {
-      const Duration timeout = index % 2 == 0 ? 10s : random_.DrawDuration(300ms, 2s);
+      const Duration timeout = index % 2 == 0 ? 10s : random_.GenerateDuration(300ms, 2s);
       Process& process = *client_processes_.emplace_back(&simulator_.AddMachine().Start());
       client_addresses_.push_back(process.GetAddress());
       clients.push_back(
@@ -117,10 +117,11 @@ class SeedRun {
   }
 
   void RunFaultPhase() {
-    const RandomRepartitioner repartitioner(simulator_, cluster_, random_.DrawDuration(3ms, 40ms));
+    const RandomRepartitioner repartitioner(simulator_, cluster_,
+                                            random_.GenerateDuration(3ms, 40ms));
     FaultInjector& injector = injector_.emplace(simulator_, cluster_, client_addresses_);
     operations_end_ = simulator_.Now() + kFaultPhase;
-    max_interval_ = random_.DrawBool(0.3) ? 2ms : 20ms;
+    max_interval_ = random_.GenerateBool(0.3) ? 2ms : 20ms;
     for (size_t index = 0; index < kClientCount; ++index) ScheduleOperation(index);
     simulator_.RunUntil(
         [&] {
@@ -134,7 +135,7 @@ class SeedRun {
   // Open loop: a client whose writes hang at a deposed leader must go on reading from it.
   void ScheduleOperation(size_t client_index) {
     EventLoop& loop = client_processes_[client_index]->GetLoop();
-    loop.StartTimer(random_.DrawDuration({}, max_interval_), [=, this] {
+    loop.StartTimer(random_.GenerateDuration({}, max_interval_), [=, this] {
       if (simulator_.Now() >= operations_end_ || operation_count_ == kMaxOperationCount) return;
       if (running_count_ < kMaxRunningCount) {
         ++operation_count_;

@@ -119,7 +119,7 @@ TEST_P(LargeChangeTest, MigrationCarriesBoundariesThatChangeDuringTheCopy) {
   EXPECT_EQ(test_.Wait(migration), kOk);
   SetMessageFaults(0);
   test_.WaitForState(3, [](const ShardState& state) {
-    const Partition* partition = state.space.partitions().FindByKey({"/moved"});
+    const Partition* partition = state.name_space.partitions().FindByKey({"/moved"});
     return partition != nullptr && partition->boundaries.size() == kPartitionCount - 1;
   });
   test_.Create("/moved/renamed/file");

@@ -34,7 +34,7 @@ std::set<ErrorCode> CreateMany(Scenario& test, const std::vector<std::string>& p
   for (const std::string& path : paths) {
     std::vector<Location>& locations = files.emplace_back(NewFile{path}).options.locations;
     while (locations.size() < location_count) {
-      locations.push_back({1, test.simulator().GetRandom().Draw()});
+      locations.push_back({1, test.simulator().GetRandom().Generate()});
     }
   }
   return RunBatch(test,

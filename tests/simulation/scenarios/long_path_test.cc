@@ -13,11 +13,11 @@ class LongPathTest : public testing::TestWithParam<uint64_t> {
  protected:
   void RepartitionAtRandom(const std::string& path) {
     Random& random = test_.simulator().GetRandom();
-    const bool migrates = random.DrawBool(0.4);
-    const bool splits = random.DrawBool(0.3);
-    if (migrates) test_.MkdirOnShard(path, random.DrawBetween(1, Scenario::kShardCount));
+    const bool migrates = random.GenerateBool(0.4);
+    const bool splits = random.GenerateBool(0.3);
+    if (migrates) test_.MkdirOnShard(path, random.GenerateBetween(1, Scenario::kShardCount));
     if (splits) test_.Split(path, 3);
-    if ((migrates || splits) && random.DrawBool(0.5)) test_.Merge(path);
+    if ((migrates || splits) && random.GenerateBool(0.5)) test_.Merge(path);
   }
 
   size_t MeasureLongestPath() {

@@ -13,7 +13,7 @@ bool IsImporting(const ShardState& state) {
 }
 
 bool IsHolding(const ShardState& state) {
-  return std::ranges::any_of(state.space.partitions().FindBelow("/"),
+  return std::ranges::any_of(state.name_space.partitions().FindBelow("/"),
                              [](const Partition* partition) { return partition->outgoing.held; });
 }
 
@@ -37,7 +37,7 @@ TEST(MigrationScenarioTest, WritesDuringTheCopyReachTheDestination) {
   EXPECT_EQ(test.FindLeaderState(2)->counters.aborted_migrations(), 0);
   EXPECT_EQ(test.Walk("/a").size(), 6001);
   test.WaitUntilQuiescent();
-  EXPECT_EQ(test.FindLeaderState(2)->space.tree().entry_count(), 0);
+  EXPECT_EQ(test.FindLeaderState(2)->name_space.tree().entry_count(), 0);
 }
 
 // A frozen export that waits for its destination would block the subtree for as long.
@@ -87,7 +87,7 @@ TEST(MigrationScenarioTest, RenameAboveThePartitionDoesNotAbortTheCopy) {
   test.WaitForState(3, IsImporting);
   EXPECT_EQ(test.Wait(test.StartRename("/top", "/renamed")), kOk);
   test.WaitForState(3, [](const ShardState& state) {
-    return state.space.partitions().FindBelow("/renamed/a").size() == 1;
+    return state.name_space.partitions().FindBelow("/renamed/a").size() == 1;
   });
   EXPECT_EQ(test.FindLeaderState(2)->counters.aborted_migrations(), 0);
   EXPECT_EQ(test.Walk("/renamed/a").size(), 10000);
@@ -102,8 +102,8 @@ TEST(MigrationScenarioTest, RemovalDoesNotWaitForTheCopy) {
   EXPECT_EQ(test.Wait(test.StartRemoveTree("/a")), kOk);
   EXPECT_EQ(test.Wait(migration), kNotFound);
   test.WaitUntilQuiescent();
-  EXPECT_EQ(test.FindLeaderState(2)->space.tree().entry_count(), 0);
-  EXPECT_EQ(test.FindLeaderState(3)->space.tree().entry_count(), 0);
+  EXPECT_EQ(test.FindLeaderState(2)->name_space.tree().entry_count(), 0);
+  EXPECT_EQ(test.FindLeaderState(3)->name_space.tree().entry_count(), 0);
 }
 
 // The first owner may still be reclaiming its copy, under the same directory keys.

@@ -50,7 +50,7 @@ class PublishScenarioTest : public testing::Test {
     test_.WaitUntilQuiescent();
     size_t count = 0;
     for (ShardId shard = 1; shard <= Scenario::kShardCount; ++shard) {
-      count += GetState(shard).space.partitions().size();
+      count += GetState(shard).name_space.partitions().size();
     }
     return count;
   }
@@ -62,13 +62,14 @@ class PublishScenarioTest : public testing::Test {
     pb::SplitRequest& split = *request.mutable_admin()->mutable_split();
     split.set_path(path);
     for (NameHash hash = 1; hash < fragment_count; ++hash) split.add_cut_hashes(hash);
-    const size_t expected_count = GetState(2).space.partitions().size() + fragment_count;
+    const size_t expected_count = GetState(2).name_space.partitions().size() + fragment_count;
     ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(2));
     test_.GetLeaderMachine(2).GetProcess()->GetLoop().StartTimer({}, [&] {
-      node.caller().Call(2, request.SerializeAsString(), PeerLane::kUrgent, 1s, [](const auto&) {});
+      node.caller().Call(2, request.SerializeAsString(), PeerPriority::kUrgent, 1s,
+                         [](const auto&) {});
     });
     test_.WaitForState(2, [&](const ShardState& state) {
-      return state.space.partitions().size() == expected_count;
+      return state.name_space.partitions().size() == expected_count;
     });
   }
 
@@ -81,14 +82,14 @@ TEST_F(PublishScenarioTest, StreamedDirectoryChangesNoRoute) {
     test_.CreateFiles(path, 300);
   }
   test_.Mkdir("/out/d");
-  const uint64_t route_version = GetState(2).space.version_clock();
+  const uint64_t route_version = GetState(2).name_space.version_clock();
   EXPECT_EQ(Rename("/staging/d", "/out/d"), kExists);
   EXPECT_EQ(test_.Wait(test_.StartRename("/staging/d", "/out/d", /*replace=*/true)), kOk);
-  EXPECT_EQ(GetState(2).space.version_clock(), route_version);
+  EXPECT_EQ(GetState(2).name_space.version_clock(), route_version);
   EXPECT_EQ(test_.Walk("/out/d").size(), 1203);
   EXPECT_EQ(test_.Lookup("/out/d/a/b/file-299"), kOk);
   test_.WaitUntilQuiescent();
-  EXPECT_EQ(GetState(2).space.tree().entry_count(), 0);
+  EXPECT_EQ(GetState(2).name_space.tree().entry_count(), 0);
 }
 
 TEST_F(PublishScenarioTest, InterruptedStreamLeavesNoEntryBehind) {
@@ -99,7 +100,7 @@ TEST_F(PublishScenarioTest, InterruptedStreamLeavesNoEntryBehind) {
   EXPECT_EQ(test_.Wait(rename), kOk);
   test_.WaitUntilQuiescent();
   EXPECT_GT(GetState(2).counters.aborted_transactions(), 0);
-  EXPECT_EQ(GetState(3).space.tree().entry_count(), 1 + kMaxStreamedFileCount);
+  EXPECT_EQ(GetState(3).name_space.tree().entry_count(), 1 + kMaxStreamedFileCount);
 }
 
 TEST_F(PublishScenarioTest, MigrationOfTheDestinationTakesAStreamedDirectoryAlong) {
@@ -157,7 +158,7 @@ TEST_F(PublishScenarioTest, DirectoryIsRenamedAgainOrRemovedDuringItsMerge) {
   test_.WaitForState(3, IsImporting);
   EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/out/d")), kOk);
   EXPECT_EQ(CountSettledPartitions(), 3);
-  EXPECT_EQ(GetState(3).space.tree().entry_count(), 0);
+  EXPECT_EQ(GetState(3).name_space.tree().entry_count(), 0);
 }
 
 TEST_F(PublishScenarioTest, OperatorMakesTheBoundaryOfARenamePermanent) {
@@ -168,7 +169,7 @@ TEST_F(PublishScenarioTest, OperatorMakesTheBoundaryOfARenamePermanent) {
   EXPECT_EQ(CountSettledPartitions(), 4);
   EXPECT_EQ(Rename("/out/d", "/d"), kOk);
   EXPECT_EQ(CountSettledPartitions(), 4);
-  EXPECT_EQ(GetState(2).space.partitions().FindBelow("/d").size(), 1);
+  EXPECT_EQ(GetState(2).name_space.partitions().FindBelow("/d").size(), 1);
 }
 
 // Each directory around the operator's boundary becomes a boundary, also if its rename fails.
@@ -181,7 +182,7 @@ TEST_F(PublishScenarioTest, BoundariesAboveAPermanentOneAreRemoved) {
     EXPECT_EQ(Rename("/out/parent", fmt::format("/staging/{}", index + 1)), kOk);
   }
   EXPECT_EQ(CountSettledPartitions(), 4);
-  EXPECT_EQ(GetState(4).space.partitions().size(), 1);
+  EXPECT_EQ(GetState(4).name_space.partitions().size(), 1);
   EXPECT_EQ(test_.Walk("/staging").size(), 21);
 }
 
@@ -191,7 +192,8 @@ TEST_F(PublishScenarioTest, RenamesAtThePartitionLimitAreServedInOrder) {
   for (size_t index = 0; index < kDirectoryCount; ++index) {
     SplitLocally(fmt::format("/staging/{}/child", index), 1);
   }
-  SplitLocally("/staging/filler", kMaxPartitionsPerShard - GetState(2).space.partitions().size());
+  SplitLocally("/staging/filler",
+               kMaxPartitionsPerShard - GetState(2).name_space.partitions().size());
   test_.ReplaceClient(/*timeout=*/3s);
   std::vector<Future> renames;
   const auto has_free_writer = [&] {

@@ -39,9 +39,9 @@ TEST(RenameScenarioTest, SmallDirectoryIsCarriedAndLargeOneBecomesPartition) {
   test.Mkdir("/a/large");
   test.CreateFiles("/a/large", 400, /*location_count=*/1024);
   EXPECT_EQ(test.Wait(test.StartRename("/a/small", "/b/small")), kOk);
-  EXPECT_EQ(test.FindLeaderState(2)->space.partitions().size(), 1);
+  EXPECT_EQ(test.FindLeaderState(2)->name_space.partitions().size(), 1);
   EXPECT_EQ(test.Wait(test.StartRename("/a/large", "/b/large")), kOk);
-  EXPECT_EQ(test.FindLeaderState(2)->space.partitions().size(), 2);
+  EXPECT_EQ(test.FindLeaderState(2)->name_space.partitions().size(), 2);
   EXPECT_THAT(test.Walk("/b/small"), ElementsAre("/b/small/nested", "/b/small/nested/file"));
   EXPECT_EQ(test.Walk("/b/large").size(), 400);
   EXPECT_THAT(test.Walk("/a"), ElementsAre());

@@ -12,10 +12,10 @@ Future StartWithLostReplies(Scenario& test, ShardId shard, absl::FunctionRef<Fut
   for (const Address& node : test.cluster().GetAddresses()) {
     test.simulator().GetNetwork().BlockOneWay(node, test.client_address());
   }
-  const uint64_t entry_count = test.FindLeaderState(shard)->space.tree().entry_count();
+  const uint64_t entry_count = test.FindLeaderState(shard)->name_space.tree().entry_count();
   Future future = start();
   test.WaitForState(shard, [&](const ShardState& state) {
-    return state.space.tree().entry_count() != entry_count;
+    return state.name_space.tree().entry_count() != entry_count;
   });
   return future;
 }
@@ -214,7 +214,7 @@ TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
   EXPECT_EQ(client->GetStatistics().redirect_count, redirect_count);
 }
 
-TEST(RetryScenarioTest, ParkedWriteIsAnsweredWhenTheLeadershipEnds) {
+TEST(RetryScenarioTest, WaitingWriteIsAnsweredWhenTheLeadershipEnds) {
   Scenario test;
   test.MkdirOnShard("/a", 2);
   test.MkdirOnShard("/a/b", 3);

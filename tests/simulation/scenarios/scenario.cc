@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "client/client_factory.h"
 #include "client/control.h"
-#include "node/call_messages.h"
-#include "node/peer_envelope.h"
+#include "node/rpc/call_messages.h"
+#include "node/rpc/peer_envelope.h"
 
 namespace ridgeway::simulation {
 namespace {

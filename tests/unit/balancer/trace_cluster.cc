@@ -253,12 +253,12 @@ void TraceCluster::FinishAction(uint64_t action_id, bool has_succeeded) {
 }
 
 void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& report) {
-  Footprint footprint;
+  ResourceUsage usage;
   std::map<std::string_view, double> write_rates;
   for (const size_t index : partition.cell_indexes) {
     const Cell& cell = cells_[index];
-    footprint.entry_count += cell.entry_count;
-    footprint.cpu += cell.cpu;
+    usage.entry_count += cell.entry_count;
+    usage.cpu += cell.cpu;
     if (cell.write_frames_per_second > 0)
       write_rates[cell.directory] += cell.write_frames_per_second;
   }
@@ -274,10 +274,9 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   load.set_directory_id(route.directory_id());
   load.set_first_hash(route.first_hash());
   load.set_version(route.version());
-  if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(footprint.entry_count));
-  const double noise =
-      std::normal_distribution()(random_) * std::sqrt(footprint.cpu * kCpuPerSample);
-  load.set_cpu(std::max(footprint.cpu + noise, 0.0));
+  if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(usage.entry_count));
+  const double noise = std::normal_distribution()(random_) * std::sqrt(usage.cpu * kCpuPerSample);
+  load.set_cpu(std::max(usage.cpu + noise, 0.0));
 
   const auto plan_split = [&](double Cell::*weight, size_t piece_count, auto& output) {
     std::vector<WeightedKey> samples;
@@ -293,10 +292,10 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
     plan_split(&Cell::entry_count, std::min<size_t>(2 * load.entry_count() / cap, 32),
                *load.mutable_size_split());
   }
-  if (footprint.cpu > 0.04) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+  if (usage.cpu > 0.04) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
 }
 
-void TraceCluster::DescribeDepartures(const Partition& partition,
+void TraceCluster::DescribeMigrations(const Partition& partition,
                                       std::map<ShardId, pb::ShardLoad>& loads) const {
   for (const auto& [shard, time] : partition.departures) {
     if (now_ - time >= 60s) continue;
@@ -314,7 +313,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
   for (const auto& [key, partition] : partitions_) {
     *routes[partition.route.shard()].mutable_routes()->add_added() = partition.route;
     DescribePartition(partition, loads[partition.route.shard()]);
-    DescribeDepartures(partition, loads);
+    DescribeMigrations(partition, loads);
   }
   if (!new_directory_.empty()) {
     pb::HotKey& directory =

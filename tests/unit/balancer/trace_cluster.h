@@ -92,7 +92,7 @@ class TraceCluster {
   void ApplyAction(const BalancerAction& action);
   void FinishAction(uint64_t action_id, bool has_succeeded);
   void DescribePartition(const Partition& partition, pb::ShardLoad& report);
-  void DescribeDepartures(const Partition& partition,
+  void DescribeMigrations(const Partition& partition,
                           std::map<ShardId, pb::ShardLoad>& loads) const;
   void PublishState(ClusterMap& map, ReportTable& reports);
 

@@ -14,7 +14,7 @@ namespace {
 std::vector<double> CountDraws(const ZipfSampler& sampler, size_t size) {
   Random random(1);
   std::vector<double> counts(size);
-  for (int draw = 0; draw < 500'000; ++draw) ++counts.at(sampler.Draw(random));
+  for (int draw = 0; draw < 500'000; ++draw) ++counts.at(sampler.Generate(random));
   return counts;
 }
 
@@ -22,7 +22,7 @@ TEST(BoundedParetoTest, DrawsAreInRangeAndHaveTheComputedMean) {
   constexpr BoundedPareto kDistribution{.exponent = 0.7, .minimum = 10, .maximum = 10'000};
   Random random(1);
   std::vector<double> values(500'000);
-  std::ranges::generate(values, [&] { return kDistribution.Draw(random); });
+  std::ranges::generate(values, [&] { return kDistribution.Generate(random); });
   EXPECT_NEAR(std::ranges::min(values), 10.5, 0.5);
   EXPECT_NEAR(std::ranges::max(values), 9900, 100);
   EXPECT_NEAR(std::reduce(values.begin(), values.end()) / values.size(),
@@ -62,7 +62,7 @@ TEST(EpochSamplerTest, ProcessesTogetherCoverEachPassOnce) {
   std::iota(expected.begin(), expected.end(), 500);
   std::array<std::vector<uint64_t>, 2> passes;
   for (std::vector<uint64_t>& pass : passes) {
-    for (size_t draw = 0; draw < 1000; ++draw) pass.push_back(samplers[draw % 4].Draw());
+    for (size_t draw = 0; draw < 1000; ++draw) pass.push_back(samplers[draw % 4].Generate());
     EXPECT_TRUE(std::ranges::is_permutation(pass, expected));
   }
   EXPECT_NE(passes[0], passes[1]);

@@ -43,7 +43,7 @@ TEST(HistogramTest, PercentilesAreCloseUpperBounds) {
   std::array<Histogram, 2> halves;
   std::vector<Duration> values;
   for (int index = 0; index < 10'000; ++index) {
-    values.emplace_back(static_cast<int64_t>(std::exp(25 * random.DrawFraction())));
+    values.emplace_back(static_cast<int64_t>(std::exp(25 * random.GenerateFraction())));
     halves[index % 2].Record(values.back());
   }
   halves[0].Merge(halves[1]);

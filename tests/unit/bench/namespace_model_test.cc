@@ -66,7 +66,7 @@ TEST(NamespaceModelTest, LargeNamespaceHasTheSpecifiedShape) {
   std::set<int64_t> depths;
   double name_bytes = 0;
   for (uint64_t sample = 0; sample < kSampleCount; ++sample) {
-    const std::string path = GetFilePath(model, random.DrawBelow(model.file_count()));
+    const std::string path = GetFilePath(model, random.GenerateBelow(model.file_count()));
     depths.insert(std::ranges::count(path, '/'));
     name_bytes += static_cast<double>(GetBaseName(path).size());
   }

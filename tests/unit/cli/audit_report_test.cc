@@ -34,12 +34,12 @@ class AuditReportTest : public testing::Test {
   }
 
   static void PutDirectory(ShardState& state, DirectoryKey parent, std::string_view name) {
-    state.space.store().Put(MakeKey(parent, name),
-                            {{.id = kDirectoryId, .type = EntryType::kDirectory}, kDirectoryId});
+    state.name_space.store().Put(
+        MakeKey(parent, name), {{.id = kDirectoryId, .type = EntryType::kDirectory}, kDirectoryId});
   }
 
   static void PutFile(ShardState& state, DirectoryKey parent, uint64_t size) {
-    state.space.store().Put(MakeKey(parent, "file"), {{.id = 101, .size = size}});
+    state.name_space.store().Put(MakeKey(parent, "file"), {{.id = 101, .size = size}});
   }
 
   AuditReport Evaluate() const {

@@ -1,4 +1,4 @@
-#include "client/call_scheduler.h"
+#include "client/calls/call_scheduler.h"
 
 #include "client/client_factory.h"
 #include "unit/client/fake_cluster.h"

@@ -57,7 +57,7 @@ class NodeTrackerTest : public testing::Test {
   void RunFor(Duration duration) {
     for (; duration > 0s; duration -= 250ms) {
       simulator_.RunFor(250ms);
-      tracker_.DetectSilentNodes();
+      tracker_.DetectUnresponsiveNodes();
     }
   }
 
@@ -103,9 +103,9 @@ TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {
 TEST_F(NodeTrackerTest, SilentNodeIsProbedBeforeItIsMarkedDown) {
   Report(1);
   RunFor(500ms);
-  EXPECT_TRUE(tracker_.DetectSilentNodes().empty());
+  EXPECT_TRUE(tracker_.DetectUnresponsiveNodes().empty());
   RunFor(250ms);
-  EXPECT_EQ(tracker_.DetectSilentNodes(), std::vector<NodeId>{1});
+  EXPECT_EQ(tracker_.DetectUnresponsiveNodes(), std::vector<NodeId>{1});
   EXPECT_TRUE(tracker_.AcceptHeartbeat(1));
   RunFor(1s);
   EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
@@ -130,7 +130,7 @@ TEST_F(NodeTrackerTest, IgnoresAnOvertakenReportUnlessTheNodeWasSilent) {
 TEST_F(NodeTrackerTest, PauseOfTheControllerFailsNoNode) {
   Report(1);
   simulator_.RunFor(60s);
-  tracker_.DetectSilentNodes();
+  tracker_.DetectUnresponsiveNodes();
   EXPECT_EQ(GetCondition(1), NodeCondition::kAvailable);
 }
 

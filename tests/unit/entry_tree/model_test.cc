@@ -14,10 +14,10 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   using Items = std::vector<std::pair<ModelKey, StoredEntry>>;
 
   // Returns an existing key three times out of four.
-  ModelKey DrawLikelyKey() {
-    ModelKey key = random_.DrawKey();
+  ModelKey GenerateLikelyKey() {
+    ModelKey key = random_.GenerateKey();
     const auto existing = model_.lower_bound(key);
-    return existing == model_.end() || random_.DrawBelow(4) == 0 ? key : existing->first;
+    return existing == model_.end() || random_.GenerateBelow(4) == 0 ? key : existing->first;
   }
 
   void CheckFind(const ModelKey& key) {
@@ -36,9 +36,10 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
 
   void CheckRange(ModelKey after, bool erases) {
     if (erases) std::get<2>(after).clear();
-    if (random_.DrawBelow(4) == 0) after = {std::get<0>(after), 0, ""};
-    const NameHash last_hash = random_.DrawBelow(2) ? kMaxNameHash : std::get<1>(random_.DrawKey());
-    const size_t limit = random_.DrawBelow(random_.DrawBelow(10) == 0 ? 500 : 10);
+    if (random_.GenerateBelow(4) == 0) after = {std::get<0>(after), 0, ""};
+    const NameHash last_hash =
+        random_.GenerateBelow(2) ? kMaxNameHash : std::get<1>(random_.GenerateKey());
+    const size_t limit = random_.GenerateBelow(random_.GenerateBelow(10) == 0 ? 500 : 10);
     Items expected;
     for (auto next = model_.upper_bound(after);
          next != model_.end() && std::get<0>(next->first) == std::get<0>(after) &&
@@ -74,11 +75,11 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   // The keys are adjacent to each other. They may include an existing key, or be out of order.
   void PutBatch(ModelKey key) {
     EntryBatchBuilder batch;
-    const bool varies_name = std::get<2>(key).size() < 100 && random_.DrawBelow(2) == 0;
-    const int hash_step = random_.DrawBelow(8) == 0 ? -1 : 1;
+    const bool varies_name = std::get<2>(key).size() < 100 && random_.GenerateBelow(2) == 0;
+    const int hash_step = random_.GenerateBelow(8) == 0 ? -1 : 1;
     size_t directory_count = 0;
-    for (size_t count = random_.DrawBelow(150); count > 0; --count) {
-      const StoredEntry& entry = model_[key] = random_.DrawEntry();
+    for (size_t count = random_.GenerateBelow(150); count > 0; --count) {
+      const StoredEntry& entry = model_[key] = random_.GenerateEntry();
       batch.Add(ToEntryKey(key), entry);
       directory_count += entry.attributes.is_directory();
       if (varies_name) {
@@ -95,13 +96,13 @@ class EntryTreeModelTest : public testing::TestWithParam<KeySpace> {
   }
 
   void ApplyOperation(uint64_t insert_percent) {
-    if (random_.DrawBelow(100) < insert_percent) return random_.PutEntries(1, tree_, model_);
-    const ModelKey key = DrawLikelyKey();
-    const uint64_t choice = random_.DrawBelow(100);
+    if (random_.GenerateBelow(100) < insert_percent) return random_.PutEntries(1, tree_, model_);
+    const ModelKey key = GenerateLikelyKey();
+    const uint64_t choice = random_.GenerateBelow(100);
     if (choice < 50) {
       ASSERT_EQ(tree_.Erase(ToEntryKey(key)).has_value(), model_.erase(key) == 1);
     } else if (choice < 65) {
-      tree_.Put(ToEntryKey(key), model_[key] = random_.DrawEntry());
+      tree_.Put(ToEntryKey(key), model_[key] = random_.GenerateEntry());
     } else if (choice < 90) {
       CheckFind(key);
     } else {
@@ -119,10 +120,10 @@ TEST_P(EntryTreeModelTest, MatchesMapWhileGrowingAndShrinking) {
   for (const uint64_t insert_percent : {90, 90, 90, 90, 40, 0, 0, 0, 0, 0, 60, 0}) {
     for (int step = 0; step < 6000; ++step) ASSERT_NO_FATAL_FAILURE(ApplyOperation(insert_percent));
     ASSERT_TRUE(MatchesModel(tree_, model_));
-    auto& snapshot = snapshots[random_.DrawBelow(snapshots.size())];
+    auto& snapshot = snapshots[random_.GenerateBelow(snapshots.size())];
     ASSERT_TRUE(MatchesModel(snapshot.first, snapshot.second));
     snapshot = {tree_, model_};
-    if (random_.DrawBelow(4) == 0) tree_ = LoadTree(SerializeTree(tree_, 10000));
+    if (random_.GenerateBelow(4) == 0) tree_ = LoadTree(SerializeTree(tree_, 10000));
   }
   for (const auto& [key, entry] : model_) ASSERT_TRUE(tree_.Erase(ToEntryKey(key)));
   EXPECT_EQ(tree_.entry_count(), 0);
@@ -134,7 +135,7 @@ TEST_P(EntryTreeModelTest, MatchesMapAfterBatches) {
   for (int round = 0; round < 10; ++round) {
     const std::pair snapshot(tree_, model_);
     for (int step = 0; step < 30; ++step) {
-      ASSERT_NO_FATAL_FAILURE(PutBatch(DrawLikelyKey()));
+      ASSERT_NO_FATAL_FAILURE(PutBatch(GenerateLikelyKey()));
       for (int count = 0; count < 50; ++count) ASSERT_NO_FATAL_FAILURE(ApplyOperation(30));
     }
     ASSERT_TRUE(MatchesModel(tree_, model_));

@@ -31,31 +31,31 @@ class RandomEntries {
  public:
   explicit RandomEntries(uint64_t seed, KeySpace space = {}) : random_(seed), space_(space) {}
 
-  uint64_t DrawBelow(uint64_t limit) { return random_() % limit; }
+  uint64_t GenerateBelow(uint64_t limit) { return random_() % limit; }
 
   // Values are negated so that both ends of each range occur.
-  ModelKey DrawKey() {
-    const uint64_t directory = DrawBelow(space_.directory_count);
-    const auto hash = static_cast<NameHash>(DrawBelow(space_.hash_count));
+  ModelKey GenerateKey() {
+    const uint64_t directory = GenerateBelow(space_.directory_count);
+    const auto hash = static_cast<NameHash>(GenerateBelow(space_.hash_count));
     return {directory % 2 == 0 ? directory / 2 : ~(directory / 2),
-            hash % 2 == 0 ? hash / 2 : ~(hash / 2), DrawName()};
+            hash % 2 == 0 ? hash / 2 : ~(hash / 2), GenerateName()};
   }
 
-  StoredEntry DrawEntry() {
+  StoredEntry GenerateEntry() {
     StoredEntry entry;
     Entry& attributes = entry.attributes;
-    attributes.id = DrawBelow(2) == 0 ? DrawInteger() : DrawInteger() << 16;
-    attributes.type = DrawBelow(4) == 0 ? EntryType::kDirectory : EntryType::kFile;
-    attributes.size = DrawInteger();
-    attributes.mtime_ns = static_cast<int64_t>(DrawInteger());
-    attributes.version = DrawBelow(4) == 0 ? DrawInteger() : 1;
+    attributes.id = GenerateBelow(2) == 0 ? GenerateInteger() : GenerateInteger() << 16;
+    attributes.type = GenerateBelow(4) == 0 ? EntryType::kDirectory : EntryType::kFile;
+    attributes.size = GenerateInteger();
+    attributes.mtime_ns = static_cast<int64_t>(GenerateInteger());
+    attributes.version = GenerateBelow(4) == 0 ? GenerateInteger() : 1;
     entry.children_key = attributes.is_directory() ? attributes.id : 0;
-    if (DrawBelow(8) == 0) entry.children_key = DrawInteger();
-    entry.delegated = DrawBelow(8) == 0;
-    entry.nesting_bytes = DrawBelow(8) == 0 ? DrawBelow(1 << 16) : 0;
-    attributes.locations.resize(DrawBelow(200) == 0 ? kMaxLocationCount >> DrawBelow(4)
-                                                    : DrawBelow(9));
-    const uint64_t shift = DrawBelow(64);
+    if (GenerateBelow(8) == 0) entry.children_key = GenerateInteger();
+    entry.delegated = GenerateBelow(8) == 0;
+    entry.nesting_bytes = GenerateBelow(8) == 0 ? GenerateBelow(1 << 16) : 0;
+    attributes.locations.resize(GenerateBelow(200) == 0 ? kMaxLocationCount >> GenerateBelow(4)
+                                                        : GenerateBelow(9));
+    const uint64_t shift = GenerateBelow(64);
     for (Location& location : attributes.locations) {
       location = {static_cast<uint32_t>(random_() >> 32 >> shift / 2), random_() >> shift};
     }
@@ -65,26 +65,27 @@ class RandomEntries {
   // Puts `count` random entries into both `tree` and `model`.
   void PutEntries(size_t count, EntryTree& tree, Model& model) {
     for (size_t index = 0; index < count; ++index) {
-      const ModelKey key = DrawKey();
-      tree.Put(ToEntryKey(key), model[key] = DrawEntry());
+      const ModelKey key = GenerateKey();
+      tree.Put(ToEntryKey(key), model[key] = GenerateEntry());
     }
   }
 
  private:
-  uint64_t DrawInteger() {
-    const uint64_t shift = DrawBelow(64);
+  uint64_t GenerateInteger() {
+    const uint64_t shift = GenerateBelow(64);
     return random_() >> shift;
   }
 
-  std::string DrawName() {
+  std::string GenerateName() {
     static constexpr std::string_view kAlphabets[] = {"01", "0123456789abcdef", "az09._-", ""};
-    const std::string_view alphabet = kAlphabets[DrawBelow(std::size(kAlphabets))];
-    std::string name(DrawBelow(30) == 0 ? kMaxNameBytes - DrawBelow(4) : 1 + DrawBelow(40), '\0');
+    const std::string_view alphabet = kAlphabets[GenerateBelow(std::size(kAlphabets))];
+    std::string name(
+        GenerateBelow(30) == 0 ? kMaxNameBytes - GenerateBelow(4) : 1 + GenerateBelow(40), '\0');
     for (char& symbol : name) {
-      symbol =
-          alphabet.empty() ? static_cast<char>(random_()) : alphabet[DrawBelow(alphabet.size())];
+      symbol = alphabet.empty() ? static_cast<char>(random_())
+                                : alphabet[GenerateBelow(alphabet.size())];
     }
-    if (name.size() > 10 && DrawBelow(2) == 0) {
+    if (name.size() > 10 && GenerateBelow(2) == 0) {
       name.replace(0, 6, "shard-").replace(name.size() - 4, 4, ".tar");
     }
     return name;

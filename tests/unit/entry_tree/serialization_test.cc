@@ -27,15 +27,15 @@ std::vector<std::string> SerializeRandomTree(uint64_t seed, KeySpace space, size
 
 void MutateBytes(RandomEntries& random, std::string& bytes) {
   // Half of the mutations are near the start, where the slot index is.
-  const size_t limit = random.DrawBelow(2) ? bytes.size() : std::min<size_t>(bytes.size(), 100);
-  const size_t offset = random.DrawBelow(limit);
-  const uint64_t choice = random.DrawBelow(20);
+  const size_t limit = random.GenerateBelow(2) ? bytes.size() : std::min<size_t>(bytes.size(), 100);
+  const size_t offset = random.GenerateBelow(limit);
+  const uint64_t choice = random.GenerateBelow(20);
   if (choice == 0) {
     bytes.resize(offset + 1);
   } else if (choice < 10) {
-    bytes[offset] = static_cast<char>(random.DrawBelow(256));
+    bytes[offset] = static_cast<char>(random.GenerateBelow(256));
   } else {
-    bytes[offset] = static_cast<char>(bytes[offset] ^ 1 << random.DrawBelow(8));
+    bytes[offset] = static_cast<char>(bytes[offset] ^ 1 << random.GenerateBelow(8));
   }
 }
 
@@ -45,8 +45,8 @@ TEST(EntryBatchTest, PreservesAnyOrderAndDuplicateKeys) {
     RandomEntries random(directory_count, {.directory_count = directory_count});
     EntryList expected;
     for (int index = 0; index < 3000; ++index) {
-      ModelKey key = index % 10 == 9 ? expected.back().first : random.DrawKey();
-      expected.emplace_back(std::move(key), random.DrawEntry());
+      ModelKey key = index % 10 == 9 ? expected.back().first : random.GenerateKey();
+      expected.emplace_back(std::move(key), random.GenerateEntry());
       builder.Add(ToEntryKey(expected.back().first), expected.back().second);
     }
     const double estimate = builder.GetSizeBytes();
@@ -115,8 +115,9 @@ TEST(EntryTreeLoaderTest, MutatedBlocksAreRejectedOrLoadAConsistentTree) {
     const auto blocks = SerializeRandomTree(5, space, 600);
     RandomEntries random(6, space);
     for (int round = 0; round < 5000; ++round) {
-      std::string block = blocks[random.DrawBelow(blocks.size())];
-      for (uint64_t count = 1 + random.DrawBelow(3); count > 0; --count) MutateBytes(random, block);
+      std::string block = blocks[random.GenerateBelow(blocks.size())];
+      for (uint64_t count = 1 + random.GenerateBelow(3); count > 0; --count)
+        MutateBytes(random, block);
       EntryList entries;
       const Status batch_status = DecodeBatch(block, entries);
       ASSERT_TRUE(batch_status.ok() || IsRejection(batch_status));

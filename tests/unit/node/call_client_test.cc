@@ -1,9 +1,9 @@
-#include "node/call_client.h"
+#include "node/rpc/call_client.h"
 
 #include <gtest/gtest.h>
 
 #include "base/coding.h"
-#include "node/call_messages.h"
+#include "node/rpc/call_messages.h"
 #include "simulation/environment/simulator.h"
 
 namespace ridgeway {
@@ -34,7 +34,7 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
     const CallReplyHeader header{
         ByteReader(body).ReadFixed<CallRequestHeader>().call_id,
         leader == messenger.local_node() ? CallOutcome::kReplied : CallOutcome::kNotLeader, leader};
-    messenger.SendOnChannel(sender, PeerLane::kUrgent, PeerChannel::kCallReply,
+    messenger.SendOnChannel(sender, PeerPriority::kUrgent, PeerChannel::kCallReply,
                             GetHeaderBytes(header), std::to_string(messenger.local_node()));
   }
 
@@ -72,7 +72,7 @@ class CallClientTest : public testing::Test {
   // Returns the id of the node that replied, or the name of the error.
   std::string Call(Duration timeout, NodeId caller = 4) {
     std::string outcome;
-    nodes_[caller]->client.Call(kGroup, "request", PeerLane::kUrgent, timeout,
+    nodes_[caller]->client.Call(kGroup, "request", PeerPriority::kUrgent, timeout,
                                 [&](const Result<std::string_view>& reply) {
                                   outcome = reply.ok() ? *reply : GetErrorName(reply.code());
                                 });

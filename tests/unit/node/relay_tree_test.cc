@@ -1,4 +1,4 @@
-#include "node/relay_tree.h"
+#include "node/cluster_map/relay_tree.h"
 
 #include <gmock/gmock.h>
 

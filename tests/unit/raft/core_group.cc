@@ -25,7 +25,7 @@ class CoreGroup::Node final : public Environment {
   }
 
   TimePoint Now() const override { return group_.now_; }
-  uint64_t DrawRandom() override { return ++group_.random_count_; }
+  uint64_t GenerateRandom() override { return ++group_.random_count_; }
   size_t CountGroupsLedWith(NodeId /*peer*/) const override { return 1; }
 
   void Send(NodeId peer, const Message& message) override {

@@ -513,9 +513,9 @@ TEST_F(HostTest, ProposalDuringAnAbortedTransferIsApplied) {
 TEST_F(HostTest, RandomBytesAreDropped) {
   simulation::Random random(1);
   for (int attempt = 0; attempt < 10000; ++attempt) {
-    std::string packet(random.DrawBelow(64), '\1');
+    std::string packet(random.GenerateBelow(64), '\1');
     for (size_t index = 1; index < packet.size(); ++index) {
-      packet[index] = static_cast<char>(random.Draw());
+      packet[index] = static_cast<char>(random.Generate());
     }
     cluster.FindHost(1)->HandleMessage(4, packet);
   }

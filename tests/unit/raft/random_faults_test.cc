@@ -23,15 +23,15 @@ uint64_t ReadSetting(const char* name, uint64_t default_value) {
 }
 
 // Small limits make compaction, disk reads and flow control frequent.
-Options DrawOptions(uint64_t seed) {
+Options GenerateOptions(uint64_t seed) {
   simulation::Random random(seed);
   Options options;
-  options.use_leader_leases = random.DrawBool(0.15);
-  options.max_append_bytes = random.DrawBool(0.5) ? 1 : 512;
-  options.max_inflight_bytes = random.DrawBool(0.3) ? 64 : 8192;
-  options.max_cached_bytes = random.DrawBetween(0, 4096);
-  options.max_apply_backlog_bytes = random.DrawBetween(2048, 65536);
-  options.min_snapshot_log_bytes = random.DrawBetween(2048, 65536);
+  options.use_leader_leases = random.GenerateBool(0.15);
+  options.max_append_bytes = random.GenerateBool(0.5) ? 1 : 512;
+  options.max_inflight_bytes = random.GenerateBool(0.3) ? 64 : 8192;
+  options.max_cached_bytes = random.GenerateBetween(0, 4096);
+  options.max_apply_backlog_bytes = random.GenerateBetween(2048, 65536);
+  options.min_snapshot_log_bytes = random.GenerateBetween(2048, 65536);
 
   return options;
 }
@@ -39,19 +39,19 @@ Options DrawOptions(uint64_t seed) {
 class RandomFaultRun {
  public:
   explicit RandomFaultRun(uint64_t seed)
-      : cluster_(seed, kNodeCount, DrawOptions(seed)),
+      : cluster_(seed, kNodeCount, GenerateOptions(seed)),
         random_(cluster_.GetSimulator().GetRandom()) {}
 
   // Returns the hash of the run's trace.
   uint64_t Run() {
     for (GroupId group = 0; group < kGroupCount; ++group) {
-      initial_voters_.push_back(DrawVoters());
+      initial_voters_.push_back(GenerateVoters());
       target_voters_.push_back(initial_voters_.back());
       cluster_.Bootstrap(group, initial_voters_.back());
     }
-    const Duration mean_fault_gap = random_.DrawDuration(30ms, 400ms);
+    const Duration mean_fault_gap = random_.GenerateDuration(30ms, 400ms);
     for (const TimePoint end = Now() + 12s; Now() < end;) {
-      RunLoad(random_.DrawDuration({}, 2 * mean_fault_gap));
+      RunLoad(random_.GenerateDuration({}, 2 * mean_fault_gap));
       InjectFault();
     }
     EndFaults();
@@ -62,40 +62,40 @@ class RandomFaultRun {
 
  private:
   TimePoint Now() { return cluster_.GetSimulator().Now(); }
-  NodeId DrawNode() { return random_.DrawBetween(1, kNodeCount); }
-  GroupId DrawGroup() { return random_.DrawBelow(kGroupCount); }
+  NodeId GenerateNode() { return random_.GenerateBetween(1, kNodeCount); }
+  GroupId GenerateGroup() { return random_.GenerateBelow(kGroupCount); }
 
-  std::vector<NodeId> DrawVoters() {
+  std::vector<NodeId> GenerateVoters() {
     std::vector<NodeId> voters;
-    const size_t voter_count = random_.DrawBool(0.7) ? 3 : random_.DrawBetween(4, 5);
-    while (voters.size() < voter_count) InsertNode(voters, DrawNode());
+    const size_t voter_count = random_.GenerateBool(0.7) ? 3 : random_.GenerateBetween(4, 5);
+    while (voters.size() < voter_count) InsertNode(voters, GenerateNode());
     return voters;
   }
 
   // Faults at a leader are the ones most likely to expose a bug.
-  NodeId DrawVictim() {
-    const NodeId leader = cluster_.FindLeader(DrawGroup());
-    return leader != kNoNode && random_.DrawBool(0.5) ? leader : DrawNode();
+  NodeId GenerateVictim() {
+    const NodeId leader = cluster_.FindLeader(GenerateGroup());
+    return leader != kNoNode && random_.GenerateBool(0.5) ? leader : GenerateNode();
   }
 
   void RunLoad(Duration duration) {
     for (const TimePoint end = Now() + duration; Now() < end;) {
-      const GroupId group = DrawGroup();
+      const GroupId group = GenerateGroup();
       for (NodeId node = 1; node <= kNodeCount; ++node) {
         CheckedMachine* machine = cluster_.FindStateMachine(node, group);
         if (machine == nullptr) continue;
-        if (random_.DrawBool(0.5)) machine->Propose(cluster_.MakeCommand());
-        if (random_.DrawBool(0.3)) machine->StartRead();
+        if (random_.GenerateBool(0.5)) machine->Propose(cluster_.MakeCommand());
+        if (random_.GenerateBool(0.3)) machine->StartRead();
         cluster_.FindGroup(node, group)->StepTowardVoters(target_voters_[group]);
       }
-      cluster_.GetSimulator().RunFor(random_.DrawDuration({}, 4ms));
+      cluster_.GetSimulator().RunFor(random_.GenerateDuration({}, 4ms));
     }
   }
 
   void InjectFault() {
-    const NodeId node = DrawVictim();
+    const NodeId node = GenerateVictim();
     simulation::Machine& machine = cluster_.GetMachine(node);
-    switch (random_.DrawBelow(20)) {
+    switch (random_.GenerateBelow(20)) {
       case 0:
         return machine.Kill();
       case 1:
@@ -106,17 +106,17 @@ class RandomFaultRun {
         return cluster_.GetNetwork().Isolate(machine.GetAddress());
       case 4:
         return cluster_.GetNetwork().BlockOneWay(machine.GetAddress(),
-                                                 cluster_.GetAddress(DrawNode()));
+                                                 cluster_.GetAddress(GenerateNode()));
       case 5:
         return DegradeNetwork();
       case 6:
         machine.GetDisk().GetConditions().is_stalled = true;
         return;
       case 7:
-        machine.GetDisk().GetConditions().max_latency = random_.DrawDuration(1ms, 60ms);
+        machine.GetDisk().GetConditions().max_latency = random_.GenerateDuration(1ms, 60ms);
         return;
       case 8:
-        target_voters_[DrawGroup()] = DrawVoters();
+        target_voters_[GenerateGroup()] = GenerateVoters();
         return;
       case 9:
         return TransferLeadership();
@@ -132,16 +132,18 @@ class RandomFaultRun {
       case 15:
         return EndFaults();
       default:
-        return RepairNode(DrawNode());
+        return RepairNode(GenerateNode());
     }
   }
 
   void DegradeNetwork() {
     simulation::NetworkConditions& conditions = cluster_.GetNetwork().GetConditions();
-    conditions.max_latency = random_.DrawDuration(100us, 10ms);
-    conditions.peer_datagram_loss_probability = 0.25 * static_cast<double>(random_.DrawBelow(5));
-    conditions.peer_datagram_replay_probability = 0.5 * static_cast<double>(random_.DrawBelow(3));
-    conditions.loss_probability = 0.01 * static_cast<double>(random_.DrawBelow(20));
+    conditions.max_latency = random_.GenerateDuration(100us, 10ms);
+    conditions.peer_datagram_loss_probability =
+        0.25 * static_cast<double>(random_.GenerateBelow(5));
+    conditions.peer_datagram_replay_probability =
+        0.5 * static_cast<double>(random_.GenerateBelow(3));
+    conditions.loss_probability = 0.01 * static_cast<double>(random_.GenerateBelow(20));
     conditions.duplication_probability = 0.05;
     conditions.reorder_probability = 0.1;
     conditions.long_delay_probability = 0.02;
@@ -149,15 +151,15 @@ class RandomFaultRun {
   }
 
   void TransferLeadership() {
-    const GroupId group = DrawGroup();
+    const GroupId group = GenerateGroup();
     Group* leader = cluster_.FindGroup(cluster_.FindLeader(group), group);
-    if (leader != nullptr) leader->TransferLeadership(random_.DrawBelow(kNodeCount + 1));
+    if (leader != nullptr) leader->TransferLeadership(random_.GenerateBelow(kNodeCount + 1));
   }
 
   void CutAllPower() {
     for (NodeId node = 1; node <= kNodeCount; ++node) cluster_.GetMachine(node).LosePower();
     for (NodeId node = 1; node <= kNodeCount; ++node) {
-      if (random_.DrawBool(0.8)) RepairNode(node);
+      if (random_.GenerateBool(0.8)) RepairNode(node);
     }
   }
 
@@ -172,7 +174,7 @@ class RandomFaultRun {
     }
     machine.LosePower();
     machine.GetDisk().RestoreCopy(*backup_);
-    if (random_.DrawBool(0.5)) backup_.reset();
+    if (random_.GenerateBool(0.5)) backup_.reset();
     RepairNode(damaged_node_);
   }
 

@@ -35,7 +35,7 @@ class SimulatedCluster::Node final : private Transport,
   std::map<GroupId, CheckedMachine> machines;
 
  private:
-  void Send(NodeId peer, PeerLane lane, std::string_view message) override {
+  void Send(NodeId peer, PeerPriority lane, std::string_view message) override {
     process_.GetPeerNetwork().Send(cluster_.GetAddress(peer), lane, {}, message);
   }
 
@@ -174,7 +174,8 @@ bool SimulatedCluster::ChangeVoters(GroupId group, const std::vector<NodeId>& vo
 }
 
 std::string SimulatedCluster::MakeCommand() {
-  return std::to_string(++command_count_) + std::string(simulator_.GetRandom().DrawBelow(60), 'x');
+  return std::to_string(++command_count_) +
+         std::string(simulator_.GetRandom().GenerateBelow(60), 'x');
 }
 
 bool SimulatedCluster::RetryUntil(absl::FunctionRef<bool()> attempt, Duration timeout) {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "runtime/linux/receive_batch.h"
-#include "runtime/linux/stream_message.h"
+#include "runtime/linux/net/receive_batch.h"
+#include "runtime/linux/net/stream_message.h"
 #include "runtime/security/envelope.h"
 #include "unit/runtime/loopback.h"
 
@@ -213,7 +213,7 @@ TEST_F(AuthenticationTest, ClientLearnsOfARevokedNodeFromAnother) {
     // A ticket of the retired key must be rejected, and not just ignored.
     const ClientNetworkOptions options{.credentials = MakeClientOptions().credentials,
                                        .force_tcp = force_tcp,
-                                       .silence_timeout = 1h};
+                                       .unresponsive_timeout = 1h};
     TestClient& running_client = StartClient(options);
     ASSERT_EQ(Call(running_client, revoked.address, "before"), "before");
     ASSERT_EQ(Call(running_client, node.address, "before"), "before");
@@ -281,9 +281,10 @@ TEST_F(AuthenticationTest, RepliesDuringTheProbePreventTheChangeToTcp) {
   TestNode& node = StartWildcardNode();
   const DatagramSink sink(node.address.port);
   TestClient& client = StartClient();
-  const auto silent_transport = client.network->CreateTransport();
+  const auto unresponsive_transport = client.network->CreateTransport();
   for (int index = 0; index < 100; ++index) {
-    silent_transport->Send(sink.GetAddress(), 1, "lost", ClientTransport::Delivery::kDatagram);
+    unresponsive_transport->Send(sink.GetAddress(), 1, "lost",
+                                 ClientTransport::Delivery::kDatagram);
     ASSERT_EQ(Call(client, node.address, "answered"), "answered");
     ASSERT_EQ(node.last_origin.connection_id, 0U);
     RunFor(20ms);

@@ -1,4 +1,4 @@
-#include "runtime/linux/batch_pacer.h"
+#include "runtime/linux/loop/batch_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "protocol/frame.h"
-#include "runtime/linux/socket.h"
+#include "runtime/linux/net/socket.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -41,7 +41,7 @@ TEST_F(ClientTransportTest, GrantsLargerThanADatagramReachAnotherNode) {
   EXPECT_EQ(other.last_origin.principal->grants.size(), grants.size());
 }
 
-TEST_F(ClientTransportTest, LargeRepliesTravelAsTrains) {
+TEST_F(ClientTransportTest, LargeRepliesUseSeveralDatagrams) {
   TestNode& node = StartNode();
   TestClient& client = StartClient();
   for (const size_t size : {0, 1364, 1365, 2728, 62744, 62745, 65536}) {

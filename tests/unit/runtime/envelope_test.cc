@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "runtime/linux/train_assembler.h"
+#include "runtime/linux/client/reassembler.h"
 #include "runtime/security/access_control.h"
 #include "runtime/security/identity.h"
 
@@ -9,7 +9,7 @@ namespace {
 
 TEST(AeadTest, BothLibrariesProduceTheSameBytes) {
   const SecretKey key = GenerateTicketKey();
-  const Nonce nonce = NonceSequence(NonceSequence::Direction::kRequest).DrawNonce();
+  const Nonce nonce = NonceSequence(NonceSequence::Direction::kRequest).GenerateNonce();
   for (const size_t size : {0, 1, 100, 1364}) {
     const std::string plaintext(size, 'p');
     std::string sealed(size + kTagBytes, '\0');
@@ -26,10 +26,10 @@ TEST(AeadTest, BothLibrariesProduceTheSameBytes) {
 
 TEST(AeadTest, NoncesDifferBetweenDrawsSequencesAndDirections) {
   NonceSequence replies(NonceSequence::Direction::kReply);
-  const Nonce first = replies.DrawNonce();
-  EXPECT_NE(first, replies.DrawNonce());
-  EXPECT_NE(first, NonceSequence(NonceSequence::Direction::kReply).DrawNonce());
-  EXPECT_NE(first[0] & 1, NonceSequence(NonceSequence::Direction::kRequest).DrawNonce()[0] & 1);
+  const Nonce first = replies.GenerateNonce();
+  EXPECT_NE(first, replies.GenerateNonce());
+  EXPECT_NE(first, NonceSequence(NonceSequence::Direction::kReply).GenerateNonce());
+  EXPECT_NE(first[0] & 1, NonceSequence(NonceSequence::Direction::kRequest).GenerateNonce()[0] & 1);
 }
 
 TEST(AccessControlTest, TicketAdmitsOnlyTheIdentityThatItWasIssuedFor) {
@@ -44,15 +44,15 @@ TEST(AccessControlTest, TicketAdmitsOnlyTheIdentityThatItWasIssuedFor) {
   EXPECT_EQ(other_node.AddPresentedCredential(ticket, EncodeIdentity(identity)), nullptr);
 }
 
-TEST(TrainAssemblerTest, JoinsReorderedFragmentsAndForgetsTheOldestTrain) {
-  TrainAssembler assembler;
+TEST(ReassemblerTest, JoinsReorderedFragmentsAndEvictsTheOldestReply) {
+  Reassembler assembler;
   const std::string full(kFragmentBytes, 'a');
-  const auto add_fragment = [&](uint32_t train_id, uint8_t index, std::string_view payload) {
+  const auto add_fragment = [&](uint32_t reply_id, uint8_t index, std::string_view payload) {
     return assembler.AddFragment(
-        {}, {.fragment_index = index, .fragment_count = 2, .train_id = train_id}, payload);
+        {}, {.fragment_index = index, .fragment_count = 2, .reply_id = reply_id}, payload);
   };
-  for (uint32_t train_id = 0; train_id < 100; ++train_id) {
-    EXPECT_EQ(add_fragment(train_id, 1, "end"), std::nullopt);
+  for (uint32_t reply_id = 0; reply_id < 100; ++reply_id) {
+    EXPECT_EQ(add_fragment(reply_id, 1, "end"), std::nullopt);
   }
   EXPECT_EQ(add_fragment(99, 1, "duplicate"), std::nullopt);
   EXPECT_EQ(add_fragment(99, 0, "too short"), std::nullopt);

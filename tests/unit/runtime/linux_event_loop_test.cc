@@ -1,4 +1,4 @@
-#include "runtime/linux/linux_event_loop.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 
 #include <gmock/gmock.h>
 
@@ -65,11 +65,11 @@ TEST_F(LinuxEventLoopTest, StaleTimerIdCancelsNothing) {
 TEST_F(LinuxEventLoopTest, LaneKeepsItsOrderAndDoesNotWaitForAnother) {
   std::promise<void> log_done;
   loop->RunInBackground(
-      BackgroundLane::kBulk, [&] { log_done.get_future().wait(); }, RecordEvent("bulk 1"));
+      BackgroundExecutor::kBulk, [&] { log_done.get_future().wait(); }, RecordEvent("bulk 1"));
   loop->RunInBackground(
-      BackgroundLane::kBulk, [] {}, RecordEvent("bulk 2"));
+      BackgroundExecutor::kBulk, [] {}, RecordEvent("bulk 2"));
   loop->RunInBackground(
-      BackgroundLane::kLog, [] {}, [&] { log_done.set_value(); });
+      BackgroundExecutor::kLog, [] {}, [&] { log_done.set_value(); });
   ASSERT_TRUE(WaitForEvents(2));
   EXPECT_THAT(events, ElementsAre("bulk 1", "bulk 2"));
 }
@@ -78,15 +78,15 @@ TEST_F(LinuxEventLoopTest, RecoveryWorkKeepsTheOrderOfTheBulkLaneOnAnotherThread
   constexpr size_t kJobCount = 300;
   std::vector<size_t> order;
   std::set<std::thread::id> threads;
-  const auto submit = [&](size_t index, BackgroundLane lane) {
+  const auto submit = [&](size_t index, BackgroundExecutor executor) {
     const auto work = [&, index] {
       order.push_back(index);
       threads.insert(std::this_thread::get_id());
     };
-    loop->RunInBackground(lane, work, RecordEvent("done"));
+    loop->RunInBackground(executor, work, RecordEvent("done"));
   };
   for (size_t index = 0; index < kJobCount; ++index) {
-    submit(index, index % 7 == 1 ? BackgroundLane::kRecovery : BackgroundLane::kBulk);
+    submit(index, index % 7 == 1 ? BackgroundExecutor::kRecovery : BackgroundExecutor::kBulk);
   }
   ASSERT_TRUE(WaitForEvents(kJobCount));
   EXPECT_EQ(order.size(), kJobCount);

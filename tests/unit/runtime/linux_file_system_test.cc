@@ -1,8 +1,8 @@
-#include "runtime/linux/linux_file_system.h"
+#include "runtime/linux/files/linux_file_system.h"
 
 #include <gmock/gmock.h>
 
-#include "runtime/linux/linux_event_loop.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 #include "unit/runtime/temporary_directory.h"
 
 namespace ridgeway {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/linux/client_network.h"
-#include "runtime/linux/node_endpoint.h"
+#include "runtime/linux/client/client_network.h"
+#include "runtime/linux/server/node_endpoint.h"
 #include "runtime/security/certificate_authority.h"
 
 // Nodes and clients on real loopback sockets and one event loop.
@@ -82,7 +82,7 @@ class LoopbackTest : public testing::Test {
 
   ClientNetworkOptions MakeClientOptions() const {
     return {.credentials = *authority.Issue({.name = "trainer", .grants = {{"/data"}}}),
-            .silence_timeout = 100ms,
+            .unresponsive_timeout = 100ms,
             .udp_retry_interval = 100ms};
   }
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "runtime/linux/socket.h"
+#include "runtime/linux/net/socket.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -11,14 +11,14 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 void SendMessage(TestNode& sender, const TestNode& receiver, std::string_view body,
-                 PeerLane lane = PeerLane::kUrgent) {
+                 PeerPriority lane = PeerPriority::kUrgent) {
   sender.endpoint->GetPeerNetwork().Send(receiver.address, lane, "", body);
 }
 
 TEST_F(PeerNetworkTest, MessagesArriveInOrderAndRepliesShareTheConnection) {
   TestNode& first = StartNode();
   TestNode& second = StartNode();
-  first.endpoint->GetPeerNetwork().Send(second.address, PeerLane::kUrgent, "header ", "body");
+  first.endpoint->GetPeerNetwork().Send(second.address, PeerPriority::kUrgent, "header ", "body");
   SendMessage(first, second, "");
   SendMessage(first, second, "last");
   ASSERT_TRUE(WaitUntil([&] { return second.messages.size() == 3; }));
@@ -43,8 +43,8 @@ TEST_F(PeerNetworkTest, LargestMessageArrivesAndFullQueueDrops) {
   TestNode& first = StartNode();
   TestNode& second = StartNode();
   const std::string largest = MakePattern(kMaxPeerMessageBytes);
-  SendMessage(first, second, largest, PeerLane::kBulk);
-  SendMessage(first, second, "dropped", PeerLane::kBulk);
+  SendMessage(first, second, largest, PeerPriority::kBulk);
+  SendMessage(first, second, "dropped", PeerPriority::kBulk);
   SendMessage(first, second, "urgent");
   ASSERT_TRUE(WaitUntil([&] { return second.messages.size() == 2; }));
   EXPECT_EQ(std::ranges::count(second.messages, largest), 1);
@@ -123,7 +123,7 @@ TEST_F(PeerNetworkTest, MessagesTakeTheConnectionWhileDatagramsAreBlocked) {
   SendMessage(receiver, sender, "hello");
   ASSERT_TRUE(WaitUntil([&] { return !sender.messages.empty(); }));
   for (size_t count = 1; count <= 10; ++count) {
-    SendMessage(sender, receiver, "round", PeerLane::kDatagram);
+    SendMessage(sender, receiver, "round", PeerPriority::kDatagram);
     ASSERT_TRUE(WaitUntil([&] { return receiver.messages.size() == count; }));
   }
 }
@@ -132,8 +132,9 @@ class PeerDatagramTest : public LoopbackTest {
  protected:
   // Messages take the connection until a probe is answered.
   void SetUp() override {
-    ASSERT_TRUE(RepeatUntil([&] { SendMessage(sender, receiver, "first", PeerLane::kDatagram); },
-                            [&] { return CountDatagrams() > 0; }));
+    ASSERT_TRUE(
+        RepeatUntil([&] { SendMessage(sender, receiver, "first", PeerPriority::kDatagram); },
+                    [&] { return CountDatagrams() > 0; }));
   }
 
   uint64_t CountDatagrams() const {
@@ -148,7 +149,7 @@ class PeerDatagramTest : public LoopbackTest {
 TEST_F(PeerDatagramTest, OnlyAMessageBeyondTheSizeLimitTakesTheConnection) {
   for (const size_t size : {kMaxPeerDatagramBytes, kMaxPeerDatagramBytes + 1}) {
     const uint64_t initial_count = CountDatagrams();
-    SendMessage(sender, receiver, MakePattern(size), PeerLane::kDatagram);
+    SendMessage(sender, receiver, MakePattern(size), PeerPriority::kDatagram);
     ASSERT_TRUE(WaitUntil([&] { return receiver.messages.back() == MakePattern(size); }));
     EXPECT_EQ(receiver.last_sender, sender.address);
     EXPECT_EQ(CountDatagrams() > initial_count, size == kMaxPeerDatagramBytes);
@@ -158,7 +159,7 @@ TEST_F(PeerDatagramTest, OnlyAMessageBeyondTheSizeLimitTakesTheConnection) {
 // The sender has not yet noticed that the connection is closed, so it still has the keys.
 TEST_F(PeerDatagramTest, DatagramOfARevokedPeerIsDropped) {
   receiver.endpoint->SetRevokedSerials({sender_options.credentials.identity.serial}, {});
-  SendMessage(sender, receiver, "revoked", PeerLane::kDatagram);
+  SendMessage(sender, receiver, "revoked", PeerPriority::kDatagram);
   RunFor(100ms);
   EXPECT_THAT(receiver.messages, testing::Each("first"));
 }

@@ -1,4 +1,4 @@
-#include "runtime/linux/resolver.h"
+#include "runtime/linux/net/resolver.h"
 
 #include <gtest/gtest.h>
 

@@ -4,10 +4,10 @@
 #include <sys/epoll.h>
 
 #include "base/check.h"
-#include "runtime/linux/client_network.h"
-#include "runtime/linux/node_endpoint.h"
-#include "runtime/linux/receive_batch.h"
-#include "runtime/linux/send_batch.h"
+#include "runtime/linux/client/client_network.h"
+#include "runtime/linux/net/receive_batch.h"
+#include "runtime/linux/net/send_batch.h"
+#include "runtime/linux/server/node_endpoint.h"
 #include "runtime/security/access_control.h"
 #include "runtime/security/certificate_authority.h"
 
@@ -87,7 +87,7 @@ void MeasureAuthenticatedEcho(benchmark::State& state) {
   }
   while (state.KeepRunning()) {
     for (size_t count = 0; count < kBatchSize; ++count) {
-      cluster.SendRequest(*transports[cluster.client_loop->DrawRandom() % kSocketCount]);
+      cluster.SendRequest(*transports[cluster.client_loop->GenerateRandom() % kSocketCount]);
     }
     TimeBatch(state, [&] { cluster.node_loop->RunOnce(0s); });
     cluster.WaitForReplies();
@@ -116,7 +116,7 @@ void MeasureBareEcho(benchmark::State& state) {
   std::array<int, kBatchSize> senders{};
   while (state.KeepRunning()) {
     for (int& sender : senders) {
-      sender = clients[loop->DrawRandom() % kSocketCount].get();
+      sender = clients[loop->GenerateRandom() % kSocketCount].get();
       sendto(sender, datagram, sizeof(datagram), 0, &name.generic, name.GetSize());
     }
     TimeBatch(state, [&] {
@@ -152,7 +152,7 @@ void MeasureOpenAndSeal(benchmark::State& state) {
                               .value_or(AccessControl::ResolvedTicket())
                               .session_key;
     RIDGEWAY_CHECK(OpenDatagram(key, header, datagram, payload).has_value());
-    SealDatagram(key, ReplyHeader{.nonce = nonces.DrawNonce()}, {payload.data(), kReplyBytes},
+    SealDatagram(key, ReplyHeader{.nonce = nonces.GenerateNonce()}, {payload.data(), kReplyBytes},
                  output.data());
   }
 }
@@ -177,7 +177,7 @@ void MeasurePeerMessage(benchmark::State& state) {
   const std::unique_ptr<NodeEndpoint> peer = cluster.OpenNode();
   const std::string message(200, 'm');
   while (state.KeepRunning()) {
-    cluster.node->GetPeerNetwork().Send(peer->GetAddress(), PeerLane::kUrgent, {}, message);
+    cluster.node->GetPeerNetwork().Send(peer->GetAddress(), PeerPriority::kUrgent, {}, message);
     ++cluster.request_count;
     cluster.node_loop->RunUntil([&] { return cluster.reply_count == cluster.request_count; });
   }

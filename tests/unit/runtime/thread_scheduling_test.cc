@@ -1,4 +1,4 @@
-#include "runtime/linux/thread_scheduling.h"
+#include "runtime/linux/loop/thread_scheduling.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

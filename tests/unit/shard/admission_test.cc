@@ -33,13 +33,13 @@ TEST_F(AdmissionTest, GrowingQueueShowsTheOfferedRate) {
 
 TEST_F(AdmissionTest, FollowerReportsOnlyALeaderThatIsSlowNow) {
   admission_.ObserveLeaderDelay(1ms);
-  EXPECT_EQ(admission_.DrawLeaderRetryAfterUs(), 0);
+  EXPECT_EQ(admission_.GenerateLeaderRetryAfterUs(), 0);
   admission_.ObserveLeaderDelay(100ms);
-  EXPECT_GE(admission_.DrawLeaderRetryAfterUs(), 100'000);
+  EXPECT_GE(admission_.GenerateLeaderRetryAfterUs(), 100'000);
   admission_.ObserveLeaderDelay(4s);  // After a pause.
-  EXPECT_LT(admission_.DrawLeaderRetryAfterUs(), 500'000);
+  EXPECT_LT(admission_.GenerateLeaderRetryAfterUs(), 500'000);
   simulator_.RunFor(100ms);
-  EXPECT_EQ(admission_.DrawLeaderRetryAfterUs(), 0);
+  EXPECT_EQ(admission_.GenerateLeaderRetryAfterUs(), 0);
 }
 
 }  // namespace

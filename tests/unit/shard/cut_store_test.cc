@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/linux/linux_event_loop.h"
+#include "runtime/linux/loop/linux_event_loop.h"
 
 namespace ridgeway {
 namespace {

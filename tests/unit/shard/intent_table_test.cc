@@ -11,7 +11,7 @@ namespace ridgeway {
 namespace {
 
 // The names are prefixes of each other, and continue with bytes on both sides of '/'.
-std::string DrawPath(std::mt19937& random) {
+std::string GeneratePath(std::mt19937& random) {
   constexpr std::array kNames = {"a", "a-", "a0", "b"};
   std::string path = "/";
   for (size_t depth = random() % 5; depth > 0; --depth) {
@@ -44,12 +44,12 @@ TEST(IntentTableTest, IndexesAgreeWithAScanOfAllIntents) {
     pb::Intent intent;
     intent.set_id(id);
     intent.mutable_transaction()->set_number(id / 2);
-    intent.mutable_source()->set_path(DrawPath(random));
+    intent.mutable_source()->set_path(GeneratePath(random));
     table.Add(intent);
     EXPECT_EQ(table.FindByTransaction(intent.transaction()).size(), id == 1 ? 1 : 1 + id % 2);
     if (id > kOpenIntentCount) table.Remove(id - kOpenIntentCount);
     for (const LockScope scope : {LockScope::kPath, LockScope::kChildren, LockScope::kSubtree}) {
-      ExpectSameLocksAsScan(table, DrawPath(random), scope);
+      ExpectSameLocksAsScan(table, GeneratePath(random), scope);
     }
   }
   EXPECT_TRUE(table.FindByTransaction(pb::TransactionId()).empty());

@@ -58,27 +58,27 @@ class Dataset {
     for (size_t index = 0; index < kPartitionCount - 1; ++index) {
       const bench::Region region = model_.GetReleaseRegion(index);
       const uint64_t offset = index / bench::NamespaceModel::kReleaseCount;
-      first.space.FindEntry(model_.GetDirectoryPath(region.directories.begin + offset), slot);
-      DelegateDirectory(first.space, slot);
+      first.name_space.FindEntry(model_.GetDirectoryPath(region.directories.begin + offset), slot);
+      DelegateDirectory(first.name_space, slot);
     }
-    while (replicas.size() < kReplicaCount) CopyReplica(first.space);
+    while (replicas.size() < kReplicaCount) CopyReplica(first.name_space);
   }
 
-  std::string DrawFilePath() {
+  std::string GenerateFilePath() {
     std::string path;
-    model_.FormatFilePath(model_.LocateFile(random_.DrawBelow(model_.file_count())), path);
+    model_.FormatFilePath(model_.LocateFile(random_.GenerateBelow(model_.file_count())), path);
     return path;
   }
 
-  uint32_t DrawDirectory() { return random_.DrawBelow(model_.directories().size()); }
+  uint32_t GenerateDirectory() { return random_.GenerateBelow(model_.directories().size()); }
 
-  std::string DrawPathInSmallDirectory() {
+  std::string GeneratePathInSmallDirectory() {
     std::string path;
-    model_.FormatFilePath({DrawDirectory(), 0}, path);
+    model_.FormatFilePath({GenerateDirectory(), 0}, path);
     return path;
   }
 
-  ClientId DrawClient() { return {1, bench::MixBits(random_.DrawBelow(kClientCount))}; }
+  ClientId GenerateClient() { return {1, bench::MixBits(random_.GenerateBelow(kClientCount))}; }
 
   void AppendWrite(Operation operation, std::string_view path, ClientId client,
                    std::string& batch) {
@@ -133,7 +133,7 @@ class Dataset {
     for (std::string block; writer.AppendBlock(1 << 20, block); block.clear()) {
       RIDGEWAY_CHECK(loader.AddBlock(block).ok());
     }
-    replicas.emplace_back(kFirstShard, kSeed).space =
+    replicas.emplace_back(kFirstShard, kSeed).name_space =
         Namespace(kFirstShard, kSeed, source.SaveState(), loader.Finish());
   }
 
@@ -150,7 +150,7 @@ Dataset& GetDataset() {
 
 void ReportLoad(benchmark::State& state) {
   const Dataset& dataset = GetDataset();
-  const EntryTree& tree = dataset.replicas[0].space.tree();
+  const EntryTree& tree = dataset.replicas[0].name_space.tree();
   while (state.KeepRunning()) {
     state.counters["create_ns"] = dataset.load_ns / tree.entry_count();
     state.counters["page_bytes"] = 1.0 * tree.GetMemoryBytes() / tree.entry_count();
@@ -174,7 +174,7 @@ void MeasureLookup(benchmark::State& state) {
   ByteReader reader(paths);
   std::string reply;
   for (size_t index = 0; state.KeepRunningBatch(batch.size()); ++index) {
-    const Namespace& name_space = dataset.replicas[index % kReplicaCount].space;
+    const Namespace& name_space = dataset.replicas[index % kReplicaCount].name_space;
     for (EntrySlot& slot : slots) slot.path = reader.ReadBytes();
     // In a node, the paths have just been decrypted, so they are in the cache.
     PrefetchBytes(reader.remaining().data(), slots.size() * kTypicalPathBytes);
@@ -190,10 +190,10 @@ void MeasureLookup(benchmark::State& state) {
 void AddLookupArguments(benchmark::internal::Benchmark* benchmark) {
   benchmark->Arg(1)->Arg(4)->Arg(8)->Arg(16)->Arg(32)->Iterations(kPathCount);
 }
-BENCHMARK(MeasureLookup<&Dataset::DrawFilePath>)
+BENCHMARK(MeasureLookup<&Dataset::GenerateFilePath>)
     ->Name("MeasureLookup/by_file")
     ->Apply(AddLookupArguments);
-BENCHMARK(MeasureLookup<&Dataset::DrawPathInSmallDirectory>)
+BENCHMARK(MeasureLookup<&Dataset::GeneratePathInSmallDirectory>)
     ->Name("MeasureLookup/by_directory")
     ->Apply(AddLookupArguments);
 
@@ -202,8 +202,8 @@ void MeasureList(benchmark::State& state) {
   Dataset& dataset = GetDataset();
   std::string page;
   for (size_t index = 0; state.KeepRunning(); ++index) {
-    const Namespace& name_space = dataset.replicas[index % kReplicaCount].space;
-    const std::string path = dataset.DrawFilePath();
+    const Namespace& name_space = dataset.replicas[index % kReplicaCount].name_space;
+    const std::string path = dataset.GenerateFilePath();
     Request request{.operation = Operation::kList, .path = GetParentPath(path)};
     request.max_entry_count = 100;
     const Resolution directory = name_space.Resolve({request.path, 0});
@@ -219,12 +219,12 @@ void MeasureWrite(benchmark::State& state) {
   Dataset& dataset = GetDataset();
   std::vector<std::string> paths(kWriteCount);
   for (size_t index = 0; index < kWriteCount; ++index) {
-    paths[index] = dataset.DrawFilePath() + '-' + std::to_string(index);
+    paths[index] = dataset.GenerateFilePath() + '-' + std::to_string(index);
   }
   const auto measure = [&](Operation operation) {
     std::vector<std::string> batches(kWriteCount / state.range(0));
     for (size_t index = 0; index < kWriteCount; ++index) {
-      dataset.AppendWrite(operation, paths[index], dataset.DrawClient(),
+      dataset.AppendWrite(operation, paths[index], dataset.GenerateClient(),
                           batches[index / state.range(0)]);
     }
     const double total_ns = MeasureNs([&] {
@@ -243,7 +243,7 @@ BENCHMARK(MeasureWrite)->RangeMultiplier(4)->Range(1, 64)->Iterations(1);
 
 // The steps of a migration of the root partition, for each entry.
 void MeasureMigration(benchmark::State& state) {
-  const EntryTree& tree = GetDataset().replicas[0].space.tree();
+  const EntryTree& tree = GetDataset().replicas[0].name_space.tree();
   while (state.KeepRunning()) {
     std::vector<std::string> chunks;
     EntryStore store;

@@ -61,7 +61,7 @@ TEST_F(ShardStateTest, DelayedDuplicatePrepareDoesNotRestoreDeletedFile) {
   ASSERT_EQ(Write(Operation::kDelete, "/f").result->error, ErrorCode::kOk);
   ApplyPrepare(state_, intent);
   ApplyResolve(state_, commit);
-  EXPECT_EQ(state_.space.tree().entry_count(), 0);
+  EXPECT_EQ(state_.name_space.tree().entry_count(), 0);
 }
 
 // The import of an aborted attempt may name a partition that a later attempt has delivered.
@@ -72,7 +72,7 @@ TEST_F(ShardStateTest, AbortOfDelayedImportKeepsLiveEntries) {
   intent.mutable_staged()->mutable_root()->set_last_hash(kMaxNameHash);
   ASSERT_EQ(ApplyPrepare(state_, intent).reply.outcome(), pb::ShardReply::OK);
   ApplyResolve(state_, {});
-  EXPECT_FALSE(state_.space.store().HasGarbage());
+  EXPECT_FALSE(state_.name_space.store().HasGarbage());
 }
 
 TEST_F(ShardStateTest, HandoverFailsIfTheDestinationMissedAnEffect) {
@@ -103,8 +103,8 @@ TEST_F(ShardStateTest, PrepareWithoutAStreamDoesNotReuseTheIntentOfAStream) {
 }
 
 TEST_F(ShardStateTest, ShardAtThePartitionLimitImportsOnlyForAMerge) {
-  for (EntryId id = 2; state_.space.partitions().size() < kMaxPartitionsPerShard; ++id) {
-    state_.space.InsertPartition({.prefix = "/" + std::to_string(id), .directory_id = id});
+  for (EntryId id = 2; state_.name_space.partitions().size() < kMaxPartitionsPerShard; ++id) {
+    state_.name_space.InsertPartition({.prefix = "/" + std::to_string(id), .directory_id = id});
   }
   pb::Intent intent;
   intent.mutable_staged();
@@ -123,7 +123,7 @@ TEST_F(ShardStateTest, OnlyAWriteThatTheFirstReleaseLoggedDelegatesItsSource) {
     ApplySplit(state_, split);
     state_.executor.Execute({.operation = Operation::kRemoveTree, .path = path},
                             {.is_legacy = is_legacy});
-    EXPECT_EQ(state_.space.partitions().FindBelow(path).size(), is_legacy ? 2 : 1);
+    EXPECT_EQ(state_.name_space.partitions().FindBelow(path).size(), is_legacy ? 2 : 1);
   }
 }
 
@@ -199,12 +199,12 @@ TEST_F(ShardStateTest, AuditFindsOrphanAndCycle) {
   Write(Operation::kMkdir, "/a");
   EXPECT_THAT(Audit().problems(), ElementsAre());
   EntrySlot slot;
-  state_.space.FindEntry("/a", slot);
+  state_.name_space.FindEntry("/a", slot);
   const EntryKey orphan{12345, 0, "orphan"};
-  state_.space.store().Put(orphan, {});
+  state_.name_space.store().Put(orphan, {});
   EXPECT_THAT(Audit().problems(), ElementsAre(HasSubstr("stores 2 entries")));
-  state_.space.store().Erase(orphan);
-  state_.space.store().Put({slot.entry.children_key, slot.key.hash, "a"}, slot.entry);
+  state_.name_space.store().Erase(orphan);
+  state_.name_space.store().Put({slot.entry.children_key, slot.key.hash, "a"}, slot.entry);
   EXPECT_THAT(Audit().problems(), ElementsAre(HasSubstr("reachable twice")));
 }
 

@@ -15,20 +15,21 @@ class LogModel : public LogHarness {
   using LogHarness::LogHarness;
 
   void WriteRandomRecord() {
-    const GroupId id = random_.DrawBelow(kGroupCount);
+    const GroupId id = random_.GenerateBelow(kGroupCount);
     RecoveredGroup group = histories_[id].rbegin()->second;
-    const LogSequence sequence = random_.DrawBool(0.7) ? Append(id, group) : ChangeState(id, group);
+    const LogSequence sequence =
+        random_.GenerateBool(0.7) ? Append(id, group) : ChangeState(id, group);
     histories_[id][sequence] = std::move(group);
-    if (random_.DrawBool(0.6)) simulator.RunFor(random_.DrawDuration(0ms, 2ms));
-    if (random_.DrawBool(0.01)) simulator.RunFor(300ms);
+    if (random_.GenerateBool(0.6)) simulator.RunFor(random_.GenerateDuration(0ms, 2ms));
+    if (random_.GenerateBool(0.01)) simulator.RunFor(300ms);
   }
 
   void CrashAndVerify() {
     const auto acknowledged = durable_sequences;
     const uint64_t position = log == nullptr ? 0 : log->GetSyncedPosition();
     Crash();
-    while (random_.DrawBool(0.3)) {
-      disk.SetCrashPoint(random_.DrawBelow(10));
+    while (random_.GenerateBool(0.3)) {
+      disk.SetCrashPoint(random_.GenerateBelow(10));
       ASSERT_EQ(Restart().message(), "");
       Crash();
     }
@@ -41,7 +42,7 @@ class LogModel : public LogHarness {
   }
 
  private:
-  void Crash() { random_.DrawBool(0.7) ? machine.LosePower() : machine.Kill(); }
+  void Crash() { random_.GenerateBool(0.7) ? machine.LosePower() : machine.Kill(); }
 
   void VerifyGroup(GroupId id, LogSequence acknowledged) {
     auto& history = histories_[id];
@@ -51,40 +52,41 @@ class LogModel : public LogHarness {
                             [&](const auto& state) { return state.second == group; }));
     history = {{0, group}};
     if (group.entries.empty()) return;
-    const size_t skipped_count = random_.DrawBelow(group.entries.size());
+    const size_t skipped_count = random_.GenerateBelow(group.entries.size());
     EXPECT_EQ(*ReadEntries(id, group.base_index + 1 + skipped_count, UINT64_MAX),
               std::vector(group.entries.begin() + skipped_count, group.entries.end()));
   }
 
   LogSequence Append(GroupId id, RecoveredGroup& group) {
-    if (random_.DrawBool(0.1)) group.entries.resize(random_.DrawBetween(0, group.entries.size()));
-    const size_t data_bytes = random_.DrawBelow(random_.DrawBool(0.02) ? 3000 : 200);
+    if (random_.GenerateBool(0.1))
+      group.entries.resize(random_.GenerateBetween(0, group.entries.size()));
+    const size_t data_bytes = random_.GenerateBelow(random_.GenerateBool(0.02) ? 3000 : 200);
     const LogEntry& entry = group.entries.emplace_back(
-        LogEntry{group.base_index + group.entries.size() + 1, random_.Draw(),
-                 static_cast<uint8_t>(random_.Draw()), std::string(data_bytes, 'x')});
+        LogEntry{group.base_index + group.entries.size() + 1, random_.Generate(),
+                 static_cast<uint8_t>(random_.Generate()), std::string(data_bytes, 'x')});
     return log->Append(id, entry.index, entry.term, entry.type, entry.data);
   }
 
   LogSequence ChangeState(GroupId id, RecoveredGroup& group) {
-    const uint64_t choice = random_.DrawBelow(20);
+    const uint64_t choice = random_.GenerateBelow(20);
     if (choice == 0) {
       group = {};
       return log->RemoveGroup(id);
     }
     if (choice == 1) {
-      group = {group.hard_state, group.metadata, random_.DrawBelow(100), random_.Draw()};
+      group = {group.hard_state, group.metadata, random_.GenerateBelow(100), random_.Generate()};
       return log->Reset(id, group.base_index, group.base_term);
     }
     if (choice < 5) {
-      group.metadata = std::to_string(random_.Draw());
+      group.metadata = std::to_string(random_.Generate());
       return log->SetGroupMetadata(id, group.metadata);
     }
     if (choice < 12) {
-      group.hard_state = {random_.Draw(), static_cast<NodeId>(random_.Draw()), choice};
+      group.hard_state = {random_.Generate(), static_cast<NodeId>(random_.Generate()), choice};
       return log->SetHardState(id, group.hard_state);
     }
-    group.base_index += random_.DrawBelow(group.entries.size() + 3);
-    group.base_term = random_.Draw();
+    group.base_index += random_.GenerateBelow(group.entries.size() + 3);
+    group.base_term = random_.Generate();
     std::erase_if(group.entries,
                   [&](const auto& entry) { return entry.index <= group.base_index; });
     return log->Compact(id, group.base_index, group.base_term);
@@ -106,7 +108,7 @@ TEST_P(LogCrashTest, RecoversEveryAcknowledgedWrite) {
     model.options.min_packing_bytes = GetParam();
     for (int round = 0; round < 20; ++round) {
       ASSERT_NO_FATAL_FAILURE(model.CrashAndVerify());
-      const uint64_t write_count = model.simulator.GetRandom().DrawBelow(60);
+      const uint64_t write_count = model.simulator.GetRandom().GenerateBelow(60);
       for (uint64_t index = 0; index < write_count; ++index) model.WriteRandomRecord();
     }
   }

@@ -22,7 +22,7 @@ class LogPackingTest : public testing::Test, public LogHarness {
                     size_t data_bytes = 4) {
     for (LogIndex index = first_index; index <= last_index; ++index) {
       std::string data(data_bytes, '\0');
-      for (char& byte : data) byte = static_cast<char>(simulator.GetRandom().Draw());
+      for (char& byte : data) byte = static_cast<char>(simulator.GetRandom().Generate());
       log->Append(group, index, 1, 0, data);
       expected_entries_[group].resize(index - 1);
       expected_entries_[group].push_back({index, 1, 0, data});

@@ -42,7 +42,8 @@ class DurableFileTest : public testing::Test {
 
 TEST_F(DurableFileTest, BlocksSpanTheWriteAndReadBuffers) {
   Parts parts;
-  for (char byte = 'a'; byte <= 'z'; ++byte) parts.emplace_back(random.DrawBelow(1500 << 10), byte);
+  for (char byte = 'a'; byte <= 'z'; ++byte)
+    parts.emplace_back(random.GenerateBelow(1500 << 10), byte);
   ASSERT_TRUE(WriteSnapshot(parts).ok());
   disk.LosePower();
   EXPECT_TRUE(*ReadSnapshot() == parts);

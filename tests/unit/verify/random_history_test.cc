@@ -37,13 +37,13 @@ History GenerateHistory(uint64_t seed) {
   ContendedTree tree(history.roots, "/r", false);
   bench::Random random(seed);
   for (uint64_t value = 1; value <= kOperationCount; ++value) {
-    OperationRecord operation = tree.DrawOperation(random);
+    OperationRecord operation = tree.GenerateOperation(random);
     if (operation.kind == OperationKind::kList) continue;
     operation.value = value;
-    operation.invoked_at = Duration(value) - Duration(random.DrawBelow(kMaxOverlapCount));
-    operation.returned_at = Duration(value) + Duration(random.DrawBelow(kMaxOverlapCount));
-    const bool is_unknown = random.DrawChance(0.02);
-    if (!is_unknown || random.DrawChance(0.5)) ExecuteOperation(operation, model);
+    operation.invoked_at = Duration(value) - Duration(random.GenerateBelow(kMaxOverlapCount));
+    operation.returned_at = Duration(value) + Duration(random.GenerateBelow(kMaxOverlapCount));
+    const bool is_unknown = random.GenerateChance(0.02);
+    if (!is_unknown || random.GenerateChance(0.5)) ExecuteOperation(operation, model);
     if (is_unknown) {
       operation.error = ErrorCode::kOutcomeUnknown;
       operation.entry.reset();

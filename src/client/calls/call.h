@@ -1,0 +1,146 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set_hook.hpp>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "protocol/frame.h"
+#include "ridgeway/async_client.h"
+#include "routing/route_search.h"
+
+namespace ridgeway {
+
+class Dispatcher;
+struct ShardChannel;
+
+// Reads, writes and pages take different times, so each has its own window and timeout.
+enum class RequestClass : uint8_t { kLookup, kWrite, kScan };
+inline constexpr size_t kRequestClassCount = 3;
+
+// One request to a shard, from its start to its final answer, over all redirects and retries.
+struct Call {
+  using ListHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  // `reply` is the shard's answer, or a local failure in the same form. Both arguments are valid
+  // during the call only.
+  using Completion = absl::AnyInvocable<void(Call& call, const Reply& reply)>;
+
+  enum class State : uint8_t { kIdle, kStarted, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
+
+  enum class Target : uint8_t {
+    kPreferred,  // See ReplicaSet::ChooseReplica.
+    kLeader,     // A replica has named it.
+    kFollower,   // It knows whether the leader is gone or slow, and whether the write is fenced.
+  };
+
+  // Restarts whenever the call goes to another shard or takes a new sequence.
+  struct Binding {
+    ShardChannel* channel = nullptr;
+    uint64_t serial = 0;  // Identifies the binding in request ids. 0 until the first attempt.
+    uint32_t attempt_count = 0;
+    uint32_t failure_count = 0;  // Attempts that ended without a final reply.
+    bool needs_token = false;    // The last attempt is a congestion signal.
+    bool holds_token = false;    // Of the retry budget. It lasts while the call follows hints.
+    Target target = Target::kPreferred;  // Of the next attempt.
+    bool was_hinted = false;             // No attempt was lost since the last hint.
+    bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.
+    bool waits_for_space = false;        // The last reply was kOverloaded with no_space.
+    Address node;                        // Of the last attempt.
+    TimePoint first_sent_at;
+    TimePoint sent_at;
+  };
+
+  struct Progress {
+    State state = State::kIdle;
+    bool has_queried_route = false;
+    bool has_checked_space = false;
+    uint32_t redirect_count = 0;
+    TimePoint started_at;
+    TimePoint wake_at;
+    RouteChoice route;
+  };
+
+  RequestClass GetRequestClass() const {
+    if (request.operation == Operation::kLookup) return RequestClass::kLookup;
+    return IsWrite(request.operation) ? RequestClass::kWrite : RequestClass::kScan;
+  }
+
+  // A write that has a sequence may have been applied, and may go to no other shard.
+  bool IsInDoubt() const { return sequence_hook.is_linked(); }
+
+  // Set by the operation. The views in `request` point to `path` and `argument`.
+  Request request;
+  std::string path;
+  std::string argument;  // The destination of a rename, or the name in a cursor.
+  bool prefers_stream = false;
+  Completion done;
+  ResultCallback<Entry> entry_callback;  // For `done`: capturing it would cost an allocation.
+
+  // Owned by the dispatcher.
+  Dispatcher* owner = nullptr;  // Null while the call is free.
+  uint32_t slot = 0;
+  Progress progress;
+  Binding binding;
+  ListHook owner_hook;
+  ListHook queue_hook;  // For the one list that `progress.state` implies, if any.
+  ListHook sequence_hook;
+  ListHook unsorted_timer_hook;
+  boost::intrusive::set_member_hook<> sorted_timer_hook;
+};
+
+template <Call::ListHook Call::*kHook>
+using CallList =
+    boost::intrusive::list<Call, boost::intrusive::member_hook<Call, Call::ListHook, kHook>,
+                           boost::intrusive::constant_time_size<false>>;
+using CallQueue = CallList<&Call::queue_hook>;
+
+// Reuses calls together with their buffers, and maps request ids to them without a hash table.
+//
+// From its lowest bit, a request id has: a flag that is set for control requests, the attempt, the
+// slot and the serial. A reply to an earlier binding therefore matches no call.
+class CallPool {
+ public:
+  // Never returns 0. A serial repeats only long after the session key has been replaced.
+  static uint64_t GetNextSerial(uint64_t serial) { return serial == kMaxSerial ? 1 : serial + 1; }
+
+  static bool IsControlId(uint64_t request_id) { return (request_id & 1) != 0; }
+
+  // Returns the id of the call's last attempt.
+  static uint64_t GetRequestId(const Call& call) {
+    return (call.binding.serial << kSlotBitCount | call.slot) << kSlotShift |
+           ((call.binding.attempt_count - 1) & kAttemptMask) << 1;
+  }
+
+  static bool IsFirstAttempt(const Call& call, uint64_t request_id) {
+    return (request_id >> 1 & kAttemptMask) == 0 && call.binding.attempt_count <= kAttemptMask + 1;
+  }
+
+  bool IsFull() const { return free_calls_.empty() && calls_.size() == kMaxCallCount; }
+
+  // Requires !IsFull().
+  Call& AcquireCall(Dispatcher& owner);
+  void ReleaseCall(Call& call);
+
+  // Returns nullptr unless `request_id` is of an attempt of a current binding of `owner`.
+  Call* FindCall(const Dispatcher& owner, uint64_t request_id) const;
+
+ private:
+  static constexpr int kSlotShift = 5;
+  static constexpr int kSlotBitCount = 22;
+  static constexpr uint32_t kAttemptMask = 15;
+  static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
+  static constexpr uint64_t kMaxSerial = UINT64_MAX >> (kSlotShift + kSlotBitCount);
+
+  std::vector<std::unique_ptr<Call>> calls_;  // By slot.
+  std::vector<Call*> free_calls_;
+};
+
+}  // namespace ridgeway

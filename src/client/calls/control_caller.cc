@@ -1,0 +1,232 @@
+#include "client/calls/control_caller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxNodeCount = 4096;
+constexpr size_t kTicketSourceCount = 3;
+
+// A majority of the known nodes is final too. The nodes of one host share a certificate and a
+// clock, and this many random nodes are not all on one host of three.
+constexpr size_t kFinalRejectionCount = 16;
+
+constexpr Duration kResponderLifetime = 10ms;
+
+// After this many failed attempts, all known nodes may have been replaced.
+constexpr uint32_t kAttemptCountBeforeResolution = 4;
+constexpr Duration kResolutionInterval = 5s;
+
+// Bounds how long a client stays idle after the network returns.
+constexpr Duration kMaxProbeInterval = 800ms;
+
+// Returns a duration between half and all of min(`initial` * 2^`exponent`, kMaxProbeInterval).
+Duration GenerateInterval(EventLoop& loop, Duration initial, uint32_t exponent) {
+  const Duration limit = std::min(initial * (1 << std::min(exponent, 10U)), kMaxProbeInterval);
+  return limit / 2 + loop.GenerateDuration(limit / 2);
+}
+
+}  // namespace
+
+ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
+                             ClientStatistics& statistics)
+    : loop_(loop),
+      transport_(transport),
+      statistics_(statistics),
+      next_request_id_(static_cast<uint32_t>(loop.GenerateRandom()) | 1),
+      resolve_seeds_(seeds.resolve) {
+  RIDGEWAY_CHECK(!seeds.addresses.empty());
+  for (const Address& seed : seeds.addresses) AddNode(seed);
+}
+
+void ControlCaller::AddNode(const Address& node) {
+  if (nodes_.size() < kMaxNodeCount && known_nodes_.insert(node).second) nodes_.push_back(node);
+}
+
+void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration timeout,
+                                Callback done) {
+  const uint64_t request_id = next_request_id_ += 2;  // Odd; see CallPool.
+  PendingRequest& pending = requests_.try_emplace(request_id, loop_).first->second;
+  pending.payload = request.SerializeAsString();
+  pending.kind = request.kind_case();
+  pending.deadline = loop_.Now() + timeout;
+  pending.done = std::move(done);
+  // A new client's second query goes to the node that answered its first, which is not paused.
+  const bool is_responder_known = loop_.Now() < responder_expiry_;
+  pending.node_index =
+      is_responder_known ? responder_index_ : loop_.GenerateRandom() % nodes_.size();
+  SendAttempt(request_id);
+}
+
+void ControlCaller::RetryAtNextNode(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
+  if (request.attempt_count >= kAttemptCountBeforeResolution) RefreshSeeds();
+  // Neighbours in the list tend to be replicas of one shard, which may all be down.
+  constexpr size_t kPrimeStride = 4099;
+  static_assert(kPrimeStride > kMaxNodeCount);
+  request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  if (!untried_seed_indexes_.empty()) {
+    request.node_index = untried_seed_indexes_.back();
+    untried_seed_indexes_.pop_back();
+  }
+  SendAttempt(request_id);
+}
+
+void ControlCaller::RefreshSeeds() {
+  if (!resolve_seeds_ || loop_.Now() < next_resolution_at_) return;
+  next_resolution_at_ = TimePoint::max();
+  const auto addresses = std::make_shared<std::vector<Address>>();
+  loop_.RunInBackground(
+      BackgroundExecutor::kScan, [resolve = resolve_seeds_, addresses] { *addresses = resolve(); },
+      guard_.Wrap([this, addresses] {
+        next_resolution_at_ = loop_.Now() + kResolutionInterval;
+        AddSeeds(*addresses);
+      }));
+}
+
+void ControlCaller::AddSeeds(const std::vector<Address>& addresses) {
+  size_t index = nodes_.size();
+  for (const Address& address : addresses) AddNode(address);
+  for (; index < nodes_.size(); ++index) untried_seed_indexes_.push_back(index);
+}
+
+void ControlCaller::SendAttempt(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
+  const auto remaining =
+      std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
+  std::string frame;
+  AppendRequest(
+      {.operation = Operation::kControl,
+       .request_id = request_id,
+       .timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX)),
+       .path = "/",
+       .payload = request.payload},
+      frame);
+  const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
+  if (is_route_query) ++statistics_.route_query_count;
+  if (is_route_query && request.attempt_count == 0 && responder_expiry_ == TimePoint()) {
+    // At random: the replicas of a shard, which may all be paused, lie at a fixed stride.
+    std::vector<Address> sources{nodes_[request.node_index]};
+    while (sources.size() < std::min(kTicketSourceCount, nodes_.size())) {
+      const Address& node = nodes_[loop_.GenerateRandom() % nodes_.size()];
+      if (std::ranges::count(sources, node) == 0) sources.push_back(node);
+    }
+    transport_.SetTicketSources(sources);
+  }
+  transport_.Send(
+      nodes_[request.node_index], kNodeService, frame,
+      is_route_query ? ClientTransport::Delivery::kDatagram : ClientTransport::Delivery::kStream);
+  request.is_in_flight = true;
+  ScheduleAttempt(request_id, GetAttemptTimeout(request));
+  ++request.attempt_count;
+}
+
+// A paused node keeps its connections open, so even a request over TCP needs a timeout.
+Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
+  switch (request.kind) {
+    case pb::ControlRequest::kRouteQuery:
+      return GenerateInterval(loop_, 200ms, request.attempt_count);
+    case pb::ControlRequest::kRotateTicketKeys:  // Not idempotent.
+      return request.deadline - loop_.Now();
+    case pb::ControlRequest::kRelay:
+    case pb::ControlRequest::kMigrate:
+    case pb::ControlRequest::kSplit:
+    case pb::ControlRequest::kMerge:
+      return 10s;
+    default:
+      return 2s;
+  }
+}
+
+void ControlCaller::ScheduleAttempt(uint64_t request_id, Duration delay) {
+  PendingRequest& request = requests_.at(request_id);
+  const Duration remaining = std::max(request.deadline - loop_.Now(), Duration::zero());
+  request.timer.Start(std::min(delay, remaining), [this, request_id] {
+    const PendingRequest& request = requests_.at(request_id);
+    if (request.is_in_flight) {
+      last_failure_ = fmt::format("node {} did not reply", nodes_[request.node_index].ToString());
+    }
+    if (loop_.Now() < request.deadline) return RetryAtNextNode(request_id);
+    CompleteRequest(request_id, Status(ErrorCode::kUnavailable, "timed out: " + last_failure_));
+  });
+}
+
+// The first few failures are retried almost at once: a node that is down says nothing of the next.
+void ControlCaller::BackOff(uint64_t request_id) {
+  PendingRequest& request = requests_.at(request_id);
+  request.is_in_flight = false;
+  ScheduleAttempt(request_id, GenerateInterval(loop_, 1ms, request.attempt_count));
+}
+
+void ControlCaller::OnReply(const Address& node, const Reply& reply) {
+  const auto position = requests_.find(reply.request_id);
+  if (position == requests_.end()) return;
+  const bool is_answered = reply.disposition == Disposition::kAnswered;
+  if (!is_answered || reply.error == ErrorCode::kUnavailable) {
+    last_failure_ = fmt::format("node {}: {}", node.ToString(),
+                                is_answered ? reply.payload : "the request was shed");
+    const PendingRequest& request = position->second;
+    if (request.is_in_flight && nodes_[request.node_index] == node) BackOff(reply.request_id);
+    return;
+  }
+  last_failure_.clear();
+  if (const auto responder = std::ranges::find(nodes_, node); responder != nodes_.end()) {
+    responder_index_ = responder - nodes_.begin();
+    responder_expiry_ = loop_.Now() + kResponderLifetime;
+  }
+  if (reply.error != ErrorCode::kOk) {
+    return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));
+  }
+  pb::ControlReply message;
+  if (!message.ParseFromArray(reply.payload.data(), static_cast<int>(reply.payload.size()))) {
+    return CompleteRequest(reply.request_id,
+                           Status(ErrorCode::kCorruption,
+                                  fmt::format("node {} sent a malformed reply", node.ToString())));
+  }
+  CompleteRequest(reply.request_id, std::move(message));
+}
+
+void ControlCaller::OnUnreachable(const Address& node) {
+  for (const auto& [request_id, request] : requests_) {
+    if (!request.is_in_flight || nodes_[request.node_index] != node) continue;
+    last_failure_ = fmt::format("node {} is unreachable", node.ToString());
+    BackOff(request_id);
+  }
+}
+
+bool ControlCaller::RecordRejection(const Address& node, const Status& error) {
+  last_failure_ = error.message();
+  for (auto& [request_id, request] : requests_) {
+    if (!request.is_in_flight || nodes_[request.node_index] != node) continue;
+    request.rejecting_indexes.insert(request.node_index);
+    if (request.rejecting_indexes.size() >= std::min(nodes_.size() / 2 + 1, kFinalRejectionCount)) {
+      return true;
+    }
+    while (request.rejecting_indexes.contains(request.node_index)) {
+      request.node_index = loop_.GenerateRandom() % nodes_.size();
+    }
+    --request.attempt_count;  // A rejection is no reason to back off.
+    SendAttempt(request_id);
+  }
+  return false;
+}
+
+void ControlCaller::FailRequests(const Status& error) {
+  const uint64_t last_request_id = next_request_id_;  // Callbacks may send new requests.
+  while (!requests_.empty() && requests_.begin()->first <= last_request_id) {
+    CompleteRequest(requests_.begin()->first, error);
+  }
+}
+
+void ControlCaller::CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result) {
+  Callback done = std::move(requests_.at(request_id).done);
+  requests_.erase(request_id);
+  done(std::move(result));
+}
+
+}  // namespace ridgeway

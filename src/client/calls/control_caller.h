@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/routing/seeds.h"
+#include "protocol/control.pb.h"
+#include "protocol/frame.h"
+#include "ridgeway/operations.h"
+#include "runtime/client_transport.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// Sends control requests, which any node can answer, and retries them at other nodes.
+class ControlCaller {
+ public:
+  using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
+
+  ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
+                ClientStatistics& statistics);
+
+  void AddNode(const Address& node);
+  size_t GetNodeCount() const { return nodes_.size(); }
+
+  // `done` never runs inside this call. After `timeout` it gets unavailable.
+  void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done);
+
+  // Describes the last failed attempt. Empty after an answer.
+  const std::string& GetLastFailure() const { return last_failure_; }
+
+  void OnReply(const Address& node, const Reply& reply);
+  void OnUnreachable(const Address& node);
+  void FailRequests(const Status& error);
+
+  // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have
+  // failed the authentication of one request that the client should give up.
+  bool RecordRejection(const Address& node, const Status& error);
+
+ private:
+  struct PendingRequest {
+    explicit PendingRequest(EventLoop& loop) : timer(loop) {}
+
+    std::string payload;
+    pb::ControlRequest::KindCase kind{};
+    TimePoint deadline;
+    uint32_t attempt_count = 0;
+    size_t node_index = 0;
+    bool is_in_flight = false;
+    absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
+    Callback done;
+    Timer timer;
+  };
+
+  void SendAttempt(uint64_t request_id);
+  void RetryAtNextNode(uint64_t request_id);
+  void RefreshSeeds();
+  void AddSeeds(const std::vector<Address>& addresses);
+  void ScheduleAttempt(uint64_t request_id, Duration delay);
+  void BackOff(uint64_t request_id);
+  Duration GetAttemptTimeout(const PendingRequest& request);
+  void CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result);
+
+  EventLoop& loop_;
+  ClientTransport& transport_;
+  ClientStatistics& statistics_;
+  std::vector<Address> nodes_;
+  absl::flat_hash_set<Address> known_nodes_;
+  size_t responder_index_ = 0;  // Of the node that answered last.
+  TimePoint responder_expiry_;
+  uint64_t next_request_id_;
+  std::map<uint64_t, PendingRequest> requests_;
+  std::string last_failure_;
+  const std::function<std::vector<Address>()> resolve_seeds_;
+  TimePoint next_resolution_at_;  // The maximum during a resolution.
+  std::vector<size_t> untried_seed_indexes_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

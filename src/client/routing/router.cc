@@ -1,0 +1,302 @@
+#include "client/routing/router.h"
+
+#include "base/coverage.h"
+#include "base/path.h"
+#include "base/prefetch.h"
+#include "routing/route_table.h"
+
+namespace ridgeway {
+namespace {
+
+// From this many redirects on, a call bypasses the cache and follows only what shards say about
+// their own state, which converges whatever the tables and other calls put into the cache.
+constexpr uint32_t kGuidedRedirectCount = 10;
+
+constexpr size_t kMaxRejectedRouteCount = 16;
+constexpr Duration kRejectionDuration = 2s;
+constexpr Duration kQueryTimeout = 60s;
+// For a query that no call waits for: a lost one is a sign of overload, and is repeated once.
+constexpr Duration kOptionalQueryTimeout = 200ms;
+constexpr Duration kMinRecheckInterval = 100ms;
+constexpr Duration kMaxRecheckInterval = 4s;
+constexpr uint32_t kMinReloadThreshold = 8;
+constexpr uint32_t kMaxReloadThreshold = 1024;
+
+bool IsUsableRoute(const pb::Route& route) {
+  return IsValidRoute(ToCompactRoute(route)) &&
+         (route.prefix().empty() || IsCanonicalPath(route.prefix()));
+}
+
+bool IsWholeNamespace(const pb::RouteScope& scope) {
+  return scope.prefix_hash() == kRootPrefixHash &&
+         HashRange{scope.first_hash(), scope.last_hash()}.IsFull();
+}
+
+}  // namespace
+
+Router::Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done)
+    : cache_(max_route_count, loop.GenerateRandom()),
+      loop_(loop),
+      clock_(loop),
+      control_(control),
+      on_query_done_(std::move(on_query_done)),
+      query_pause_(loop),
+      reload_threshold_(kMinReloadThreshold) {}
+
+ShardChannel* Router::FindChannel(ShardId shard) {
+  ShardChannel* const channel = shard < channels_.size() ? channels_[shard].get() : nullptr;
+  return channel == nullptr || channel->replicas.replicas().empty() ? nullptr : channel;
+}
+
+void Router::PrefetchChannelPointer(const Call& call) const {
+  const ShardId shard = call.progress.route.route.shard;
+  if (shard < channels_.size()) PrefetchLine(&channels_[shard]);
+}
+
+void Router::PrefetchChannel(const Call& call) const {
+  const ShardId shard = call.progress.route.route.shard;
+  if (shard < channels_.size() && channels_[shard])
+    channels_[shard]->PrefetchClassState(call.GetRequestClass());
+}
+
+void Router::ChooseRoute(Call& call) const {
+  if (call.progress.redirect_count >= kGuidedRedirectCount) return;
+  call.progress.route = cache_.FindRoute(hash_seed_, GetKey(call));
+}
+
+ShardChannel* Router::ResolveCall(Call& call) {
+  if (!has_hash_seed_) return nullptr;
+  call.request.feed_position = feed_position_;
+  const Call::Progress& progress = call.progress;
+  const bool needs_scope = !cache_.IsFullyCovered() && !progress.has_queried_route &&
+                           progress.redirect_count < kGuidedRedirectCount;
+  if (needs_scope && !cache_.IsCovered(hash_seed_, GetKey(call))) return nullptr;
+  if (call.GetRequestClass() == RequestClass::kWrite && !CheckClock()) return nullptr;
+  return FindChannel(progress.route.route.shard);
+}
+
+// Returns whether the clock is usable. A client that keeps writing never waits for its refresh.
+bool Router::CheckClock() {
+  const TimePoint now = loop_.Now();
+  if (!clock_.IsSynchronized(now)) return false;
+  if (clock_.TryStartRefresh(now)) ProbeCluster();
+  return true;
+}
+
+pb::RouteQuery Router::MakeQuery(const Call& call) const {
+  const RouteKey key = GetKey(call);
+  pb::RouteQuery query;
+  query.set_directory(key.directory.data(), key.directory.size());
+  query.set_hash(key.hash);
+  query.set_shard(call.progress.route.route.shard);
+  return query;
+}
+
+void Router::QueryRoute(Call& call) {
+  if (is_querying_) return;
+  pb::RouteQuery query = MakeQuery(call);
+  query.set_omit_scope(cache_.IsCovered(hash_seed_, GetKey(call)));
+  SendQuery(std::move(query), &call, kQueryTimeout);
+}
+
+void Router::ProbeCluster() { SendQuery({}, nullptr, kQueryTimeout); }
+
+void Router::RecheckRoute(const Call& call) {
+  const TimePoint now = loop_.Now();
+  if (is_querying_ || now < next_recheck_at_) return;
+  const bool is_new_failure = now > next_recheck_at_ + kMaxRecheckInterval;
+  recheck_interval_ = std::clamp(is_new_failure ? Duration::zero() : 2 * recheck_interval_,
+                                 kMinRecheckInterval, kMaxRecheckInterval);
+  next_recheck_at_ = now + recheck_interval_ / 2 + loop_.GenerateDuration(recheck_interval_ / 2);
+  pb::RouteQuery query = MakeQuery(call);
+  query.set_omit_scope(
+      true);  // All clients of an unresponsive shard ask, so the reply must be small.
+  SendQuery(std::move(query), nullptr, kOptionalQueryTimeout);
+}
+
+void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout) {
+  if (std::exchange(is_querying_, true)) return;
+  pb::ControlRequest request;
+  *request.mutable_route_query() = std::move(query);
+  const Dispatcher* const owner = waiting_call != nullptr ? waiting_call->owner : nullptr;
+  control_.SendRequest(
+      request, timeout,
+      [this, call = waiting_call, owner, request,
+       sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
+        if (!reply.ok() || !reply->has_routes()) return EndQuery(false);
+        const pb::RouteUpdate& update = reply->routes();
+        if (!std::exchange(has_hash_seed_, true)) hash_seed_ = update.hash_seed();
+        cache_.ClearIfFull();
+        ApplyIssueTime(update, sent_at);
+        ApplyLocations(update, kControllerGroup);
+        if (update.has_scope()) ApplyScope(update.scope());
+        // Only a scope of the whole namespace makes the earlier changes redundant.
+        if (feed_position_ == 0 || (update.has_scope() && IsWholeNamespace(update.scope()))) {
+          feed_position_ = update.feed_position();
+        }
+        ApplyRoutes(update, kRootPrefixHash);
+        // The call may have been reused. A call asks once, since a node may withhold the scope.
+        const pb::RouteQuery& query = request.route_query();
+        if (call != nullptr && call->owner == owner &&
+            call->progress.state == Call::State::kAwaitingRoute &&
+            GetKey(*call).directory == query.directory()) {
+          call->progress.has_queried_route = true;
+        }
+        EndQuery(clock_.IsSynchronized(loop_.Now()) &&
+                 (query.shard() == 0 || FindChannel(query.shard()) != nullptr));
+      });
+}
+
+// A query that did not help would be repeated at once, so it is followed by a pause.
+void Router::EndQuery(bool is_useful) {
+  if (!is_useful) {
+    RIDGEWAY_COVER("client.useless_route_query");
+    return query_pause_.Start(10ms + loop_.GenerateDuration(40ms), [this] { EndQuery(true); });
+  }
+  is_querying_ = false;
+  on_query_done_();
+}
+
+// A reply that waited in a socket for long, as it does while a blocking client is idle, has an
+// obsolete time.
+void Router::ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at) {
+  if (update.issue_time_us() != 0 && loop_.Now() - requested_at < 10s) {
+    clock_.Synchronize(update.issue_time_us());
+  }
+}
+
+bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_shard) {
+  bool names_leader = false;
+  for (const pb::GroupLocation& location : update.groups()) {
+    if (location.group() < kFirstShard || location.group() > kMaxShard) continue;
+    if (location.group() >= channels_.size()) channels_.resize(location.group() + 1);
+    std::unique_ptr<ShardChannel>& channel = channels_[location.group()];
+    if (channel == nullptr) channel = std::make_unique<ShardChannel>(location.group());
+    ReplicaSet& replicas = channel->replicas;
+    const bool is_redirect = location.group() == redirecting_shard;
+    names_leader |= replicas.ApplyLocation(location, is_redirect, loop_.Now()) && is_redirect;
+    for (const ReplicaSet::Replica& replica : replicas.replicas())
+      control_.AddNode(replica.address);
+  }
+  return names_leader;
+}
+
+void Router::ApplyScope(const pb::RouteScope& scope) {
+  uint32_t changed_count = 0;
+  const bool is_valid = DecodePackedRoutes(scope.packed_routes(),
+                                           [&](PrefixHash prefix_hash, const CompactRoute& route) {
+                                             if (InsertTableRoute(prefix_hash, route))
+                                               ++changed_count;
+                                           });
+  if (is_valid) cache_.AddScope(scope.prefix_hash(), {scope.first_hash(), scope.last_hash()});
+  redirect_count_ = 0;
+  reload_threshold_ =
+      std::clamp(changed_count >= reload_threshold_ ? reload_threshold_ / 2 : reload_threshold_ * 2,
+                 kMinReloadThreshold, kMaxReloadThreshold);
+}
+
+bool Router::InsertTableRoute(PrefixHash prefix_hash, const CompactRoute& route) {
+  const bool is_rejected =
+      std::ranges::any_of(rejected_routes_, [&](const RejectedRoute& rejected) {
+        return rejected.choice.prefix_hash == prefix_hash && loop_.Now() < rejected.expires_at &&
+               HaveSameOwner(rejected.choice.route, route) &&
+               route.range.Contains(rejected.choice.hash);
+      });
+  return !is_rejected && cache_.InsertRoute(prefix_hash, route, RouteCache::Source::kTable);
+}
+
+void Router::ApplyRoutes(const pb::RouteUpdate& update, PrefixHash forwarded_prefix_hash) {
+  for (const pb::Route& route : update.table_routes()) {
+    if (IsUsableRoute(route)) InsertTableRoute(HashPrefix(route.prefix()), ToCompactRoute(route));
+  }
+  DecodePackedRoutes(update.packed_fragments(),
+                     [&](PrefixHash prefix_hash, const CompactRoute& route) {
+                       cache_.InsertRoute(prefix_hash, route, RouteCache::Source::kShard);
+                     });
+  for (const pb::Route& route : update.shard_routes()) {
+    if (!IsUsableRoute(route)) continue;
+    cache_.InsertRoute(route.prefix().empty() ? forwarded_prefix_hash : HashPrefix(route.prefix()),
+                       ToCompactRoute(route), RouteCache::Source::kShard);
+  }
+}
+
+void Router::ApplyFeed(const Reply& reply) {
+  if (reply.feed_position <= feed_position_) return;
+  feed_position_ = reply.feed_position;
+  cache_.ClearIfFull();
+  DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
+    InsertTableRoute(prefix_hash, route);
+  });
+}
+
+bool Router::ApplyReply(Call& call, const Reply& reply) {
+  pb::RouteUpdate update;
+  if (!update.ParseFromArray(reply.routes.data(), static_cast<int>(reply.routes.size()))) {
+    update.Clear();
+  }
+  cache_.ClearIfFull();
+  ApplyIssueTime(update, call.binding.sent_at);
+  const bool names_leader = ApplyLocations(update, reply.disposition == Disposition::kNotLeader
+                                                       ? call.binding.channel->shard
+                                                       : kControllerGroup);
+  const bool is_redirect = reply.disposition == Disposition::kNotOwner;
+  CorrectRoute(call, update, is_redirect);
+  if (!is_redirect) return names_leader;
+
+  if (++call.progress.redirect_count >= kGuidedRedirectCount) {
+    RIDGEWAY_COVER("client.guided_redirect");
+    call.progress.route = FollowShardRoutes(call, update);
+  }
+  if (call.progress.redirect_count == 1 && ++redirect_count_ >= reload_threshold_) {
+    SendQuery(MakeQuery(call), nullptr, kOptionalQueryTimeout);
+  }
+  return false;
+}
+
+// The route that was used stays if the update overrides it for this key, as the fragments of a
+// delegated directory override the route of their ancestor, which is still right for other keys.
+void Router::CorrectRoute(const Call& call, const pb::RouteUpdate& update, bool is_redirect) {
+  const RouteChoice& used = call.progress.route;
+  ApplyRoutes(update, used.prefix_hash);
+  const bool is_confirmed = std::ranges::any_of(update.shard_routes(), [&](const pb::Route& route) {
+    return HaveSameOwner(ToCompactRoute(route), used.route);
+  });
+  if (!is_redirect && (update.shard_routes().empty() || is_confirmed)) return;
+  const RouteChoice next = cache_.FindRoute(hash_seed_, GetKey(call));
+  if (next.prefix_hash != used.prefix_hash || !HaveSameOwner(next.route, used.route)) return;
+
+  cache_.RemoveRoute(used);
+  if (rejected_routes_.size() == kMaxRejectedRouteCount) {
+    rejected_routes_.erase(rejected_routes_.begin());
+  }
+  rejected_routes_.push_back({used, loop_.Now() + kRejectionDuration});
+  // Older versions can now fill the gap. During a handover they lead back to the source, which is
+  // better than an ancestor's shard.
+  ApplyRoutes(update, used.prefix_hash);
+}
+
+RouteChoice Router::FollowShardRoutes(const Call& call, const pb::RouteUpdate& update) const {
+  const RouteKey key = GetKey(call);
+  RouteChoice best{.hash = GetFragmentHash(hash_seed_, key, "/")};
+  int64_t best_prefix_bytes = -1;
+  for (const pb::Route& route : update.shard_routes()) {
+    const std::string& prefix = route.prefix();
+    if (!IsUsableRoute(route) || std::ssize(prefix) <= best_prefix_bytes) continue;
+    RouteChoice choice = call.progress.route;
+    choice.route = ToCompactRoute(route);
+    if (prefix.empty()) {
+      // Only rising versions guarantee that a chain of forwarding records ends.
+      if (route.version() <= call.progress.route.route.version) continue;
+    } else {
+      if (!HasPathPrefix(key.directory, prefix)) continue;
+      choice.prefix_hash = HashPrefix(prefix);
+      choice.hash = GetFragmentHash(hash_seed_, key, prefix);
+    }
+    if (!choice.route.range.Contains(choice.hash)) continue;
+    best = choice;
+    best_prefix_bytes = std::ssize(prefix);
+  }
+  return best;
+}
+
+}  // namespace ridgeway

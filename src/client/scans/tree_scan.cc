@@ -1,0 +1,224 @@
+#include "client/scans/tree_scan.h"
+
+#include <list>
+
+#include "base/check.h"
+#include "base/path.h"
+#include "client/client_core.h"
+#include "client/scans/scan_frontier.h"
+#include "protocol/page.h"
+
+namespace ridgeway {
+namespace {
+
+// Bounds the pages that are requested or unread. Filtered pages are nearly empty.
+constexpr size_t kMaxPageCount = 16;
+constexpr size_t kMaxFilteredPageCount = 64;
+
+bool IsMissingDirectory(ErrorCode error) {
+  return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
+}
+
+struct ScanRequest {
+  Operation operation = Operation::kWalk;
+  WalkFilter filter = WalkFilter::kAllEntries;
+  uint32_t server = 0;
+  uint64_t limit = 0;
+};
+
+// Shared with the calls in flight, which may outlive the AsyncScan.
+class TreeScan : public std::enable_shared_from_this<TreeScan> {
+ public:
+  TreeScan(ClientCore& core, std::string_view path, const ScanRequest& request)
+      : core_(core), request_(request) {
+    Result<std::string> canonical_path = NormalizePath(path);
+    if (!canonical_path.ok()) {
+      error_ = AddOperationName(request.operation, canonical_path.status());
+      return;
+    }
+    root_path_ = *std::move(canonical_path);
+    frontier_.PushRange({.path = root_path_});
+  }
+
+  const DiskUsage& usage() const { return usage_; }
+
+  void ReadPage(ResultCallback<EntryPage> done) {
+    RIDGEWAY_CHECK(!reader_);
+    reader_ = std::move(done);
+    read_started_at_ = core_.loop().Now();
+    RequestPages();
+    if (HasResult()) core_.RunLater([self = shared_from_this()] { self->DeliverResult(); });
+  }
+
+  void Cancel() {
+    reader_ = nullptr;
+    error_ = Status(ErrorCode::kUnavailable, "the scan was cancelled");
+  }
+
+ private:
+  bool IsLimitReached() const { return request_.limit != 0 && entry_count_ >= request_.limit; }
+  bool HasRanges() const { return error_.ok() && !IsLimitReached() && !frontier_.IsEmpty(); }
+  bool HasResult() const {
+    return !pages_.empty() || !error_.ok() || (call_count_ == 0 && !HasRanges());
+  }
+
+  void DeliverResult() {
+    if (!reader_ || !HasResult()) return;
+    const ResultCallback<EntryPage> done = std::exchange(reader_, nullptr);
+    if (pages_.empty()) return done(error_.ok() ? Result(EntryPage()) : error_);
+    EntryPage page = std::move(pages_.front());
+    pages_.pop_front();
+    RequestPages();
+    done(std::move(page));
+  }
+
+  void RequestPages() {
+    const size_t max_page_count = request_.limit != 0 ? 1
+                                  : request_.filter == WalkFilter::kAllEntries
+                                      ? kMaxPageCount
+                                      : kMaxFilteredPageCount;
+    while (HasRanges() && call_count_ + pages_.size() < max_page_count) {
+      RequestPage(frontier_.PopRange(max_page_count - call_count_ - pages_.size()));
+    }
+  }
+
+  void RequestPage(ScanRange range) {
+    const Result<Call*> created = core_.CreateUncheckedCall(request_.operation, range.path);
+    if (!created.ok()) {
+      error_ = created.status();
+      return;
+    }
+    Call& call = **created;
+    call.argument = range.name;
+    call.request.cursor = {range.directory_id, range.hash, call.argument, range.last_hash};
+    call.request.filter = request_.filter;
+    call.request.server = request_.server;
+    if (request_.limit != 0) {
+      call.request.max_entry_count = std::min<uint64_t>(request_.limit - entry_count_, UINT32_MAX);
+    }
+    // Several full pages at once would overflow the receive buffer of a datagram socket.
+    call.prefers_stream = call_count_++ > 0 && request_.filter != WalkFilter::kTotalsOnly;
+    call.done = [self = shared_from_this(), range = std::move(range)](Call& call,
+                                                                      const Reply& reply) mutable {
+      --self->call_count_;
+      if (self->error_.ok()) self->error_ = self->HandleReply(std::move(range), call, reply);
+      self->RequestPages();
+      self->DeliverResult();
+    };
+    core_.dispatcher().StartCall(call);
+  }
+
+  // A missing directory below the root is skipped only if the root is still the same directory:
+  // after a rename or removal of the root or of an ancestor, all remaining ranges are missing. This
+  // range is empty, because its cursor sorts after every name, so it only checks the root's id.
+  ScanRange GetRootCheckRange() const {
+    return {.path = root_path_,
+            .directory_id = root_id_,
+            .hash = kMaxNameHash,
+            .name = std::string(kMaxNameBytes, '\xff')};
+  }
+
+  Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
+    if (reply.error == ErrorCode::kOk) {
+      return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
+    }
+    if (IsMissingDirectory(reply.error) && range.path != root_path_) {
+      frontier_.PushRange(GetRootCheckRange());
+      return Status();
+    }
+    // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
+    const bool was_prefetched = !reader_ || call.progress.started_at < read_started_at_;
+    if (reply.error != ErrorCode::kUnavailable || !was_prefetched)
+      return MakeCallError(call, reply);
+    frontier_.PushRange(std::move(range));
+    return Status();
+  }
+
+  bool DecodePage(const ScanRange& range, std::string_view payload) {
+    ByteReader reader(payload);
+    std::string directory = range.path;
+    EntryPage page;
+    PageItem item;
+    while (!reader.empty() && !IsLimitReached()) {
+      if (!DecodePageItem(reader, item)) return false;
+      switch (item.kind) {
+        case PageItem::Kind::kEntry:
+          page.push_back({request_.operation == Operation::kList ? std::string(item.text)
+                                                                 : JoinPath(directory, item.text),
+                          std::move(item.entry)});
+          ++entry_count_;
+          break;
+        case PageItem::Kind::kDirectory:
+          directory = JoinPath(range.path, item.text);
+          break;
+        case PageItem::Kind::kContinuation:
+          if (item.cursor.hash > item.cursor.last_hash) return false;
+          frontier_.PushRange(GetContinuationRange(range, item));
+          break;
+        case PageItem::Kind::kTotals:
+          usage_.file_count += item.totals.file_count;
+          usage_.directory_count += item.totals.directory_count;
+          usage_.exact_size_bytes += item.totals.size_bytes;
+          usage_.size_bytes = std::min<ByteTotal>(usage_.exact_size_bytes, UINT64_MAX);
+          break;
+        case PageItem::Kind::kWalkRoot:
+          root_id_ = item.cursor.directory_id;
+          break;
+      }
+    }
+    if (!page.empty()) pages_.push_back(std::move(page));
+    return true;
+  }
+
+  ClientCore& core_;
+  const ScanRequest request_;
+  std::string root_path_;
+  EntryId root_id_ = 0;  // Set by the first page of a walk.
+  ScanFrontier frontier_;
+  size_t call_count_ = 0;
+  std::list<EntryPage> pages_;
+  uint64_t entry_count_ = 0;
+  DiskUsage usage_;
+  Status error_;
+  ResultCallback<EntryPage> reader_;
+  TimePoint read_started_at_;
+};
+
+class ScanHandle : public AsyncScan {
+ public:
+  ScanHandle(ClientCore& core, std::string_view path, const ScanRequest& request)
+      : scan_(std::make_shared<TreeScan>(core, path, request)) {}
+  ~ScanHandle() override { scan_->Cancel(); }
+
+  void ReadPage(ResultCallback<EntryPage> done) override { scan_->ReadPage(std::move(done)); }
+
+ private:
+  std::shared_ptr<TreeScan> scan_;
+};
+
+}  // namespace
+
+std::unique_ptr<AsyncScan> CreateListScan(ClientCore& core, std::string_view path,
+                                          const ListOptions& options) {
+  return std::make_unique<ScanHandle>(
+      core, path, ScanRequest{.operation = Operation::kList, .limit = options.limit});
+}
+
+std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view path,
+                                          const WalkOptions& options) {
+  return std::make_unique<ScanHandle>(
+      core, path,
+      ScanRequest{.filter = options.server ? WalkFilter::kFilesOnServer : WalkFilter::kAllEntries,
+                  .server = options.server.value_or(0)});
+}
+
+// The pages have no entries, so the first one that is delivered is the end.
+void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done) {
+  const auto scan =
+      std::make_shared<TreeScan>(core, path, ScanRequest{.filter = WalkFilter::kTotalsOnly});
+  scan->ReadPage([&usage = scan->usage(), done = std::move(done)](const Result<EntryPage>& page) {
+    done(page.ok() ? Result(usage) : page.status());
+  });
+}
+
+}  // namespace ridgeway

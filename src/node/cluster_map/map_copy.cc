@@ -1,0 +1,69 @@
+#include "node/cluster_map/map_copy.h"
+
+#include <absl/algorithm/container.h>
+
+namespace ridgeway {
+namespace {
+
+// Keeps a reply within its frame. A client asks for the locations that are left out.
+constexpr int kMaxLocatedShardCount = 256;
+
+}  // namespace
+
+void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
+  ApplyChanges(delta);
+  for (const pb::MapChange& change : delta.changes()) {
+    for (const pb::Route& route : change.routes().added()) route_feed_.AddRoute(route);
+  }
+}
+
+void MapCopy::ApplyChanges(const pb::MapDelta& delta) {
+  route_feed_.StartVersion(delta.version());
+  map_.ApplyDelta(delta);
+  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
+    relay_tree_.Rebuild(map_);
+  for (const pb::MapChange& change : delta.changes()) {
+    const pb::RouteDelta& routes = change.routes();
+    for (const pb::Route& route : routes.removed()) {
+      route_table_.RemoveRoute(routes.shard(), route.directory_id(), route.first_hash());
+    }
+    for (const pb::Route& route : routes.added()) route_table_.PutRoute(route);
+  }
+}
+
+void MapCopy::InstallSnapshot(const pb::MapDelta& snapshot) {
+  for (const auto& [shard, routes] : map_.routes()) route_table_.RemoveShardRoutes(shard);
+  map_ = ClusterMap();
+  ApplyChanges(snapshot);
+}
+
+void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
+  AddLocation(shard, update);
+  for (const pb::Route& route : update.shard_routes()) AddLocation(route.shard(), update);
+  for (const pb::Route& route : update.table_routes()) AddLocation(route.shard(), update);
+  for (const ShardId named_shard : update.scope().shards()) AddLocation(named_shard, update);
+  update.set_hash_seed(hash_seed_);
+  if (time_.IsSynchronized()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
+}
+
+void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
+  const auto is_this_shard = [&](const pb::GroupLocation& known) { return known.group() == shard; };
+  if (shard == kControllerGroup || update.groups_size() >= kMaxLocatedShardCount ||
+      absl::c_any_of(update.groups(), is_this_shard)) {
+    return;
+  }
+  const pb::GroupRecord* record = map_.FindGroup(shard);
+  if (record == nullptr) return;
+  pb::GroupLocation& location = *update.add_groups();
+  location.set_group(shard);
+  location.set_leader(find_local_leader_(shard).value_or(record->observed().leader()));
+  for (const NodeId id : GetReplicaNodes(*record)) {
+    const pb::NodeRecord* node = map_.FindNode(id);
+    if (node == nullptr || (!IsClusterMember(*node) && id != location.leader())) continue;
+    pb::ReplicaLocation& replica = *location.add_replicas();
+    replica.set_node(id);
+    replica.set_address(node->address());
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "controller/cluster_map.h"
+#include "node/cluster_map/relay_tree.h"
+#include "routing/cluster_view.h"
+#include "routing/route_table.h"
+#include "runtime/cluster_time.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// The node's copy of the cluster map, with its routes indexed for queries.
+class MapCopy final : public ClusterView {
+ public:
+  // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
+  using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
+
+  MapCopy(const EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
+          LeaderFinder find_local_leader)
+      : loop_(loop),
+        time_(time),
+        hash_seed_(hash_seed),
+        find_local_leader_(std::move(find_local_leader)),
+        route_table_(hash_seed),
+        relay_tree_(relay_fan_out) {}
+
+  const ClusterMap& map() const { return map_; }
+  const RouteTable& route_table() const { return route_table_; }
+  const RelayTree& relay_tree() const { return relay_tree_; }
+
+  void ApplyDelta(const pb::MapDelta& delta);
+  void InstallSnapshot(const pb::MapDelta& snapshot);
+
+  std::optional<pb::Route> FindRoute(const RouteKey& key) const override {
+    return route_table_.FindRoute(key);
+  }
+  const RouteFeed& GetRouteFeed() const override { return route_feed_; }
+  void AddRoutes(const RouteKey& key, const Principal& principal,
+                 pb::RouteUpdate& update) const override {
+    route_table_.AddRoutes(key, principal, update);
+  }
+  void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
+
+ private:
+  void ApplyChanges(const pb::MapDelta& delta);
+  void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
+
+  const EventLoop& loop_;
+  const ClusterTime& time_;
+  const uint64_t hash_seed_;
+  const LeaderFinder find_local_leader_;
+  ClusterMap map_;
+  RouteTable route_table_;
+  RelayTree relay_tree_;
+  RouteFeed route_feed_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,134 @@
+#include "node/cluster_map/map_relay.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "controller/report_table.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxSearchingNodeCount = 16;
+constexpr size_t kMaxPushedDeltaCount = 8;
+constexpr size_t kMaxHistoryBytes = 4 * kRouteDeltaBytes;
+constexpr Duration kMinFetchInterval = 20ms;
+
+}  // namespace
+
+MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, SeedList& seeds,
+                   ChangeCallback on_changed)
+    : loop_(loop),
+      messenger_(messenger),
+      copy_(copy),
+      seeds_(seeds),
+      on_changed_(std::move(on_changed)),
+      transfer_(loop, messenger, copy.map()),
+      expectation_timer_(loop) {}
+
+void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delta) {
+  const uint64_t previous_version = GetVersion();
+  if (delta != nullptr && delta->version() == previous_version + 1) {
+    ApplyDelta(*delta);
+  } else if (committed_map.version() > previous_version) {
+    InstallSnapshot(committed_map.CreateSnapshot());
+  }
+  Forward(previous_version, kNoNode);
+  Forward(previous_version, messenger_.local_node());
+}
+
+void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
+  const uint64_t previous_version = GetVersion();
+  for (const pb::MapDelta& delta : update.deltas()) {
+    if (delta.version() == GetVersion() + 1) ApplyDelta(delta);
+  }
+  if (GetVersion() > previous_version) Forward(previous_version, messenger_.local_node());
+  if (GetVersion() < update.version() && loop_.Now() >= next_fetch_time_) {
+    RIDGEWAY_COVER("map.gap_fetched");
+    next_fetch_time_ = loop_.Now() + kMinFetchInterval;
+    messenger_.SendNodeMessage(sender, CreateFetch());
+  }
+}
+
+void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
+  if (fetch.version() >= GetVersion()) return;
+  const pb::NodeMessage message = CreateUpdate(fetch.version(), SIZE_MAX);
+  if (message.map_update().deltas().empty()) return transfer_.SendPart(sender, fetch);
+  messenger_.SendNodeMessage(sender, message);
+}
+
+void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
+  const std::optional<pb::MapDelta> snapshot = transfer_.HandlePart(sender, part);
+  if (!snapshot) return;
+  const uint64_t previous_version = GetVersion();
+  InstallSnapshot(*snapshot);
+  Forward(previous_version, messenger_.local_node());
+}
+
+void MapRelay::ExpectVersion(uint64_t version, NodeId holder) {
+  if (version <= GetVersion() || expectation_timer_.IsRunning()) return;
+  expectation_timer_.Start(GetReportInterval(copy_.map().nodes().size()) / 8,
+                           [this, version, holder] {
+                             if (GetVersion() < version)
+                               messenger_.SendNodeMessage(holder, CreateFetch());
+                           });
+}
+
+void MapRelay::FetchFrom(const Address& address) {
+  messenger_.SendNodeMessage(address, CreateFetch());
+}
+
+void MapRelay::FetchFromAnyNode() {
+  const auto& nodes = copy_.map().nodes();
+  if (!nodes.empty() && loop_.GenerateRandom() % nodes.size() >= kMaxSearchingNodeCount) return;
+  for (const Address& seed : seeds_.TakeNextAddresses()) FetchFrom(seed);
+  if (nodes.empty()) return;
+  const pb::NodeRecord& node =
+      std::next(nodes.begin(), loop_.GenerateRandom() % nodes.size())->second;
+  if (IsClusterMember(node)) messenger_.SendNodeMessage(node.id(), CreateFetch());
+}
+
+pb::NodeMessage MapRelay::CreateFetch() const {
+  pb::NodeMessage message;
+  message.mutable_map_fetch()->set_version(GetVersion());
+  return message;
+}
+
+// Has the deltas after `receiver_version` if the history holds them all, and otherwise none.
+pb::NodeMessage MapRelay::CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const {
+  pb::NodeMessage message;
+  pb::MapUpdate& update = *message.mutable_map_update();
+  update.set_version(GetVersion());
+  const uint64_t delta_count = GetVersion() - receiver_version;
+  if (delta_count <= std::min(history_.size(), max_delta_count)) {
+    update.mutable_deltas()->Add(history_.end() - delta_count, history_.end());
+  }
+  return message;
+}
+
+void MapRelay::ApplyDelta(const pb::MapDelta& delta) {
+  copy_.ApplyDelta(delta);
+  history_.push_back(delta);
+  history_bytes_ += delta.ByteSizeLong();
+  while (history_bytes_ > kMaxHistoryBytes && history_.size() > 1) {
+    history_bytes_ -= history_.front().ByteSizeLong();
+    history_.pop_front();
+  }
+  on_changed_(delta, false);
+}
+
+void MapRelay::InstallSnapshot(const pb::MapDelta& snapshot) {
+  RIDGEWAY_COVER("map.snapshot_installed");
+  copy_.InstallSnapshot(snapshot);
+  history_.clear();
+  history_bytes_ = 0;
+  on_changed_(snapshot, true);
+}
+
+void MapRelay::Forward(uint64_t previous_version, NodeId parent) {
+  std::vector<NodeId> children = copy_.relay_tree().GetChildren(parent);
+  std::erase(children, messenger_.local_node());
+  if (children.empty()) return;
+  messenger_.BroadcastNodeMessage(children, CreateUpdate(previous_version, kMaxPushedDeltaCount));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "node/cluster_map/map_copy.h"
+#include "node/cluster_map/map_transfer.h"
+#include "node/rpc/peer_messenger.h"
+#include "node/seed_list.h"
+
+namespace ridgeway {
+
+// Keeps the node's copy of the map current. Deltas are pushed down the relay tree. A node that
+// finds a gap fetches from the sender, and one whose parent has failed learns of the gap from the
+// reply to its next report.
+class MapRelay {
+ public:
+  // Called after the copy has changed, with the delta or the snapshot that changed it.
+  using ChangeCallback = std::function<void(const pb::MapDelta& change, bool is_snapshot)>;
+
+  MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, SeedList& seeds,
+           ChangeCallback on_changed);
+
+  // On the controller's leader. See ControllerContext::on_map_committed.
+  void Publish(const ClusterMap& committed_map, const pb::MapDelta* delta);
+
+  void HandleUpdate(NodeId sender, const pb::MapUpdate& update);
+  void HandleFetch(NodeId sender, const pb::MapFetch& fetch);
+  void HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part);
+
+  // Fetches from `holder` unless `version` arrives by itself shortly.
+  void ExpectVersion(uint64_t version, NodeId holder);
+
+  void FetchFrom(const Address& address);
+
+  // For a node that cannot find the controller: asks some seeds, and a random node of the map. In a
+  // large cluster most calls do nothing, since all nodes lose the controller together.
+  void FetchFromAnyNode();
+
+ private:
+  uint64_t GetVersion() const { return copy_.map().version(); }
+  pb::NodeMessage CreateFetch() const;
+  pb::NodeMessage CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const;
+  void ApplyDelta(const pb::MapDelta& delta);
+  void InstallSnapshot(const pb::MapDelta& snapshot);
+  void Forward(uint64_t previous_version, NodeId parent);
+
+  EventLoop& loop_;
+  PeerMessenger& messenger_;
+  MapCopy& copy_;
+  SeedList& seeds_;
+  const ChangeCallback on_changed_;
+  MapTransfer transfer_;
+  std::deque<pb::MapDelta> history_;  // The latest deltas, up to the current version.
+  size_t history_bytes_ = 0;
+  TimePoint next_fetch_time_;
+  Timer expectation_timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,84 @@
+#include "node/cluster_map/map_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "node/node_files.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxUnsavedDeltaCount = 4096;
+constexpr Duration kWriteIntervalPerNode = 5ms;
+constexpr Duration kMinWriteInterval = 100ms;
+constexpr Duration kMaxWriteInterval = 5s;
+
+Status ApplyDeltasToFile(FileSystem& file_system, const std::vector<pb::MapDelta>& deltas,
+                         bool starts_empty) {
+  Result<ClusterMap> map = starts_empty ? ClusterMap() : LoadClusterMap(file_system);
+  if (!map.ok()) return map.status();
+  if (!starts_empty && map->version() + 1 != deltas.front().version()) {
+    return Status(ErrorCode::kCorruption, "the cluster map file has an unexpected version");
+  }
+  for (const pb::MapDelta& delta : deltas) map->ApplyDelta(delta);
+  return SaveClusterMap(file_system, map->CreateSnapshot());
+}
+
+}  // namespace
+
+MapWriter::MapWriter(const NodeRuntime& runtime, const ClusterMap& map,
+                     const pb::NodeIdentity& identity)
+    : runtime_(runtime), map_(map), timer_(runtime.loop) {
+  if (identity.has_initial_settings()) {
+    unsaved_identity_ = identity;
+    unsaved_identity_->clear_initial_settings();
+  }
+}
+
+void MapWriter::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
+  needs_snapshot_ |=
+      is_snapshot || change.version() == 1 || unsaved_deltas_.size() >= kMaxUnsavedDeltaCount;
+  if (!needs_snapshot_) unsaved_deltas_.push_back(change);
+  ScheduleWrite();
+}
+
+void MapWriter::ScheduleWrite() {
+  if (is_writing_ || timer_.IsRunning() || (!needs_snapshot_ && unsaved_deltas_.empty())) return;
+  const Duration interval = has_failed_
+                                ? kMaxWriteInterval
+                                : std::clamp<Duration>(kWriteIntervalPerNode * map_.nodes().size(),
+                                                       kMinWriteInterval, kMaxWriteInterval);
+  timer_.Start(std::max(last_write_time_ + interval - runtime_.loop.Now(), Duration(0)),
+               [this] { Write(); });
+}
+
+void MapWriter::Write() {
+  is_writing_ = true;
+  const bool is_snapshot = std::exchange(needs_snapshot_, false);
+  std::vector<pb::MapDelta> deltas = std::exchange(unsaved_deltas_, {});
+  if (is_snapshot) deltas = {map_.CreateSnapshot()};
+  auto status = std::make_shared<Status>();
+  runtime_.loop.RunInBackground(
+      BackgroundExecutor::kBulk,
+      [&file_system = runtime_.file_system, deltas = std::move(deltas), is_snapshot,
+       identity = unsaved_identity_, status] {
+        *status = ApplyDeltasToFile(file_system, deltas, is_snapshot);
+        if (status->ok() && identity) *status = SaveIdentity(file_system, *identity);
+      },
+      guard_.Wrap([this, status] {
+        is_writing_ = false;
+        has_failed_ = !status->ok();
+        last_write_time_ = runtime_.loop.Now();
+        if (has_failed_) {
+          spdlog::warn("event=map_write_failed error=[{}]", status->ToString());
+          needs_snapshot_ = true;
+        } else {
+          unsaved_identity_.reset();
+        }
+        ScheduleWrite();
+      }));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,227 @@
+#include "node/control/cluster_status.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/path.h"
+#include "controller/placement_input.h"
+#include "runtime/cluster_time.h"
+#include "runtime/security/credentials.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxListedIdCount = 10;
+
+void AddCounters(const pb::ShardCounters& counters, pb::ShardCounters& total) {
+  total.set_splits(total.splits() + counters.splits());
+  total.set_merges(total.merges() + counters.merges());
+  total.set_migrations(total.migrations() + counters.migrations());
+  total.set_aborted_migrations(total.aborted_migrations() + counters.aborted_migrations());
+  total.set_max_write_pause_us(std::max(total.max_write_pause_us(), counters.max_write_pause_us()));
+  total.set_total_write_pause_us(total.total_write_pause_us() + counters.total_write_pause_us());
+  total.set_committed_transactions(total.committed_transactions() +
+                                   counters.committed_transactions());
+  total.set_aborted_transactions(total.aborted_transactions() + counters.aborted_transactions());
+}
+
+template <typename Id, typename Report>
+const Report* FindReport(const std::map<Id, const Report*>& reports, Id id) {
+  const auto found = reports.find(id);
+  return found == reports.end() ? nullptr : found->second;
+}
+
+class StatusBuilder {
+ public:
+  StatusBuilder(const ClusterMap& map, const std::vector<pb::NodeReport>& reports) : map_(map) {
+    for (const pb::NodeReport& report : reports) {
+      node_reports_[report.node()] = &report;
+      for (const pb::GroupReport& group : report.groups()) {
+        const pb::GroupReport*& known = group_reports_[group.group()];
+        if (known == nullptr || known->observation().term() < group.observation().term()) {
+          known = &group;
+        }
+      }
+    }
+  }
+
+  pb::StatusReply Build() && {
+    for (const auto& [id, group] : map_.groups()) AddGroup(group);
+    for (const auto& [id, node] : map_.nodes()) {
+      if (IsClusterMember(node)) AddNode(node);
+    }
+    status_.set_balancer_enabled(map_.settings().balancer_enabled());
+    status_.set_feature_version(map_.settings().feature_version());
+    status_.set_controller_available(status_.controller().leader() != kNoNode);
+    status_.set_partial_counters(!leaderless_shards_.empty());
+    status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty());
+    status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
+                        down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
+                        min_voter_count_ >=
+                            std::min<size_t>(map_.settings().replica_count(), active_node_count_));
+    AddWarnings();
+    return std::move(status_);
+  }
+
+ private:
+  struct NodeRoles {
+    uint32_t replica_count = 0;
+    uint32_t leader_count = 0;
+    bool has_any_replica = false;  // The controller's counts too.
+  };
+
+  void AddGroup(const pb::GroupRecord& record) {
+    const bool is_shard = record.id() != kControllerGroup;
+    pb::GroupStatus& group = is_shard ? *status_.add_shards() : *status_.mutable_controller();
+    const auto report = group_reports_.find(record.id());
+    const bool has_leader = report != group_reports_.end();
+    const pb::GroupObservation& observed =
+        has_leader ? report->second->observation() : record.observed();
+    group.set_id(record.id());
+    group.set_leader(has_leader ? observed.leader() : kNoNode);
+    *group.mutable_replicas() =
+        observed.voters().empty() ? record.target_voters() : observed.voters();
+    *group.mutable_learners() = observed.learners();
+    for (const NodeId node : GetReplicaNodes(record)) roles_[node].has_any_replica = true;
+    min_voter_count_ = std::min<size_t>(min_voter_count_, group.replicas_size());
+    is_moving_ |= !HasTargetMembership(record, observed);
+
+    std::set<std::string_view> domains;
+    for (const NodeId id : group.replicas()) {
+      const pb::NodeRecord* node = map_.FindNode(id);
+      if (node == nullptr) continue;
+      if (is_shard) ++roles_[id].replica_count;
+      has_shared_domain_ |= !domains.insert(node->failure_domain()).second;
+      is_moving_ |= node->lifecycle() != pb::NodeRecord::ACTIVE;
+    }
+    if (!is_shard) return;
+    is_moving_ |= group.leader() != GetDesiredLeader(record);
+    if (!has_leader) return leaderless_shards_.push_back(record.id());
+    ++roles_[group.leader()].leader_count;
+    *group.mutable_summary() = report->second->summary();
+    AddCounters(group.summary().counters(), *status_.mutable_counters());
+  }
+
+  void AddNode(const pb::NodeRecord& record) {
+    pb::NodeStatus& node = *status_.add_nodes();
+    const NodeRoles& roles = roles_[record.id()];
+    const bool is_draining = record.lifecycle() == pb::NodeRecord::DRAINING;
+    if (!is_draining) ++active_node_count_;
+    node.set_id(record.id());
+    node.set_address(record.address());
+    node.set_failure_domain(record.failure_domain());
+    node.set_replica_count(roles.replica_count);
+    node.set_leader_count(roles.leader_count);
+    const auto report = node_reports_.find(record.id());
+    if (report == node_reports_.end()) {
+      *node.mutable_process() = record.process();
+      down_nodes_.push_back(record.id());
+      return;
+    }
+    node.set_state(!is_draining            ? pb::NODE_STATE_UP
+                   : roles.has_any_replica ? pb::NODE_STATE_DRAINING
+                                           : pb::NODE_STATE_DRAINED);
+    *node.mutable_process() = report->second->process();
+    *node.mutable_load() = report->second->load();
+    if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
+    if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
+      skewed_nodes_.push_back(record.id());
+    }
+    if (node.load().certificate_expired()) expired_nodes_.push_back(record.id());
+    if (node.load().certificate_expires_soon()) expiring_nodes_.push_back(record.id());
+  }
+
+  void AddWarnings() {
+    const uint32_t replica_count = map_.settings().replica_count();
+    if (!status_.controller_available()) {
+      status_.add_warnings("the controller has no leader: repair and balancing are suspended");
+    }
+    if (status_.shards().empty()) {
+      status_.add_warnings(fmt::format("no shard exists yet: {} of {} initial nodes have joined",
+                                       active_node_count_, map_.settings().initial_node_count()));
+    } else if (min_voter_count_ < replica_count) {
+      status_.add_warnings(
+          fmt::format("some groups have only {} of {} replicas", min_voter_count_, replica_count));
+    }
+    if (has_shared_domain_) {
+      status_.add_warnings("some groups have more than one replica in a failure domain");
+    }
+    AddListWarning("shards without a leader", leaderless_shards_);
+    if (status_.partial_counters()) {
+      status_.add_warnings(
+          fmt::format("the totals are partial: they omit {} of {} shards, which have no leader",
+                      leaderless_shards_.size(), status_.shards_size()));
+    }
+    AddListWarning("nodes that are down", down_nodes_);
+    AddListWarning("nodes that are out of memory or disk space", full_nodes_);
+    AddListWarning(
+        fmt::format("nodes whose clocks are wrong by more than {} s", kMaxClockSkew / 1s),
+        skewed_nodes_);
+    AddListWarning("nodes whose certificates have expired", expired_nodes_);
+    AddListWarning(
+        fmt::format("nodes whose certificates expire within {} days", kExpiryWarningPeriod.count()),
+        expiring_nodes_);
+    AddAwaitedDomainWarnings();
+  }
+
+  void AddAwaitedDomainWarnings() {
+    const auto find_node_report = [&](NodeId node) { return FindReport(node_reports_, node); };
+    const auto find_group_report = [&](GroupId group) { return FindReport(group_reports_, group); };
+    const auto get_condition = [&](const pb::NodeRecord& node) {
+      return GetNodeCondition(node, node_reports_.contains(node.id()), /*is_suspect=*/false);
+    };
+    const auto groups_by_domain = FindAwaitedDomains(
+        BuildPlacementInput(map_, {get_condition, find_node_report, find_group_report}));
+    size_t domain_count = 0;
+    for (const auto& [domain, groups] : groups_by_domain) {
+      if (++domain_count > kMaxListedIdCount) break;
+      AddListWarning(
+          fmt::format("failure domain {} is down, draining or full, and no other is free "
+                      "for its replicas of these shards (0 is the controller)",
+                      QuoteText(domain)),
+          {groups.begin(), groups.end()});
+    }
+    if (groups_by_domain.empty()) return;
+    status_.add_warnings(
+        "to replace a failure domain, add nodes in a new one; to run without it, stop all its "
+        "nodes "
+        "and pass them to `ridgeway admin remove`");
+  }
+
+  void AddListWarning(std::string_view subject, const std::vector<uint32_t>& ids) {
+    if (ids.empty()) return;
+    const size_t listed_count = std::min(ids.size(), kMaxListedIdCount);
+    status_.add_warnings(fmt::format(
+        "{}: {}{}", subject, fmt::join(ids.begin(), ids.begin() + listed_count, ", "),
+        ids.size() > listed_count ? fmt::format(" and {} more", ids.size() - listed_count) : ""));
+  }
+
+  const ClusterMap& map_;
+  std::map<NodeId, const pb::NodeReport*> node_reports_;
+  std::map<GroupId, const pb::GroupReport*> group_reports_;  // Of the highest term.
+  std::map<NodeId, NodeRoles> roles_;
+  std::vector<ShardId> leaderless_shards_;
+  std::vector<NodeId> down_nodes_;
+  std::vector<NodeId> full_nodes_;
+  std::vector<NodeId> skewed_nodes_;
+  std::vector<NodeId> expired_nodes_;
+  std::vector<NodeId> expiring_nodes_;
+  size_t active_node_count_ = 0;
+  size_t min_voter_count_ = SIZE_MAX;
+  bool is_moving_ = false;
+  bool has_shared_domain_ = false;
+  pb::StatusReply status_;
+};
+
+}  // namespace
+
+pb::StatusReply BuildClusterStatus(const ClusterMap& map,
+                                   const std::vector<pb::NodeReport>& reports) {
+  return StatusBuilder(map, reports).Build();
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,250 @@
+#include "node/control/control_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/path.h"
+#include "controller/security_state.h"
+#include "node/control/cluster_status.h"
+#include "node/control/frame_replies.h"
+#include "node/control/route_service.h"
+#include "node/reporting/top_report.h"
+#include "node/rpc/controller_call.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxActiveRequestCount = 1024;
+constexpr size_t kMaxPayloadBytes = kMaxStreamFrameBytes - 64;  // Leaves room for the reply header.
+constexpr Duration kDefaultTimeout = 10s;
+constexpr Duration kEventTimeout = 5s;
+constexpr Duration kSecurityStateTimeout = 3s;
+constexpr Duration kQueryInterval = 20ms;
+
+// The cost of these grows with the cluster, and a monitoring script can repeat them at any rate.
+bool IsCostlyQuery(const pb::ControlRequest& request) {
+  return request.has_status() || request.has_top() || request.has_list_routes() ||
+         request.has_events();
+}
+
+// The node gives up a little before the client does, so that the client sees the reason.
+Duration GetTimeout(const Request& request) {
+  if (request.timeout_ms == 0) return kDefaultTimeout;
+  const Duration timeout = std::chrono::milliseconds(request.timeout_ms);
+  return timeout - std::min<Duration>(timeout / 10, 200ms);
+}
+
+}  // namespace
+
+ControlService::ControlService(EventLoop& loop, const Dependencies& dependencies)
+    : dependencies_(dependencies), queries_(loop, kQueryInterval) {}
+
+void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view frame) {
+  ByteReader reader(frame);
+  Request frame_request;
+  if (!DecodeRequest(reader, frame_request)) return;
+  const uint64_t id = frame_request.request_id;
+  pb::ControlRequest request;
+  if (frame_request.operation != Operation::kControl ||
+      !request.ParseFromArray(frame_request.payload.data(), frame_request.payload.size())) {
+    return Respond(origin, id, Status(ErrorCode::kInvalidArgument, "malformed control request"));
+  }
+  const Principal& principal = *origin.principal;
+  if (request.has_route_query()) {
+    ++route_query_count_;
+    Respond(origin, id, AnswerRouteQuery(dependencies_.copy, principal, request.route_query()));
+  } else if (request.has_locate()) {
+    Respond(origin, id, LocatePath(dependencies_.copy, principal, request.locate()));
+  } else if (principal.role != Role::kAdmin) {
+    Respond(origin, id,
+            Status(ErrorCode::kPermissionDenied,
+                   fmt::format("credential {} lacks the admin role", QuoteText(principal.name))));
+  } else if (origin.connection_id == 0) {
+    Respond(origin, id, Status(ErrorCode::kInvalidArgument, "an admin request must use TCP"));
+  } else {
+    StartAdminRequest(origin, frame_request, request);
+  }
+}
+
+void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request& frame_request,
+                                       const pb::ControlRequest& request) {
+  const std::pair key(origin.connection_id, frame_request.request_id);
+  if (active_requests_.contains(key)) return;  // A retransmission.
+  if (dependencies_.copy.map().version() == 0) {
+    return Respond(origin, key.second,
+                   Status(ErrorCode::kUnavailable, "this node has no cluster map yet"));
+  }
+  if (active_requests_.size() >= kMaxActiveRequestCount ||
+      (IsCostlyQuery(request) && queries_.IsFull())) {
+    return Respond(origin, key.second,
+                   Status(ErrorCode::kUnavailable, fmt::format("{} admin requests are in progress",
+                                                               active_requests_.size())));
+  }
+  active_requests_.insert(key);
+  Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
+    RunAdminRequest(request, timeout, [this, origin, key](const Result<pb::ControlReply>& result) {
+      active_requests_.erase(key);
+      Respond(origin, key.second, result);
+    });
+  };
+  IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
+}
+
+void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
+                                     DoneCallback done) {
+  switch (request.kind_case()) {
+    case pb::ControlRequest::kStatus:
+      return GetStatus(timeout, std::move(done));
+    case pb::ControlRequest::kTop:
+      return GetTop(timeout, std::move(done));
+    case pb::ControlRequest::kListRoutes:
+      return done(ListRoutes(dependencies_.copy));
+    case pb::ControlRequest::kGetSecurityState:
+      return FetchSecurityState(timeout, std::move(done));
+    case pb::ControlRequest::kRelay:
+      return RelayToShard(request.relay(), timeout, std::move(done));
+    case pb::ControlRequest::kCut:
+      return ReadCut(request.cut(), std::move(done));
+    case pb::ControlRequest::kMigrate:
+    case pb::ControlRequest::kSplit:
+    case pb::ControlRequest::kMerge:
+      return ChangePartitions(request, timeout, std::move(done));
+    default:
+      return ForwardToController(request, timeout, std::move(done));
+  }
+}
+
+void ControlService::GetStatus(Duration timeout, DoneCallback done) {
+  dependencies_.collector.Collect(
+      ReportCollector::Detail::kStatus, timeout,
+      [this, done = std::move(done)](const std::vector<pb::NodeReport>& reports) mutable {
+        pb::ControlReply reply;
+        *reply.mutable_status() = BuildClusterStatus(dependencies_.copy.map(), reports);
+        reply.mutable_status()->set_cluster_id(dependencies_.cluster_id);
+        done(std::move(reply));
+      });
+}
+
+void ControlService::GetTop(Duration timeout, DoneCallback done) {
+  dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,
+                                  [this, done = std::move(done)](const auto& reports) mutable {
+                                    const ClusterMap& map = dependencies_.copy.map();
+                                    pb::ControlReply reply;
+                                    *reply.mutable_top() =
+                                        BuildTopReply(BuildClusterStatus(map, reports), reports);
+                                    AddTopPartitions(map, reports, *reply.mutable_top());
+                                    done(std::move(reply));
+                                  });
+}
+
+// The local map may lack the newest revocation, but a backup must work without the controller.
+void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
+  pb::ControlRequest request;
+  request.mutable_get_security_state();
+  auto on_reply = [this, done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+    if (result.ok()) return done(result);
+    pb::ControlReply reply;
+    *reply.mutable_security_state() = GetSecurityState(dependencies_.copy.map().settings());
+    done(std::move(reply));
+  };
+  ForwardToController(request, std::min(timeout, kSecurityStateTimeout), std::move(on_reply));
+}
+
+void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,
+                                  DoneCallback done) {
+  if (request.shard() < kFirstShard || request.shard() > dependencies_.copy.map().GetShardCount()) {
+    return done(
+        Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", request.shard())));
+  }
+  dependencies_.executor.CallShard(
+      request.shard(), request.request(), timeout,
+      [done = std::move(done)](Result<pb::ShardAdminReply> result) mutable {
+        if (!result.ok()) return done(result.status());
+        pb::ControlReply reply;
+        *reply.mutable_relay() = *std::move(result);
+        done(std::move(reply));
+      });
+}
+
+void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
+  Replica* replica = dependencies_.replicas.FindReplica(request.shard());
+  if (replica == nullptr) {
+    return done(Status(ErrorCode::kUnavailable,
+                       fmt::format("this node has no replica of shard {}", request.shard())));
+  }
+  replica->HandleCutRequest(request, [done = std::move(done)](Result<pb::CutReply> result) mutable {
+    if (!result.ok()) return done(result.status());
+    pb::ControlReply reply;
+    *reply.mutable_cut() = *std::move(result);
+    done(std::move(reply));
+  });
+}
+
+void ControlService::ChangePartitions(const pb::ControlRequest& request, Duration timeout,
+                                      DoneCallback done) {
+  const Result<std::string> path = NormalizePath(request.has_migrate() ? request.migrate().path()
+                                                 : request.has_split() ? request.split().path()
+                                                                       : request.merge().path());
+  if (!path.ok()) return done(path.status());
+  const auto finish = [&](std::string kind, const std::string& detail) {
+    return [this, kind = std::move(kind), path = *path, description = QuoteText(*path) + detail,
+            done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
+      if (!result.ok()) return done(result.status());
+      RecordEvent(std::move(kind), std::move(description), path);
+      pb::ControlReply reply;
+      *reply.mutable_partition_change() = *std::move(result);
+      done(std::move(reply));
+    };
+  };
+  PartitionExecutor& executor = dependencies_.executor;
+  if (request.has_migrate()) {
+    const ShardId destination = request.migrate().destination();
+    executor.Migrate(*path, destination, timeout,
+                     finish("migrate", fmt::format(" to shard {}", destination)));
+  } else if (request.has_split()) {
+    const uint32_t fragment_count = request.split().fragment_count();
+    executor.Split(*path, fragment_count, timeout,
+                   finish("split", fmt::format(" into {} fragments", fragment_count)));
+  } else {
+    executor.Merge(*path, timeout, finish("merge", ""));
+  }
+}
+
+void ControlService::ForwardToController(const pb::ControlRequest& request, Duration timeout,
+                                         DoneCallback done) {
+  pb::ControllerRequest call;
+  *call.mutable_control() = request;
+  CallController(dependencies_.caller, call, timeout,
+                 [done = std::move(done)](const Result<pb::ControllerReply>& reply) mutable {
+                   if (!reply.ok()) return done(reply.status());
+                   done(reply->control());
+                 });
+}
+
+// The change itself does not need the controller, so a lost event is no error.
+void ControlService::RecordEvent(std::string kind, std::string description,
+                                 const std::string& path) {
+  pb::ControllerRequest call;
+  call.mutable_record_event()->set_kind(std::move(kind));
+  call.mutable_record_event()->set_description(std::move(description));
+  call.mutable_record_event()->set_manual_path(path);
+  call.mutable_record_event()->set_reason("requested by an administrator");
+  CallController(dependencies_.caller, call, kEventTimeout,
+                 [](const Result<pb::ControllerReply>&) {});
+}
+
+void ControlService::Respond(const ClientOrigin& origin, uint64_t request_id,
+                             const Result<pb::ControlReply>& result) {
+  const std::string payload = result.ok() ? result->SerializeAsString() : result.status().message();
+  if (payload.size() > kMaxPayloadBytes) {
+    return Respond(origin, request_id,
+                   MakeArgumentError("the reply has {} bytes; the limit is {}", payload.size(),
+                                     kMaxPayloadBytes));
+  }
+  SendReply(dependencies_.port, origin,
+            {.request_id = request_id, .error = result.code(), .payload = payload});
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/any_invocable.h>
+
+#include <string>
+#include <utility>
+
+#include "controller/partition_executor.h"
+#include "node/cluster_map/map_copy.h"
+#include "node/local_replicas.h"
+#include "node/reporting/report_collector.h"
+#include "protocol/control.pb.h"
+#include "runtime/client_port.h"
+#include "runtime/paced_queue.h"
+
+namespace ridgeway {
+
+// Serves the frames to kNodeService: checks the role, and passes each pb::ControlRequest to the
+// part of the node or of the cluster that answers it.
+class ControlService {
+ public:
+  struct Dependencies {
+    ClientPort& port;
+    const MapCopy& copy;
+    raft::GroupCaller& caller;
+    PartitionExecutor& executor;
+    ReportCollector& collector;
+    const LocalReplicas& replicas;
+    uint64_t cluster_id = 0;
+  };
+
+  ControlService(EventLoop& loop, const Dependencies& dependencies);
+
+  // Accepts any bytes.
+  void HandleFrame(const ClientOrigin& origin, std::string_view frame);
+
+  uint64_t route_query_count() const { return route_query_count_; }
+
+ private:
+  using DoneCallback = absl::AnyInvocable<void(const Result<pb::ControlReply>&)>;
+
+  void StartAdminRequest(const ClientOrigin& origin, const Request& frame_request,
+                         const pb::ControlRequest& request);
+  void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
+  void GetStatus(Duration timeout, DoneCallback done);
+  void GetTop(Duration timeout, DoneCallback done);
+  void FetchSecurityState(Duration timeout, DoneCallback done);
+  void RelayToShard(const pb::RelayRequest& request, Duration timeout, DoneCallback done);
+  void ReadCut(const pb::CutRequest& request, DoneCallback done);
+  void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
+  void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
+  void RecordEvent(std::string kind, std::string description, const std::string& path);
+  void Respond(const ClientOrigin& origin, uint64_t request_id,
+               const Result<pb::ControlReply>& result);
+
+  const Dependencies dependencies_;
+  PacedQueue queries_;
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> active_requests_;  // Connection and request.
+  uint64_t route_query_count_ = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,69 @@
+#include "node/control/route_service.h"
+
+#include <fmt/format.h>
+
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+Status CreateNotServingError() {
+  return Status(ErrorCode::kUnavailable, "this node does not know the cluster's shards yet");
+}
+
+}  // namespace
+
+Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& principal,
+                                          const pb::RouteQuery& query) {
+  if (copy.map().GetShardCount() == 0) return CreateNotServingError();
+  pb::ControlReply reply;
+  pb::RouteUpdate& update = *reply.mutable_routes();
+  ShardId shard = query.shard();
+  if (query.directory().empty()) {
+    shard = std::max(shard, kFirstShard);
+  } else if (query.directory().size() <= kMaxScanPathBytes && IsCanonicalPath(query.directory())) {
+    const RouteKey key{query.directory(), query.hash()};
+    if (query.omit_scope()) {
+      copy.route_table().AddRoutes(key, principal, update);
+    } else {
+      copy.route_table().AddRouteScope(key, principal, update);
+    }
+  } else {
+    return Status(ErrorCode::kInvalidArgument, "the directory of a route query is not canonical");
+  }
+  copy.AddLocations(shard, update);
+  update.set_feed_position(copy.GetRouteFeed().GetEndPosition());
+  return reply;
+}
+
+Result<pb::ControlReply> LocatePath(const MapCopy& copy, const Principal& principal,
+                                    const pb::LocateRequest& request) {
+  const Result<std::string> path = NormalizePath(request.path());
+  if (!path.ok()) return path.status();
+  if (!principal.Permits(*path, Access::kRead)) {
+    return Status(ErrorCode::kPermissionDenied,
+                  fmt::format("the credential may not read {}", QuoteText(*path)));
+  }
+  std::vector<pb::Route> fragments = copy.route_table().FindFragments(*path);
+  if (fragments.empty()) {
+    const std::optional<pb::Route> owner = copy.FindRoute({*path, 0});
+    if (!owner) return CreateNotServingError();
+    fragments.push_back(*owner);
+  }
+  pb::ControlReply reply;
+  *reply.mutable_locate()->mutable_owner() = fragments.front();
+  reply.mutable_locate()->mutable_fragments()->Add(fragments.begin(), fragments.end());
+  return reply;
+}
+
+pb::ControlReply ListRoutes(const MapCopy& copy) {
+  pb::ControlReply reply;
+  pb::RouteUpdate& update = *reply.mutable_routes();
+  for (pb::Route& route : copy.route_table().GetAllRoutes()) {
+    *update.add_table_routes() = std::move(route);
+  }
+  copy.AddLocations(kFirstShard, update);
+  return reply;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,111 @@
+#include "node/reporting/load_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+#include "runtime/security/credentials.h"
+#include "shard/state/shard_state.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kSampleInterval = 125ms;
+constexpr Duration kMinRateWindow = 450ms;
+constexpr Duration kDiskMeasurementInterval = 5s;
+
+}  // namespace
+
+LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
+                         LocalReplicas& replicas, const ClockSynchronizer& clock,
+                         std::function<void()> on_space_changed)
+    : runtime_(runtime),
+      options_(options),
+      replicas_(replicas),
+      clock_(clock),
+      on_space_changed_(std::move(on_space_changed)),
+      space_guard_(options.memory_limit_bytes),
+      window_start_(runtime.loop.Now()),
+      timer_(runtime.loop) {
+  load_.set_memory_limit_bytes(options.memory_limit_bytes);
+}
+
+void LoadMonitor::TakeSample() {
+  timer_.Start(kSampleInterval, [this] { TakeSample(); });
+  uint64_t state_bytes = 0;
+  for (const auto& [id, member] : replicas_.members()) {
+    if (member->replica != nullptr) state_bytes += member->replica->state().GetBytes();
+  }
+  const ProcessUsage usage =
+      options_.measure_usage ? options_.measure_usage() : ProcessUsage{state_bytes};
+  load_.set_resident_bytes(usage.resident_bytes);
+  if (runtime_.loop.Now() - window_start_ >= kMinRateWindow) UpdateRates(usage);
+  if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
+  CheckClockAndCertificate();
+
+  if (options_.memory_limit_bytes != 0 && usage.resident_bytes > options_.memory_limit_bytes) {
+    DropLargeCuts();
+  }
+  space_guard_.Update(usage.resident_bytes, state_bytes);
+  const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
+  const SpaceLevel level = std::max(
+      disk_level, space_guard_.IsExhausted() ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
+  replicas_.UpdateSpaceLimits(level);
+  if (static_cast<uint32_t>(level) == load_.space_level()) return;
+  load_.set_space_level(static_cast<uint32_t>(level));
+  spdlog::warn(
+      "event=space_changed exhausted={} level={} resident_bytes={} limit_bytes={} disk_full={}",
+      level != SpaceLevel::kAllWrites, load_.space_level(), usage.resident_bytes,
+      options_.memory_limit_bytes, disk_level != SpaceLevel::kAllWrites);
+  on_space_changed_();
+}
+
+void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
+  const double seconds = ToSeconds(runtime_.loop.Now() - window_start_);
+  const ReplicaMetrics metrics = replicas_.GetTotalMetrics();
+  load_.set_cpu_utilization(ToSeconds(usage.cpu_time - window_cpu_time_) / seconds);
+  load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
+  load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
+  load_.set_lookup_p99_ms(ToMilliseconds(
+      (metrics.lookup_latency - window_metrics_.lookup_latency).EstimateQuantile(0.99)));
+  load_.set_write_p99_ms(ToMilliseconds(
+      (metrics.write_latency - window_metrics_.write_latency).EstimateQuantile(0.99)));
+  window_start_ = runtime_.loop.Now();
+  window_cpu_time_ = usage.cpu_time;
+  window_metrics_ = metrics;
+}
+
+void LoadMonitor::CheckClockAndCertificate() {
+  load_.set_clock_skew_ms(clock_.GetSkew() / 1ms);
+  const int64_t expires_at_s = options_.process.certificate_expires_at_s();
+  if (expires_at_s == 0) return;
+  const std::chrono::seconds remaining(expires_at_s - clock_.GetWallTime(runtime_.loop.Now()) / 1s);
+  load_.set_certificate_expired(remaining <= 0s);
+  load_.set_certificate_expires_soon(remaining > 0s && remaining < kExpiryWarningPeriod);
+}
+
+// While a cut is pinned, each write copies its page, so even deletes take memory.
+void LoadMonitor::DropLargeCuts() {
+  for (const auto& [id, member] : replicas_.members()) {
+    if (member->replica == nullptr) continue;
+    member->replica->DropLargeCuts(options_.memory_limit_bytes / 10 / replicas_.members().size());
+  }
+}
+
+void LoadMonitor::MeasureDiskSpace() {
+  next_disk_measurement_ = TimePoint::max();
+  auto free_bytes = std::make_shared<uint64_t>();
+  runtime_.loop.RunInBackground(
+      BackgroundExecutor::kBulk,
+      [&file_system = runtime_.file_system, free_bytes] {
+        if (const Result<uint64_t> result = file_system.GetFreeBytes(); result.ok()) {
+          *free_bytes = *result;
+        }
+      },
+      guard_.Wrap([this, free_bytes] {
+        load_.set_free_disk_bytes(*free_bytes);
+        next_disk_measurement_ = runtime_.loop.Now() + kDiskMeasurementInterval;
+      }));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,180 @@
+#include "node/reporting/reporter.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/report_table.h"
+
+namespace ridgeway {
+namespace {
+
+// Every node sends a full report at this interval times the node count, so their total rate is
+// fixed.
+constexpr Duration kRefreshIntervalPerNode = 20ms;
+
+// Leaves out the fields that change on an idle node.
+std::string SerializeStableContent(pb::NodeReport report) {
+  report.mutable_load()->clear_cpu_utilization();
+  report.mutable_load()->clear_resident_bytes();
+  report.mutable_load()->clear_clock_skew_ms();
+  report.mutable_load()->clear_free_disk_bytes();
+  for (pb::GroupReport& group : *report.mutable_groups()) {
+    group.mutable_observation()->clear_applied_index();
+  }
+  return report.SerializeAsString();
+}
+
+}  // namespace
+
+void Reporter::ReportSoon() {
+  if (std::exchange(is_urgent_, true)) return;
+  ScheduleReport();
+}
+
+void Reporter::OnMapChanged() {
+  if (first_controller_version_ && dependencies_.map.version() >= *first_controller_version_) {
+    dependencies_.replicas.TrustMap();
+  }
+  // The controller ignores a route delta against an old map, so it is computed again.
+  const auto has_unreported_routes = [this](const auto& item) {
+    const auto& [id, member] = item;
+    return member->replica != nullptr && member->group->IsLeader() &&
+           HasUnreportedRoutes(id, member->replica->GetSummary());
+  };
+  if ((awaits_routes_ &&
+       std::ranges::any_of(dependencies_.replicas.members(), has_unreported_routes)) ||
+      !is_controller_reachable_) {
+    ReportSoon();
+  }
+}
+
+void Reporter::AnnounceStop() {
+  is_stopping_ = true;
+  ReportSoon();
+}
+
+pb::NodeReport Reporter::CreateReport() const {
+  pb::NodeReport report;
+  report.set_node(local_node_);
+  report.set_address(dependencies_.options.address.ToString());
+  report.set_failure_domain(dependencies_.options.failure_domain);
+  *report.mutable_process() = dependencies_.options.process;
+  report.mutable_process()->set_newest_feature_version(
+      dependencies_.options.feature_versions.newest);
+  *report.mutable_load() = dependencies_.monitor.load();
+  report.set_stopping(is_stopping_);
+  for (const auto& [id, member] : dependencies_.replicas.members()) {
+    if (id != kControllerGroup) report.set_replica_count(report.replica_count() + 1);
+    const raft::Group& group = *member->group;
+    if (member->replica != nullptr) {
+      pb::ShardLoad load = member->replica->CreateLoadReport();
+      if (group.IsLeader() || load.has_total()) *report.add_loads() = std::move(load);
+    }
+    if (!group.IsLeader()) continue;
+    pb::GroupReport& group_report = *report.add_groups();
+    group_report.set_group(id);
+    pb::GroupObservation& observation = *group_report.mutable_observation();
+    observation.set_leader(local_node_);
+    observation.set_term(group.GetTerm());
+    observation.set_applied_index(group.GetAppliedIndex());
+    const raft::Membership& membership = group.GetMembership();
+    observation.mutable_voters()->Assign(membership.voters.begin(), membership.voters.end());
+    observation.mutable_learners()->Assign(membership.learners.begin(), membership.learners.end());
+    if (member->replica != nullptr) *group_report.mutable_summary() = member->replica->GetSummary();
+  }
+  return report;
+}
+
+bool Reporter::HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const {
+  return summary.route_version() + 1 > dependencies_.map.GetRouteVersion(shard);
+}
+
+void Reporter::ScheduleReport() {
+  // An urgent report overtakes a periodic one, which the relays delay.
+  if (is_in_flight_ && (was_urgent_ || !is_urgent_)) return;
+  const Duration interval = GetReportInterval(dependencies_.map.nodes().size());
+  const TimePoint due_time =
+      last_report_time_ + (is_urgent_ ? interval / kUrgentReportsPerInterval : interval);
+  timer_.Start(std::max(due_time - dependencies_.loop.Now(), Duration(0)),
+               [this] { SendReport(/*is_direct=*/false); });
+}
+
+pb::ReportBatch Reporter::CreateBatch(bool may_omit_report) {
+  pb::NodeReport report = CreateReport();
+  std::string content = SerializeStableContent(report);
+  awaits_routes_ = false;
+  for (pb::GroupReport& group : *report.mutable_groups()) {
+    if (!group.has_summary() || !HasUnreportedRoutes(group.group(), group.summary())) continue;
+    awaits_routes_ = true;
+    *group.mutable_routes() = dependencies_.map.DiffRoutes(
+        group.group(), group.summary().route_version() + 1,
+        dependencies_.replicas.FindReplica(group.group())->GetRoutes());
+  }
+  const TimePoint now = dependencies_.loop.Now();
+  pb::ReportBatch batch;
+  if (may_omit_report && !awaits_routes_ && content == known_content_ && now < next_refresh_time_) {
+    batch.add_unchanged_nodes(local_node_);
+    return batch;
+  }
+  known_content_ = std::move(content);
+  // The random part keeps the nodes from refreshing together after a common event.
+  const Duration refresh_interval =
+      kRefreshIntervalPerNode * std::max<int64_t>(std::ssize(dependencies_.map.nodes()), 1);
+  next_refresh_time_ = now + refresh_interval / 2 +
+                       Duration(dependencies_.loop.GenerateRandom() % refresh_interval.count());
+  report.set_sequence(sequence_);
+  *batch.add_reports() = std::move(report);
+  return batch;
+}
+
+void Reporter::SendReport(bool is_direct) {
+  timer_.Cancel();
+  sequence_ = std::max<uint64_t>(sequence_ + 1, dependencies_.loop.GetWallTimeNs() / 1000);
+  // The controller may not have a report that is still in flight.
+  pb::ReportBatch batch = CreateBatch(/*may_omit_report=*/!is_in_flight_);
+  was_urgent_ = std::exchange(is_urgent_, false) || is_direct || !is_controller_reachable_;
+  batch.set_is_urgent(was_urgent_);
+  is_in_flight_ = true;
+  last_report_time_ = dependencies_.loop.Now();
+  auto done = [this, sequence = sequence_,
+               was_omitted = batch.reports().empty()](const Result<pb::ReportReply>& reply) {
+    if (sequence != sequence_) return;
+    is_in_flight_ = false;
+    SetControllerReachable(reply.ok());
+    if (reply.ok()) {
+      HandleReply(*reply, was_omitted);
+    } else {
+      known_content_.clear();
+      dependencies_.map_relay.FetchFromAnyNode();
+    }
+    ScheduleReport();
+  };
+  if (is_direct) return dependencies_.report_relay.SendToController(std::move(batch), done);
+  dependencies_.report_relay.Submit(std::move(batch), done);
+}
+
+void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
+  // A new leader may have a report that a relay delayed, and that the last one had overtaken.
+  const bool is_new_term =
+      std::exchange(controller_term_, reply.controller_term()) != reply.controller_term();
+  if ((is_new_term && was_omitted) || absl::c_linear_search(reply.unknown_nodes(), local_node_)) {
+    known_content_.clear();
+    is_urgent_ |= was_omitted;
+  }
+  first_controller_version_ = first_controller_version_.value_or(reply.map_version());
+  if (dependencies_.map.version() >= reply.map_version()) dependencies_.replicas.TrustMap();
+  dependencies_.map_relay.ExpectVersion(reply.map_version(), reply.map_holder());
+  for (const auto& [id, member] : dependencies_.replicas.members()) {
+    if (member->replica != nullptr) member->replica->SetBalancerHints(reply.hints());
+  }
+}
+
+void Reporter::SetControllerReachable(bool is_reachable) {
+  if (std::exchange(is_controller_reachable_, is_reachable) == is_reachable) return;
+  spdlog::log(is_reachable ? spdlog::level::info : spdlog::level::warn,
+              "event=controller_contact reachable={}", is_reachable);
+}
+
+}  // namespace ridgeway

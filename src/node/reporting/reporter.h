@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "node/cluster_map/map_relay.h"
+#include "node/local_replicas.h"
+#include "node/reporting/load_monitor.h"
+#include "node/reporting/report_relay.h"
+
+namespace ridgeway {
+
+// Sends the node's report to the controller: periodically, and sooner on request. While the report
+// stays the same, it sends only the node's id. The reply tells whether the node's copy of the map
+// is current.
+class Reporter {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    const NodeOptions& options;
+    const ClusterMap& map;
+    ReportRelay& report_relay;
+    LocalReplicas& replicas;
+    const LoadMonitor& monitor;
+    MapRelay& map_relay;
+  };
+
+  Reporter(NodeId local_node, const Dependencies& dependencies)
+      : local_node_(local_node), dependencies_(dependencies), timer_(dependencies.loop) {}
+
+  // Also starts the periodic reports.
+  void ReportSoon();
+
+  // Reports at once, without a relay.
+  void HandleProbe() { SendReport(/*is_direct=*/true); }
+
+  void OnMapChanged();
+
+  // From now on the reports tell the controller not to give this node anything.
+  void AnnounceStop();
+
+  // Without route deltas.
+  pb::NodeReport CreateReport() const;
+
+  // False if the last report failed, and before the first.
+  bool IsControllerReachable() const { return is_controller_reachable_; }
+
+ private:
+  bool HasUnreportedRoutes(ShardId shard, const pb::ShardSummary& summary) const;
+  void ScheduleReport();
+  pb::ReportBatch CreateBatch(bool may_omit_report);
+  void SendReport(bool is_direct);
+  void HandleReply(const pb::ReportReply& reply, bool was_omitted);
+  void SetControllerReachable(bool is_reachable);
+
+  const NodeId local_node_;
+  const Dependencies dependencies_;
+  bool is_urgent_ = false;
+  bool is_in_flight_ = false;
+  bool was_urgent_ = false;  // The last report.
+  bool is_stopping_ = false;
+  bool is_controller_reachable_ = false;
+  bool awaits_routes_ = false;  // The last report had a route delta.
+  std::optional<uint64_t> first_controller_version_;
+  uint64_t controller_term_ = 0;
+  uint64_t sequence_ = 0;
+  std::string known_content_;  // Of the last full report. Empty if the controller may not have it.
+  TimePoint next_refresh_time_;
+  TimePoint last_report_time_;
+  Timer timer_;
+};
+
+}  // namespace ridgeway

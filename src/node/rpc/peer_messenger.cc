@@ -1,0 +1,97 @@
+#include "node/rpc/peer_messenger.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace ridgeway {
+namespace {
+
+// Larger node messages are maps, and must not delay heartbeats.
+constexpr size_t kMaxUrgentNodeMessageBytes = 64 << 10;
+
+PeerPriority ChooseLane(const std::string& body) {
+  return body.size() > kMaxUrgentNodeMessageBytes ? PeerPriority::kBulk : PeerPriority::kUrgent;
+}
+
+}  // namespace
+
+PeerMessenger::PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& handler,
+                             uint64_t cluster_id, NodeId local_node, const Address& local_address)
+    : loop_(loop),
+      network_(network),
+      handler_(handler),
+      cluster_id_(cluster_id),
+      local_node_(local_node),
+      local_address_(local_address) {}
+
+void PeerMessenger::SendOnChannel(NodeId peer, PeerPriority priority, PeerChannel channel,
+                                  std::string_view prefix, std::string_view body) {
+  if (peer == local_node_) {
+    loop_.Defer(guard_.Wrap([this, channel, message = std::string(prefix).append(body)] {
+      handler_.OnMessage(channel, local_node_, local_address_, message);
+    }));
+  } else if (const auto found = addresses_.find(peer); found != addresses_.end()) {
+    Transmit(found->second.current, peer, priority, channel, prefix, body);
+  }
+}
+
+void PeerMessenger::BroadcastNodeMessage(const std::vector<NodeId>& peers,
+                                         const pb::NodeMessage& message) {
+  const std::string body = message.SerializeAsString();
+  for (const NodeId peer : peers)
+    SendOnChannel(peer, ChooseLane(body), PeerChannel::kNode, {}, body);
+}
+
+void PeerMessenger::SendNodeMessage(const Address& address, const pb::NodeMessage& message) {
+  const std::string body = message.SerializeAsString();
+  Transmit(address, kNoNode, ChooseLane(body), PeerChannel::kNode, {}, body);
+}
+
+void PeerMessenger::Transmit(const Address& address, NodeId receiver, PeerPriority priority,
+                             PeerChannel channel, std::string_view prefix, std::string_view body) {
+  header_.clear();
+  AppendEnvelope({channel, cluster_id_, local_node_, receiver}, header_);
+  header_.append(prefix);
+  network_.Send(address, priority, header_, body);
+}
+
+void PeerMessenger::Receive(const Address& sender_address, std::string_view message) {
+  const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(message);
+  if (!envelope) {
+    ++dropped_message_count_;
+    return;
+  }
+  const bool is_for_any_node =
+      envelope->receiver == kNoNode && envelope->channel == PeerChannel::kNode;
+  if (is_for_any_node && envelope->cluster_id == 0) {
+    return handler_.OnMessage(PeerChannel::kNode, kNoNode, sender_address, message);
+  }
+  if (envelope->cluster_id != cluster_id_ || envelope->sender == kNoNode ||
+      envelope->sender == local_node_ || (envelope->receiver != local_node_ && !is_for_any_node)) {
+    RIDGEWAY_COVER("node.misaddressed_message");
+    ++dropped_message_count_;
+    return;
+  }
+  addresses_[envelope->sender].current = sender_address;
+  handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
+}
+
+void PeerMessenger::SetMappedAddress(NodeId peer, const std::string& address) {
+  const auto known = addresses_.find(peer);
+  if (known != addresses_.end() && known->second.mapped == address) return;
+  if (const Result<Address> parsed = Address::Parse(address); parsed.ok()) {
+    addresses_[peer] = {*parsed, address};
+  }
+}
+
+std::vector<NodeId> PeerMessenger::FindNodesAt(const Address& address) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, known] : addresses_) {
+    if (known.current == address && node != local_node_) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+}  // namespace ridgeway

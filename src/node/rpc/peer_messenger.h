@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "node/rpc/peer_envelope.h"
+#include "protocol/node.pb.h"
+#include "raft/transport.h"
+#include "runtime/event_loop.h"
+#include "runtime/peer_network.h"
+
+namespace ridgeway {
+
+// Addresses messages by node id. It drops what is meant for another node or cluster, and learns
+// each peer's address from the cluster map and from the peer's own messages.
+class PeerMessenger final : public raft::Transport {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `sender` is kNoNode only for a joining node, and then the channel is kNode.
+    virtual void OnMessage(PeerChannel channel, NodeId sender, const Address& sender_address,
+                           std::string_view body) = 0;
+  };
+
+  PeerMessenger(EventLoop& loop, PeerNetwork& network, Handler& handler, uint64_t cluster_id,
+                NodeId local_node, const Address& local_address);
+
+  NodeId local_node() const { return local_node_; }
+  uint64_t dropped_message_count() const { return dropped_message_count_; }
+
+  // Sends the concatenation of `prefix` and `body`, or drops it if the address is unknown. A
+  // message to the local node skips the network, and arrives later in this loop iteration.
+  void SendOnChannel(NodeId peer, PeerPriority priority, PeerChannel channel,
+                     std::string_view prefix, std::string_view body);
+
+  void Send(NodeId peer, PeerPriority priority, std::string_view message) override {
+    SendOnChannel(peer, priority, PeerChannel::kRaft, {}, message);
+  }
+
+  void BroadcastNodeMessage(const std::vector<NodeId>& peers, const pb::NodeMessage& message);
+
+  void SendNodeMessage(NodeId peer, const pb::NodeMessage& message) {
+    BroadcastNodeMessage({peer}, message);
+  }
+
+  // To whichever node is at `address`.
+  void SendNodeMessage(const Address& address, const pb::NodeMessage& message);
+
+  void Receive(const Address& sender_address, std::string_view message);
+
+  // Takes effect unless the map has given the same `address` before: the peer's messages are newer.
+  void SetMappedAddress(NodeId peer, const std::string& address);
+
+  // Returns, in sorted order, the nodes that were last seen at `address`.
+  std::vector<NodeId> FindNodesAt(const Address& address) const;
+
+ private:
+  struct PeerAddress {
+    Address current;
+    std::string mapped;
+  };
+
+  void Transmit(const Address& address, NodeId receiver, PeerPriority priority, PeerChannel channel,
+                std::string_view prefix, std::string_view body);
+
+  EventLoop& loop_;
+  PeerNetwork& network_;
+  Handler& handler_;
+  const uint64_t cluster_id_;
+  const NodeId local_node_;
+  const Address local_address_;
+  absl::flat_hash_map<NodeId, PeerAddress> addresses_;
+  std::string header_;
+  uint64_t dropped_message_count_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,248 @@
+#include "runtime/linux/client/client_network.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "runtime/linux/client/client_streams.h"
+#include "runtime/linux/client/connectivity_probe.h"
+#include "runtime/linux/net/stream_message.h"
+#include "runtime/security/identity.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxHeldFrameCount = 256;
+constexpr Duration kMaxHoldTime = 2s;
+
+// While a fetch is unanswered, a frame starts another after this time, which doubles. The node may
+// be paused; if it is only busy, the other fetches are abandoned before they cost much.
+constexpr Duration kMinFetchInterval = 10ms;
+constexpr Duration kMaxFetchInterval = 3s;
+
+// Far below the usage limits of AES-GCM, even if each request draws a whole train.
+constexpr uint32_t kMaxDatagramsPerTicket = 1 << 24;
+
+// One lost datagram of an otherwise idle client is no silence.
+constexpr uint32_t kMinUnansweredDatagramCount = 3;
+
+struct SharedState {
+  SharedState(LinuxEventLoop& event_loop, TlsContext tls_context,
+              const ClientNetworkOptions& options)
+      : loop(event_loop),
+        context(std::move(tls_context)),
+        encoded_identity(EncodeIdentity(options.credentials.identity)),
+        force_tcp(options.force_tcp),
+        unresponsive_timeout(options.unresponsive_timeout),
+        resources(loop),
+        fetcher(loop, context, options.tickets_per_handshake),
+        probe(resources, fetcher, options) {}
+
+  // Changes when all earlier tickets must be replaced. A revoked node can derive their session
+  // keys.
+  uint32_t GetTicketGeneration() const {
+    return probe.GetTicketGeneration() + context.verifier().GetRevokedCount();
+  }
+
+  LinuxEventLoop& loop;
+  const TlsContext context;
+  const std::string encoded_identity;
+  const bool force_tcp;
+  const Duration unresponsive_timeout;
+  DatagramChannel::Resources resources;
+  TicketFetcher fetcher;
+  ConnectivityProbe probe;
+};
+
+class LinuxClientTransport final : public ClientTransport,
+                                   private DatagramChannel::Handler,
+                                   private ClientStreams::Handler {
+ public:
+  explicit LinuxClientTransport(SharedState& shared)
+      : shared_(shared),
+        channel_(shared.resources, *this),
+        streams_(shared.loop, shared.context, *this) {}
+
+  void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
+
+  void SetTicketSources(const std::vector<Address>& nodes) override { ticket_sources_ = nodes; }
+
+  void PrefetchState() const override {
+    const auto* const end = reinterpret_cast<const char*>(&streams_);
+    PrefetchBytes(this, end - reinterpret_cast<const char*>(this));
+  }
+
+  void Send(const Address& node, GroupId destination, std::string_view frame,
+            Delivery delivery) override {
+    if (delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
+        shared_.force_tcp || shared_.probe.CheckUdpBlocked(node)) {
+      return streams_.SendFrame(node, destination, frame);
+    }
+    const TimePoint now = shared_.loop.Now();
+    const bool has_ticket =
+        now < ticket_expiry_ && ticket_generation_ == shared_.GetTicketGeneration();
+    if (!has_ticket || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket) {
+      FetchTicket(node, now);
+    }
+    if (has_ticket) return SendDatagram(node, destination, frame, now);
+    if (held_frames_.size() == kMaxHeldFrameCount) held_frames_.erase(held_frames_.begin());
+    held_frames_.push_back({node, destination, std::string(frame), now});
+  }
+
+ private:
+  struct HeldFrame {
+    Address node;
+    GroupId destination;
+    std::string frame;
+    TimePoint time;
+  };
+
+  void SendDatagram(const Address& node, GroupId destination, std::string_view frame,
+                    TimePoint now) {
+    channel_.Send(node, DatagramType::kRequestFrame, destination, frame);
+    ++datagram_count_;
+    if (unanswered_count_++ == 0) unresponsive_since_ = now;
+    if (unanswered_count_ >= kMinUnansweredDatagramCount &&
+        now - unresponsive_since_ >= shared_.unresponsive_timeout) {
+      shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
+    }
+  }
+
+  void FetchTicket(const Address& node, TimePoint now) {
+    if (now < next_fetch_time_ || (fetch_count_ > 0 && shared_.fetcher.IsSaturated())) return;
+    ++fetch_count_;
+    next_fetch_time_ = now + fetch_interval_ + shared_.loop.GenerateDuration(fetch_interval_);
+    fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
+    shared_.fetcher.RequestTicket(node, std::exchange(ticket_sources_, {}), this,
+                                  guard_.Wrap([this, replaced_count = ticket_count_](
+                                                  const Address& issuer, const IssuedTicket* ticket,
+                                                  const ConnectionError& error) {
+                                    if (replaced_count != ticket_count_)
+                                      return;  // A concurrent fetch was faster.
+                                    --fetch_count_;
+                                    if (ticket == nullptr) return OnFetchFailed(issuer, error);
+                                    InstallTicket(*ticket);
+                                    SendHeldFrames(issuer);
+                                  }));
+  }
+
+  void InstallTicket(const IssuedTicket& ticket) {
+    const TimePoint now = shared_.loop.Now();
+    const Duration lifetime = ticket.lifetime_ms * 1ms;
+    if (ticket_generation_ != shared_.GetTicketGeneration()) channel_.DiscardSessionKey();
+    channel_.SetTicket(ticket);
+    ++ticket_count_;
+    if (std::exchange(fetch_count_, 0) > 0) shared_.fetcher.CancelRequests(this);
+    ticket_generation_ = shared_.GetTicketGeneration();
+    ticket_expiry_ = now + lifetime;
+    renewal_time_ = now + lifetime / 2 + shared_.loop.GenerateDuration(lifetime / 4);
+    datagram_count_ = unanswered_count_ = 0;
+    fetch_interval_ = kMinFetchInterval;
+    next_fetch_time_ = now;
+  }
+
+  // The held frames for the node service are attempts of one query, which any node can answer. Only
+  // the last is sent, to the node that has just proved responsive.
+  void SendHeldFrames(const Address& responsive_node) {
+    const TimePoint now = shared_.loop.Now();
+    const std::vector<HeldFrame> frames = std::exchange(held_frames_, {});
+    const HeldFrame* query = nullptr;
+    for (const HeldFrame& held : frames) {
+      if (now - held.time >= kMaxHoldTime) continue;
+      if (held.destination == kNodeService) {
+        query = &held;
+      } else {
+        SendDatagram(held.node, held.destination, held.frame, now);
+      }
+    }
+    if (query != nullptr) SendDatagram(responsive_node, kNodeService, query->frame, now);
+  }
+
+  void OnFetchFailed(const Address& issuer, const ConnectionError& error) {
+    std::erase_if(held_frames_, [&issuer](const HeldFrame& held) { return held.node == issuer; });
+    if (error.kind != ConnectionError::Kind::kOther) {
+      // The failure was prompt, so another node can be tried at once.
+      next_fetch_time_ = shared_.loop.Now();
+      fetch_interval_ = kMinFetchInterval;
+      if (!held_frames_.empty()) FetchTicket(held_frames_.back().node, next_fetch_time_);
+    }
+    OnConnectionError(issuer, error);
+  }
+
+  void OnReply(const Address& node, DatagramType type, std::string_view payload) override {
+    unanswered_count_ = 0;
+    shared_.probe.ReportReply(channel_.GetTicket());
+    if (type == DatagramType::kReplyFrame) {
+      OnStreamFrame(node, payload);
+    } else if (type == DatagramType::kIdentityRequired) {
+      PresentIdentity(node);
+    } else if (type == DatagramType::kTicketRejected) {
+      FetchTicket(node, shared_.loop.Now());  // Meanwhile, other nodes may accept the old ticket.
+    }
+  }
+
+  void PresentIdentity(const Address& node) {
+    if (shared_.encoded_identity.size() <= kMaxDatagramFrameBytes) {
+      channel_.Send(node, DatagramType::kIdentity, kNodeService, shared_.encoded_identity);
+    } else {
+      streams_.Connect(node);  // The handshake presents the certificate.
+    }
+  }
+
+  void OnRefused(const Address& node) override {
+    if (handler_ != nullptr) handler_->OnUnreachable(node);
+  }
+
+  void OnStreamFrame(const Address& node, std::string_view frame) override {
+    if (handler_ != nullptr) handler_->OnFrame(node, frame);
+  }
+
+  void OnConnectionError(const Address& node, const ConnectionError& error) override {
+    if (error.kind == ConnectionError::Kind::kReset) return OnRefused(node);
+    if (error.kind == ConnectionError::Kind::kAuthentication && handler_ != nullptr) {
+      handler_->OnAuthenticationFailure(node, MakeAuthenticationStatus(node, error));
+    }
+  }
+
+  SharedState& shared_;
+  ClientTransport::Handler* handler_ = nullptr;
+  TimePoint ticket_expiry_;
+  TimePoint renewal_time_;
+  TimePoint unresponsive_since_;
+  uint32_t ticket_generation_ = 0;
+  uint32_t ticket_count_ = 0;
+  uint32_t fetch_count_ = 0;     // Unanswered.
+  uint32_t datagram_count_ = 0;  // Sent with the current ticket.
+  uint32_t unanswered_count_ = 0;
+  DatagramChannel channel_;
+  ClientStreams streams_;
+  TimePoint next_fetch_time_;
+  Duration fetch_interval_ = kMinFetchInterval;
+  std::vector<HeldFrame> held_frames_;
+  std::vector<Address> ticket_sources_;
+  CallbackGuard guard_;
+};
+
+class LinuxClientNetwork final : public ClientNetwork {
+ public:
+  LinuxClientNetwork(LinuxEventLoop& loop, TlsContext context, const ClientNetworkOptions& options)
+      : shared_(loop, std::move(context), options) {}
+
+  std::unique_ptr<ClientTransport> CreateTransport() override {
+    return std::make_unique<LinuxClientTransport>(shared_);
+  }
+
+ private:
+  SharedState shared_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClientNetwork>> ClientNetwork::Create(LinuxEventLoop& loop,
+                                                             const ClientNetworkOptions& options) {
+  Result<TlsContext> context = TlsContext::Create(options.credentials);
+  if (!context.ok()) return context.status();
+  return std::unique_ptr<ClientNetwork>(
+      std::make_unique<LinuxClientNetwork>(loop, *std::move(context), options));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "ridgeway/status.h"
+#include "runtime/client_transport.h"
+#include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/security/credentials.h"
+
+namespace ridgeway {
+
+struct ClientNetworkOptions {
+  Credentials credentials;
+
+  // Sends every frame over TCP, for networks that are known to block UDP.
+  bool force_tcp = false;
+
+  // Each transport has its own ticket, but one TLS handshake fetches up to this many. With 1, each
+  // transport costs the nodes what a separate machine does.
+  size_t tickets_per_handshake = 256;
+
+  // After datagrams have had no reply for one to two times this long, the network tests whether
+  // the ticket is obsolete or UDP is blocked.
+  Duration unresponsive_timeout = 1s;
+
+  // While UDP is blocked, it is tested again after one to two times this long.
+  Duration udp_retry_interval = 30s;
+};
+
+// What the transports of one loop and one credential share: the TLS context, the buffers, and the
+// diagnosis of the network. Starts no thread. Used on the loop only, and must outlive its
+// transports. For fork, see LinuxEventLoop; the child creates a new loop and a new network.
+class ClientNetwork {
+ public:
+  static Result<std::unique_ptr<ClientNetwork>> Create(LinuxEventLoop& loop,
+                                                       const ClientNetworkOptions& options);
+
+  virtual ~ClientNetwork() = default;
+
+  // The transport opens its socket and fetches its ticket on the first Send. It may be destroyed
+  // from its handler.
+  virtual std::unique_ptr<ClientTransport> CreateTransport() = 0;
+};
+
+}  // namespace ridgeway

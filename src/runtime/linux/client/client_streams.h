@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "base/ids.h"
+#include "runtime/linux/net/tls_connection.h"
+
+namespace ridgeway {
+
+// One client's TCP connections, at most one for each node. They open on demand, are limited in
+// number, and close when idle.
+class ClientStreams {
+ public:
+  // Each callback may destroy the streams.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void OnStreamFrame(const Address& node, std::string_view frame) = 0;
+    virtual void OnConnectionError(const Address& node, const ConnectionError& error) = 0;
+  };
+
+  ClientStreams(LinuxEventLoop& loop, const TlsContext& context, Handler& handler)
+      : loop_(loop), context_(context), handler_(handler), idle_timer_(loop) {}
+
+  // Returns the connection to `node`, which may still be connecting.
+  TlsConnection& Connect(const Address& node);
+
+  void SendFrame(const Address& node, GroupId destination, std::string_view frame);
+
+ private:
+  struct Stream final : TlsConnection::Handler {
+    Stream(ClientStreams& streams, const Address& address);
+    void OnEstablished(TlsConnection& connection) override;
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    ClientStreams& owner;
+    const Address node;
+    TlsConnection tls;
+    uint32_t checked_revoked_count = 0;
+  };
+
+  void ScheduleIdleCheck();
+
+  LinuxEventLoop& loop_;
+  const TlsContext& context_;
+  Handler& handler_;
+  std::list<Stream> streams_;  // The most recently used first.
+  Timer idle_timer_;
+};
+
+}  // namespace ridgeway

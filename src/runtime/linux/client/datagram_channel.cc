@@ -1,0 +1,137 @@
+#include "runtime/linux/client/datagram_channel.h"
+
+#include <netinet/udp.h>
+#include <sys/epoll.h>
+
+#include "base/check.h"
+#include "base/prefetch.h"
+
+namespace ridgeway {
+namespace {
+
+// With UDP receive offload (GRO), one slot takes a whole train.
+constexpr size_t kSlotCount = 16;
+constexpr size_t kSlotBytes = 64 << 10;
+constexpr int kSocketBufferBytes = 4 << 20;  // A limit: an empty socket uses none of it.
+
+// After a pause of this length, a datagram is probably the only one that awaits a reply. The next
+// receive then reads one datagram, and saves the failing attempt at a second.
+constexpr Duration kMinIdleTime = 1ms;
+
+}  // namespace
+
+DatagramChannel::Resources::Resources(LinuxEventLoop& event_loop)
+    : loop(event_loop), received(kSlotCount, kSlotBytes), send_queue(event_loop) {}
+
+DatagramChannel::~DatagramChannel() {
+  if (resources_.receiver == this) resources_.receiver = nullptr;
+  DetachSocket();
+}
+
+void DatagramChannel::DetachSocket() {
+  resources_.send_queue.DiscardDatagrams(socket_);
+  resources_.loop.Unwatch(socket_.get());
+}
+
+void DatagramChannel::SetTicket(const IssuedTicket& ticket) {
+  ticket_ = ticket;
+  previous_session_key_ = std::exchange(session_key_, ticket.session_key);
+}
+
+void DatagramChannel::Send(const Address& node, DatagramType type, GroupId destination,
+                           std::string_view payload) {
+  RIDGEWAY_CHECK(session_key_ && payload.size() <= kMaxDatagramFrameBytes);
+  if (!OpenSocketFor(node)) return;
+  const bool is_write = type == DatagramType::kRequestFrame && !payload.empty() &&
+                        IsWrite(static_cast<Operation>(payload.front()));
+  const RequestHeader header{.type = type,
+                             .is_write = is_write,
+                             .destination = destination,
+                             .ticket = ticket_.ticket,
+                             .nonce = resources_.nonces.GenerateNonce()};
+  SealDatagram(ticket_.session_key, header, payload,
+               resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
+                                                 GetDatagramSize<RequestHeader>(payload.size())));
+  const TimePoint now = resources_.loop.Now();
+  expects_one_reply_ = !awaits_reply_ && now - last_send_time_ >= kMinIdleTime;
+  awaits_reply_ = true;
+  last_send_time_ = now;
+}
+
+// Starts with IPv4 if possible, and changes to a dual-stack socket at the first IPv6 node.
+bool DatagramChannel::OpenSocketFor(const Address& node) {
+  const int family = GetFamily(node);
+  if (family_ == family || family_ == AF_INET6) return true;
+  Result<Descriptor> socket = OpenSocket(family, SOCK_DGRAM);
+  if (!socket.ok() || !resources_.loop.Watch(socket->get(), EPOLLIN, this).ok()) return false;
+  SetSocketBufferSizes(*socket, kSocketBufferBytes);
+  SetSocketOption(*socket, SOL_UDP, UDP_GRO, 1);
+  SetSocketOption(*socket, IPPROTO_IP, IP_RECVERR, 1);
+  // A datagram that may be fragmented needs an id, from a counter that all cores share.
+  // ClientSendQueue allows fragmentation again if a path needs it.
+  SetSocketOption(*socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  if (family == AF_INET6) SetSocketOption(*socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
+  DetachSocket();
+  socket_ = *std::move(socket);
+  family_ = family;
+  return true;
+}
+
+void DatagramChannel::OnReady(uint32_t events) {
+  PrefetchBytes(this, sizeof(*this));
+  Resources& resources = resources_;
+  resources.receiver = this;
+  if ((events & EPOLLERR) != 0) ReceiveErrors();
+  if (resources.receiver != nullptr) ReceiveReplies();
+}
+
+void DatagramChannel::ReceiveErrors() {
+  Resources& resources = resources_;
+  ReceiveBatch& received = resources.received;
+  const size_t count = received.Receive(socket_, MSG_ERRQUEUE);
+  for (size_t index = 0; index < count && resources.receiver != nullptr; ++index) {
+    // The error number is the first field of sock_extended_err.
+    const auto error_number =
+        family_ == AF_INET ? received.FindControl<uint32_t>(index, IPPROTO_IP, IP_RECVERR)
+                           : received.FindControl<uint32_t>(index, IPPROTO_IPV6, IPV6_RECVERR);
+    if (error_number == uint32_t{ECONNREFUSED}) handler_.OnRefused(received.GetSource(index));
+  }
+}
+
+void DatagramChannel::ReceiveReplies() {
+  Resources& resources = resources_;
+  ReceiveBatch& received = resources.received;
+  const size_t count =
+      received.Receive(socket_, 0, std::exchange(expects_one_reply_, false) ? 1 : kSlotCount);
+  awaits_reply_ = false;
+  resources.loop.CountArrivals(count);
+  if (count == kSlotCount) resources.loop.ReportBacklog();
+  for (size_t index = 0; index < count; ++index) {
+    const std::string_view datagrams = received.GetDatagram(index);
+    const int offload_bytes = received.FindControl<int>(index, SOL_UDP, UDP_GRO).value_or(0);
+    const size_t segment_bytes = offload_bytes > 0 ? offload_bytes : datagrams.size();
+    for (size_t offset = 0; offset < datagrams.size(); offset += segment_bytes) {
+      ProcessDatagram(received.GetSource(index), datagrams.substr(offset, segment_bytes));
+      if (resources.receiver == nullptr) return;
+    }
+  }
+}
+
+void DatagramChannel::ProcessDatagram(const Address& node, std::string_view datagram) {
+  const auto header = ParseHeader<ReplyHeader>(datagram);
+  if (!header || !session_key_) return;
+  auto payload = OpenDatagram(*session_key_, *header, datagram, resources_.payload);
+  if (!payload && previous_session_key_) {
+    payload = OpenDatagram(*previous_session_key_, *header, datagram, resources_.payload);
+    // The rejection of a ticket that was already replaced is of no concern.
+    if (header->type == DatagramType::kTicketRejected) return;
+  }
+  if (!payload) return;
+  if (header->fragment_count == 1) return handler_.OnReply(node, header->type, *payload);
+  if (const std::optional<std::string> frame =
+          partial_replies_.AddFragment(node, *header, *payload)) {
+    handler_.OnReply(node, header->type, *frame);
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <span>
+
+#include "runtime/linux/net/dialer.h"
+
+namespace ridgeway {
+
+// Finds the most responsive of a few nodes, at a tenth of the cost of a handshake. The kernel of a
+// paused node still accepts a connection, but only a running process closes one that is empty.
+// Destroying the selector cancels the callback.
+class NodeSelector {
+ public:
+  // Gets the first node that closes its connection, or else the first of `nodes`. Runs once, never
+  // from the constructor, and may destroy the selector.
+  using Callback = absl::AnyInvocable<void(const Address& node)>;
+
+  // `nodes` is not empty.
+  NodeSelector(LinuxEventLoop& loop, std::span<const Address> nodes, Callback callback);
+
+ private:
+  struct Probe final : LinuxEventLoop::Watcher {
+    Probe(NodeSelector& owner, const Address& address) : selector(owner), node(address) {}
+    ~Probe() override { selector.loop_.Unwatch(socket.get()); }
+    void OnConnected(Descriptor connected);
+    void OnReady(uint32_t /*events*/) override { selector.Finish(node); }
+
+    NodeSelector& selector;
+    const Address node;
+    std::optional<Dialer> dialer;
+    Descriptor socket;
+  };
+
+  void Finish(Address node);
+
+  LinuxEventLoop& loop_;
+  Callback callback_;
+  std::list<Probe> probes_;
+  size_t failed_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace ridgeway

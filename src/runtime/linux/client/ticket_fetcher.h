@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "runtime/linux/client/node_selector.h"
+#include "runtime/linux/net/tls_connection.h"
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+
+// Fetches tickets over short-lived TLS connections. Requests to one node that wait for the same
+// handshake share it.
+class TicketFetcher {
+ public:
+  // `issuer` made the handshake. `error` is valid if `ticket` is null. Never runs inside
+  // RequestTicket.
+  using Callback = absl::AnyInvocable<void(const Address& issuer, const IssuedTicket* ticket,
+                                           const ConnectionError& error)>;
+
+  TicketFetcher(LinuxEventLoop& loop, const TlsContext& context, size_t tickets_per_handshake);
+
+  // Asks `node`, or the most responsive of it and `alternatives`.
+  void RequestTicket(const Address& node, std::span<const Address> alternatives,
+                     const void* requester, Callback callback);
+
+  // Drops the callbacks of `requester`, and abandons the handshakes that nobody else needs.
+  void CancelRequests(const void* requester);
+
+  // True if a new request would wait for other handshakes of this process.
+  bool IsSaturated() const { return !waiting_fetches_.empty(); }
+
+ private:
+  struct Request {
+    const void* requester;
+    Callback callback;
+  };
+
+  struct Fetch final : TlsConnection::Handler {
+    Fetch(TicketFetcher& owner, const Address& address)
+        : fetcher(owner), node(address), issuer(address), timer(owner.loop_) {}
+    void Connect(const Address& address);
+    void OnEstablished(TlsConnection& connection) override;
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    TicketFetcher& fetcher;
+    const Address node;
+    Address issuer;
+    std::vector<Address> candidates;  // Starts with `node`.
+    std::optional<NodeSelector> selector;
+    std::vector<Request> requests;
+    std::unique_ptr<TlsConnection> tls;
+    Timer timer;
+    bool is_request_sent = false;
+  };
+
+  void StartWaitingFetches();
+  void FinishFetch(Fetch& fetch, std::string_view tickets, const ConnectionError& error);
+
+  LinuxEventLoop& loop_;
+  const TlsContext& context_;
+  const size_t tickets_per_handshake_;
+  std::list<Fetch> running_fetches_;
+  std::list<Fetch> waiting_fetches_;
+  ConnectionError last_rejection_;
+  Address rejecting_node_;
+  TimePoint rejection_expiry_;
+};
+
+}  // namespace ridgeway

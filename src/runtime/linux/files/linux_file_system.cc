@@ -1,0 +1,332 @@
+#include "runtime/linux/files/linux_file_system.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+
+#include "base/check.h"
+#include "base/descriptor.h"
+#include "base/errors.h"
+#include "base/path.h"
+#include "runtime/linux/files/async_file_writer.h"
+
+namespace ridgeway {
+namespace {
+
+// A node keeps its state in memory and reads a file once, so cached pages only take memory from it.
+// They are released after this many bytes, which makes the system call rare.
+constexpr uint64_t kMaxCachedBytes = 8 << 20;
+
+constexpr size_t kDirectIoAlignment = 4096;
+
+// A file system may discard the blocks that it frees, and a long discard delays every sync.
+constexpr uint64_t kMaxFreedBytesPerCall = 4 << 20;
+
+class AlignedBuffer {
+ public:
+  explicit AlignedBuffer(size_t size)
+      : size_(size), storage_(std::make_unique_for_overwrite<char[]>(size + kDirectIoAlignment)) {}
+
+  explicit AlignedBuffer(std::string_view data) : AlignedBuffer(data.size()) {
+    data.copy(GetBytes().data(), data.size());
+  }
+
+  std::span<char> GetBytes() {
+    const size_t padding = -reinterpret_cast<uintptr_t>(storage_.get()) % kDirectIoAlignment;
+    return {&storage_[padding], size_};
+  }
+
+ private:
+  size_t size_;
+  std::unique_ptr<char[]> storage_;
+};
+
+// Waits for the lock of an open file description, which lasts until its last reference is gone.
+bool LockFile(const Descriptor& file, int16_t lock_type) {
+  struct flock lock {};
+  lock.l_type = lock_type;
+  return RetryOnInterrupt([&] { return fcntl(file.get(), F_OFD_SETLKW, &lock); }) == 0;
+}
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(Descriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  // An asynchronous write can outlive a killed process, and holds this lock until it ends.
+  bool PrepareAsyncWrites() {
+    if (is_direct_ && !is_locked_) is_locked_ = LockFile(descriptor_, F_RDLCK);
+    return is_direct_ && is_locked_;
+  }
+
+  int GetDescriptor() const { return descriptor_.get(); }
+
+  Result<std::string> Read(uint64_t offset, size_t byte_count) override {
+    if (is_direct_) return ReadDirect(offset, byte_count);
+    Result<std::string> data = ReadFully(descriptor_.get(), offset, byte_count, path_);
+    if (data.ok()) ReleaseCachedPages(offset, data->size());
+    return data;
+  }
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    if (is_direct_) {
+      if ((offset | data.size()) % kDirectIoAlignment == 0) return WriteDirect(offset, data);
+      is_direct_ = fcntl(descriptor_.get(), F_SETFL, 0) != 0;
+    }
+    RIDGEWAY_RETURN_IF_ERROR(WriteFully(descriptor_.get(), offset, data, path_));
+    ReleaseCachedPages(offset, data.size());
+    return {};
+  }
+
+  void PreferDirectIo() override {
+    // The attribute needs Linux 6.1. An alignment of 0 means that the file has no direct I/O.
+    struct statx attributes {};
+    is_direct_ = statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
+                 attributes.stx_dio_offset_align != 0 &&
+                 std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align) <=
+                     kDirectIoAlignment &&
+                 fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+  }
+
+  Status Allocate(uint64_t size_bytes) override {
+    errno = posix_fallocate(descriptor_.get(), 0, size_bytes);
+    return CheckResult(errno, "allocate");
+  }
+
+  Status Sync() override {
+    return CheckResult(RetryOnInterrupt([&] { return fdatasync(descriptor_.get()); }), "sync");
+  }
+
+  Status Truncate(uint64_t size_bytes) override {
+    return CheckResult(RetryOnInterrupt([&] { return ftruncate(descriptor_.get(), size_bytes); }),
+                       "truncate");
+  }
+
+  Result<uint64_t> GetSize() override {
+    struct stat attributes {};
+    RIDGEWAY_RETURN_IF_ERROR(CheckResult(fstat(descriptor_.get(), &attributes), "stat"));
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  Result<FileIdentity> GetIdentity() override {
+    struct statx attributes {};
+    RIDGEWAY_RETURN_IF_ERROR(CheckResult(
+        statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &attributes), "stat"));
+    FileIdentity identity{.inode = attributes.stx_ino};
+    if ((attributes.stx_mask & STATX_BTIME) != 0) {
+      identity.birth_time_ns =
+          attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
+    }
+    return identity;
+  }
+
+ private:
+  Status CheckResult(int result, std::string_view action) const {
+    return result == 0 ? Status() : MakeSystemError(action, path_);
+  }
+
+  Result<std::string> ReadDirect(uint64_t offset, size_t byte_count) {
+    const size_t lead_bytes = offset % kDirectIoAlignment;
+    const size_t block_count =
+        (lead_bytes + byte_count + kDirectIoAlignment - 1) / kDirectIoAlignment;
+    AlignedBuffer buffer(block_count * kDirectIoAlignment);
+    const Result<size_t> size =
+        ReadFully(descriptor_.get(), offset - lead_bytes, buffer.GetBytes(), path_);
+    if (!size.ok()) return size.status();
+    const std::string_view blocks(buffer.GetBytes().data(), *size);
+    return std::string(blocks.substr(std::min(lead_bytes, *size), byte_count));
+  }
+
+  Status WriteDirect(uint64_t offset, std::string_view data) {
+    AlignedBuffer buffer(data);
+    return WriteFully(descriptor_.get(), offset, {buffer.GetBytes().data(), data.size()}, path_);
+  }
+
+  // Drops the clean pages below `offset`, and starts the writeback of the dirty ones, which the
+  // next call drops. It does not wait, and leaves any write error for Sync to report.
+  void ReleaseCachedPages(uint64_t offset, size_t transferred_bytes) {
+    if ((cached_bytes_ += transferred_bytes) < kMaxCachedBytes || offset == 0) return;
+    cached_bytes_ = 0;
+    posix_fadvise(descriptor_.get(), 0, offset, POSIX_FADV_DONTNEED);
+  }
+
+  const Descriptor descriptor_;
+  const std::string path_;
+  std::atomic<bool> is_direct_ = false;
+  bool is_locked_ = false;
+  std::atomic<uint64_t> cached_bytes_ = 0;
+};
+
+class LinuxFileSystem final : public FileSystem {
+ public:
+  LinuxFileSystem(Descriptor directory, std::string path, LinuxEventLoop* loop)
+      : directory_(std::move(directory)),
+        path_(std::move(path)),
+        async_writer_(loop == nullptr ? nullptr : AsyncFileWriter::Create(*loop)) {}
+
+  Result<std::unique_ptr<File>> Open(const std::string& name, OpenMode mode) override {
+    std::string path = GetPath(name);
+    const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kExisting ? 0 : O_CREAT | O_TRUNC);
+    Descriptor file(
+        RetryOnInterrupt([&] { return openat(directory_.get(), name.c_str(), flags, 0600); }));
+    if (!file.IsOpen()) return MakeSystemError("open", path);
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(std::move(file), std::move(path)));
+  }
+
+  Status Rename(const std::string& old_name, const std::string& new_name) override {
+    const std::string path = GetPath(old_name);
+    const Descriptor replaced_file = OpenExisting(new_name);
+    if (renameat(directory_.get(), old_name.c_str(), directory_.get(), new_name.c_str()) != 0) {
+      return MakeSystemError("rename", path);
+    }
+    return FreeIncrementally(replaced_file);
+  }
+
+  Status Remove(const std::string& name) override {
+    const std::string path = GetPath(name);
+    const Descriptor removed_file = OpenExisting(name);
+    if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return MakeSystemError("remove", path);
+    return FreeIncrementally(removed_file);
+  }
+
+  Result<std::vector<std::string>> ListFiles() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (entry->is_regular_file(error)) names.push_back(entry->path().filename());
+      // A concurrent Remove is no failure. Any other error must not make a file look missing.
+      if (error && error != std::errc::no_such_file_or_directory) break;
+    }
+    if (error) {
+      errno = error.value();
+      return MakeSystemError("list", path_);
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status SyncDirectory() override {
+    if (RetryOnInterrupt([&] { return fsync(directory_.get()); }) != 0) {
+      return MakeSystemError("sync", path_);
+    }
+    return {};
+  }
+
+  Result<uint64_t> GetFreeBytes() override {
+    struct statvfs attributes {};
+    if (fstatvfs(directory_.get(), &attributes) != 0) return MakeSystemError("stat", path_);
+    return uint64_t{attributes.f_bavail} * attributes.f_frsize;
+  }
+
+  bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
+                         WriteCallback done) override {
+    auto& linux_file = static_cast<LinuxFile&>(file);
+    if (async_writer_ == nullptr || !linux_file.PrepareAsyncWrites() ||
+        (offset | data.size()) % kDirectIoAlignment != 0) {
+      return false;
+    }
+    async_data_ = AlignedBuffer(data);
+    return async_writer_->StartWrite(
+        linux_file.GetDescriptor(), offset, async_data_.GetBytes(),
+        [this, done = std::move(done)](int64_t result) mutable { done(CheckAsyncResult(result)); });
+  }
+
+  // A late write of the directory's previous owner must not replace one of this process.
+  Status WaitForAsyncWrites() {
+    RIDGEWAY_ASSIGN_OR_RETURN(names, ListFiles());
+    for (const std::string& name : names) LockFile(OpenExisting(name), F_WRLCK);
+    return {};
+  }
+
+  // The lock is a name in the abstract socket namespace, so it needs no shared directory. The
+  // socket never listens.
+  bool TryLockDevice() override {
+    device_lock_ = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    struct stat attributes {};
+    if (!device_lock_.IsOpen() || fstat(directory_.get(), &attributes) != 0) return true;
+    sockaddr_un address{.sun_family = AF_UNIX};
+    fmt::format_to(address.sun_path + 1, "ridgeway-device-{}", attributes.st_dev);
+    return bind(device_lock_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0 ||
+           errno != EADDRINUSE;
+  }
+
+  void UnlockDevice() override { device_lock_ = Descriptor(); }
+
+ private:
+  Status CheckAsyncResult(int64_t result) {
+    if (std::cmp_equal(result, async_data_.GetBytes().size())) return {};
+    errno = static_cast<int>(-result);
+    const bool needs_blocking_write =
+        result >= 0 || errno == EAGAIN || errno == EOPNOTSUPP || errno == ENOSPC || errno == EDQUOT;
+    return needs_blocking_write ? Status(ErrorCode::kUnavailable)
+                                : MakeSystemError("write and sync a file in", path_);
+  }
+
+  Descriptor OpenExisting(const std::string& name) const {
+    return Descriptor(openat(directory_.get(), name.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  }
+
+  // Shrinks a large `file` that has lost its last name. Closing it frees the rest.
+  Status FreeIncrementally(const Descriptor& file) {
+    struct stat attributes {};
+    if (!file.IsOpen() || fstat(file.get(), &attributes) != 0 || attributes.st_nlink > 0) return {};
+    uint64_t size_bytes = attributes.st_size;
+    if (size_bytes <= kMaxFreedBytesPerCall) return {};
+    // Otherwise a power loss could bring back the name of a truncated file.
+    RIDGEWAY_RETURN_IF_ERROR(SyncDirectory());
+    while (size_bytes > kMaxFreedBytesPerCall) {
+      size_bytes -= kMaxFreedBytesPerCall;
+      if (ftruncate(file.get(), size_bytes) != 0) break;
+    }
+    return {};
+  }
+
+  std::string GetPath(const std::string& name) const { return path_ + "/" + name; }
+
+  const Descriptor directory_;
+  const std::string path_;
+  Descriptor device_lock_;
+  AlignedBuffer async_data_{std::string_view()};  // Outlives the write in flight.
+  const std::unique_ptr<AsyncFileWriter> async_writer_;
+};
+
+Status CreateDirectoriesDurably(const std::filesystem::path& directory) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : directory) {
+    prefix /= component;
+    if (mkdir(prefix.c_str(), 0755) == 0) {
+      RIDGEWAY_RETURN_IF_ERROR(SyncParentDirectory(prefix));
+    } else if (errno != EEXIST) {
+      return MakeSystemError("create directory", prefix.native());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& directory,
+                                                        LinuxEventLoop* loop) {
+  RIDGEWAY_RETURN_IF_ERROR(CreateDirectoriesDurably(directory));
+  Descriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.IsOpen()) return MakeSystemError("open data directory", directory);
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeSystemError("lock", directory);
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("data directory {} is locked by another node", QuoteText(directory)));
+  }
+  auto file_system = std::make_unique<LinuxFileSystem>(std::move(descriptor), directory, loop);
+  RIDGEWAY_RETURN_IF_ERROR(file_system->WaitForAsyncWrites());
+  return std::unique_ptr<FileSystem>(std::move(file_system));
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,94 @@
+#include "runtime/linux/loop/background_thread.h"
+
+#include <pthread.h>
+
+#include <array>
+#include <csignal>
+
+#include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/linux/loop/thread_scheduling.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr std::array kLaneNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan"};
+
+}  // namespace
+
+std::thread StartThread(const char* name, Task body, bool inherits_affinity) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread([name, inherits_affinity, body = std::move(body)]() mutable {
+    pthread_setname_np(pthread_self(), name);
+    if (!inherits_affinity) UnpinFromCore();
+    body();
+  });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+// A real-time log thread preempts a loop wherever it runs. On the core of its own loop, waking it
+// needs no interprocessor interrupt and no migration.
+BackgroundThread::BackgroundThread(LinuxEventLoop& loop, BackgroundExecutor executor)
+    : loop_(loop),
+      thread_(StartThread(
+          kLaneNames[static_cast<size_t>(executor)], [this, executor] { RunJobs(executor); },
+          executor == BackgroundExecutor::kLog && IsRealTimeThread())) {}
+
+BackgroundThread::~BackgroundThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  condition_.notify_all();
+  thread_.join();
+  if (recovery_thread_.joinable()) recovery_thread_.join();
+}
+
+void BackgroundThread::Submit(bool is_recovery, Task work, Task done) {
+  if (is_recovery && !recovery_thread_.joinable()) {
+    recovery_thread_ =
+        StartThread("ridgeway-recov", [this] { RunJobs(BackgroundExecutor::kRecovery); });
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back({std::move(work), std::move(done), is_recovery});
+    recovery_job_count_ += is_recovery;
+  }
+  condition_.notify_all();
+}
+
+void BackgroundThread::RunJobs(BackgroundExecutor executor) {
+  const bool is_recovery_thread = executor == BackgroundExecutor::kRecovery;
+  if (executor != BackgroundExecutor::kLog) {
+    PreferThroughput(is_recovery_thread ? CpuShare::kQuarter : CpuShare::kTenth);
+  } else {
+    PreemptEventLoops();
+  }
+  std::unique_lock lock(mutex_);
+  while (true) {
+    condition_.wait(lock, [&] {
+      return is_stopping_ || (!jobs_.empty() && !is_job_running_ &&
+                              (recovery_job_count_ > 0) == is_recovery_thread);
+    });
+    if (is_stopping_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    recovery_job_count_ -= job.is_recovery;
+    is_job_running_ = true;
+    lock.unlock();
+    job_start_time_ = std::chrono::steady_clock::now();
+    job.work();
+    job_start_time_ = TimePoint::max();
+    loop_.Post([job = std::move(job)]() mutable {
+      if (job.done) job.done();
+    });
+    lock.lock();
+    is_job_running_ = false;
+    if (!jobs_.empty()) condition_.notify_all();
+  }
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,420 @@
+#include "runtime/linux/loop/linux_event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "base/check.h"
+#include "base/descriptor.h"
+#include "base/prefetch.h"
+#include "runtime/linux/loop/background_thread.h"
+#include "runtime/linux/loop/batch_pacer.h"
+#include "runtime/linux/loop/slice_monitor.h"
+#include "runtime/linux/loop/thread_scheduling.h"
+#include "runtime/linux/loop/timer_queue.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxEventsPerIteration = 256;
+constexpr size_t kMaxPostponedIterationCount = 64;
+// A shorter sleep costs more than it saves.
+constexpr Duration kMinBatchingSleep = 30us;
+// A real-time thread that never sleeps starves its core's kernel workers, on which the disk syncs
+// of all processes depend.
+constexpr Duration kMaxRealTimeBusyPeriod = 4ms;
+constexpr Duration kRealTimeSleep = 50us;
+// It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late,
+// unless it has answered a lookup in that time.
+constexpr Duration kMaxBulkJobDuration = 20ms;
+constexpr Duration kRealTimeSleepForBulkJob = 1200us;
+constexpr Duration kMaxSleep = 1h;
+constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
+
+class CallbackWatcher final : public LinuxEventLoop::Watcher {
+ public:
+  explicit CallbackWatcher(Task callback) : callback_(std::move(callback)) {}
+  void OnReady(uint32_t /*events*/) override { callback_(); }
+
+ private:
+  Task callback_;
+};
+
+std::mt19937_64 CreateRandomGenerator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class EpollEventLoop final : public LinuxEventLoop {
+ public:
+  ~EpollEventLoop() override {
+    StopBackgroundThreads();
+    // Tasks may own objects whose destructors call the loop, so they go before its members.
+    std::exchange(posted_tasks_, {}).clear();
+    std::exchange(deferred_tasks_, {}).clear();
+    std::exchange(yielded_tasks_, {}).clear();
+    timers_.Clear();
+  }
+
+  Status Open() {
+    epoll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
+    if (!epoll_.IsOpen()) return MakeSystemError("create an epoll instance");
+    wakeup_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (!wakeup_.IsOpen()) return MakeSystemError("create an eventfd");
+    // Edge-triggered: each write is an event, so the counter never has to be read.
+    return Watch(wakeup_.get(), EPOLLIN | EPOLLET, &wakeup_watcher_);
+  }
+
+  TimePoint Now() const override {
+    if (!is_running_tasks_ || !caches_time_) return std::chrono::steady_clock::now();
+    if (!task_time_) task_time_ = std::chrono::steady_clock::now();
+    return *task_time_;
+  }
+
+  void DisableTimeCache() override { caches_time_ = false; }
+
+  int64_t GetWallTimeNs() const override {
+    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+
+  uint64_t GenerateRandom() override { return random_(); }
+
+  TimerId StartTimer(Duration delay, Task task) override {
+    return timers_.Start(Now() + std::clamp(delay, 0ns, kMaxTimerDelay), std::move(task));
+  }
+
+  void CancelTimer(TimerId timer) override { timers_.Cancel(timer); }
+  void Defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  void Yield(Task task) override { yielded_tasks_.push_back(std::move(task)); }
+
+  JobScheduler& GetScheduler() override { return scheduler_; }
+  void SetMonitor(SliceMonitor* monitor) override { monitor_ = monitor; }
+
+  bool HasSliceTimeLeft() override {
+    task_time_.reset();
+    return Now() < task_start_time_ + kSliceLength;
+  }
+
+  void RunInBackground(BackgroundExecutor executor, Task work, Task done) override {
+    std::unique_ptr<BackgroundThread>& thread =
+        background_threads_[static_cast<size_t>(GetOrderingExecutor(executor))];
+    if (!thread) thread = std::make_unique<BackgroundThread>(*this, GetOrderingExecutor(executor));
+    thread->Submit(executor == BackgroundExecutor::kRecovery, std::move(work), std::move(done));
+  }
+
+  void StopBackgroundThreads() override {
+    for (std::unique_ptr<BackgroundThread>& thread : background_threads_) {
+      if (IsInherited()) std::ignore = thread.release();  // A child has no thread to join.
+      thread.reset();
+    }
+  }
+
+  void EnableBatching(Duration interval) override { pacer_.SetInterval(interval); }
+  void CountArrivals(size_t frame_count) override { pacer_.CountArrivals(frame_count); }
+  void ReportBacklog() override { has_backlog_ = true; }
+  Duration GetBatchingInterval() const override { return pacer_.GetActiveInterval(); }
+
+  void RunOnce(Duration max_wait) override {
+    const int event_count = PollEvents(max_wait, /*waits_for_event=*/!RunQueuedWork());
+
+    is_running_tasks_ = true;
+    due_yielded_tasks_.swap(yielded_tasks_);
+    for (int index = 0; index < event_count; ++index)
+      PrefetchLine(GetWatch(events_[index]).watcher);
+    for (int index = 0; index < event_count; ++index) Dispatch(events_[index]);
+    if (!ShouldPostponeTimers(event_count)) {
+      const TimePoint now = Now();
+      while (Task task = timers_.TakeDueTask(now)) RunEvent(task);
+    }
+    RunEventsAndClear(due_yielded_tasks_);
+    RunDeferredEventsAndFlush();
+    RunSlices();
+    is_running_tasks_ = false;
+  }
+
+  void Post(Task task) override {
+    std::unique_lock lock(posted_mutex_);
+    const bool needs_wakeup = posted_tasks_.empty();
+    posted_tasks_.push_back(std::move(task));
+    lock.unlock();
+    if (needs_wakeup) eventfd_write(wakeup_.get(), 1);
+  }
+
+  Status HandleSignals(const std::vector<int>& signals,
+                       absl::AnyInvocable<void(int)> handler) override {
+    RIDGEWAY_CHECK(!signals_.IsOpen());
+    sigset_t mask;
+    sigemptyset(&mask);
+    for (const int signal_number : signals) sigaddset(&mask, signal_number);
+    signals_ = Descriptor(signalfd(-1, &mask, SFD_CLOEXEC | SFD_NONBLOCK));
+    if (!signals_.IsOpen()) return MakeSystemError("create a signalfd");
+    pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+    signal_watcher_ =
+        std::make_unique<CallbackWatcher>([this, handler = std::move(handler)]() mutable {
+          signalfd_siginfo signal{};
+          if (read(signals_.get(), &signal, sizeof(signal)) > 0) handler(signal.ssi_signo);
+        });
+    return Watch(signals_.get(), EPOLLIN, signal_watcher_.get());
+  }
+
+  bool IsInherited() const override { return getpid() != process_id_; }
+
+  Status Watch(int descriptor, uint32_t events, Watcher* watcher) override {
+    if (static_cast<size_t>(descriptor) >= watches_.size()) watches_.resize(descriptor + 1);
+    WatchSlot& slot = watches_[descriptor];
+    epoll_event event{.events = events, .data = {.u64 = uint64_t{slot.generation} << 32}};
+    event.data.u64 |= descriptor;
+    const int operation = slot.watcher == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+    if (epoll_ctl(epoll_.get(), operation, descriptor, &event) != 0) {
+      return MakeSystemError("watch a descriptor");
+    }
+    slot.watcher = watcher;
+    return {};
+  }
+
+  void Unwatch(int descriptor) override {
+    if (static_cast<size_t>(descriptor) >= watches_.size()) return;
+    WatchSlot& slot = watches_[descriptor];
+    if (std::exchange(slot.watcher, nullptr) == nullptr) return;
+    ++slot.generation;
+    // A child shares the epoll instance, so it would remove the parent's watch.
+    if (!IsInherited()) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  }
+
+  void RequestFlush(Flusher* flusher) override { flushers_.push_back(flusher); }
+
+  void CancelFlush(Flusher* flusher) override {
+    std::ranges::replace(flushers_, flusher, static_cast<Flusher*>(nullptr));
+  }
+
+ private:
+  struct WatchSlot {
+    Watcher* watcher = nullptr;
+    uint32_t generation = 0;  // Rejects a fetched event of a descriptor that was since reused.
+  };
+
+  // Returns the time since the end of the previous task or slice.
+  Duration FinishTask() {
+    task_time_.reset();
+    return Now() - std::exchange(task_start_time_, Now());
+  }
+
+  void FinishEvent(const std::type_info& type) {
+    if (monitor_ == nullptr) return task_time_.reset();
+    const Duration length = FinishTask();
+    monitor_->RecordEvent(type, length, Now());
+  }
+
+  void RunEvent(Task& task) {
+    const std::type_info& type = task.type();
+    std::exchange(task, nullptr)();  // Its destructor may be the longer part.
+    FinishEvent(type);
+  }
+
+  void RunEventsAndClear(std::vector<Task>& tasks) {
+    for (Task& task : tasks) RunEvent(task);
+    tasks.clear();
+  }
+
+  void RunDeferredTasks(absl::FunctionRef<void(Task&)> run_task) {
+    while (!deferred_tasks_.empty()) {
+      running_tasks_.swap(deferred_tasks_);
+      for (Task& task : running_tasks_) run_task(task);
+      running_tasks_.clear();
+    }
+  }
+
+  // Returns false if there was no output.
+  bool FlushOutput() {
+    if (flushers_.empty()) return false;
+    // By index, because a flusher may request or cancel a flush.
+    for (size_t index = 0; index < flushers_.size(); ++index) {
+      if (flushers_[index] != nullptr) flushers_[index]->Flush();
+    }
+    flushers_.clear();
+    return true;
+  }
+
+  // Runs the tasks and flushes the output that were queued between two iterations, so that they do
+  // not wait for a poll. Returns false if there were none.
+  bool RunQueuedWork() {
+    if (deferred_tasks_.empty() && flushers_.empty()) return false;
+    task_time_ = task_start_time_ = Now();
+    is_running_tasks_ = true;
+    RunDeferredEventsAndFlush();
+    is_running_tasks_ = false;
+    return true;
+  }
+
+  void RunDeferredEventsAndFlush() {
+    RunDeferredTasks([this](Task& task) { RunEvent(task); });
+    if (FlushOutput()) FinishEvent(typeid(Flusher));
+  }
+
+  // A job is also charged for sending its output, which is most of its cost.
+  void RunSlices() {
+    if (!scheduler_.HasReadyJobs()) return;
+    FinishTask();
+    const TimePoint end_time = Now() + kSliceLength;
+    do {
+      scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
+        if (work_class == WorkClass::kLookup) last_lookup_time_ = busy_since_;
+        RunDeferredTasks([](Task& task) { task(); });
+        FlushOutput();
+        const Duration length = FinishTask();
+        if (monitor_ != nullptr) monitor_->RecordSlice(work_class, group, length, Now());
+        return length;
+      });
+    } while (scheduler_.HasReadyJobs() && Now() < end_time);
+  }
+
+  // More descriptors are ready, and their replies would cancel many of the due timers. Running
+  // those first would make a loop that is late retransmit, and so become later.
+  bool ShouldPostponeTimers(size_t event_count) {
+    if (event_count == events_.size() && ++postponed_iteration_count_ < kMaxPostponedIterationCount)
+      return true;
+    postponed_iteration_count_ = 0;
+    return false;
+  }
+
+  Duration GetSleepTime(Duration max_wait) {
+    if (!yielded_tasks_.empty() || !deferred_tasks_.empty() || !flushers_.empty() ||
+        scheduler_.HasReadyJobs()) {
+      return 0ns;
+    }
+    return std::clamp(std::min(max_wait, timers_.GetNextDeadline() - Now()), 0ns, kMaxSleep);
+  }
+
+  // The batching sleep is outside epoll, so that no sender has to wake this thread.
+  int PollEvents(Duration max_wait, bool waits_for_event) {
+    const TimePoint start_time = is_real_time_ ? SleepIfMonopolizingCore() : TimePoint();
+    Duration timeout = GetSleepTime(max_wait);
+    if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
+      const Duration delay = pacer_.GetNextPollTime() - Now();
+      if (delay >= kMinBatchingSleep) {
+        std::this_thread::sleep_for(delay);
+        timeout = GetSleepTime(max_wait - delay);
+      }
+    }
+    const int event_count = WaitForEvents(waits_for_event ? timeout : 0ns);
+    has_backlog_ = event_count == kMaxEventsPerIteration;
+    const TimePoint now = Now();
+    pacer_.RecordPoll(now);
+    task_time_ = task_start_time_ = now;
+    if (now - start_time >= kMinBatchingSleep) busy_since_ = now;
+    return event_count;
+  }
+
+  // Returns the time before the sleep.
+  TimePoint SleepIfMonopolizingCore() {
+    const TimePoint now = Now();
+    if (now - busy_since_ >= kMaxRealTimeBusyPeriod) {
+      const auto& thread = background_threads_[static_cast<size_t>(BackgroundExecutor::kBulk)];
+      const bool should_yield = last_lookup_time_ < now - kMaxBulkJobDuration && thread &&
+                                thread->GetJobStartTime() < now - kMaxBulkJobDuration;
+      std::this_thread::sleep_for(should_yield ? kRealTimeSleepForBulkJob : kRealTimeSleep);
+    }
+    return now;
+  }
+
+  int WaitForEvents(Duration timeout) {
+    if (has_precise_wait_) {
+      const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+      const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr);
+      if (count >= 0 || errno == EINTR) return count;
+      has_precise_wait_ = false;  // Linux before 5.11, or a seccomp filter of that age.
+    }
+    const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(),
+                                 std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    RIDGEWAY_CHECK(count >= 0 || errno == EINTR);
+    return count;
+  }
+
+  WatchSlot GetWatch(const epoll_event& event) const {
+    return watches_[static_cast<uint32_t>(event.data.u64)];
+  }
+
+  void Dispatch(const epoll_event& event) {
+    const WatchSlot slot = GetWatch(event);
+    if (slot.generation != event.data.u64 >> 32) return;
+    const std::type_info& type = typeid(*slot.watcher);
+    slot.watcher->OnReady(event.events);
+    FinishEvent(type);
+  }
+
+  void RunPostedTasks() {
+    {
+      const std::lock_guard lock(posted_mutex_);
+      running_tasks_.swap(posted_tasks_);
+    }
+    RunEventsAndClear(running_tasks_);
+  }
+
+  const pid_t process_id_ = getpid();
+  Descriptor epoll_;
+  Descriptor wakeup_;
+  Descriptor signals_;
+  const bool is_real_time_ = IsRealTimeThread();
+  TimePoint busy_since_;
+  TimePoint last_lookup_time_;  // The start of the last busy period that answered a lookup.
+  bool has_precise_wait_ = true;
+  size_t postponed_iteration_count_ = 0;
+  std::array<epoll_event, kMaxEventsPerIteration> events_{};
+  std::vector<WatchSlot> watches_;  // Indexed by descriptor.
+  CallbackWatcher wakeup_watcher_{[this] { RunPostedTasks(); }};
+  std::unique_ptr<CallbackWatcher> signal_watcher_;
+  std::mt19937_64 random_ = CreateRandomGenerator();
+  BatchPacer pacer_;
+  bool has_backlog_ = false;  // The last poll left input unread.
+  SliceMonitor* monitor_ = nullptr;
+  bool is_running_tasks_ = false;
+  bool caches_time_ = true;
+  mutable std::optional<TimePoint> task_time_;  // The clock is read at most once for each task.
+  TimePoint task_start_time_;
+  JobScheduler scheduler_;
+  TimerQueue timers_;
+  std::vector<Flusher*> flushers_;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> yielded_tasks_;
+  std::vector<Task> due_yielded_tasks_;
+  std::vector<Task> running_tasks_;
+  std::mutex posted_mutex_;
+  std::vector<Task> posted_tasks_;
+  std::array<std::unique_ptr<BackgroundThread>, 3> background_threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxEventLoop>> LinuxEventLoop::Create() {
+  auto loop = std::make_unique<EpollEventLoop>();
+  RIDGEWAY_RETURN_IF_ERROR(loop->Open());
+  return std::unique_ptr<LinuxEventLoop>(std::move(loop));
+}
+
+void LinuxEventLoop::Run() {
+  while (!std::exchange(stop_requested_, false)) RunOnce(Duration::max());
+}
+
+bool LinuxEventLoop::RunUntil(absl::FunctionRef<bool()> is_done, Duration timeout) {
+  const TimePoint start = Now();
+  while (!is_done()) {
+    const Duration elapsed = Now() - start;
+    if (elapsed >= timeout) return false;
+    RunOnce(timeout - elapsed);
+  }
+  return true;
+}
+
+void LinuxEventLoop::Stop() {
+  Post([this] { stop_requested_ = true; });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,102 @@
+#include "runtime/linux/net/send_batch.h"
+
+#include <netinet/udp.h>
+
+#include "base/check.h"
+#include "runtime/security/envelope.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kDataBytes = 128 << 10;
+
+template <typename Value>
+void AppendControlMessage(int level, int type, const Value& value, msghdr& message) {
+  auto* header =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  header->cmsg_len = CMSG_LEN(sizeof(value));
+  header->cmsg_level = level;
+  header->cmsg_type = type;
+  std::memcpy(CMSG_DATA(header), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+bool IsSegmented(const msghdr& message) { return message.msg_iov->iov_len > kMaxDatagramBytes; }
+
+}  // namespace
+
+SendBatch::SendBatch(LinuxEventLoop& loop, const Descriptor& socket)
+    : loop_(loop),
+      socket_(socket),
+      family_(GetFamily(GetLocalAddress(socket))),
+      is_wildcard_(IsWildcard(GetLocalAddress(socket))),
+      has_segmentation_offload_(SetSocketOption(socket, SOL_UDP, UDP_SEGMENT, 0)),
+      data_(kDataBytes) {}
+
+char* SendBatch::AddDatagrams(const Address& destination, const Address& source,
+                              size_t size_bytes) {
+  RIDGEWAY_CHECK(size_bytes <= kMaxSegmentCount * kMaxDatagramBytes);
+  if (message_count_ == kSlotCount || data_bytes_ + size_bytes > data_.size()) SendAll();
+  if (!std::exchange(is_flush_requested_, true)) loop_.RequestFlush(this);
+  char* const data = &data_[data_bytes_];
+  data_bytes_ += size_bytes;
+  Slot& slot = slots_[message_count_];
+  slot.destination = SocketAddress::FromAddress(destination, family_);
+  slot.data = {data, size_bytes};
+  msghdr& message = messages_[message_count_++].msg_hdr;
+  message = {.msg_name = &slot.destination,
+             .msg_namelen = slot.destination.GetSize(),
+             .msg_iov = &slot.data,
+             .msg_iovlen = 1,
+             .msg_control = slot.control};
+  if (is_wildcard_) AddSourceAddress(source, message);
+  if (IsSegmented(message)) {
+    AppendControlMessage(SOL_UDP, UDP_SEGMENT, uint16_t{kMaxDatagramBytes}, message);
+  }
+  return data;
+}
+
+void SendBatch::AddSourceAddress(const Address& source, msghdr& message) const {
+  const SocketAddress name = SocketAddress::FromAddress(source, family_);
+  if (family_ == AF_INET) {
+    AppendControlMessage(IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = name.ipv4.sin_addr},
+                         message);
+  } else {
+    AppendControlMessage(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = name.ipv6.sin6_addr},
+                         message);
+  }
+}
+
+void SendBatch::Flush() {
+  // Goes behind the other flushers: a Raft message holds up a whole batch of later requests.
+  is_flush_postponed_ = !is_flush_postponed_;
+  if (is_flush_postponed_) return loop_.RequestFlush(this);
+  is_flush_requested_ = false;
+  SendAll();
+}
+
+void SendBatch::SendAll() {
+  for (size_t index = 0; index < message_count_;) {
+    const msghdr& message = messages_[index].msg_hdr;
+    // A kernel without the offload would ignore the segment size and send one large datagram.
+    const size_t count = has_segmentation_offload_ ? message_count_ - index : !IsSegmented(message);
+    const int sent_count = sendmmsg(socket_.get(), &messages_[index], count, 0);
+    // The offload also fails on a route with a small MTU or without checksum offload.
+    if (sent_count <= 0 && IsSegmented(message)) SendSegmentsSeparately(message);
+    index += std::max(sent_count, 1);
+  }
+  message_count_ = 0;
+  data_bytes_ = 0;
+}
+
+void SendBatch::SendSegmentsSeparately(msghdr message) {
+  const iovec whole = *message.msg_iov;
+  message.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));
+  for (size_t offset = 0; offset < whole.iov_len; offset += kMaxDatagramBytes) {
+    *message.msg_iov = {static_cast<char*>(whole.iov_base) + offset,
+                        std::min(kMaxDatagramBytes, whole.iov_len - offset)};
+    if (sendmsg(socket_.get(), &message, 0) < 0) return;
+  }
+}
+
+}  // namespace ridgeway

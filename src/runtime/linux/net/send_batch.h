@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/linux/net/socket.h"
+
+namespace ridgeway {
+
+// Collects a node's datagrams and sends them with sendmmsg, at the end of the iteration or when it
+// is full. A datagram that the kernel refuses is lost.
+class SendBatch final : private LinuxEventLoop::Flusher {
+ public:
+  // The most that one UDP segmentation offload (GSO) message can carry.
+  static constexpr size_t kMaxSegmentCount = 46;
+
+  // `socket` is bound, and outlives the batch.
+  SendBatch(LinuxEventLoop& loop, const Descriptor& socket);
+  ~SendBatch() override { loop_.CancelFlush(this); }
+
+  // Returns `size_bytes` for the caller to fill at once. They are sent as datagrams of
+  // kMaxDatagramBytes, the last one shorter. If the socket has a wildcard address, they leave from
+  // the IP address of `source`.
+  char* AddDatagrams(const Address& destination, const Address& source, size_t size_bytes);
+
+ private:
+  static constexpr size_t kSlotCount = 128;
+
+  struct Slot {
+    SocketAddress destination;
+    iovec data;
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))];
+  };
+
+  void Flush() override;
+  void SendAll();
+  void SendSegmentsSeparately(msghdr message);
+  void AddSourceAddress(const Address& source, msghdr& message) const;
+
+  LinuxEventLoop& loop_;
+  const Descriptor& socket_;
+  const int family_;
+  const bool is_wildcard_;
+  const bool has_segmentation_offload_;
+  bool is_flush_requested_ = false;
+  bool is_flush_postponed_ = false;
+  std::array<Slot, kSlotCount> slots_{};
+  std::array<mmsghdr, kSlotCount> messages_{};
+  size_t message_count_ = 0;
+  std::vector<char> data_;
+  size_t data_bytes_ = 0;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,120 @@
+#include "runtime/linux/server/datagram_queues.h"
+
+#include <linux/filter.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.h"
+#include "runtime/security/peer_cipher.h"
+
+namespace ridgeway {
+namespace {
+
+// Keeps the program within the default net.core.optmem_max of older kernels.
+constexpr size_t kMaxQueueCount = 256;
+constexpr int kSocketBufferBytes = 4 << 20;
+
+void LogSteeringFailure(const Status& status) {
+  if (!status.ok()) spdlog::warn("event=shared_receive_queue error=[{}]", status.message());
+}
+
+}  // namespace
+
+DatagramQueues::~DatagramQueues() {
+  for (const Queue& queue : queues_) loop_.Unwatch(queue.socket.get());
+}
+
+Status DatagramQueues::Bind(const Address& address) {
+  address_ = address;
+  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  // The second socket forms the group. With the program attached, a foreign socket that joins the
+  // group later receives nothing.
+  RIDGEWAY_RETURN_IF_ERROR(AssignSocket(kPeerQueue, /*is_write=*/false));
+  LogSteeringFailure(AttachSteeringProgram());
+  if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
+      size_bytes < kSocketBufferBytes) {
+    spdlog::warn(
+        "event=small_receive_buffer size_bytes={} message=[bursts of requests will be dropped and "
+        "retried; set net.core.rmem_max and net.core.wmem_max to {}]",
+        size_bytes, kSocketBufferBytes);
+  }
+  return {};
+}
+
+Status DatagramQueues::WatchPeerSocket(LinuxEventLoop::Watcher& watcher) {
+  if (!has_steering_program_) return {};
+  SetSocketOption(GetPeerSocket(), SOL_SOCKET, SO_TIMESTAMPNS, 0);
+  return loop_.Watch(GetPeerSocket().get(), EPOLLIN, &watcher);
+}
+
+void DatagramQueues::OpenQueue(GroupId destination) {
+  if (std::ranges::count(queues_, std::optional(destination), &Queue::destination) != 0) return;
+  for (const bool is_write : {false, true}) LogSteeringFailure(AssignSocket(destination, is_write));
+  LogSteeringFailure(AttachSteeringProgram());
+}
+
+void DatagramQueues::CloseQueue(GroupId destination) {
+  for (Queue& queue : queues_) {
+    if (queue.destination == destination) queue.destination.reset();
+  }
+  LogSteeringFailure(AttachSteeringProgram());
+}
+
+Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
+  size_t index = 1;
+  while (index < queues_.size() && queues_[index].destination) ++index;
+  if (index == kMaxQueueCount) return {};
+  if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  queues_[index].Assign(destination, is_write);
+  return {};
+}
+
+Status DatagramQueues::AddSocket() {
+  Result<Descriptor> socket = OpenSocket(GetFamily(address_), SOCK_DGRAM);
+  if (!socket.ok()) return socket.status();
+  SetSocketBufferSizes(*socket, kSocketBufferBytes);
+  SetSocketOption(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (IsWildcard(address_)) {
+    SetSocketOption(*socket, address_.IsIpv4() ? IPPROTO_IP : IPPROTO_IPV6,
+                    address_.IsIpv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  }
+  // The first socket binds exclusively, so that it cannot join the group of another process.
+  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, queues_.empty() ? 0 : 1);
+  RIDGEWAY_RETURN_IF_ERROR(BindSocket(*socket, address_));
+  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  Queue& queue = queues_.emplace_back(*this, *std::move(socket));
+  Status status = loop_.Watch(queue.socket.get(), EPOLLIN, &queue);
+  if (!status.ok()) queues_.pop_back();
+  return status;
+}
+
+Status DatagramQueues::AttachSteeringProgram() {
+  // The program sees the UDP payload, and loads words as big-endian. It adds `is_write` to the byte
+  // that is most significant in the destination, and 0 in every group id.
+  std::vector<sock_filter> code = {
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(RequestHeader, is_write)),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(RequestHeader, destination)),
+      BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0)};
+  for (uint32_t index = 1; index < queues_.size(); ++index) {
+    const Queue& queue = queues_[index];
+    if (queue.destination) {
+      const uint32_t key = ntohl(*queue.destination) | (queue.is_write ? 1 : 0);
+      code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1));
+      code.push_back(BPF_STMT(BPF_RET | BPF_K, index));
+    }
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
+  if (setsockopt(GetSharedSocket().get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return MakeSystemError("attach the steering program");
+  }
+  has_steering_program_ = true;
+  return {};
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/ids.h"
+#include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/linux/net/socket.h"
+#include "runtime/receive_queue.h"
+
+namespace ridgeway {
+
+// UDP sockets on one port (SO_REUSEPORT). A classic BPF program picks the socket by the request
+// header: each destination has one for reads and one for writes, so that a flood of either does not
+// delay the other, and the first socket takes the rest. The kernel numbers the sockets in the
+// order of binding and renumbers them on close, so a socket is reused and never closed.
+class DatagramQueues {
+ public:
+  // Holds one batch at a time, for all sockets. See DatagramSource.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    virtual DatagramSource::Batch ReadBatch(const Descriptor& socket, size_t max_count) = 0;
+    virtual void DeliverBatch() = 0;
+    virtual void DiscardBatch() = 0;
+  };
+
+  DatagramQueues(LinuxEventLoop& loop, Receiver& receiver) : loop_(loop), receiver_(receiver) {}
+  ~DatagramQueues();
+
+  // Fails with unavailable if any other socket has the port.
+  Status Bind(const Address& address);
+
+  // If the limit of queues or descriptors is reached, `destination` stays on the shared queue.
+  void OpenQueue(GroupId destination);
+  void CloseQueue(GroupId destination);
+
+  const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
+
+  // Gets the datagrams for kPeerQueue.
+  const Descriptor& GetPeerSocket() const { return queues_[1].socket; }
+
+  // Makes `watcher` the only reader of the peer socket. Does nothing if the kernel has refused the
+  // steering program: the socket then gets clients' datagrams too, and the nodes fall back to TCP.
+  Status WatchPeerSocket(LinuxEventLoop::Watcher& watcher);
+
+ private:
+  struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
+    Queue(DatagramQueues& queues, Descriptor descriptor)
+        : owner(queues), socket(std::move(descriptor)) {
+      Assign(std::nullopt, false);
+    }
+
+    void Assign(std::optional<GroupId> new_destination, bool is_for_writes) {
+      destination = new_destination;
+      is_write = is_for_writes;
+      reader.emplace(owner.loop_, *this, destination.value_or(kNodeService), is_write);
+    }
+
+    void OnReady(uint32_t /*events*/) override { reader->OnReadable(); }
+    Batch ReadBatch(size_t max_count) override {
+      return owner.receiver_.ReadBatch(socket, max_count);
+    }
+    void DeliverBatch() override { owner.receiver_.DeliverBatch(); }
+    void DiscardBatch() override { owner.receiver_.DiscardBatch(); }
+
+    DatagramQueues& owner;
+    Descriptor socket;
+    std::optional<GroupId> destination;
+    bool is_write = false;
+    std::optional<ReceiveQueue> reader;
+  };
+
+  Status AssignSocket(GroupId destination, bool is_write);
+  Status AddSocket();
+  Status AttachSteeringProgram();
+
+  LinuxEventLoop& loop_;
+  Receiver& receiver_;
+  Address address_;
+  bool has_steering_program_ = false;
+  std::deque<Queue> queues_;
+};
+
+}  // namespace ridgeway

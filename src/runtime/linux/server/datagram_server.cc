@@ -1,0 +1,161 @@
+#include "runtime/linux/server/datagram_server.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxWaitingFrameCount = 1024;
+
+// The kernel stamps datagrams with the wall clock. This bounds the effect of a clock step.
+constexpr Duration kMaxQueueDelay = 10s;
+
+// The content of ClientOrigin::session.
+struct ReplyContext {
+  SecretKey session_key{};
+  Address local_address;  // Where the request came to, if the socket has a wildcard address.
+  std::array<uint8_t, sizeof(ClientOrigin::session) - sizeof(SecretKey) - sizeof(Address)> unused{};
+};
+
+}  // namespace
+
+DatagramServer::DatagramServer(LinuxEventLoop& loop, AccessControl& access_control,
+                               ClientPort::Handler& handler, NodeEndpointStatistics& statistics)
+    : loop_(loop),
+      access_control_(access_control),
+      handler_(handler),
+      statistics_(statistics),
+      queues_(loop, *this),
+      received_(ReceiveQueue::kBatchSize, kMaxDatagramBytes),
+      next_reply_id_(loop.GenerateRandom()) {}
+
+Status DatagramServer::Bind(const Address& address) {
+  RIDGEWAY_RETURN_IF_ERROR(queues_.Bind(address));
+  replies_ = std::make_unique<SendBatch>(loop_, queues_.GetSharedSocket());
+  return {};
+}
+
+DatagramSource::Batch DatagramServer::ReadBatch(const Descriptor& socket, size_t max_count) {
+  batch_size_ = received_.Receive(socket, 0, max_count);
+  if (batch_size_ == 0) return {};
+  statistics_.received_datagram_count += batch_size_;
+  batch_time_ = loop_.Now();
+  batch_wall_time_ = Duration(loop_.GetWallTimeNs());
+  return {batch_size_, batch_time_ - GetArrivalTime(batch_size_ - 1)};
+}
+
+void DatagramServer::DeliverBatch() {
+  loop_.CountArrivals(batch_size_);
+  for (size_t index = 0; index < batch_size_; ++index) {
+    if (!ProcessDatagram(index)) ++statistics_.rejected_datagram_count;
+  }
+}
+
+// Returns false if the datagram is rejected.
+bool DatagramServer::ProcessDatagram(size_t index) {
+  const std::string_view datagram = received_.GetDatagram(index);
+  const auto header = ParseHeader<RequestHeader>(datagram);
+  if (!header) return false;
+  const auto ticket = access_control_.ResolveTicket(header->ticket);
+  if (!ticket) return false;
+  const auto payload = OpenDatagram(ticket->session_key, *header, datagram, payload_);
+  if (!payload) return false;
+
+  ClientOrigin origin = CreateOrigin(index, ticket->session_key);
+  const AccessControl::KnownCredential* credential = ticket->credential;
+  if (ticket->is_key_retired || !FeatureVersionRange().Contains(header->feature_version) ||
+      access_control_.GetWallTime(batch_time_) >= header->ticket.session.expires_at_s * 1s ||
+      (credential != nullptr && credential->is_revoked)) {
+    SendReply(origin, DatagramType::kTicketRejected, {});
+    return false;
+  }
+  switch (header->type) {
+    case DatagramType::kRequestFrame:
+      if (credential == nullptr) {
+        EnqueueFrame({header->ticket.credential_id, header->destination, origin,
+                      std::string(*payload), GetArrivalTime(index)});
+      } else {
+        origin.principal = &credential->identity.principal;
+        handler_.OnClientFrame(header->destination, origin, *payload, GetArrivalTime(index));
+      }
+      return true;
+    case DatagramType::kIdentity:
+      credential = access_control_.AddPresentedCredential(header->ticket, *payload);
+      if (credential != nullptr) ReleaseWaitingFrames(*credential);
+      return credential != nullptr;
+    case DatagramType::kPing:
+      SendReply(origin, DatagramType::kPong, {});
+      return true;
+    default:
+      return false;
+  }
+}
+
+void DatagramServer::EnqueueFrame(WaitingFrame frame) {
+  SendReply(frame.origin, DatagramType::kIdentityRequired, {});
+  if (waiting_frames_.size() == kMaxWaitingFrameCount) waiting_frames_.pop_front();
+  waiting_frames_.push_back(std::move(frame));
+}
+
+void DatagramServer::ReleaseWaitingFrames(const AccessControl::KnownCredential& credential) {
+  std::erase_if(waiting_frames_, [&](const WaitingFrame& parked) {
+    if (parked.credential_id != credential.id) return false;
+    ClientOrigin origin = parked.origin;
+    origin.principal = &credential.identity.principal;
+    if (!credential.is_revoked) {
+      handler_.OnClientFrame(parked.destination, origin, parked.frame, parked.arrival);
+    }
+    return true;
+  });
+}
+
+ClientOrigin DatagramServer::CreateOrigin(size_t index, const SecretKey& session_key) {
+  SocketAddress local{};
+  if (const auto ipv4 = received_.FindControl<in_pktinfo>(index, IPPROTO_IP, IP_PKTINFO)) {
+    local.ipv4 = {.sin_family = AF_INET, .sin_addr = ipv4->ipi_spec_dst};
+  } else if (auto ipv6 = received_.FindControl<in6_pktinfo>(index, IPPROTO_IPV6, IPV6_PKTINFO)) {
+    local.ipv6.sin6_addr = ipv6->ipi6_addr;
+  }
+  const ReplyContext context{.session_key = session_key, .local_address = local.ToAddress()};
+  return {.address = received_.GetSource(index),
+          .session = std::bit_cast<decltype(ClientOrigin::session)>(context)};
+}
+
+TimePoint DatagramServer::GetArrivalTime(size_t index) {
+  const auto stamp = received_.FindControl<timespec>(index, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!stamp) return batch_time_;
+  const Duration delay = batch_wall_time_ - stamp->tv_sec * 1s - stamp->tv_nsec * 1ns;
+  return batch_time_ - std::clamp(delay, 0ns, kMaxQueueDelay);
+}
+
+void DatagramServer::SendFrame(const ClientOrigin& origin, std::string_view frame) {
+  if (frame.size() <= kMaxReplyFrameBytes) SendReply(origin, DatagramType::kReplyFrame, frame);
+}
+
+void DatagramServer::SendReply(const ClientOrigin& origin, DatagramType type,
+                               std::string_view payload) {
+  const auto context = std::bit_cast<ReplyContext>(origin.session);
+  const size_t fragment_count =
+      std::max<size_t>(1, (payload.size() + kFragmentBytes - 1) / kFragmentBytes);
+  ReplyHeader header{.type = type,
+                     .fragment_count = static_cast<uint8_t>(fragment_count),
+                     .reply_id = next_reply_id_++};
+  statistics_.sent_datagram_count += fragment_count;
+  for (size_t first = 0; first < fragment_count; first += SendBatch::kMaxSegmentCount) {
+    const size_t count = std::min(fragment_count - first, SendBatch::kMaxSegmentCount);
+    const std::string_view part = payload.substr(first * kFragmentBytes, count * kFragmentBytes);
+    char* const output =
+        replies_->AddDatagrams(origin.address, context.local_address,
+                               part.size() + count * GetDatagramSize<ReplyHeader>(0));
+    for (size_t index = 0; index < count; ++index, ++header.fragment_index) {
+      header.nonce = nonces_.GenerateNonce();
+      SealDatagram(context.session_key, header, part.substr(index * kFragmentBytes, kFragmentBytes),
+                   output + index * kMaxDatagramBytes);
+    }
+  }
+}
+
+}  // namespace ridgeway

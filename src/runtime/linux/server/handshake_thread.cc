@@ -1,0 +1,107 @@
+#include "runtime/linux/server/handshake_thread.h"
+
+#include <poll.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "runtime/linux/loop/background_thread.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxAcceptsPerIteration = 16;
+constexpr Duration kAcceptPause = 10ms;
+
+// A client that got its ticket from another node has closed the connection after its first message.
+bool IsAbandoned(const Descriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+}  // namespace
+
+HandshakeThread::HandshakeThread(LinuxEventLoop& node_loop,
+                                 std::unique_ptr<LinuxEventLoop> thread_loop, TlsContext context,
+                                 Descriptor listener, size_t max_handshake_count)
+    : node_loop_(node_loop),
+      loop_(std::move(thread_loop)),
+      context_(std::move(context)),
+      listener_(std::move(listener)),
+      max_handshake_count_(max_handshake_count),
+      resume_timer_(*loop_) {}
+
+HandshakeThread::~HandshakeThread() {
+  loop_->Stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void HandshakeThread::Start(Callback on_accepted) {
+  on_accepted_ = std::move(on_accepted);
+  thread_ = StartThread("ridgeway-tls", [this] {
+    // A batch thread has the full CPU weight, but does not preempt the node's loop when it wakes.
+    const sched_param parameters{};
+    pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
+    ResumeAccepting();
+    loop_->Run();
+  });
+}
+
+void HandshakeThread::DialPeer(const Address& peer, DialOptions options, Callback callback) {
+  loop_->Post([this, peer, options, callback = std::move(callback)]() mutable {
+    AddHandshake(context_.CreateClientSession(StreamProtocol::kPeer), std::move(callback))
+        .Connect(peer, options);
+  });
+}
+
+void HandshakeThread::OnReady(uint32_t /*events*/) {
+  for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
+    if (handshakes_.size() >= max_handshake_count_) return PauseAccepting();
+    Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.IsOpen()) {
+      if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.
+      return;
+    }
+    if (IsAbandoned(socket)) continue;
+    AddHandshake(context_.CreateServerSession(), nullptr).Accept(std::move(socket));
+  }
+}
+
+void HandshakeThread::OnEstablished(TlsConnection& connection) {
+  ++success_count_;
+  Handshake handshake = std::move(handshakes_.extract(&connection).mapped());
+  if (!handshake.callback) handshake.callback = on_accepted_;
+  connection.Detach();
+  node_loop_.Post(guard_.Wrap([handshake = std::move(handshake)]() mutable {
+    handshake.callback(std::move(handshake.connection), {});
+  }));
+}
+
+void HandshakeThread::OnClosed(TlsConnection& connection, const ConnectionError& error) {
+  const bool is_probe = !connection.HasHandshakeStarted();  // See NodeSelector.
+  Callback callback = std::move(handshakes_.extract(&connection).mapped().callback);
+  if ((!callback && !is_probe) || error.kind == ConnectionError::Kind::kAuthentication)
+    ++failure_count_;
+  if (!callback) return;
+  node_loop_.Post(
+      guard_.Wrap([callback = std::move(callback), error] { callback(nullptr, error); }));
+}
+
+TlsConnection& HandshakeThread::AddHandshake(OpenSslPointer<SSL> session, Callback callback) {
+  TlsConnection::Handler& handler = *this;
+  auto connection = std::make_unique<TlsConnection>(*loop_, std::move(session), handler);
+  TlsConnection* const key = connection.get();
+  handshakes_[key] = {std::move(connection), std::move(callback)};
+  return *key;
+}
+
+void HandshakeThread::PauseAccepting() {
+  loop_->Unwatch(listener_.get());
+  resume_timer_.Start(kAcceptPause, [this] { ResumeAccepting(); });
+}
+
+void HandshakeThread::ResumeAccepting() {
+  if (!loop_->Watch(listener_.get(), EPOLLIN, this).ok()) PauseAccepting();
+}
+
+}  // namespace ridgeway

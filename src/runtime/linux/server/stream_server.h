@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+
+#include "runtime/client_port.h"
+#include "runtime/linux/net/tls_connection.h"
+#include "runtime/linux/server/node_endpoint.h"
+#include "runtime/security/access_control.h"
+
+namespace ridgeway {
+
+// The TCP half of a node's ClientPort: frames and ticket requests.
+//
+// The buffers of all connections share NodeEndpointOptions::max_client_buffer_bytes. A connection
+// is congested when its queued replies exceed a share of the unused part of that limit, so each
+// further slow reader gets less. At the limit, the connections with the largest buffers are closed.
+class StreamServer {
+ public:
+  StreamServer(LinuxEventLoop& loop, const AccessControl& access_control,
+               ClientPort::Handler& handler, const NodeEndpointOptions& options,
+               NodeEndpointStatistics& statistics);
+
+  // At the limit of connections, closes the least recently used one.
+  void AdoptConnection(std::unique_ptr<TlsConnection> tls,
+                       const AccessControl::KnownCredential& credential);
+
+  void SendFrame(const ClientOrigin& origin, std::string_view frame);
+  bool IsCongested(const ClientOrigin& origin) const;
+
+  // Closes the connections that carried nothing since the previous call.
+  void CloseIdleConnections();
+
+  void SetIssuingTickets(bool is_issuing) { is_issuing_tickets_ = is_issuing; }
+
+  // Tells the clients of all present and future connections.
+  void SetRevokedNodes(const std::vector<SerialNumber>& serials);
+
+  size_t GetConnectionCount() const { return connections_.size(); }
+  size_t GetBufferBytes() const { return buffer_bytes_; }
+
+ private:
+  struct Connection final : TlsConnection::Handler {
+    Connection(StreamServer& owner, const AccessControl::KnownCredential& known_credential)
+        : server(owner), credential(known_credential) {}
+    ~Connection() override { server.buffer_bytes_ -= buffer_bytes; }
+    void OnBuffersChanged() override;
+    void OnMessage(TlsConnection& connection, std::string_view message) override;
+    void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
+
+    StreamServer& server;
+    const AccessControl::KnownCredential& credential;
+    std::unique_ptr<TlsConnection> tls;
+    ClientOrigin origin;
+    TimePoint last_use_time;
+    size_t buffer_bytes = 0;  // Its part of `server.buffer_bytes_`.
+  };
+
+  void SendRevokedNodes(const Connection& connection) const;
+  void SendTickets(const Connection& connection, uint32_t ticket_count);
+  void ReclaimBuffers();
+
+  LinuxEventLoop& loop_;
+  const AccessControl& access_control_;
+  ClientPort::Handler& handler_;
+  NodeEndpointStatistics& statistics_;
+  const Duration ticket_lifetime_;
+  const size_t max_connection_count_;
+  const size_t max_buffer_bytes_;
+  size_t buffer_bytes_ = 0;
+  Timer reclaim_timer_{loop_};
+  bool is_issuing_tickets_;
+  absl::node_hash_map<uint64_t, Connection> connections_;
+  uint64_t next_connection_id_ = 1;
+  std::string revoked_nodes_body_;
+};
+
+}  // namespace ridgeway
