@@ -21,6 +21,7 @@ enum ReplyFlag : uint8_t {
   kHasRoutes = 8,
   kHasPayload = 16,
   kHasFeed = 32,
+  kHasSendInterval = 64,
 };
 
 constexpr size_t kMaxLocationBytes = 5 + kMaxVarintBytes;
@@ -183,9 +184,14 @@ void AppendReply(const Reply& reply, std::string& frame) {
   *end++ = static_cast<char>(
       (reply.busy ? kBusy : 0) | (reply.retry_after_us != 0 ? kHasRetryAfter : 0) |
       (reply.entry.empty() ? 0 : kHasEntry) | (reply.routes.empty() ? 0 : kHasRoutes) |
-      (reply.payload.empty() ? 0 : kHasPayload) | (reply.feed_position != 0 ? kHasFeed : 0));
+      (reply.payload.empty() ? 0 : kHasPayload) | (reply.feed_position != 0 ? kHasFeed : 0) |
+      (reply.send_interval_us != 0 ? kHasSendInterval : 0));
   frame.append(header, end - header);
   if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
+  if (reply.send_interval_us != 0) {
+    AppendVarint(reply.send_interval_us, frame);
+    AppendVarint(reply.send_interval_lifetime_ms, frame);
+  }
   for (const std::string_view field : {reply.entry, reply.routes, reply.payload}) {
     if (!field.empty()) AppendBytes(field, frame);
   }
@@ -201,6 +207,8 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   const auto flags = reader.ReadFixed<uint8_t>();
   reply.busy = (flags & kBusy) != 0;
   reply.retry_after_us = (flags & kHasRetryAfter) ? ReadVarint32(reader) : 0;
+  reply.send_interval_us = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
+  reply.send_interval_lifetime_ms = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
   reply.entry = (flags & kHasEntry) ? reader.ReadBytes() : std::string_view();
   reply.routes = (flags & kHasRoutes) ? reader.ReadBytes() : std::string_view();
   reply.payload = (flags & kHasPayload) ? reader.ReadBytes() : std::string_view();

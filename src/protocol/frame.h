@@ -167,6 +167,11 @@ struct Reply {
   ErrorCode error = ErrorCode::kOk;
   bool busy = false;  // The replica asks the client to spread its reads over all replicas.
   uint32_t retry_after_us = 0;
+  // If not 0, the replica is overloaded. For the next `send_interval_lifetime_ms` the client keeps
+  // this mean interval between its frames of this kind of request, so that waiting calls share
+  // them.
+  uint32_t send_interval_us = 0;
+  uint32_t send_interval_lifetime_ms = 0;
   std::string_view entry;    // See DecodeEntry. Empty if absent.
   std::string_view routes;   // A pb::RouteUpdate. Any reply may have one.
   std::string_view payload;  // A page (protocol/page.h), a control reply, or an error message.

@@ -37,6 +37,13 @@ class Admission {
            delay > 2 * kTargetDelay && loop_.GenerateRandom() % kShedPeriod == 0;
   }
 
+  void SetSendInterval(Operation operation, Reply& reply) const {
+    const Duration delay = GetQueue(operation).GetStandingDelay(now_);
+    if (delay <= kTargetDelay) return;
+    reply.send_interval_us = static_cast<uint32_t>(delay / 1us);
+    reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * delay / 1ms);
+  }
+
   uint32_t GenerateRetryAfterUs() {
     return GenerateRetryAfterUs(std::max(GetStandingDelay(), kTargetDelay));
   }

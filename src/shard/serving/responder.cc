@@ -81,6 +81,7 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
                             const Partition* partition, std::string& output) {
   reply.request_id = request.request_id;
   reply.busy = admission_.IsBusy();
+  admission_.SetSendInterval(request.operation, reply);
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;
     reply.retry_after_us = admission_.GenerateRetryAfterUs();
