@@ -1,6 +1,6 @@
-# Scaling
+# Runs of 0.1.0 on many hosts
 
-Measurements on up to 224 virtual machines. **The target of 6.4M operations/s within the [SLO](benchmark.md#the-slo) was
+Measurements on up to 224 virtual machines. **The target of 6.4M operations/s within the SLO was
 not reached, and no run on this network met the SLO.** With 200M entries and 25,000 clients, 128 nodes answered 2.4M/s for 300 s,
 and 3.17M/s of 3.2M for 20 s, both with some failed requests. No run had a wrong answer or a lost write. One shard on a saturated
 host [did not recover from a partition](#a-shard-that-did-not-recover) until the load ended. The control plane works at 1,000 nodes.
@@ -26,7 +26,7 @@ the p99 of lookups is 2 ms plus twice the median round trip, computed afterwards
 
 ## Scaling curve
 
-`peak` for 20 s with 195 clients for each node, by the commands in [benchmark](benchmark.md#several-machines). The namespace has
+`peak` for 20 s with 195 clients for each node, by the commands in benchmark. The namespace has
 0.4M entries for each node, and 200M at 128 nodes. CPU is that of the node processes; the whole host was 50 to 60% busy at the median.
 
 | Nodes | Offered /s | Answered /s | Failed | Lookup p50 / p99 ms | SLO limit, ms | Round trip p50 / p99 ms | CPU µs an operation |
@@ -76,7 +76,7 @@ ridgeway-bench run peak --entries 200000000 --clients 25000 --rate 2400000 --dur
 ## Faults
 
 Each fault lasted 6 or 7 s. The figures are for its 10 s window, in ms, as lookups / writes.
-[Unaffected shards](benchmark.md#paths-that-a-fault-does-not-affect) have no replica on a faulty host.
+Unaffected shards have no replica on a faulty host.
 
 ### 128 nodes at 2.4M/s
 
@@ -125,7 +125,7 @@ processes passed, with 141,532 operations and 1,316 splits, migrations and merge
 ## 1,000 nodes
 
 100 hosts with 10 nodes each, in 20 failure domains of 5 hosts; 32 generator hosts; 21M entries; round trip 2 to 3 ms. The nodes
-share cores, and a lookup costs one about 175 µs of CPU here, so they ran with [`balancer_cost_factor`](configuration.md#keys) 50.
+share cores, and a lookup costs one about 175 µs of CPU here, so they ran with `balancer_cost_factor` 50.
 There were two runs; the controller kept its leader through both.
 
 | | Goal | Measured |
@@ -163,7 +163,7 @@ At this size that workload's hottest files each take several nodes' share, and a
 
 ### What grows with the cluster
 
-Reports go up a [tree](../journal/cluster-map.md) of degree 16, and map changes and the controller's commands go down it. A connection closes after
+Reports go up a tree of degree 16, and map changes and the controller's commands go down it. A connection closes after
 30 to 60 s without traffic. These exceptions remain:
 
 - The leader receives 2 bytes a second for each idle node, and the full report of each busy one: 2.2 MB/s with 1,000 busy nodes and
