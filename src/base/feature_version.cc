@@ -5,7 +5,7 @@
 namespace ridgeway {
 
 Status FeatureVersionRange::CheckClusterVersion(uint32_t cluster_version) const {
-  if (cluster_version == 0 || Contains(cluster_version)) return {};
+  if (cluster_version < kOldestFeatureVersion || Contains(cluster_version)) return {};
   return Status(
       ErrorCode::kVersionMismatch,
       fmt::format("the cluster has feature version {}, and this node supports {} to {}; {}",

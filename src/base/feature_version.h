@@ -10,10 +10,12 @@
 namespace ridgeway {
 
 // The version that this release's clients use, and the newest that its nodes support.
-inline constexpr uint8_t kFeatureVersion = 2;
+inline constexpr uint8_t kFeatureVersion = 3;
 
-// Version 1 is release 0.1.0. Its stored data is valid in version 2, but its messages are not.
-inline constexpr uint8_t kOldestFeatureVersion = 2;
+// The stored data of earlier versions is valid in this one, but their messages are not, so a
+// cluster leaves them with a restart of all nodes. Version 1 is release 0.1.0, and version 2 is the
+// development builds between 0.1.0 and 0.2.0.
+inline constexpr uint8_t kOldestFeatureVersion = 3;
 
 // The versions in which a node can serve clients and work with other nodes.
 struct FeatureVersionRange {
@@ -23,7 +25,8 @@ struct FeatureVersionRange {
   bool Contains(uint32_t version) const { return version >= oldest && version <= newest; }
 
   // Fails with version_mismatch unless a node with this range can be a member of a cluster with
-  // `cluster_version`. A cluster that is new, or was last run by 0.1.0, has the version 0.
+  // `cluster_version`. A version below kOldestFeatureVersion passes: it is 0 in a new cluster, or
+  // was stored before the upgrade, and the controller raises it.
   Status CheckClusterVersion(uint32_t cluster_version) const;
 };
 

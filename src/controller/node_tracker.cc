@@ -38,6 +38,8 @@ void NodeTracker::RaiseFeatureVersion() {
   for (const auto& [id, node] : editor_.map().nodes()) {
     if (IsClusterMember(node)) version = std::min(version, node.process().newest_feature_version());
   }
+  // A node that has been down since the upgrade cannot return with an earlier version.
+  version = std::max<uint32_t>(version, kOldestFeatureVersion);
   if (version == UINT32_MAX || version <= editor_.map().settings().feature_version()) return;
   pb::ClusterSettings settings = editor_.map().settings();
   settings.set_feature_version(version);

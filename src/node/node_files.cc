@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/feature_version.h"
 #include "storage/atomic_file.h"
 #include "storage/node_file_names.h"
 
@@ -15,10 +16,9 @@ namespace ridgeway {
 namespace {
 
 constexpr uint32_t kMapFormatVersion = 1;
-// Both have the same contents. Release 0.1.0 would misread this release's log entries, and the
-// second version makes it refuse the directory.
-constexpr uint32_t kFirstIdentityFormatVersion = 1;
-constexpr uint32_t kIdentityFormatVersion = 2;
+// All versions have the same contents. An earlier release would misread this release's log entries,
+// and the version makes it refuse the directory.
+constexpr uint32_t kIdentityFormatVersion = kOldestFeatureVersion;
 
 template <typename Message>
 Result<Message> LoadMessage(FileSystem& file_system, const std::string& name,
@@ -79,13 +79,15 @@ Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system) {
   auto identity =
       LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, kIdentityFormatVersion);
   if (identity.code() != ErrorCode::kVersionMismatch) return identity;
-  auto first_identity =
-      LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, kFirstIdentityFormatVersion);
-  if (!first_identity.ok()) return identity;
-  // A node must start on a full disk, and tries again at its next start.
-  const Status status = SaveIdentity(file_system, *first_identity);
-  if (!status.ok() && status.code() != ErrorCode::kNoSpace) return status;
-  return first_identity;
+  for (uint32_t version = kIdentityFormatVersion - 1; version > 0; --version) {
+    auto earlier_identity = LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, version);
+    if (!earlier_identity.ok()) continue;
+    // A node must start on a full disk, and tries again at its next start.
+    const Status status = SaveIdentity(file_system, *earlier_identity);
+    if (!status.ok() && status.code() != ErrorCode::kNoSpace) return status;
+    return earlier_identity;
+  }
+  return identity;
 }
 
 Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity) {

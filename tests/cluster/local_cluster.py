@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -32,6 +33,12 @@ def wait_until(predicate: Callable[[], Value], description: str, timeout_s: floa
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
         time.sleep(0.05)
     return result
+
+
+def get_released_versions() -> list[str]:
+    """Returns the versions that have a date in CHANGELOG.md."""
+    changelog = (REPOSITORY_ROOT / "CHANGELOG.md").read_text()
+    return re.findall(r"^## (\S+) \(\d{4}-\d\d-\d\d\)$", changelog, re.MULTILINE)
 
 
 def get_program_path(name: str) -> Path:

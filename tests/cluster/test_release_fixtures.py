@@ -3,7 +3,7 @@
 import pytest
 import ridgeway
 
-from local_cluster import VERSION
+from local_cluster import get_released_versions
 from release_fixture import (BACKUP_NAME, FIXTURES_DIRECTORY, NODE_COUNT, describe_cluster,
                              read_expected_description, replace_data)
 
@@ -23,8 +23,10 @@ def assert_no_version_matches(cluster, entries):
                     client.update(entry["path"], size=0, if_version=entry["version"])
 
 
-def test_this_version_has_a_fixture():
-    assert (FIXTURES_DIRECTORY / VERSION).is_dir(), "run scripts/make-release-fixture"
+def test_each_release_has_a_fixture():
+    assert "0.1.0" in get_released_versions()
+    for version in get_released_versions():
+        assert (FIXTURES_DIRECTORY / version).is_dir(), "run scripts/make-release-fixture"
 
 
 @for_each_release

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/feature_version.h"
 #include "simulation/environment/disk.h"
 #include "storage/atomic_file.h"
 
@@ -54,6 +55,20 @@ TEST_F(QuarantineTest, RepeatedAndInterruptedQuarantinesKeepEveryFile) {
     ASSERT_TRUE(QuarantineNodeFiles(disk_).ok() && RemoveTemporaryFiles(disk_).ok());
     EXPECT_FALSE(*HasNodeFiles(disk_));
     EXPECT_EQ(ReadAllContents(), expected_contents_);
+  }
+}
+
+TEST(IdentityFileTest, EarlierFormatOpensAndIsThenRefusedByItsRelease) {
+  for (uint32_t version = 1; version < kOldestFeatureVersion; ++version) {
+    simulation::Random random(1);
+    simulation::Disk disk(random);
+    pb::NodeIdentity identity;
+    identity.set_node(7);
+    ASSERT_TRUE(WriteAtomicFile(disk, "identity", version, identity.SerializeAsString()).ok());
+    EXPECT_TRUE(FeatureVersionRange().CheckClusterVersion(version).ok());
+    EXPECT_EQ(LoadIdentity(disk)->node(), 7);
+    EXPECT_EQ(ReadAtomicFile(disk, "identity", version).code(), ErrorCode::kVersionMismatch);
+    EXPECT_EQ(LoadIdentity(disk)->node(), 7);
   }
 }
 

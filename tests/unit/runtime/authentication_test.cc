@@ -134,7 +134,8 @@ TEST_F(AuthenticationTest, UnsupportedFeatureVersionIsAVersionMismatch) {
   };
   const TlsContext context = *TlsContext::Create(MakeNodeOptions().credentials);
   for (const std::string_view name :
-       {"\x11ridgeway-client/1", "\x13ridgeway-client/200", "\x0fridgeway-peer/1"}) {
+       {"\x11ridgeway-client/1", "\x13ridgeway-client/200", "\x0fridgeway-peer/1",
+        "\x11ridgeway-client/2", "\x0fridgeway-peer/2"}) {
     OpenSslPointer<SSL> session = context.CreateClientSession(StreamProtocol::kClient);
     ASSERT_EQ(SSL_set_alpn_protos(session.get(), AsBytes(name.data()), name.size()), 0);
     Handler handler;
