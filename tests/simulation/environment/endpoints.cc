@@ -9,9 +9,12 @@
 namespace ridgeway::simulation {
 namespace {
 
-constexpr Duration kReceiveCpuTime = 2us;
-constexpr Duration kReplyCpuTime = 7us;
 constexpr size_t kMaxQueuedDatagramCount = 8192;
+
+void ChargeMessage(Process& process, Duration CpuCosts::*fixed_cost, size_t bytes) {
+  const CpuCosts& costs = process.GetSimulator().GetCpuCosts();
+  process.GetLoop().ChargeCpuTime(costs.*fixed_cost + costs.byte * static_cast<int64_t>(bytes));
+}
 
 // Schedules `deliver` for each copy of `message` that arrives.
 template <typename Callback>
@@ -57,6 +60,7 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerPriority lane, std::str
   std::string bytes;
   bytes.reserve(header.size() + body.size());
   bytes.append(header).append(body);
+  ChargeMessage(process_, &CpuCosts::peer_message, bytes.size());
   static constexpr std::array kKinds = {MessageKind::kUrgentPeer, MessageKind::kBulkPeer,
                                         MessageKind::kPeerDatagram};
   const auto lane_index = static_cast<size_t>(lane);
@@ -87,6 +91,7 @@ void SimulatedPeerNetwork::Deliver(const Address& peer, PeerPriority lane, std::
   }
   SimulatedPeerNetwork& endpoint = receiver->GetPeerNetwork();
   endpoint.last_arrivals_.try_emplace(sender);
+  ChargeMessage(*receiver, &CpuCosts::peer_message, message.size());
   receiver->GetLoop().Dispatch([&endpoint, &sender, message = std::move(message)] {
     if (endpoint.handler_ != nullptr) endpoint.handler_->OnPeerMessage(sender, message);
   });
@@ -102,7 +107,7 @@ void SimulatedPeerNetwork::ScheduleDisconnection(const Address& peer) {
 void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view frame) {
   RIDGEWAY_CHECK(frame.size() <=
                  (origin.connection_id == 0 ? kMaxReplyFrameBytes : kMaxStreamFrameBytes));
-  process_.GetLoop().ChargeCpuTime(kReplyCpuTime);
+  ChargeMessage(process_, &CpuCosts::client_reply, frame.size());
   uint64_t client_id = 0;
   std::memcpy(&client_id, origin.session.data(), sizeof(client_id));
   ClientEndpoint& client = process_.GetSimulator().GetClientEndpoint(client_id);
@@ -131,7 +136,7 @@ void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origi
 }
 
 void SimulatedClientPort::Deliver(const Frame& frame) {
-  process_.GetLoop().ChargeCpuTime(kReceiveCpuTime);
+  ChargeMessage(process_, &CpuCosts::client_frame, frame.bytes.size());
   if (handler_ == nullptr) return;
   handler_->OnClientFrame(frame.destination, frame.origin, frame.bytes, frame.arrival);
 }

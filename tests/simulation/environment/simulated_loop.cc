@@ -78,18 +78,18 @@ bool SimulatedLoop::HasSliceTimeLeft() {
 
 void SimulatedLoop::ScheduleSlice() {
   if (std::exchange(is_slice_scheduled_, true)) return;
-  StartTimer(std::max(slice_end_time_ - Now(), 0ns), [this] { RunSlice(); });
+  StartTimer(std::max(busy_until_ - Now(), 0ns), [this] { RunSlice(); });
 }
 
 void SimulatedLoop::RunSlice() {
   RunDeferredTasks();
   if (job_scheduler_.HasReadyJobs() && !is_stopped_) {
-    slice_cpu_time_ = kSliceOverhead;
+    slice_cpu_time_ = 0ns;
+    ChargeCpuTime(kSliceOverhead);
     job_scheduler_.RunSlice([this](WorkClass /*work_class*/, GroupId /*group*/) {
       RunDeferredTasks();
       return slice_cpu_time_;
     });
-    slice_end_time_ = Now() + slice_cpu_time_;
   }
   is_slice_scheduled_ = false;
   if (job_scheduler_.HasReadyJobs()) ScheduleSlice();

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "runtime/event_loop.h"
@@ -10,8 +12,9 @@
 
 namespace ridgeway::simulation {
 
-// The event loop of one process. Handlers take no virtual time, but each slice of a job delays the
-// next slice by what it was charged. Background work runs in one step, at the end of its latency.
+// The event loop of one process. Handlers take no virtual time, but the CPU time that handlers and
+// slices are charged delays the next slice. Background work runs in one step, at the end of its
+// latency.
 class SimulatedLoop final : public EventLoop {
  public:
   // The machine owns `disk` and `wall_clock_offset`.
@@ -29,10 +32,13 @@ class SimulatedLoop final : public EventLoop {
   bool HasSliceTimeLeft() override;
   void RunInBackground(BackgroundExecutor executor, Task work, Task done) override;
 
-  // Alternates every 500 ms, so that each run covers both modes and the changes between them.
+  // Unless it was set, it alternates every 500 ms, in a random phase for each loop. So each run
+  // covers both modes, the changes between them, and nodes in different modes.
   Duration GetBatchingInterval() const override {
-    return Now().time_since_epoch() / 500ms % 2 == 0 ? 0us : 100us;
+    return batching_interval_.value_or(
+        (Now().time_since_epoch() + batching_phase_) / 500ms % 2 == 0 ? 0us : 100us);
   }
+  void SetBatchingInterval(Duration interval) { batching_interval_ = interval; }
 
   // Runs `task` now, or after the pause, or never if the loop has stopped.
   template <typename Callback>
@@ -44,8 +50,12 @@ class SimulatedLoop final : public EventLoop {
     }
   }
 
-  // Adds to the cost of the running slice, if there is one.
-  void ChargeCpuTime(Duration cpu_time) { slice_cpu_time_ += cpu_time; }
+  void ChargeCpuTime(Duration cpu_time) {
+    slice_cpu_time_ += cpu_time;
+    total_cpu_time_ += cpu_time;
+    busy_until_ = std::max(busy_until_, Now()) + cpu_time;
+  }
+  Duration total_cpu_time() const { return total_cpu_time_; }
 
   void Pause() { events_.is_paused = true; }
   void Resume() { scheduler_.ResumeGroup(events_); }
@@ -85,7 +95,10 @@ class SimulatedLoop final : public EventLoop {
   JobScheduler job_scheduler_{[this] { ScheduleSlice(); }};
   bool is_slice_scheduled_ = false;
   Duration slice_cpu_time_{};
-  TimePoint slice_end_time_;
+  Duration total_cpu_time_{};
+  TimePoint busy_until_;
+  const Duration batching_phase_ = scheduler_.GetRandom().GenerateDuration(0s, 1s);
+  std::optional<Duration> batching_interval_;
 };
 
 }  // namespace ridgeway::simulation

@@ -10,6 +10,14 @@
 
 namespace ridgeway::simulation {
 
+// The CPU time that a node is charged for its messages.
+struct CpuCosts {
+  Duration client_frame = 2us;
+  Duration client_reply = 7us;
+  Duration peer_message{};  // For the sender, and again for the receiver.
+  Duration byte{};          // In addition, for each byte of any of these.
+};
+
 // Any number of machines in one thread and in virtual time. The seed decides every latency and
 // every fault. Simulators share no state, so each thread may run its own.
 //
@@ -36,6 +44,7 @@ class Simulator : public Scheduler {
   Process* FindProcess(const Address& address);
 
   Network& GetNetwork() { return network_; }
+  CpuCosts& GetCpuCosts() { return cpu_costs_; }
 
   // For endpoints.cc and Process.
   ClientEndpoint& AddClientEndpoint(Process& process, Principal principal);
@@ -43,6 +52,7 @@ class Simulator : public Scheduler {
 
  private:
   Network network_{*this};
+  CpuCosts cpu_costs_;
   std::deque<ClientEndpoint> client_endpoints_;
   std::deque<Machine> machines_;
   absl::flat_hash_map<Address, Machine*> machines_by_address_;

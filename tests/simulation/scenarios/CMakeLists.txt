@@ -1,2 +1,2 @@
-ridgeway_add_test(scenario ridgeway_simulated_faults)
+ridgeway_add_test(scenario ridgeway_simulated_faults ridgeway_simulated_bursts)
 target_sources(scenario_test PRIVATE scenario.cc)

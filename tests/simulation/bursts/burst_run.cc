@@ -1,0 +1,258 @@
+#include "simulation/bursts/burst_run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/check.h"
+#include "client/client_factory.h"
+#include "node/rpc/peer_envelope.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr size_t kFilesPerShard = 64;
+constexpr Duration kWarmUpTime = 1s;
+constexpr Duration kTimelineInterval = 250ms;
+
+class BurstRun {
+ public:
+  explicit BurstRun(const BurstOptions& options)
+      : options_(options),
+        simulator_(options.seed),
+        cluster_(simulator_, {.node_count = options.node_count}),
+        client_process_(simulator_.AddMachine().Start()),
+        printed_cpu_times_(options.node_count) {}
+
+  BurstResult Run() {
+    RIDGEWAY_CHECK(cluster_.WaitUntilSettled());
+    CreateNamespace();
+    SlowDownCluster();
+    burst_start_ = simulator_.Now() + kWarmUpTime;
+    const TimePoint burst_end = burst_start_ + FromSeconds(options_.burst_s);
+    const TimePoint end = burst_end + FromSeconds(options_.recovery_s);
+    const auto node_count = static_cast<double>(options_.node_count);
+    ScheduleArrival(options_.background_load * node_count, end, &BurstRun::SendBackgroundRequest);
+    simulator_.RunFor(kWarmUpTime);
+    PrintTimelineRow(kWarmUpTime);
+
+    ScheduleArrival(options_.surge_load * node_count, burst_end, &BurstRun::SendBackgroundRequest);
+    ScheduleArrival(options_.hot_read_load, burst_end, &BurstRun::SendHotRead);
+    clients_[0]->Mkdir("/data-2/checkpoint", {},
+                       TrackRequest(BurstClass::kWrite, [this, burst_end] {
+                         ScheduleArrival(options_.checkpoint_load / 1.5, burst_end,
+                                         &BurstRun::WriteCheckpointFile);
+                       }));
+    while (simulator_.Now() < end || pending_count_ > 0) {
+      simulator_.RunFor(kTimelineInterval);
+      PrintTimelineRow(kTimelineInterval);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  // Records the result of a request, and calls `on_success`, if set, unless it failed.
+  struct Completion {
+    void operator()(const auto& result) {
+      --run->pending_count_;
+      run->result_.samples.push_back(
+          {traffic_class, !result.ok(), start - run->burst_start_, run->simulator_.Now() - start});
+      if (result.ok() && on_success) on_success();
+    }
+
+    BurstRun* run;
+    BurstClass traffic_class;
+    TimePoint start;
+    std::function<void()> on_success;
+  };
+
+  Completion TrackRequest(BurstClass traffic_class, std::function<void()> on_success = nullptr) {
+    ++pending_count_;
+    return {this, traffic_class, simulator_.Now(), std::move(on_success)};
+  }
+
+  void WaitForRequests() {
+    RIDGEWAY_CHECK(simulator_.RunUntil([this] { return pending_count_ == 0; }, 60s));
+    RIDGEWAY_CHECK(std::ranges::none_of(result_.samples, &BurstResult::Sample::has_failed));
+    result_.samples.clear();
+  }
+
+  void AddClient() {
+    clients_.push_back(&client_process_.Adopt(
+        CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
+                          {cluster_.GetAddresses()}, {})));
+  }
+
+  // Creates one directory on each shard, and clients that have the routes.
+  void CreateNamespace() {
+    AddClient();
+    for (size_t shard = 1; shard <= options_.node_count; ++shard) {
+      pb::ControlRequest request;
+      request.mutable_migrate()->set_path(fmt::format("/data-{}", shard));
+      request.mutable_migrate()->set_destination(shard);
+      clients_[0]->Mkdir(request.migrate().path(), {}, TrackRequest(BurstClass::kWrite));
+      WaitForRequests();
+      RIDGEWAY_CHECK(cluster_.Control(request).ok());
+      for (size_t index = 0; index < kFilesPerShard; ++index) {
+        clients_[0]->Create(fmt::format("/data-{}/file-{}", shard, index), {},
+                            TrackRequest(BurstClass::kWrite));
+      }
+      WaitForRequests();
+    }
+    simulator_.RunFor(65s);  // Longer than the balancer's cooldown after a manual migration.
+    while (clients_.size() < options_.client_count) {
+      AddClient();
+      clients_.back()->Lookup("/", {}, TrackRequest(BurstClass::kLookup));
+      WaitForRequests();
+    }
+  }
+
+  void SlowDownCluster() {
+    const Duration round_trip = FromSeconds(options_.round_trip_ms / 1000);
+    simulator_.GetNetwork().GetConditions() = {.min_latency = round_trip / 4,
+                                               .max_latency = round_trip * 3 / 4};
+    const Duration lookup_cost = FromSeconds(1 / options_.node_capacity);
+    // A lookup and its reply have about 50 bytes together.
+    simulator_.GetCpuCosts() = {.client_frame = lookup_cost * 40 / 100,
+                                .client_reply = lookup_cost * 55 / 100,
+                                .peer_message = lookup_cost / 8,
+                                .byte = lookup_cost / 1000};
+    for (size_t index = 0; index < options_.node_count; ++index) {
+      GetNodeLoop(index).SetBatchingInterval(100us);
+    }
+    simulator_.GetNetwork().SetFilter([this](const Message& message) {
+      CountMessage(message);
+      return true;
+    });
+  }
+
+  SimulatedLoop& GetNodeLoop(size_t index) {
+    return cluster_.GetMachine(index).GetProcess()->GetLoop();
+  }
+
+  // Calls `send` at Poisson arrivals until `end`.
+  void ScheduleArrival(double load, TimePoint end, void (BurstRun::*send)()) {
+    if (load <= 0 || simulator_.Now() >= end) return;
+    const double uniform = static_cast<double>(GenerateBelow(1 << 30) + 1) / (1 << 30);
+    client_process_.GetLoop().StartTimer(
+        FromSeconds(-std::log(uniform) / (load * options_.node_capacity)), [=, this] {
+          (this->*send)();
+          ScheduleArrival(load, end, send);
+        });
+  }
+
+  uint64_t GenerateBelow(uint64_t limit) { return simulator_.GetRandom().GenerateBelow(limit); }
+  uint64_t GenerateShard() { return GenerateBelow(options_.node_count) + 1; }
+  AsyncClient& GenerateClient() { return *clients_[GenerateBelow(clients_.size())]; }
+
+  void LookUpFile(BurstClass traffic_class, uint64_t shard) {
+    const std::string path = fmt::format("/data-{}/file-{}", shard, GenerateBelow(kFilesPerShard));
+    GenerateClient().Lookup(path, {}, TrackRequest(traffic_class));
+  }
+
+  // Creates `path`, and renames it unless `destination` is empty.
+  void WriteFile(BurstClass traffic_class, const std::string& path,
+                 const std::string& destination) {
+    AsyncClient& client = GenerateClient();
+    client.Create(path, {}, TrackRequest(traffic_class, [=, this, &client] {
+                    if (destination.empty()) return;
+                    client.Rename(path, destination, {}, TrackRequest(traffic_class));
+                  }));
+  }
+
+  void SendBackgroundRequest() {
+    const uint64_t shard = GenerateShard();
+    if (GenerateBelow(20) != 0) return LookUpFile(BurstClass::kLookup, shard);
+    // A fifth of the writes are renames, and a fifth of those go to a random shard.
+    const uint64_t destination_shard = GenerateBelow(5) == 0 ? GenerateShard() : shard;
+    ++file_count_;
+    WriteFile(BurstClass::kWrite, fmt::format("/data-{}/new-{}", shard, file_count_),
+              GenerateBelow(4) == 0
+                  ? fmt::format("/data-{}/renamed-{}", destination_shard, file_count_)
+                  : "");
+  }
+
+  void SendHotRead() { LookUpFile(BurstClass::kHotRead, 3); }
+
+  void WriteCheckpointFile() {
+    const std::string path = fmt::format("/data-2/checkpoint/part-{}", ++file_count_);
+    if (GenerateBelow(2) == 0) return WriteFile(BurstClass::kCheckpoint, path, "");
+    WriteFile(BurstClass::kCheckpoint, path + ".tmp", path);
+  }
+
+  void CountMessage(const Message& message) {
+    if (message.kind == MessageKind::kClientRequest) {
+      ++message_counts_.requests;
+    } else if (message.kind != MessageKind::kClientReply) {
+      std::string_view bytes = message.bytes;
+      const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(bytes);
+      const bool is_raft = envelope && envelope->channel == PeerChannel::kRaft;
+      ++(is_raft ? message_counts_.raft : message_counts_.other_peer);
+    }
+  }
+
+  // Prints the CPU use and the message rates of the last `interval`.
+  void PrintTimelineRow(Duration interval) {
+    if (!options_.prints_timeline) return;
+    const double seconds = ToSeconds(interval);
+    std::vector<double> loads;
+    for (size_t index = 0; index < options_.node_count; ++index) {
+      const Duration total = GetNodeLoop(index).total_cpu_time();
+      loads.push_back(ToSeconds(total - std::exchange(printed_cpu_times_[index], total)) / seconds);
+    }
+    const MessageCounts counts = std::exchange(message_counts_, {});
+    fmt::print(
+        "{:5.2f} s: CPU mean {:.2f} max {:.2f}, {} nodes saturated, {} requests pending; "
+        "messages/s: "
+        "{:.0f} client, {:.0f} Raft, {:.0f} other\n",
+        ToSeconds(simulator_.Now() - burst_start_),
+        std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size()),
+        std::ranges::max(loads),
+        std::ranges::count_if(loads, [](double load) { return load > 0.95; }), pending_count_,
+        counts.requests / seconds, counts.raft / seconds, counts.other_peer / seconds);
+  }
+
+  struct MessageCounts {
+    double requests = 0;
+    double raft = 0;
+    double other_peer = 0;
+  };
+
+  const BurstOptions options_;
+  Simulator simulator_;
+  SimulatedCluster cluster_;
+  Process& client_process_;
+  std::vector<AsyncClient*> clients_;
+  TimePoint burst_start_;
+  size_t pending_count_ = 0;
+  uint64_t file_count_ = 0;
+  MessageCounts message_counts_;
+  std::vector<Duration> printed_cpu_times_;
+  BurstResult result_;
+};
+
+}  // namespace
+
+LatencySummary BurstResult::Summarize(BurstClass traffic_class, Duration begin,
+                                      Duration end) const {
+  std::vector<Duration> latencies;
+  size_t failed_count = 0;
+  for (const Sample& sample : samples) {
+    if (sample.traffic_class != traffic_class || sample.start < begin || sample.start >= end) {
+      continue;
+    }
+    latencies.push_back(sample.latency);
+    if (sample.has_failed) ++failed_count;
+  }
+  if (latencies.empty()) return {};
+  std::ranges::sort(latencies);
+  const size_t count = latencies.size();
+  return {count, failed_count, latencies[count / 2], latencies[count * 99 / 100], latencies.back()};
+}
+
+BurstResult RunBurst(const BurstOptions& options) { return BurstRun(options).Run(); }
+
+}  // namespace ridgeway::simulation

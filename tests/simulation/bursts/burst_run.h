@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace ridgeway::simulation {
+
+// Open-loop traffic on slow nodes behind a slow network, with the balancer on, and one burst.
+// Loads are multiples of `node_capacity`.
+struct BurstOptions {
+  uint64_t seed = 1;
+  size_t node_count = 32;
+  size_t client_count = 2000;
+  double node_capacity = 10'000;  // Lookups a second, on a node that does nothing else.
+  double round_trip_ms = 15;
+  double background_load = 0.25;  // For each node: 15 lookups to 1 write, over all shards.
+  double checkpoint_load = 0;     // Writes into one new directory. A third are renames.
+  double hot_read_load = 0;       // Lookups of the files of one directory.
+  double surge_load = 0;          // More background traffic, for each node.
+  double burst_s = 2;
+  double recovery_s = 2;  // Background traffic goes on for this long after the burst.
+  bool prints_timeline = false;
+};
+
+enum class BurstClass : uint8_t { kLookup, kWrite, kCheckpoint, kHotRead };
+inline constexpr std::array<std::string_view, 4> kBurstClassNames = {"lookup", "write",
+                                                                     "checkpoint", "hot read"};
+
+struct LatencySummary {
+  size_t count = 0;
+  size_t failed_count = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration max{};
+};
+
+struct BurstResult {
+  struct Sample {
+    BurstClass traffic_class = BurstClass::kLookup;
+    bool has_failed = false;
+    Duration start{};  // From the start of the burst. Negative before it.
+    Duration latency{};
+  };
+
+  // Covers the requests that started in [begin, end).
+  LatencySummary Summarize(BurstClass traffic_class, Duration begin = 0s,
+                           Duration end = Duration::max()) const;
+
+  std::vector<Sample> samples;
+};
+
+BurstResult RunBurst(const BurstOptions& options);
+
+}  // namespace ridgeway::simulation

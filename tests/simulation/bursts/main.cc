@@ -1,0 +1,62 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/coverage.h"
+#include "simulation/bursts/burst_run.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+void PrintLatencies(const BurstResult& result, Duration begin, Duration end) {
+  fmt::print("{:5.2f} to {:5.2f} s", ToSeconds(begin), ToSeconds(end));
+  for (size_t index = 0; index < kBurstClassNames.size(); ++index) {
+    const LatencySummary summary = result.Summarize(static_cast<BurstClass>(index), begin, end);
+    if (summary.count == 0) continue;
+    fmt::print(" | {} {:.1f} / {:.1f} / {} ms, {} of {} failed", kBurstClassNames[index],
+               ToSeconds(summary.p50) * 1000, ToSeconds(summary.p99) * 1000, summary.max / 1ms,
+               summary.failed_count, summary.count);
+  }
+  fmt::print("\n");
+}
+
+int Main(int argument_count, char** arguments) {
+  BurstOptions options{.prints_timeline = true};
+  bool prints_coverage = false;
+  CLI::App app("Simulates a burst on slow nodes. Loads are multiples of one node's capacity.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed);
+  app.add_option("--nodes", options.node_count)->check(CLI::Range(3, 1000));
+  app.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
+  app.add_option("--capacity", options.node_capacity, "Lookups a second that one node serves")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--round-trip-ms", options.round_trip_ms)->check(CLI::PositiveNumber);
+  app.add_option("--background", options.background_load, "Mixed load on each node");
+  app.add_option("--checkpoint", options.checkpoint_load, "Writes into one new directory");
+  app.add_option("--hot-read", options.hot_read_load, "Lookups in one directory");
+  app.add_option("--surge", options.surge_load, "More mixed load on each node");
+  app.add_option("--burst-seconds", options.burst_s);
+  app.add_option("--recovery-seconds", options.recovery_s);
+  app.add_flag("--coverage", prints_coverage, "Print how often each rare branch was reached");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const BurstResult result = RunBurst(options);
+  fmt::print("p50 / p99 / slowest, by the start of the request:\n");
+  const Duration end = FromSeconds(options.burst_s + options.recovery_s);
+  for (Duration begin = -500ms; begin < end; begin += 500ms) {
+    PrintLatencies(result, begin, begin + 500ms);
+  }
+  PrintLatencies(result, 0s, end);
+  for (const auto& [name, count] : GetCoverageCounts()) {
+    if (prints_coverage && count > 0) fmt::print("{:12} {}\n", count, name);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
+
+// NOLINTNEXTLINE(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
+  return ridgeway::simulation::Main(argument_count, arguments);
+}

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "simulation/bursts/burst_run.h"
+
+// A burst grows with the cluster, and the capacity of a node does not. Each test offers one shard
+// four times the capacity of a node, over a round trip of 15 ms.
+namespace ridgeway::simulation {
+namespace {
+
+void ExpectBurstIsAbsorbed(const BurstOptions& options, BurstClass burst_class) {
+  const BurstResult result = RunBurst(options);
+  for (const BurstClass traffic_class : {BurstClass::kLookup, BurstClass::kWrite, burst_class}) {
+    SCOPED_TRACE(kBurstClassNames[static_cast<size_t>(traffic_class)]);
+    const LatencySummary summary = result.Summarize(traffic_class);
+    EXPECT_GT(summary.count, 1000U);
+    EXPECT_EQ(summary.failed_count, 0U);
+    EXPECT_LT(summary.max / 1ms, 1000);
+  }
+  EXPECT_LT(result.Summarize(BurstClass::kLookup).p99 / 1ms,
+            2 * result.Summarize(BurstClass::kLookup, -500ms, 0s).p99 / 1ms);
+}
+
+TEST(CollapseTest, DISABLED_CheckpointIsAbsorbed) {
+  ExpectBurstIsAbsorbed({.checkpoint_load = 4, .burst_s = 1, .recovery_s = 0.25},
+                        BurstClass::kCheckpoint);
+}
+
+TEST(CollapseTest, DISABLED_HotReadsAreAbsorbed) {
+  ExpectBurstIsAbsorbed({.hot_read_load = 4, .burst_s = 1, .recovery_s = 0.25},
+                        BurstClass::kHotRead);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
