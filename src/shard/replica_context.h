@@ -35,6 +35,9 @@ struct ReplicaContext {
 
   // Called when Replica::CreateLoadReport has something that the balancer should see at once.
   std::function<void()> request_report = [] {};
+
+  // Sends its argument to the route feeds of all nodes.
+  std::function<void(pb::RouteAnnouncement)> announce_routes = [](const pb::RouteAnnouncement&) {};
 };
 
 // Counted since the replica object was created.
