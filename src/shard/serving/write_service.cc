@@ -10,18 +10,19 @@ namespace {
 
 // One log entry is applied without a break, so its size bounds a slice: about 32 writes.
 constexpr size_t kTargetBatchBytes = 4 << 10;
-// About 8,000 writes, or a client's timeout of work. Beyond it a queue adds delay, duplicates and
-// several copies of itself in buffers, and no throughput.
-constexpr size_t kMaxUnappliedBytes = 1 << 20;
-// The client of an older write has asked a follower, which redirects a fenced write too. Dropping
-// it here costs a fifth of a reply, and so shortens the queue for the writes that this shard owns.
-constexpr Duration kMaxFencedWriteDelay = 50ms;
-// Behind a longer queue in the log, clients time out. Logging their retransmissions too would
-// multiply the queue, and so sustain it.
-constexpr Duration kMinBacklogDelay = 20ms;
+// For all entries, including commands and those that wait for a stalled local disk.
+constexpr size_t kMaxUnappliedBytes = 2 * LogWindow::kMaxBytes;
 constexpr size_t kMaxTransactionCount = 1024;
-constexpr size_t kMaxWaitingBytes = 8 << 20;
+constexpr size_t kMaxLockWaiterBytes = 8 << 20;
+// From a write's arrival, for the log and for locks together. It leaves 100 ms of the promised
+// 500 ms for the commit.
 constexpr Duration kMaxWaitTime = 400ms;
+// No directory has these names.
+constexpr std::string_view kCommandFlow = "commands";
+constexpr std::string_view kBulkFlow = "bulk";
+// Clients with this many unanswered writes share kBulkFlow. An import then gets one share and not
+// one for each directory, and its writes stay in order, in which the retry table adds them fastest.
+constexpr uint64_t kMinBulkWriteCount = 256;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 
@@ -37,22 +38,32 @@ bool HasLogSpace(SpaceLevel level, Operation operation) {
           operation == Operation::kRemoveTree || operation == Operation::kReleaseResults);
 }
 
-}  // namespace
-
-// The age of the oldest unapplied write, when the newest batch began.
-Duration WriteService::GetLogDelay() const {
-  return proposed_.empty() ? Duration::zero() : batch_time_ - proposed_.front().proposed_at;
+// Copies `encoded` into `write`, which is about to wait. Returns the memory that `write` holds.
+size_t RetainRequest(PendingWrite& write, std::string_view encoded) {
+  if (write.encoded.empty()) write.encoded = encoded;
+  return sizeof(PendingWrite) + encoded.size();
 }
 
-bool WriteService::IsOverloaded(const Request& request) const {
-  return std::max<uint64_t>(context_.group.GetUnappliedBytes(), proposed_bytes_) >=
-             kMaxUnappliedBytes ||
-         (MayNeedTransaction(request.operation) &&
-          context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount);
+}  // namespace
+
+WriteService::WriteService(const ShardContext& context, Responder& responder,
+                           ConflictQueue& conflicts, OptimisticRenames& renames,
+                           CommandRunner& commands)
+    : context_(context),
+      responder_(responder),
+      conflicts_(conflicts),
+      renames_(renames),
+      releases_(context.loop, commands),
+      window_(context.loop),
+      queue_(context.loop, context.state.shard(),
+             [this] { return !window_.IsFull() && !IsLogBacklogged(); }) {}
+
+bool WriteService::IsLogBacklogged() const {
+  return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes;
 }
 
 void WriteService::ReleaseResults(const Request& request) {
-  if (IsOverloaded(request) || !HasLogSpace(context_.node.space_level, request.operation)) return;
+  if (IsLogBacklogged() || !HasLogSpace(context_.node.space_level, request.operation)) return;
   releases_.AddRelease(request.write_id);
 }
 
@@ -70,9 +81,11 @@ WriteResult WriteService::CheckSpace(std::string_view path) const {
 
 void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                            Duration delay) {
-  queue_delay_ = delay;
+  socket_delay_ = delay;
+  const TimePoint now = arrival + delay;
   const int64_t max_issued_at_us =
       context_.node.time.GetIssueTimeUs(arrival) + kMaxClockLead.count();
+  HotDirectoryDetector::Frame observed{.arrival = arrival, .delay = delay};
   for (ByteReader reader(frame); !reader.empty();) {
     std::string_view encoded = reader.remaining();
     if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
@@ -81,39 +94,101 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       continue;
     }
     encoded.remove_suffix(reader.remaining().size());
-    const bool is_sampled =
-        ++context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
-    const Waiter waiter{origin,
-                        {request_.write_id.client, request_.write_id.sequence},
-                        request_.request_id,
-                        is_sampled ? arrival : TimePoint()};
+    ++context_.metrics.write_count;
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
     if (request_.operation == Operation::kCheckSpace) {
-      Answer(waiter, CheckSpace(request_.path));
-      continue;
+      const WriteResult result = CheckSpace(request_.path);
+      responder_.Send(origin, request_, {.disposition = result.disposition, .error = result.error});
+    } else if (request_.write_id.issued_at_us > max_issued_at_us) {
+      // This node's issue clock may yet catch up.
+      responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
+    } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
+      if (observed.write_count++ == 0) observed.directory = GetParentPath(request_.path);
+      AdmitWrite(*write, encoded, now);
     }
-    if (request_.write_id.issued_at_us > max_issued_at_us) {
-      Answer(waiter, {Disposition::kOverloaded});  // This node's issue clock may yet catch up.
-      continue;
-    }
-    if (backlog_keys_.contains(waiter.key)) {
-      RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
-    } else if (context_.state.IsFenced(request_)) {
-      RIDGEWAY_COVER("shard.write_fenced_on_leader");
-      // A frame of one request came in a datagram, whose timeout is short.
-      if (delay < kMaxFencedWriteDelay || encoded.size() < frame.size()) {
-        responder_.Send(origin, request_, {.disposition = Disposition::kNotOwner});
-      }
-    } else if (IsOverloaded(request_)) {
-      Answer(waiter, {Disposition::kOverloaded});
-    } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
-      RIDGEWAY_COVER("shard.write_waits_for_log_space");
-      Answer(waiter, kWaitForSpaceResult);
-    } else if (request_.operation == Operation::kRename) {
-      StartRename(waiter, encoded);
-    } else {
-      ProposeRequest(waiter, encoded);
-    }
+  }
+  ObserveFrame(observed, now);
+}
+
+void WriteService::ObserveFrame(HotDirectoryDetector::Frame frame, TimePoint now) {
+  // A queue of a few commits is the effect of a slow disk or follower, and the window grows to
+  // absorb it. A longer one shows that the log's throughput is the limit.
+  if (queue_.max_delay() > 4 * window_.GetLatency(now)) frame.delay += queue_.max_delay();
+  if (detector_.ObserveFrame(frame, now) && on_dominant_directory_ && FindDominantDirectory(now)) {
+    on_dominant_directory_();
+  }
+}
+
+std::optional<HotDirectory> WriteService::FindDominantDirectory(TimePoint now) const {
+  for (const HotDirectory& directory : detector_.GetHotDirectories(now)) {
+    if (!queue_.IsFrozen(directory.path)) return directory;
+  }
+  return std::nullopt;
+}
+
+// Returns null if the write needs no further work.
+PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint arrival) {
+  const auto [write, is_new] = pending_.FindOrAdd(request_.write_id);
+  write.origin = origin;
+  write.last_request_id = request_.request_id;
+  if (!is_new) {
+    RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
+    return nullptr;
+  }
+  write.first_request_id = request_.request_id;
+  write.arrival = arrival;
+  write.is_latency_sample =
+      context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
+  write.has_met_lock = false;
+  return RedirectIfFenced(write) ? nullptr : &write;
+}
+
+bool WriteService::RedirectIfFenced(PendingWrite& write) {
+  if (!context_.state.IsFenced(request_)) return false;
+  RIDGEWAY_COVER("shard.write_fenced_on_leader");
+  Answer(write, {Disposition::kNotOwner}, request_);
+  return true;
+}
+
+void WriteService::AdmitWrite(PendingWrite& write, std::string_view encoded, TimePoint now) {
+  const std::string_view directory = GetParentPath(request_.path);
+  if (queue_.CanBypass(directory)) return StartWrite(write, encoded);
+  const Duration max_wait_time = std::min<Duration>(kMaxWaitTime, request_.timeout_ms * 1ms);
+  const WriteId& id = request_.write_id;
+  const bool is_bulk =
+      id.sequence - id.lowest_sequence >= kMinBulkWriteCount && !queue_.IsFrozen(directory);
+  queue_.Push(is_bulk ? kBulkFlow : directory, RetainRequest(write, encoded), now,
+              write.arrival + max_wait_time, [this, &write](bool is_admitted) {
+                RestoreRequest(write);
+                if (RedirectIfFenced(write)) return;
+                if (is_admitted) return StartWrite(write, write.encoded);
+                // An earlier attempt may have been applied, so this refusal must not be final.
+                Answer(write, {Disposition::kOverloaded}, request_);
+              });
+}
+
+void WriteService::AdmitCommand(size_t bytes, WriteQueue::Callback done) {
+  if (queue_.CanBypass(kCommandFlow)) return done(/*is_admitted=*/true);
+  const TimePoint now = context_.loop.Now();
+  queue_.Push(kCommandFlow, sizeof(PendingWrite) + bytes, now, now + kMaxWaitTime, std::move(done));
+}
+
+void WriteService::RestoreRequest(const PendingWrite& write) {
+  ByteReader reader(write.encoded);
+  RIDGEWAY_CHECK(DecodeRequest(reader, request_));
+}
+
+void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
+  if (MayNeedTransaction(request_.operation) &&
+      context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount) {
+    Answer(write, {Disposition::kOverloaded}, request_);
+  } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
+    RIDGEWAY_COVER("shard.write_waits_for_log_space");
+    Answer(write, kWaitForSpaceResult, request_);
+  } else if (request_.operation == Operation::kRename && !write.has_met_lock) {
+    StartRename(write, encoded);
+  } else {
+    ProposeRequest(write, encoded);
   }
 }
 
@@ -124,26 +199,23 @@ bool WriteService::StartsSubtreeTransaction(const Request& request) const {
   return slot.is_delegated();
 }
 
-// `encoded` is `request_`.
-void WriteService::ProposeRequest(const Waiter& waiter, std::string_view encoded) {
-  Propose(waiter, encoded, /*refuse_on_conflict=*/false);
+void WriteService::ProposeRequest(PendingWrite& write, std::string_view encoded) {
+  Propose(write, encoded, /*refuse_on_conflict=*/false);
   if (StartsSubtreeTransaction(request_)) FlushBatch(raft::ProposalPriority::kUrgent);
 }
 
-void WriteService::StartRename(const Waiter& waiter, std::string_view encoded) {
-  if (conflicts_.IsBlocked(request_.path))
-    return EnqueueWaiter(waiter, encoded, std::nullopt, request_.path);
-  if (!renames_.IsEligible(request_)) return ProposeRequest(waiter, encoded);
-  const WriteKey key = waiter.key;
-  // A retransmission replaces the first attempt, with whose intent its own prepare would conflict.
-  if (!preparing_.insert_or_assign(key, Attempt{waiter, std::string(encoded)}).second) return;
-  renames_.Prepare(request_, [this, key](const PreparedDestination& destination) {
-    const Attempt attempt = std::move(preparing_.extract(key).mapped());
-    Propose(attempt.waiter, attempt.encoded, /*refuse_on_conflict=*/false, destination);
+void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
+  if (conflicts_.IsBlocked(request_.path)) {
+    return WaitForLock(write, encoded, std::nullopt, request_);
+  }
+  if (!renames_.IsEligible(request_)) return ProposeRequest(write, encoded);
+  RetainRequest(write, encoded);
+  renames_.Prepare(request_, [this, &write](const PreparedDestination& destination) {
+    Propose(write, write.encoded, /*refuse_on_conflict=*/false, destination);
   });
 }
 
-void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
+void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
                            const PreparedDestination& destination) {
   const bool has_destination = destination.transaction != 0;
   if (batch_.size() >= kTargetBatchBytes ||
@@ -152,24 +224,21 @@ void WriteService::Propose(const Waiter& waiter, std::string_view encoded, bool 
     FlushBatch();
   }
   if (batch_.empty()) {
-    batch_time_ = context_.loop.Now();
-    batch_header_ = {
-        {context_.node.time.GetWallTime(batch_time_).count(),
-         context_.node.space_level != SpaceLevel::kAllWrites},
-        refuse_on_conflict,
-        static_cast<uint32_t>(
-            (queue_delay_ + (GetLogDelay() < kMinBacklogDelay ? 0ns : GetLogDelay())) / 1ms),
-        has_destination,
-        context_.node.max_retry_bytes};
+    batch_header_ = {{context_.node.time.GetWallTime(context_.loop.Now()).count(),
+                      context_.node.space_level != SpaceLevel::kAllWrites},
+                     refuse_on_conflict,
+                     static_cast<uint32_t>((socket_delay_ + queue_.max_delay()) / 1ms),
+                     has_destination,
+                     context_.node.max_retry_bytes};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
     context_.group.OpenProposalBatch();
   }
   batch_.append(encoded);
-  proposed_bytes_ += encoded.size();
   if (has_destination) destination.AppendTo(batch_);
-  proposed_.emplace_back(waiter).proposed_at = batch_time_;
-  if (GetLogDelay() >= kMinBacklogDelay) backlog_keys_.insert(waiter.key);
+  window_.OnProposed(encoded.size());
+  if (proposed_.full()) proposed_.set_capacity(2 * proposed_.size() + 1);
+  proposed_.push_back(&write);
 }
 
 void WriteService::FlushBatch(raft::ProposalPriority priority) {
@@ -182,69 +251,71 @@ void WriteService::FlushBatch(raft::ProposalPriority priority) {
 
 void WriteService::OnWriteApplied(const Request& request, std::string_view encoded,
                                   const AppliedWrite& applied) {
-  RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().request_id == request.request_id);
-  const Waiter& waiter = proposed_.front();
-  proposed_bytes_ -= encoded.size();
-  if (!backlog_keys_.empty()) backlog_keys_.erase(waiter.key);
+  RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front()->first_request_id == request.request_id);
+  PendingWrite& write = *proposed_.front();
+  proposed_.pop_front();
+  window_.OnApplied(encoded.size());
+  queue_.OnLogSpace();
   if (applied.result) {
-    const WriteResult& result = *applied.result;
-    RecordLatency(waiter);
-    responder_.Send(
-        waiter.origin, request,
-        {.disposition = result.disposition, .error = result.error, .entry = result.entry},
-        applied.partition);
+    Answer(write, *applied.result, request, applied.partition);
   } else if (applied.conflict) {
     RIDGEWAY_COVER("shard.write_waits_for_lock");
-    EnqueueWaiter(waiter, encoded, applied.conflict, request.path);
+    WaitForLock(write, encoded, applied.conflict, request);
   } else {
-    in_transaction_[applied.transaction] = waiter;
+    RIDGEWAY_CHECK(in_transaction_.emplace(applied.transaction, &write).second);
   }
-  proposed_.pop_front();
 }
 
-void WriteService::EnqueueWaiter(Waiter waiter, std::string_view encoded,
-                                 std::optional<Conflict> conflict, std::string_view path) {
-  if (waiting_bytes_ >= kMaxWaitingBytes) return Answer(waiter, {Disposition::kOverloaded});
-  waiting_bytes_ += sizeof(Waiter) + encoded.size();
-  if (waiter.wait_deadline == TimePoint()) {
-    waiter.wait_deadline = context_.loop.Now() + kMaxWaitTime;
+void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
+                               std::optional<Conflict> conflict, const Request& request) {
+  if (lock_waiter_bytes_ >= kMaxLockWaiterBytes) {
+    return Answer(write, {Disposition::kOverloaded}, request);
   }
-  auto resume = [this, position = waiters_.insert(waiters_.end(), waiter),
-                 encoded = std::string(encoded)](bool timed_out) {
-    Propose(*position, encoded, /*refuse_on_conflict=*/timed_out);
-    waiters_.erase(position);
-    waiting_bytes_ -= sizeof(Waiter) + encoded.size();
+  lock_waiter_bytes_ += RetainRequest(write, encoded);
+  write.has_met_lock = true;
+  auto resume = [this, &write](bool timed_out) {
+    lock_waiter_bytes_ -= sizeof(PendingWrite) + write.encoded.size();
+    // A logged refusal is final, so the client knows that the write had no effect.
+    if (timed_out) return Propose(write, write.encoded, /*refuse_on_conflict=*/true);
+    RestoreRequest(write);
+    if (!RedirectIfFenced(write)) AdmitWrite(write, write.encoded, context_.loop.Now());
   };
+  const TimePoint deadline = write.arrival + kMaxWaitTime;
   if (conflict) {
-    conflicts_.Wait(std::move(*conflict), waiter.wait_deadline, std::move(resume));
+    conflicts_.Wait(std::move(*conflict), deadline, resume);
   } else {
-    conflicts_.WaitForBarrier(path, waiter.wait_deadline, std::move(resume));
+    conflicts_.WaitForBarrier(request.path, deadline, resume);
   }
 }
 
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
-  const auto node = in_transaction_.extract(number);
-  if (!node) return;
-  RecordLatency(node.mapped());
-  Answer(node.mapped(), result);
+  if (const auto node = in_transaction_.extract(number)) Answer(*node.mapped(), result);
 }
 
-void WriteService::RecordLatency(const Waiter& waiter) {
-  if (waiter.sampled_arrival == TimePoint()) return;
-  context_.metrics.write_latency.Record(context_.loop.Now() - waiter.sampled_arrival);
-}
-
-void WriteService::Answer(const Waiter& waiter, const WriteResult& result) {
-  responder_.Send(
-      waiter.origin, {.request_id = waiter.request_id},
-      {.disposition = result.disposition, .error = result.error, .entry = result.entry});
+void WriteService::Answer(PendingWrite& write, const WriteResult& result, const Request& request,
+                          const Partition* partition) {
+  if (write.is_latency_sample && result.disposition == Disposition::kAnswered) {
+    context_.metrics.write_latency.Record(context_.loop.Now() - write.arrival);
+  }
+  // A client measures its round trip from the attempt that a final reply names, and ignores any
+  // other reply unless that names its last attempt.
+  const bool is_final = result.disposition != Disposition::kOverloaded &&
+                        result.disposition != Disposition::kNotLeader;
+  const uint64_t request_id = is_final ? write.first_request_id : write.last_request_id;
+  const Reply reply{
+      .disposition = result.disposition, .error = result.error, .entry = result.entry};
+  if (request.request_id == request_id) {
+    responder_.Send(write.origin, request, reply, partition);
+  } else {
+    Request attempt = request;
+    attempt.request_id = request_id;
+    responder_.Send(write.origin, attempt, reply, partition);
+  }
+  pending_.Remove(write);
 }
 
 void WriteService::RejectAll() {
-  for (const Waiter& waiter : proposed_) Answer(waiter, {Disposition::kNotLeader});
-  for (const Waiter& waiter : waiters_) Answer(waiter, {Disposition::kNotLeader});
-  for (const auto& [number, waiter] : in_transaction_) Answer(waiter, {Disposition::kNotLeader});
-  for (const auto& [key, attempt] : preparing_) Answer(attempt.waiter, {Disposition::kNotLeader});
+  pending_.VisitAll([this](PendingWrite& write) { Answer(write, {Disposition::kNotLeader}); });
 }
 
 }  // namespace ridgeway

@@ -1,31 +1,29 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <deque>
-#include <list>
+#include <boost/circular_buffer.hpp>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "shard/coordination/conflict_queue.h"
 #include "shard/coordination/optimistic_renames.h"
+#include "shard/serving/hot_directory_detector.h"
+#include "shard/serving/log_window.h"
+#include "shard/serving/pending_writes.h"
 #include "shard/serving/release_batcher.h"
 #include "shard/serving/responder.h"
+#include "shard/serving/write_queue.h"
 #include "shard/state/apply_write.h"
 
 namespace ridgeway {
 
-// The leader's side of client writes: it proposes them in batches, answers them when they are
-// applied, and parks those that meet a lock.
+// The leader's side of client writes: it proposes them in batches, and answers them when they are
+// applied. A write waits in the WriteQueue while the LogWindow is full, and in the ConflictQueue if
+// it meets a lock. The directory of a write is the parent of its path.
 class WriteService {
  public:
   WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts,
-               OptimisticRenames& renames, CommandRunner& commands)
-      : context_(context),
-        responder_(responder),
-        conflicts_(conflicts),
-        renames_(renames),
-        releases_(context.loop, commands) {}
+               OptimisticRenames& renames, CommandRunner& commands);
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -44,55 +42,77 @@ class WriteService {
   // Tells the clients of all unanswered writes to find the new leader.
   void RejectAll();
 
+  // Gives the commands that start new work, such as prepares, the share of the log that one
+  // directory has. `done` runs inside this call unless the command must wait.
+  void AdmitCommand(size_t bytes, WriteQueue::Callback done);
+
+  // Returns the directory with the highest rate that causes a standing queue, in the socket or
+  // before the log, and is not frozen.
+  std::optional<HotDirectory> FindDominantDirectory(TimePoint now) const;
+
+  // `callback` runs after a frame, about every 10 ms, while FindDominantDirectory has a result.
+  void SetDominantDirectoryCallback(Task callback) { on_dominant_directory_ = std::move(callback); }
+
+  // Keeps the writes of the directory `path` queued and unlogged, until ResumeDirectory or
+  // `deadline`. Writes that were admitted before, such as a prepared rename, still reach the log.
+  void FreezeDirectory(std::string_view path, TimePoint deadline) { queue_.Freeze(path, deadline); }
+
+  // A queued write is then redirected if an applied fence covers it, and proposed otherwise.
+  void ResumeDirectory(std::string_view path) { queue_.Resume(path); }
+
+  // How long the writes of the directory `path` wait for the log, without the socket's delay.
+  Duration GetQueueDelay(std::string_view path, TimePoint now) const {
+    return queue_.GetDelay(path, now);
+  }
+
+  // All directories that cause a standing queue, including frozen ones.
+  std::span<const HotDirectory> GetHotDirectories(TimePoint now) const {
+    return detector_.GetHotDirectories(now);
+  }
+
  private:
-  using WriteKey = std::pair<ClientId, uint64_t>;  // The client and the sequence.
-
-  struct Waiter {
-    ClientOrigin origin;
-    WriteKey key;
-    uint64_t request_id = 0;
-    TimePoint sampled_arrival;  // Set if the write is a latency sample.
-    TimePoint wait_deadline;    // Set when the write is first parked.
-    TimePoint proposed_at;
-  };
-
-  struct Attempt {
-    Waiter waiter;
-    std::string encoded;
-  };
-
-  Duration GetLogDelay() const;
-  bool IsOverloaded(const Request& request) const;
+  bool IsLogBacklogged() const;
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
   bool StartsSubtreeTransaction(const Request& request) const;
-  void ProposeRequest(const Waiter& waiter, std::string_view encoded);
-  void StartRename(const Waiter& waiter, std::string_view encoded);
-  void Propose(const Waiter& waiter, std::string_view encoded, bool refuse_on_conflict,
+  void ObserveFrame(HotDirectoryDetector::Frame frame, TimePoint now);
+
+  // In these, `request_` is the decoded form of the write.
+  PendingWrite* AcceptWrite(const ClientOrigin& origin, TimePoint arrival);
+  bool RedirectIfFenced(PendingWrite& write);
+  void AdmitWrite(PendingWrite& write, std::string_view encoded, TimePoint now);
+  void StartWrite(PendingWrite& write, std::string_view encoded);
+  void StartRename(PendingWrite& write, std::string_view encoded);
+  void ProposeRequest(PendingWrite& write, std::string_view encoded);
+
+  void RestoreRequest(const PendingWrite& write);
+  void Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
                const PreparedDestination& destination = {});
-  void EnqueueWaiter(Waiter waiter, std::string_view encoded, std::optional<Conflict> conflict,
-                     std::string_view path);
-  void RecordLatency(const Waiter& waiter);
-  void Answer(const Waiter& waiter, const WriteResult& result);
+  void WaitForLock(PendingWrite& write, std::string_view encoded, std::optional<Conflict> conflict,
+                   const Request& request);
+
+  // Ends `write`. `request` is its decoded form, if that is at hand.
+  void Answer(PendingWrite& write, const WriteResult& result, const Request& request = {},
+              const Partition* partition = nullptr);
 
   const ShardContext& context_;
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
   ReleaseBatcher releases_;
+  PendingWrites pending_;
+  LogWindow window_;
+  WriteQueue queue_;
+  HotDirectoryDetector detector_;
+  Task on_dominant_directory_;
   Request request_;
-  Duration queue_delay_{};     // Of the last frame.
-  size_t proposed_bytes_ = 0;  // Of the requests of `proposed_`, before compression.
+  Duration socket_delay_{};  // Of the last frame.
   std::string compressed_batch_;
   std::string batch_;
   WriteBatchHeader batch_header_;
-  TimePoint batch_time_;
-  std::deque<Waiter> proposed_;
-  absl::btree_set<WriteKey> backlog_keys_;  // The part of `proposed_` that joined a long queue.
-  std::list<Waiter> waiters_;
-  size_t waiting_bytes_ = 0;
-  std::map<uint64_t, Waiter> in_transaction_;
-  std::map<WriteKey, Attempt> preparing_;
+  boost::circular_buffer<PendingWrite*> proposed_;
+  size_t lock_waiter_bytes_ = 0;
+  std::map<uint64_t, PendingWrite*> in_transaction_;
 };
 
 }  // namespace ridgeway

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/frame.h"
+#include "runtime/client_port.h"
+
+namespace ridgeway {
+
+// A write that the leader has accepted and not yet answered.
+struct PendingWrite {
+  using Key = std::tuple<uint64_t, uint64_t, uint64_t>;  // The client's id and the sequence.
+
+  static Key GetKey(const WriteId& id) { return {id.client.high, id.client.low, id.sequence}; }
+
+  Key key;
+  ClientOrigin origin;  // Of the last attempt.
+  uint64_t first_request_id = 0;
+  uint64_t last_request_id = 0;
+  TimePoint arrival;    // Of the first attempt.
+  std::string encoded;  // The request. Empty unless the write has had to wait outside the log.
+  bool is_latency_sample = false;
+  bool has_met_lock = false;
+  bool is_in_use = false;
+};
+
+// The pending writes of a leader, by their id. A record keeps its address until Remove, and is then
+// reused, so a steady load allocates nothing.
+class PendingWrites {
+ public:
+  // Returns the record of `id`, and true if it is new. The caller fills in a new one.
+  std::pair<PendingWrite&, bool> FindOrAdd(const WriteId& id) {
+    const auto [position, is_new] = index_.try_emplace(PendingWrite::GetKey(id));
+    if (is_new) {
+      if (free_records_.empty()) free_records_.push_back(&records_.emplace_back());
+      position->second = free_records_.back();
+      free_records_.pop_back();
+      position->second->key = position->first;
+      position->second->is_in_use = true;
+    }
+    return {*position->second, is_new};
+  }
+
+  void Remove(PendingWrite& write) {
+    index_.erase(write.key);
+    write.is_in_use = false;
+    if (!write.encoded.empty()) std::string().swap(write.encoded);
+    free_records_.push_back(&write);
+  }
+
+  // `visit` may remove its argument.
+  void VisitAll(absl::FunctionRef<void(PendingWrite&)> visit) {
+    for (PendingWrite& write : records_) {
+      if (write.is_in_use) visit(write);
+    }
+  }
+
+ private:
+  std::deque<PendingWrite> records_;
+  std::vector<PendingWrite*> free_records_;
+  absl::flat_hash_map<PendingWrite::Key, PendingWrite*> index_;
+};
+
+}  // namespace ridgeway

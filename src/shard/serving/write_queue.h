@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// The work that waits for space in a leader's log. Each directory has its own queue, a flow, and
+// the flows share the log by deficit round robin, so a hot directory delays only itself.
+//
+// A flow may hold a burst for kBurstInterval. If it has not been empty for longer, it is a standing
+// queue, and refuses what has waited for kTargetDelay. This is the form of CoDel for requests.
+class WriteQueue {
+ public:
+  // Runs exactly once, unless the queue is destroyed first. It may call any method of the queue.
+  using Callback = absl::AnyInvocable<void(bool is_admitted)>;
+  using SpacePredicate = absl::AnyInvocable<bool() const>;
+
+  static constexpr Duration kBurstInterval = 300ms;
+  static constexpr Duration kTargetDelay = 100ms;
+  static constexpr size_t kMaxBytes = 8 << 20;
+
+  WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_space);
+
+  // Returns true if work for `directory` need not wait.
+  bool CanBypass(std::string_view directory) const {
+    return ready_flows_.empty() && !IsFrozen(directory) && has_log_space_();
+  }
+
+  // Queues work that holds `bytes` of memory. It is refused at `deadline` at the latest, and inside
+  // this call if its flow is full.
+  void Push(std::string_view directory, size_t bytes, TimePoint now, TimePoint deadline,
+            Callback done);
+
+  // Must be called when `has_log_space` may have become true.
+  void OnLogSpace() {
+    if (!ready_flows_.empty()) job_.Wake();
+  }
+
+  // Admits nothing for `directory` until Resume or `deadline`.
+  void Freeze(std::string_view directory, TimePoint deadline);
+  void Resume(std::string_view directory);
+  bool IsFrozen(std::string_view directory) const;
+
+  // How long the oldest work for `directory` has waited.
+  Duration GetDelay(std::string_view directory, TimePoint now) const;
+
+  // The longest such delay of the flows that are not frozen, a few milliseconds ago.
+  Duration max_delay() const { return max_delay_; }
+
+ private:
+  struct Item {
+    size_t bytes = 0;
+    TimePoint queued_at;
+    TimePoint deadline;
+    Callback done;
+  };
+
+  struct Flow {
+    bool is_frozen() const { return frozen_until != TimePoint::min(); }
+    bool HasOverdueItem(TimePoint now) const;
+
+    std::deque<Item> items;
+    size_t bytes = 0;
+    int64_t deficit_bytes = 0;
+    TimePoint burst_start;
+    TimePoint frozen_until = TimePoint::min();
+    bool is_ready = false;  // It is in `ready_flows_`.
+  };
+
+  Flow& GetFlow(std::string_view directory);
+  void MarkReady(Flow& flow);
+  void ResumeFlow(Flow& flow);
+  void PopItem(Flow& flow, bool is_admitted);
+  bool RunSlice();
+  void ScheduleSweep();
+  void SweepFlows();
+
+  EventLoop& loop_;
+  SpacePredicate has_log_space_;
+  std::map<std::string, Flow, std::less<>> flows_;  // Only SweepFlows erases.
+  std::deque<Flow*> ready_flows_;
+  std::vector<Flow*> overdue_flows_;
+  size_t bytes_ = 0;
+  Duration max_delay_{};
+  Timer sweep_timer_;
+  Job job_;
+};
+
+}  // namespace ridgeway
