@@ -13,6 +13,7 @@ enum AttributeFlag : uint8_t {
   kHasLocations = 8,
   kKeepsMtime = 16,
 };
+enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
 enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2 };
 enum ReplyFlag : uint8_t {
   kBusy = 1,
@@ -22,6 +23,7 @@ enum ReplyFlag : uint8_t {
   kHasPayload = 16,
   kHasFeed = 32,
   kHasSendInterval = 64,
+  kHasReadPlans = 128,
 };
 
 constexpr size_t kMaxLocationBytes = 5 + kMaxVarintBytes;
@@ -76,6 +78,20 @@ void DecodeAttributes(ByteReader& reader, Request& request) {
   if (request.has_locations) DecodeLocations(reader, request.locations);
 }
 
+void AppendReadHeader(const Request& request, std::string& frame) {
+  const bool has_digest = request.hot_shard_digest != HotShardDigest();
+  frame.push_back(static_cast<char>((request.allows_relay ? kAllowsRelay : 0) |
+                                    (has_digest ? kHasHotShardDigest : 0)));
+  if (has_digest) AppendFixed(request.hot_shard_digest, frame);
+}
+
+void DecodeReadHeader(ByteReader& reader, Request& request) {
+  const auto flags = reader.ReadFixed<uint8_t>();
+  request.allows_relay = (flags & kAllowsRelay) != 0;
+  request.hot_shard_digest =
+      (flags & kHasHotShardDigest) ? reader.ReadFixed<HotShardDigest>() : HotShardDigest();
+}
+
 void AppendWriteHeader(const Request& request, std::string& frame) {
   const WriteId& id = request.write_id;
   AppendFixed(id.client, frame);
@@ -113,6 +129,7 @@ void AppendRequest(const Request& request, std::string& frame) {
     return EncodeVarint(request.feed_position, output + sizeof(NameHash));
   });
   AppendBytes(request.path, frame);
+  if (IsRead(request.operation)) AppendReadHeader(request, frame);
   if (IsWrite(request.operation)) AppendWriteHeader(request, frame);
   switch (request.operation) {
     case Operation::kCreate:
@@ -144,6 +161,7 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
   request.route.hash = reader.ReadFixed<NameHash>();
   request.feed_position = reader.ReadVarint();
   request.path = reader.ReadBytes();
+  if (IsRead(request.operation)) DecodeReadHeader(reader, request);
   if (IsWrite(request.operation)) DecodeWriteHeader(reader, request);
   switch (request.operation) {
     case Operation::kReleaseResults:
@@ -185,14 +203,16 @@ void AppendReply(const Reply& reply, std::string& frame) {
       (reply.busy ? kBusy : 0) | (reply.retry_after_us != 0 ? kHasRetryAfter : 0) |
       (reply.entry.empty() ? 0 : kHasEntry) | (reply.routes.empty() ? 0 : kHasRoutes) |
       (reply.payload.empty() ? 0 : kHasPayload) | (reply.feed_position != 0 ? kHasFeed : 0) |
-      (reply.send_interval_us != 0 ? kHasSendInterval : 0));
+      (reply.send_interval_us != 0 ? kHasSendInterval : 0) |
+      (reply.read_plans.empty() ? 0 : kHasReadPlans));
   frame.append(header, end - header);
   if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
   if (reply.send_interval_us != 0) {
     AppendVarint(reply.send_interval_us, frame);
     AppendVarint(reply.send_interval_lifetime_ms, frame);
   }
-  for (const std::string_view field : {reply.entry, reply.routes, reply.payload}) {
+  for (const std::string_view field :
+       {reply.entry, reply.routes, reply.payload, reply.read_plans}) {
     if (!field.empty()) AppendBytes(field, frame);
   }
   if (reply.feed_position == 0) return;
@@ -212,6 +232,7 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.entry = (flags & kHasEntry) ? reader.ReadBytes() : std::string_view();
   reply.routes = (flags & kHasRoutes) ? reader.ReadBytes() : std::string_view();
   reply.payload = (flags & kHasPayload) ? reader.ReadBytes() : std::string_view();
+  reply.read_plans = (flags & kHasReadPlans) ? reader.ReadBytes() : std::string_view();
   reply.feed_position = (flags & kHasFeed) ? reader.ReadVarint() : 0;
   reply.feed_routes = (flags & kHasFeed) ? reader.ReadBytes() : std::string_view();
   return reader.ok() && reply.disposition <= Disposition::kOverloaded &&

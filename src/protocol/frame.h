@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -61,6 +62,10 @@ constexpr bool IsWrite(Operation operation) {
   return operation >= Operation::kReleaseResults && operation <= Operation::kRemoveTree;
 }
 
+constexpr bool IsRead(Operation operation) {
+  return operation >= Operation::kLookup && operation <= Operation::kWalk;
+}
+
 // Random. Each client instance, in a forked child too, draws a new one.
 struct ClientId {
   uint64_t high = 0;
@@ -104,6 +109,9 @@ enum class WalkFilter : uint8_t {
   kTotalsOnly = 2,
 };
 
+// A hash for each bucket of a HotShardTable, or 0 for an empty bucket.
+using HotShardDigest = std::array<uint16_t, 8>;
+
 // Views point into the frame, or into the caller's strings.
 struct Request {
   Operation operation = Operation::kLookup;
@@ -118,6 +126,11 @@ struct Request {
   bool requires_directory = false;
 
   WriteId write_id;
+
+  // Reads. With `allows_relay`, a node without a replica of the shard relays the request instead of
+  // answering kNotLeader.
+  bool allows_relay = false;
+  HotShardDigest hot_shard_digest{};
 
   // kCreate and kUpdate; kMkdir takes only `mtime_ns`. An update keeps an absent size or absent
   // locations. An absent `mtime_ns` is the leader's wall time, unless an update has `keeps_mtime`.
@@ -179,6 +192,8 @@ struct Reply {
   // If not 0, the client's new position in the RouteFeed, and the packed routes that lead to it.
   uint64_t feed_position = 0;
   std::string_view feed_routes;
+
+  std::string_view read_plans;  // For HotShardTable::MergePlans.
 };
 
 // A request and an entry are stored too: in log entries, the retry table and migration effects.

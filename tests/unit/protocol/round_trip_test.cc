@@ -45,6 +45,15 @@ TEST(RoundTripTest, CreateRequest) {
   EXPECT_EQ(decoded.locations, request.locations);
 }
 
+TEST(RoundTripTest, RelayedLookupRequest) {
+  std::string frame;
+  const HotShardDigest digest = {0, 1, UINT16_MAX};
+  const Request decoded =
+      RoundTrip({.path = "/a", .allows_relay = true, .hot_shard_digest = digest}, frame);
+  EXPECT_TRUE(decoded.allows_relay);
+  EXPECT_EQ(decoded.hot_shard_digest, digest);
+}
+
 TEST(RoundTripTest, RenameRequest) {
   std::string frame;
   const Request decoded = RoundTrip(
@@ -72,11 +81,18 @@ TEST(RoundTripTest, WalkRequest) {
 TEST(RoundTripTest, RepliesInOneFrameShareNoFields) {
   const auto get_fields = [](const Reply& reply) {
     return std::tuple(reply.request_id, reply.disposition, reply.error, reply.busy,
-                      reply.retry_after_us, reply.entry, reply.routes, reply.payload);
+                      reply.retry_after_us, reply.entry, reply.routes, reply.payload,
+                      reply.read_plans);
   };
-  const std::vector<Reply> replies = {
-      {1, Disposition::kOverloaded, ErrorCode::kExists, true, 2, "entry", "routes", "payload"},
-      {3}};
+  const std::vector<Reply> replies = {{.request_id = 1,
+                                       .disposition = Disposition::kOverloaded,
+                                       .error = ErrorCode::kExists,
+                                       .retry_after_us = 2,
+                                       .entry = "entry",
+                                       .routes = "routes",
+                                       .payload = "payload",
+                                       .read_plans = "plans"},
+                                      {3}};
   std::string frame;
   for (const Reply& reply : replies) AppendReply(reply, frame);
   ByteReader reader(frame);

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "routing/hot_shard_table.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// What a client knows about hot shards, and where it sends their reads.
+class HotShards {
+ public:
+  // Call it for each reply, from any node.
+  void OnReply(const Reply& reply, TimePoint now) {
+    if (!reply.read_plans.empty()) table_.MergePlans(reply.read_plans, now);
+  }
+
+  // Returns the follower or relay for one datagram of reads, or nothing if the usual replica should
+  // get it. A hedge or a retry passes the node of the previous attempt as `excluded`. Requests to
+  // the returned node need Request::allows_relay.
+  std::optional<Address> ChooseReadTarget(ShardId shard, EventLoop& loop,
+                                          const Address* excluded = nullptr) {
+    if (table_.plans().empty()) return std::nullopt;
+    return ChooseFromPlans(shard, loop, excluded);
+  }
+
+  // Reads over TCP gain nothing from a relay. Those of a hot shard go to a random replica.
+  bool IsHot(ShardId shard, TimePoint now) {
+    table_.RemoveExpiredPlans(now);
+    return table_.FindPlan(shard) != nullptr;
+  }
+
+  // For Request::hot_shard_digest.
+  const HotShardDigest& digest() const { return table_.digest(); }
+
+ private:
+  std::optional<Address> ChooseFromPlans(ShardId shard, EventLoop& loop, const Address* excluded);
+  const ReadPlan* PredictPlan();
+
+  HotShardTable table_;
+  ShardId last_hot_shard_ = 0;
+  uint32_t hot_read_credit_ = 0;  // See PredictPlan.
+};
+
+}  // namespace ridgeway

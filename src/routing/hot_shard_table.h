@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "protocol/frame.h"
+
+namespace ridgeway {
+
+// How clients divide the reads of a hot shard among nodes. It is a hint, and affects no answer.
+struct ReadPlan {
+  static constexpr uint32_t kTotalWeight = 1024;
+  static constexpr size_t kMaxTargetCount = 128;
+  static constexpr Duration kLifetime = 5s;
+
+  ShardId shard = 0;
+  uint64_t version = 0;  // The higher one wins.
+  TimePoint expiry;
+
+  // The relays have the rest of kTotalWeight. The nodes of one kind have equal parts.
+  uint32_t leader_weight = kTotalWeight;
+  uint32_t follower_weight = 0;
+
+  // The followers, and then the relays. Empty if the shard is no longer hot.
+  uint32_t follower_count = 0;
+  std::vector<Address> targets;
+};
+
+void AppendReadPlan(const ReadPlan& plan, TimePoint now, std::string& output);
+
+// The read plans that a node or a client knows. A read carries the digest of the client's table,
+// and its reply the plans of the buckets that differ, so no node keeps state for a client.
+class HotShardTable {
+ public:
+  static constexpr size_t kMaxPlansPerBucket = 12;
+
+  // Sorted by shard.
+  const std::vector<ReadPlan>& plans() const { return plans_; }
+  const HotShardDigest& digest() const { return digest_; }
+
+  // Returns null unless `shard` has a plan with targets. Valid until the table changes.
+  const ReadPlan* FindPlan(ShardId shard) const;
+
+  // Returns 0 if `shard` has no plan.
+  uint64_t GetVersion(ShardId shard) const;
+
+  // Adopts the newer ones of the `encoded` plans, up to the first that is malformed.
+  void MergePlans(std::string_view encoded, TimePoint now);
+
+  void RemoveExpiredPlans(TimePoint now) {
+    if (now >= next_expiry_) Rebuild(now);
+  }
+
+  // Appends the plans of the buckets in which `other` differs, that of `first_shard` first, until
+  // `output` fills half a datagram.
+  void AppendMissingPlans(const HotShardDigest& other, ShardId first_shard, TimePoint now,
+                          std::string& output) const;
+
+ private:
+  void MergePlan(ReadPlan plan, TimePoint now);
+  void Rebuild(TimePoint now);
+
+  std::vector<ReadPlan> plans_;
+  HotShardDigest digest_{};
+  TimePoint next_expiry_ = TimePoint::max();
+};
+
+}  // namespace ridgeway
