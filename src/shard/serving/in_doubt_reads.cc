@@ -15,11 +15,6 @@ size_t GetMemoryBytes(const InDoubtReads::Read& read) {
          read.intent_ids.size() * sizeof(uint64_t);
 }
 
-LockScope GetLockScope(Operation operation) {
-  if (operation == Operation::kLookup) return LockScope::kPath;
-  return operation == Operation::kList ? LockScope::kChildren : LockScope::kSubtree;
-}
-
 }  // namespace
 
 InDoubtReads::InDoubtReads(const ShardContext& context, StatusResolver& resolver,
@@ -30,7 +25,7 @@ std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_
   const ShardState& state = context_.state;
   std::vector<uint64_t> intent_ids;
   if (IsBugInjected("read_ignores_intents")) return intent_ids;
-  state.intents.VisitLocks(request.path, GetLockScope(request.operation),
+  state.intents.VisitLocks(request.path, GetReadScope(request.operation),
                            [&](const pb::Intent& intent) {
                              // A local decision resolves the local intents in the same log entry.
                              if (intent.transaction().coordinator() != state.shard() &&

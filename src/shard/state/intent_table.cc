@@ -1,7 +1,5 @@
 #include "shard/state/intent_table.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <tuple>
 
 #include "base/check.h"
@@ -11,6 +9,12 @@
 namespace ridgeway {
 namespace {
 
+std::pair<uint64_t, uint64_t> GetTransactionKey(const pb::TransactionId& transaction) {
+  return {transaction.coordinator(), transaction.number()};
+}
+
+}  // namespace
+
 absl::InlinedVector<std::string_view, 2> GetLockPaths(const pb::Intent& intent) {
   if (intent.has_source()) return {intent.source().path()};
   if (intent.has_destination()) return {intent.destination().path()};
@@ -19,11 +23,15 @@ absl::InlinedVector<std::string_view, 2> GetLockPaths(const pb::Intent& intent) 
   return {intent.subtree().prefix(), intent.subtree().new_prefix()};
 }
 
-std::pair<uint64_t, uint64_t> GetTransactionKey(const pb::TransactionId& transaction) {
-  return {transaction.coordinator(), transaction.number()};
+LockScope GetReadScope(Operation operation) {
+  if (operation == Operation::kLookup) return LockScope::kPath;
+  return operation == Operation::kList ? LockScope::kChildren : LockScope::kSubtree;
 }
 
-}  // namespace
+bool IsBelowWithinScope(std::string_view lock_path, std::string_view path, LockScope scope) {
+  return scope == LockScope::kSubtree ? HasPathPrefix(lock_path, path)
+                                      : GetParentPath(lock_path) == path;
+}
 
 pb::TransactionId MakeTransactionId(uint32_t coordinator, uint64_t number, int64_t issued_at_us) {
   pb::TransactionId id;
@@ -93,11 +101,7 @@ void IntentTable::VisitLocks(std::string_view path, LockScope scope,
   if (scope == LockScope::kPath) return;
   for (auto lock = locks_.upper_bound({path, UINT64_MAX});
        lock != locks_.end() && lock->first.first.starts_with(path); ++lock) {
-    const std::string_view lock_path = lock->first.first;
-    if (scope == LockScope::kSubtree ? HasPathPrefix(lock_path, path)
-                                     : GetParentPath(lock_path) == path) {
-      visitor(*lock->second);
-    }
+    if (IsBelowWithinScope(lock->first.first, path, scope)) visitor(*lock->second);
   }
 }
 

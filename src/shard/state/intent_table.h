@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -21,6 +22,14 @@ enum class LockScope : uint8_t {
   kChildren,  // Also locks on its children.
   kSubtree,   // Also all locks below it.
 };
+
+LockScope GetReadScope(Operation operation);
+
+// For a `lock_path` that sorts after `path`, and a `scope` other than kPath.
+bool IsBelowWithinScope(std::string_view lock_path, std::string_view path, LockScope scope);
+
+// The views point into `intent`.
+absl::InlinedVector<std::string_view, 2> GetLockPaths(const pb::Intent& intent);
 
 inline bool IsSameTransaction(const pb::TransactionId& left, const pb::TransactionId& right) {
   return left.number() == right.number() && left.coordinator() == right.coordinator();
