@@ -34,7 +34,8 @@ class File {
 
   // A hint, before any other call: bypass the page cache, until a write's offset or size is not a
   // multiple of 4,096. It makes a small write with its Sync about 20% cheaper in CPU and 10% faster
-  // (journal/file-io.md). Off by default, because every read then goes to the disk.
+  // (journal/file-io.md). Off by default, because every read then goes to the disk. A new file is
+  // also overwritten in place on btrfs.
   virtual void PreferDirectIo() {}
 
   // Extends the file to `size_bytes` with zeros that occupy disk space.
@@ -75,9 +76,9 @@ class FileSystem {
   virtual bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
                                  WriteCallback done) = 0;
 
-  // An advisory lock that the nodes with a data directory on one storage device share, and that a
-  // process exit releases. Neither method blocks, and only the event loop calls them. TryLockDevice
-  // returns false only if another node holds the lock.
+  // An advisory lock that the nodes with a data directory on one storage device share. It expires
+  // unless its holder repeats TryLockDevice within a second. Neither method blocks, and only the
+  // event loop calls them. TryLockDevice returns false only if another node holds the lock.
   virtual bool TryLockDevice() = 0;
   virtual void UnlockDevice() = 0;
 };

@@ -15,7 +15,13 @@ constexpr Duration kMaxBulkLoadPause = 2s;
 // of all its replicas. So the node keeps the lock for one round.
 void SnapshotScheduler::Tick(const std::vector<GroupId>& pinning_groups) {
   HostedReplica* last_writer = directory_.FindReplica(last_group_);
+  const bool has_lost_lock = locked_snapshot_count_ > 0 && !host_.file_system.TryLockDevice();
+  if (has_lost_lock) locked_snapshot_count_ = 0;
   if (last_writer != nullptr && last_writer->GetSnapshots().IsWriting()) {
+    // The lock expired while this node was paused, and its new holder needs the free space.
+    if (has_lost_lock && host_.log->IsDiskNearlyFull()) {
+      return last_writer->GetSnapshots().CancelWrite();
+    }
     return RequireLockAfterBulkLoad(last_writer->GetSnapshots());
   }
   bulk_load_time_.reset();

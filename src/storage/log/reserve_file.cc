@@ -1,5 +1,6 @@
 #include "storage/log/reserve_file.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/coverage.h"
@@ -15,8 +16,13 @@ ReserveFile::ReserveFile(FileSystem& file_system, uint64_t full_size_bytes)
 uint64_t ReserveFile::Refill(uint64_t free_bytes) {
   if (size_bytes_ >= full_size_bytes_ || free_bytes < 2 * full_size_bytes_) return 0;
   if (file_ == nullptr) Open(FileSystem::OpenMode::kCreateOrTruncate);
-  if (file_ == nullptr || !file_->Allocate(full_size_bytes_).ok()) return 0;
-  return full_size_bytes_ - std::exchange(size_bytes_, full_size_bytes_);
+  const uint64_t initial_size_bytes = size_bytes_;
+  while (file_ != nullptr && size_bytes_ < full_size_bytes_) {
+    const uint64_t size_bytes = std::min(size_bytes_ + GetExtentBytes(), full_size_bytes_);
+    if (!file_->Allocate(size_bytes).ok()) break;
+    size_bytes_ = size_bytes;
+  }
+  return size_bytes_ - initial_size_bytes;
 }
 
 void ReserveFile::Open(FileSystem::OpenMode mode) {
@@ -27,7 +33,7 @@ void ReserveFile::Open(FileSystem::OpenMode mode) {
 }
 
 bool ReserveFile::Shrink(uint64_t byte_count, uint64_t min_size_bytes) {
-  if (size_bytes_ < min_size_bytes + byte_count) return false;
+  if (file_ == nullptr || size_bytes_ < min_size_bytes + byte_count) return false;
   if (!file_->Truncate(size_bytes_ - byte_count).ok()) return false;
   RIDGEWAY_COVER("log.reserve_used");
   size_bytes_ -= byte_count;

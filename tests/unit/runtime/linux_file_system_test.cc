@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/linux/files/device_lease.h"
 #include "runtime/linux/loop/linux_event_loop.h"
+#include "unit/runtime/io_support.h"
 #include "unit/runtime/temporary_directory.h"
 
 namespace ridgeway {
@@ -42,7 +44,7 @@ TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {
   EXPECT_EQ(*file->Read(4095, 10), "abxb");
 }
 
-TEST_F(LinuxFileSystemTest, DurableWriteCompletesOnTheLoopOrAsksForBlockingCalls) {
+TEST_F(LinuxFileSystemTest, DurableWriteNeedsDirectIoAndCompletesOnTheLoop) {
   const auto loop = *LinuxEventLoop::Create();
   const auto files = *OpenLinuxFileSystem(directory, loop.get());
   const auto file = *files->Open("log", kCreateOrTruncate);
@@ -50,16 +52,16 @@ TEST_F(LinuxFileSystemTest, DurableWriteCompletesOnTheLoopOrAsksForBlockingCalls
   file->PreferDirectIo();
   ASSERT_TRUE(file->Write(0, std::string(8192, 'a')).ok() && file->Sync().ok());
   EXPECT_FALSE(files->StartDurableWrite(*file, 1, "unaligned", {}));
+  if (!HasIoUring() || !HasDirectIo(directory + "/log"))
+    GTEST_SKIP() << "no io_uring or direct I/O";
   for (const char byte : {'b', 'c', 'd'}) {
     std::vector<ErrorCode> codes;
-    if (!files->StartDurableWrite(*file, 4096, std::string(4096, byte),
-                                  [&](const Status& status) { codes.push_back(status.code()); })) {
-      GTEST_SKIP() << "the system has no io_uring or no direct I/O";
-    }
+    ASSERT_TRUE(
+        files->StartDurableWrite(*file, 4096, std::string(4096, byte),
+                                 [&](const Status& status) { codes.push_back(status.code()); }));
     ASSERT_TRUE(loop->RunUntil([&] { return !codes.empty(); }, 60s));
-    ASSERT_THAT(codes,
-                testing::ElementsAre(testing::AnyOf(ErrorCode::kOk, ErrorCode::kUnavailable)));
-    EXPECT_EQ(*file->Read(4095, 2), std::string({'a', codes[0] == ErrorCode::kOk ? byte : 'a'}));
+    EXPECT_THAT(codes, testing::ElementsAre(ErrorCode::kOk));
+    EXPECT_EQ(*file->Read(4095, 2), std::string({'a', byte}));
   }
 }
 
@@ -86,6 +88,24 @@ TEST_F(LinuxFileSystemTest, DirectoriesOnOneDeviceShareItsLock) {
   const auto first = *OpenLinuxFileSystem(directory + "/first");
   const auto second = *OpenLinuxFileSystem(directory + "/second");
   EXPECT_FALSE(first->TryLockDevice() && second->TryLockDevice());
+}
+
+TEST(DeviceLeaseTest, LastsWhileItIsRenewedAndExpiresWhileItsHolderIsPaused) {
+  const dev_t unused_device = (dev_t{1} << 60) + getpid();
+  DeviceLease holder(unused_device);
+  DeviceLease waiter(unused_device);
+  TimePoint now;
+  ASSERT_TRUE(holder.TryAcquire(now));
+  for (int count = 0; count < 20; ++count) {
+    now += DeviceLease::kPeriod * 9 / 10;
+    EXPECT_FALSE(waiter.TryAcquire(now));
+    EXPECT_TRUE(holder.TryAcquire(now));
+  }
+  now += 2 * DeviceLease::kPeriod;
+  EXPECT_TRUE(waiter.TryAcquire(now));
+  EXPECT_FALSE(holder.TryAcquire(now));
+  waiter.Release();
+  EXPECT_TRUE(holder.TryAcquire(now));
 }
 
 TEST_F(LinuxFileSystemTest, DirectoryHasOneOwnerAtATime) {

@@ -1,10 +1,39 @@
 #include "runtime/linux/files/async_file_writer.h"
 
 #include <liburing.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "runtime/linux/loop/thread_scheduling.h"
 
 namespace ridgeway {
+namespace {
+
+// A seccomp filter may answer a system call with SIGSYS instead of an error, as systemd's does by
+// default. So a child process makes each call first, with arguments for which it has no effect.
+bool IsIoUringPermitted() {
+  if (prctl(PR_GET_SECCOMP) <= 0) return true;
+  const pid_t child = fork();
+  if (child == 0) {
+    prctl(PR_SET_DUMPABLE, 0L);
+    std::ignore = std::signal(SIGSYS, SIG_DFL);
+    for (const int number : {SYS_io_uring_setup, SYS_io_uring_register, SYS_io_uring_enter}) {
+      syscall(number, -1L, 0L, 0L, 0L, 0L, 0L);
+    }
+    _exit(0);
+  }
+  int wait_status = -1;
+  return child > 0 && RetryOnInterrupt([&] { return waitpid(child, &wait_status, 0); }) == child &&
+         wait_status == 0;
+}
+
+}  // namespace
 
 AsyncFileWriter::AsyncFileWriter() = default;
 
@@ -12,7 +41,7 @@ std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
   // With these flags of Linux 6.1, a completion does not interrupt the loop's thread.
   constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
   auto ring = std::make_unique<io_uring>();
-  if (io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;
+  if (!IsIoUringPermitted() || io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;
   std::unique_ptr<AsyncFileWriter> writer(new AsyncFileWriter);
   writer->ring_ = std::move(ring);
   writer->completion_event_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -38,10 +67,23 @@ bool AsyncFileWriter::StartWrite(int descriptor, uint64_t offset, std::span<cons
   io_uring_sqe* request = io_uring_get_sqe(ring_.get());
   if (request == nullptr) return false;
   io_uring_prep_write(request, descriptor, data.data(), data.size(), offset);
-  request->rw_flags = RWF_DSYNC | RWF_NOWAIT;
+  request->rw_flags = RWF_DSYNC;
+  io_uring_sqe_set_flags(request, IOSQE_ASYNC);
+  if (!is_worker_on_loop_core_.has_value()) is_worker_on_loop_core_ = PinWorkerToLoopCore();
   if (io_uring_submit(ring_.get()) != 1) return false;
   done_ = std::move(done);
+  if (*is_worker_on_loop_core_) sched_yield();
   return true;
+}
+
+// The worker inherits the loop's priority, so on a host whose cores all run real-time loops it
+// would wait until one of them sleeps. On the core of its own loop it runs when that loop yields,
+// and the loop resumes as soon as the worker sleeps or blocks.
+bool AsyncFileWriter::PinWorkerToLoopCore() {
+  cpu_set_t cores{};
+  return IsRealTimeThread() && sched_getaffinity(0, sizeof(cores), &cores) == 0 &&
+         CPU_COUNT(&cores) == 1 &&
+         io_uring_register_iowq_aff(ring_.get(), sizeof(cores), &cores) == 0;
 }
 
 void AsyncFileWriter::OnReady(uint32_t /*events*/) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/descriptor.h"
@@ -10,8 +11,10 @@ struct io_uring;
 
 namespace ridgeway {
 
-// Writes and syncs through io_uring, one write at a time. The kernel starts the sync itself, so no
-// thread of this process wakes before the completion. Only the event loop calls it.
+// Writes and syncs through io_uring, one write at a time. Only the event loop calls it, and the
+// loop never enters the file system: even with RWF_NOWAIT, ext4 waits for its journal to update the
+// file's time. An io_uring worker starts the write and sleeps again, and the kernel starts the sync
+// itself. That is one wake-up, where blocking calls need three. See journal/io-uring.md.
 class AsyncFileWriter final : private LinuxEventLoop::Watcher {
  public:
   // Gets the number of bytes written, or a negated error number.
@@ -23,18 +26,20 @@ class AsyncFileWriter final : private LinuxEventLoop::Watcher {
   // Waits for the write in flight, and drops its callback.
   ~AsyncFileWriter() override;
 
-  // `descriptor` has O_DIRECT. `data` is aligned for that, and stays valid until `done` runs. A
-  // write that would block fails with EAGAIN. Returns false, and drops `done`, if nothing started.
+  // `data` is aligned if `descriptor` has O_DIRECT, and stays valid until `done` runs. Returns
+  // false, and drops `done`, if nothing started.
   bool StartWrite(int descriptor, uint64_t offset, std::span<const char> data, Callback done);
 
  private:
   AsyncFileWriter();
 
   void OnReady(uint32_t events) override;
+  bool PinWorkerToLoopCore();
 
   std::unique_ptr<io_uring> ring_;
   Descriptor completion_event_;
   Callback done_;
+  std::optional<bool> is_worker_on_loop_core_;  // Set at the first write, when the loop is pinned.
 };
 
 }  // namespace ridgeway

@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/socket.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <atomic>
@@ -17,6 +18,8 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "runtime/linux/files/async_file_writer.h"
+#include "runtime/linux/files/device_lease.h"
+#include "runtime/linux/loop/background_thread.h"
 
 namespace ridgeway {
 namespace {
@@ -32,10 +35,11 @@ constexpr uint64_t kMaxFreedBytesPerCall = 4 << 20;
 
 class AlignedBuffer {
  public:
-  explicit AlignedBuffer(size_t size)
-      : size_(size), storage_(std::make_unique_for_overwrite<char[]>(size + kDirectIoAlignment)) {}
+  explicit AlignedBuffer(size_t size) { Resize(size); }
+  explicit AlignedBuffer(std::string_view data) { Assign(data); }
 
-  explicit AlignedBuffer(std::string_view data) : AlignedBuffer(data.size()) {
+  void Assign(std::string_view data) {
+    Resize(data.size());
     data.copy(GetBytes().data(), data.size());
   }
 
@@ -45,7 +49,16 @@ class AlignedBuffer {
   }
 
  private:
-  size_t size_;
+  // Discards the contents.
+  void Resize(size_t size) {
+    size_ = size;
+    if (size + kDirectIoAlignment <= capacity_) return;
+    capacity_ = size + kDirectIoAlignment;
+    storage_ = std::make_unique_for_overwrite<char[]>(capacity_);
+  }
+
+  size_t size_ = 0;
+  size_t capacity_ = 0;
   std::unique_ptr<char[]> storage_;
 };
 
@@ -58,8 +71,15 @@ bool LockFile(const Descriptor& file, int16_t lock_type) {
 
 class LinuxFile final : public File {
  public:
-  LinuxFile(Descriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  LinuxFile(Descriptor descriptor, std::string path, std::thread::id loop_thread)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), loop_thread_(loop_thread) {}
+
+  // The last close frees preallocated blocks, or a whole removed file, and so can wait for the
+  // disk.
+  ~LinuxFile() override {
+    if (std::this_thread::get_id() != loop_thread_) return;
+    StartThread("ridgeway-close", [descriptor = std::move(descriptor_)] {}).detach();
+  }
 
   // An asynchronous write can outlive a killed process, and holds this lock until it ends.
   bool PrepareAsyncWrites() {
@@ -87,6 +107,7 @@ class LinuxFile final : public File {
   }
 
   void PreferDirectIo() override {
+    DisableCopyOnWrite();
     // The attribute needs Linux 6.1. An alignment of 0 means that the file has no direct I/O.
     struct statx attributes {};
     is_direct_ = statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
@@ -133,6 +154,17 @@ class LinuxFile final : public File {
     return result == 0 ? Status() : MakeSystemError(action, path_);
   }
 
+  // On btrfs, an overwrite then needs no free space. The flag takes effect only on an empty file,
+  // and other file systems refuse it.
+  void DisableCopyOnWrite() {
+    const Result<uint64_t> size_bytes = GetSize();
+    if (!size_bytes.ok() || *size_bytes != 0) return;
+    int flags = 0;
+    if (ioctl(descriptor_.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+    flags |= FS_NOCOW_FL;
+    ioctl(descriptor_.get(), FS_IOC_SETFLAGS, &flags);
+  }
+
   Result<std::string> ReadDirect(uint64_t offset, size_t byte_count) {
     const size_t lead_bytes = offset % kDirectIoAlignment;
     const size_t block_count =
@@ -158,8 +190,9 @@ class LinuxFile final : public File {
     posix_fadvise(descriptor_.get(), 0, offset, POSIX_FADV_DONTNEED);
   }
 
-  const Descriptor descriptor_;
+  Descriptor descriptor_;
   const std::string path_;
+  const std::thread::id loop_thread_;
   std::atomic<bool> is_direct_ = false;
   bool is_locked_ = false;
   std::atomic<uint64_t> cached_bytes_ = 0;
@@ -167,10 +200,15 @@ class LinuxFile final : public File {
 
 class LinuxFileSystem final : public FileSystem {
  public:
-  LinuxFileSystem(Descriptor directory, std::string path, LinuxEventLoop* loop)
-      : directory_(std::move(directory)),
-        path_(std::move(path)),
-        async_writer_(loop == nullptr ? nullptr : AsyncFileWriter::Create(*loop)) {}
+  LinuxFileSystem(Descriptor directory, std::string path, dev_t device, LinuxEventLoop* loop)
+      : directory_(std::move(directory)), path_(std::move(path)), device_lease_(device) {
+    if (loop == nullptr) return;
+    loop_thread_ = std::this_thread::get_id();
+    async_writer_ = AsyncFileWriter::Create(*loop);
+    if (async_writer_ == nullptr) {
+      spdlog::info("event=io_uring_unavailable action=[a thread writes the log]");
+    }
+  }
 
   Result<std::unique_ptr<File>> Open(const std::string& name, OpenMode mode) override {
     std::string path = GetPath(name);
@@ -178,7 +216,8 @@ class LinuxFileSystem final : public FileSystem {
     Descriptor file(
         RetryOnInterrupt([&] { return openat(directory_.get(), name.c_str(), flags, 0600); }));
     if (!file.IsOpen()) return MakeSystemError("open", path);
-    return std::unique_ptr<File>(std::make_unique<LinuxFile>(std::move(file), std::move(path)));
+    return std::unique_ptr<File>(
+        std::make_unique<LinuxFile>(std::move(file), std::move(path), loop_thread_));
   }
 
   Status Rename(const std::string& old_name, const std::string& new_name) override {
@@ -234,7 +273,7 @@ class LinuxFileSystem final : public FileSystem {
         (offset | data.size()) % kDirectIoAlignment != 0) {
       return false;
     }
-    async_data_ = AlignedBuffer(data);
+    async_data_.Assign(data);
     return async_writer_->StartWrite(
         linux_file.GetDescriptor(), offset, async_data_.GetBytes(),
         [this, done = std::move(done)](int64_t result) mutable { done(CheckAsyncResult(result)); });
@@ -247,19 +286,11 @@ class LinuxFileSystem final : public FileSystem {
     return {};
   }
 
-  // The lock is a name in the abstract socket namespace, so it needs no shared directory. The
-  // socket never listens.
   bool TryLockDevice() override {
-    device_lock_ = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    struct stat attributes {};
-    if (!device_lock_.IsOpen() || fstat(directory_.get(), &attributes) != 0) return true;
-    sockaddr_un address{.sun_family = AF_UNIX};
-    fmt::format_to(address.sun_path + 1, "ridgeway-device-{}", attributes.st_dev);
-    return bind(device_lock_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0 ||
-           errno != EADDRINUSE;
+    return device_lease_.TryAcquire(std::chrono::steady_clock::now());
   }
 
-  void UnlockDevice() override { device_lock_ = Descriptor(); }
+  void UnlockDevice() override { device_lease_.Release(); }
 
  private:
   Status CheckAsyncResult(int64_t result) {
@@ -294,9 +325,10 @@ class LinuxFileSystem final : public FileSystem {
 
   const Descriptor directory_;
   const std::string path_;
-  Descriptor device_lock_;
+  DeviceLease device_lease_;
+  std::thread::id loop_thread_;
   AlignedBuffer async_data_{std::string_view()};  // Outlives the write in flight.
-  const std::unique_ptr<AsyncFileWriter> async_writer_;
+  std::unique_ptr<AsyncFileWriter> async_writer_;
 };
 
 Status CreateDirectoriesDurably(const std::filesystem::path& directory) {
@@ -324,7 +356,10 @@ Result<std::unique_ptr<FileSystem>> OpenLinuxFileSystem(const std::string& direc
     return Status(ErrorCode::kUnavailable,
                   fmt::format("data directory {} is locked by another node", QuoteText(directory)));
   }
-  auto file_system = std::make_unique<LinuxFileSystem>(std::move(descriptor), directory, loop);
+  struct stat attributes {};
+  if (fstat(descriptor.get(), &attributes) != 0) return MakeSystemError("stat", directory);
+  auto file_system =
+      std::make_unique<LinuxFileSystem>(std::move(descriptor), directory, attributes.st_dev, loop);
   RIDGEWAY_RETURN_IF_ERROR(file_system->WaitForAsyncWrites());
   return std::unique_ptr<FileSystem>(std::move(file_system));
 }
