@@ -4,11 +4,11 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "base/injected_bug.h"
+#include "storage/log/bulk_load_limiter.h"
+#include "storage/log/commit_statistics.h"
+#include "storage/log/commit_writer.h"
 #include "storage/log/reader.h"
 #include "storage/log/recovery.h"
-#include "storage/log/reserve_file.h"
-#include "storage/log/space_policy.h"
 #include "storage/log/write_buffer.h"
 
 namespace ridgeway {
@@ -17,68 +17,13 @@ namespace {
 using wal::RecordKind;
 
 constexpr Duration kSealDelay = 100ms;
-constexpr Duration kFullDiskRetryDelay = 100ms;
-constexpr Duration kFreeSpacePollInterval = 1s;
-constexpr uint64_t kFreeSpacePollsPerReserve = 32;  // While commits write `reserve_bytes`.
 constexpr size_t kMaxReusedBatchBytes = 4 << 20;
 
 // A commit costs a block, a device flush and several wake-ups, whatever its size. So a loaded loop
 // spaces its commits, unless they are large already.
 constexpr int kBatchingIntervalsPerCommit = 20;
 
-// At most one of this many commits waits for a step of bulk I/O. The limit on the delay keeps
-// snapshots ahead of the log on a disk that is always slow.
-constexpr int kCommitsPerBulkStep = 2;
-constexpr Duration kMaxBulkIoDelay = 4ms;
-
-// A log is idle while this many commits take longer than kIdlePeriod.
-constexpr uint64_t kIdleCommitCount = 50;
-constexpr Duration kIdlePeriod = 1s;
-
-// See SharedLog::GetPinningGroups. The longest delay stays below Raft's timeout for a stalled disk.
-constexpr uint64_t kStateBytesPerBulkLogByte = 6;
-constexpr uint64_t kBulkSegmentsBeforePinning = 4;
-constexpr uint64_t kBulkSegmentsBeforeDelay = 12;
-constexpr Duration kDelayPerBulkSegment = 8ms;
-constexpr Duration kMaxLargeCommitInterval = 80ms;
-
-// The one batch in flight. The log executor owns it from submission to completion.
-struct Commit {
-  void Encode() {
-    if (!std::exchange(is_encoded, true)) FinishBatch(manifest, location, header, batch);
-  }
-
-  void Run() {
-    Encode();
-    status = file->Write(location.offset, batch);
-    was_disk_full = status.code() == ErrorCode::kNoSpace;
-    while (status.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForCommit(batch.size())) {
-      status = file->Write(location.offset, batch);
-    }
-    // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
-    is_retryable = status.code() == ErrorCode::kNoSpace;
-    if (status.ok() && !IsBugInjected("log_skips_sync")) status = file->Sync();
-  }
-
-  wal::Manifest manifest;
-  std::shared_ptr<File> file;
-  std::shared_ptr<wal::ReserveFile> reserve_file;
-  wal::BatchLocation location;
-  wal::BatchHeader header;
-  std::string batch;
-  bool is_encoded = false;
-  bool was_disk_full = false;
-  bool is_retryable = false;
-  Status status;
-};
-
-// Blocks. Refills `reserve_file`, and sets the two fields that only the file system knows.
-wal::DiskUsage MeasureDisk(FileSystem& file_system, wal::ReserveFile& reserve_file) {
-  const Result<uint64_t> free_bytes = file_system.GetFreeBytes();
-  return {.free_bytes = free_bytes.ok() ? *free_bytes - reserve_file.Refill(*free_bytes) : 0,
-          .reserve_file_bytes = reserve_file.GetSizeBytes()};
-}
-
+// Decides when to commit, and what each batch holds.
 class SegmentedLog final : public SharedLog {
  public:
   SegmentedLog(EventLoop& loop, FileSystem& file_system, const SharedLogOptions& options,
@@ -86,18 +31,18 @@ class SegmentedLog final : public SharedLog {
       : loop_(loop),
         file_system_(file_system),
         max_retained_bytes_(options.max_retained_bytes),
-        segment_bytes_(options.segment_bytes),
         manifest_(state.manifest),
         index_(std::move(state.index)),
         buffer_(index_, options.max_group_commit_bytes),
         segments_(loop, file_system, options, manifest_, std::move(state.files), index_),
         synced_position_(state.position),
-        reserve_file_(std::move(reserve_file)),
         space_policy_(options.reserve_bytes),
-        poll_interval_bytes_(options.reserve_bytes / kFreeSpacePollsPerReserve) {
-    commit_->manifest = manifest_;
-    commit_->reserve_file = reserve_file_;
-    OnDiskMeasured(MeasureDisk(file_system, *reserve_file_));
+        bulk_load_limiter_(options.segment_bytes),
+        disk_(loop, file_system, options.reserve_bytes, std::move(reserve_file),
+              [this](wal::DiskUsage usage) { OnDiskMeasured(usage); }),
+        writer_(loop, file_system, manifest_, disk_,
+                [this](const Status& status) { OnCommitDone(status); }) {
+    disk_.Start();
   }
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
@@ -135,11 +80,9 @@ class SegmentedLog final : public SharedLog {
   }
 
   void CommitNow() override {
-    if (commit_timer_.IsRunning()) {
-      commit_timer_.Cancel();
-      loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
-    }
     is_commit_urgent_ = !buffer_.IsEmpty();
+    if (!commit_timer_.IsRunning()) return;
+    if (const TimePoint time = GetNextCommitTime(); time < next_commit_time_) ScheduleCommit(time);
   }
 
   void ReadEntries(GroupId group, LogIndex first_index, LogIndex last_index, size_t max_bytes,
@@ -160,7 +103,7 @@ class SegmentedLog final : public SharedLog {
 
   std::vector<GroupId> GetPinningGroups() const override {
     if (segments_.GetOverheadBytes() <= max_retained_bytes_ &&
-        (excess_segment_count_ <= kBulkSegmentsBeforePinning || !IsBulkLoading()) &&
+        !(IsBulkLoading() && bulk_load_limiter_.ShouldForceSnapshots()) &&
         space_level_ == SpaceLevel::kAllWrites) {
       return {};
     }
@@ -173,66 +116,59 @@ class SegmentedLog final : public SharedLog {
   uint64_t GetRetainedBytes() const override { return segments_.GetRetainedBytes(); }
   uint64_t GetSyncedPosition() const override { return synced_position_; }
   FileIdentity GetIdentity() const override { return index_.GetCheckpoint().log_identity; }
-  const LatencyHistogram& GetCommitLatency() const override { return commit_latency_; }
+  const LatencyHistogram& GetCommitLatency() const override { return statistics_.GetLatency(); }
   SpaceLevel GetSpaceLevel() const override {
-    return is_waiting_for_space_ ? SpaceLevel::kNoWrites : space_level_;
+    return writer_.IsWaitingForSpace() ? SpaceLevel::kNoWrites : space_level_;
   }
 
   Duration GetUnsyncedAge() const override {
     const TimePoint now = loop_.Now();
-    return now - buffer_.GetOldestWriteTime().value_or(now);
+    return now - std::min(now, buffer_.GetEarliestReadyTime());
   }
 
   bool IsBulkLoading() const override { return segments_.HasSustainedLargeBatches() && !IsIdle(); }
-  bool IsIdle() const override { return was_last_period_idle_ || HasIdlePeriodElapsed(); }
-
-  Duration GetBulkIoDelay() const override {
-    if (IsIdle()) return 0ns;
-    return std::min(kCommitsPerBulkStep * last_commit_latency_, kMaxBulkIoDelay);
-  }
+  bool IsIdle() const override { return statistics_.IsIdle(loop_.Now()); }
+  Duration GetBulkIoDelay() const override { return statistics_.GetBulkIoDelay(loop_.Now()); }
 
  private:
-  bool HasIdlePeriodElapsed() const { return loop_.Now() >= period_start_time_ + kIdlePeriod; }
-
   LogSequence Write(const wal::Record& record) {
     RIDGEWAY_CHECK(handler_ != nullptr);
+    const auto [sequence, ready_time] = buffer_.Add(record, loop_.Now());
+    if (is_committing_) return sequence;
+    const TimePoint time = std::max(ready_time, GetBatchingEndTime());
+    if (!commit_timer_.IsRunning() || time < next_commit_time_) ScheduleCommit(time);
+    return sequence;
+  }
+
+  TimePoint GetBatchingEndTime() const {
+    if (is_commit_urgent_ || payload_bytes_ >= wal::kLargeBatchBytes) return commit_start_time_;
+    return commit_start_time_ + kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
+  }
+
+  TimePoint GetNextCommitTime() const {
+    return std::max(buffer_.GetEarliestReadyTime(), GetBatchingEndTime());
+  }
+
+  void ScheduleCommit(TimePoint time) {
+    next_commit_time_ = time;
+    if (const Duration delay = time - loop_.Now(); delay > 0ns) {
+      RIDGEWAY_COVER("log.commit_delayed");
+      return commit_timer_.Start(delay, [this] { StartCommit(); });
+    }
     // Deferred, so that one commit takes all writes of this loop iteration.
-    if (!is_committing_ && !DelayCommit()) {
-      is_committing_ = true;
-      loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
-    }
-    return buffer_.Add(record, loop_.Now());
-  }
-
-  Duration GetMinCommitInterval() const {
-    if (is_commit_urgent_) return 0ns;
-    if (payload_bytes_ < wal::kLargeBatchBytes) {
-      return kBatchingIntervalsPerCommit * loop_.GetBatchingInterval();
-    }
-    if (excess_segment_count_ <= kBulkSegmentsBeforeDelay || !IsBulkLoading()) return 0ns;
-    RIDGEWAY_COVER("log.large_commit_throttled");
-    return std::min<Duration>(
-        (excess_segment_count_ - kBulkSegmentsBeforeDelay) * kDelayPerBulkSegment,
-        kMaxLargeCommitInterval);
-  }
-
-  // Starts a timer for the next commit and returns true, unless that commit is due.
-  bool DelayCommit() {
-    const Duration delay = commit_start_time_ + GetMinCommitInterval() - loop_.Now();
-    if (delay <= 0ns) return false;
-    RIDGEWAY_COVER("log.commit_delayed");
+    commit_timer_.Cancel();
     is_committing_ = true;
-    commit_timer_.Start(delay, [this] { StartCommit(); });
-    return true;
+    loop_.Defer(guard_.Wrap([this] { StartCommit(); }));
   }
 
   void StartCommit() {
     is_committing_ = true;
     is_commit_urgent_ = false;
     commit_start_time_ = loop_.Now();
-    std::string& batch = commit_->batch;
+    auto& [file, location, header, batch] = writer_.GetCommit();
     batch.assign(wal::kBatchHeaderBytes, '\0');
-    buffer_.StartCommit(batch);
+    buffer_.StartCommit(commit_start_time_,
+                        IsBulkLoading() ? bulk_load_limiter_.GetChunkInterval() : 0ns, batch);
     const bool has_rotated =
         segments_.RotateIfFull(GetBatchBytes(manifest_, batch.size() - wal::kBatchHeaderBytes));
     if (has_rotated ||
@@ -240,29 +176,11 @@ class SegmentedLog final : public SharedLog {
       batch.insert(wal::kBatchHeaderBytes, EncodeSegmentStart());
     }
     payload_bytes_ = batch.size() - wal::kBatchHeaderBytes;
-    commit_->file = segments_.GetCurrentSegment().file;
+    file = segments_.GetCurrentSegment().file;
     const uint64_t prewritten_bytes = segments_.GetCurrentSegment().size_bytes;
-    commit_->location = segments_.Allocate(GetBatchBytes(manifest_, payload_bytes_));
-    commit_->header = {synced_position_ + 1,
-                       index_.GetOldestGeneration(commit_->location.generation)};
-    commit_->is_encoded = false;
-    const bool extends_file = segments_.GetCurrentSegment().size_bytes > prewritten_bytes;
-    if (extends_file || payload_bytes_ >= wal::kLargeBatchBytes || !SubmitAsyncCommit())
-      SubmitCommit();
-  }
-
-  // Saves the three wake-ups of the log executor's thread, which dominate the cost of a small
-  // commit.
-  bool SubmitAsyncCommit() {
-    commit_->Encode();
-    return file_system_.StartDurableWrite(*commit_->file, commit_->location.offset, commit_->batch,
-                                          guard_.Wrap([this](const Status& status) {
-                                            if (status.code() == ErrorCode::kUnavailable)
-                                              return SubmitCommit();
-                                            commit_->status = status;
-                                            commit_->was_disk_full = false;
-                                            OnCommitDone();
-                                          }));
+    location = segments_.Allocate(GetBatchBytes(manifest_, payload_bytes_));
+    header = {synced_position_ + 1, index_.GetOldestGeneration(location.generation)};
+    writer_.Start(/*extends_file=*/segments_.GetCurrentSegment().size_bytes > prewritten_bytes);
   }
 
   // Makes the new segment independent of the earlier ones, except for their entries.
@@ -276,54 +194,33 @@ class SegmentedLog final : public SharedLog {
     return records;
   }
 
-  void SubmitCommit() {
-    loop_.RunInBackground(
-        BackgroundExecutor::kLog, [commit = commit_] { commit->Run(); },
-        guard_.Wrap([this] { OnCommitDone(); }));
-  }
+  void OnCommitDone(const Status& status) {
+    if (!status.ok()) return handler_->OnLogFailure(status);
+    statistics_.RecordCommit(commit_start_time_, loop_.Now());
 
-  void OnCommitDone() {
-    unpolled_bytes_ += commit_->batch.size();
-    if (commit_->was_disk_full || unpolled_bytes_ >= poll_interval_bytes_) PollDisk();
-    is_waiting_for_space_ = commit_->is_retryable;
-    if (is_waiting_for_space_) {
-      RIDGEWAY_COVER("log.commit_waits_for_space");
-      retry_timer_.Start(kFullDiskRetryDelay, [this] { SubmitCommit(); });
-      return;
-    }
-    if (!commit_->status.ok()) return handler_->OnLogFailure(commit_->status);
-    RecordCommitTime();
-
-    std::string& batch = commit_->batch;
+    auto& [file, location, header, batch] = writer_.GetCommit();
     RIDGEWAY_CHECK(index_.ApplyBatch(
-        commit_->location, std::string_view(batch).substr(wal::kBatchHeaderBytes, payload_bytes_)));
+        location, std::string_view(batch).substr(wal::kBatchHeaderBytes, payload_bytes_)));
     if (batch.capacity() > kMaxReusedBatchBytes) std::string().swap(batch);
-    synced_position_ = commit_->header.position;
-    segments_.OnBatchSynced(commit_->header.oldest_generation);
+    synced_position_ = header.position;
+    segments_.OnBatchSynced(header.oldest_generation);
     buffer_.FinishCommit(durable_writes_);
     is_committing_ = false;
     // The disk starts on the next batch before the handler's work.
     if (!buffer_.IsEmpty()) {
-      if (!DelayCommit()) StartCommit();
+      const TimePoint time = GetNextCommitTime();
+      time <= loop_.Now() ? StartCommit() : ScheduleCommit(time);
     } else if (payload_bytes_ > 0 && !seal_timer_.IsRunning()) {
       ScheduleSeal();
     }
     for (const auto& [group, sequence] : durable_writes_) handler_->OnLogDurable(group, sequence);
   }
 
-  void RecordCommitTime() {
-    last_commit_latency_ = loop_.Now() - commit_start_time_;
-    commit_latency_.Record(last_commit_latency_);
-    if (commit_->header.position % kIdleCommitCount != 0) return;
-    was_last_period_idle_ = HasIdlePeriodElapsed();
-    period_start_time_ = loop_.Now();
-  }
-
   // Damage to the last batch looks like a torn write. An empty batch after it proves that it was
   // synced, and also frees the segments that it made obsolete.
   void ScheduleSeal() {
     seal_timer_.Start(kSealDelay, [this, position = synced_position_] {
-      if (is_committing_) return;
+      if (is_committing_ || commit_timer_.IsRunning()) return;
       if (position != synced_position_) return ScheduleSeal();
       StartCommit();
     });
@@ -331,36 +228,17 @@ class SegmentedLog final : public SharedLog {
 
   void OnDiskMeasured(wal::DiskUsage usage) {
     usage.snapshot_bytes = handler_ == nullptr ? 0 : handler_->GetRequiredSnapshotBytes();
-    const uint64_t state_bytes = handler_ == nullptr ? 0 : handler_->GetStateBytes();
-    const uint64_t bulk_bytes = segments_.GetLargeBatchBytes();
-    excess_segment_count_ =
-        (bulk_bytes - std::min(bulk_bytes, state_bytes / kStateBytesPerBulkLogByte)) /
-        segment_bytes_;
     usage.segment_bytes = segments_.GetTotalBytes();
     usage.unwritten_bytes = segments_.GetUnwrittenBytes();
     space_level_ = space_policy_.UpdateLevel(usage);
     segments_.SetSurplusBytes(space_policy_.GetSurplusBytes(usage));
-    is_polling_ = false;
-    free_space_timer_.Start(kFreeSpacePollInterval, [this] { PollDisk(); });
-  }
-
-  // Not on the bulk executor, which may be busy filling the disk with a snapshot.
-  void PollDisk() {
-    if (std::exchange(is_polling_, true)) return;
-    unpolled_bytes_ = 0;
-    auto usage = std::make_shared<wal::DiskUsage>();
-    loop_.RunInBackground(
-        BackgroundExecutor::kLog,
-        [usage, &file_system = file_system_, reserve_file = reserve_file_] {
-          *usage = MeasureDisk(file_system, *reserve_file);
-        },
-        guard_.Wrap([this, usage] { OnDiskMeasured(*usage); }));
+    bulk_load_limiter_.Update(segments_.GetLargeBatchBytes(),
+                              handler_ == nullptr ? 0 : handler_->GetStateBytes());
   }
 
   EventLoop& loop_;
   FileSystem& file_system_;
   const uint64_t max_retained_bytes_;
-  const uint64_t segment_bytes_;
   const wal::Manifest manifest_;
   Handler* handler_ = nullptr;
   wal::Index index_;
@@ -368,30 +246,22 @@ class SegmentedLog final : public SharedLog {
   wal::SegmentPool segments_;
   uint64_t synced_position_;
 
-  const std::shared_ptr<wal::ReserveFile> reserve_file_;  // Used on BackgroundExecutor::kLog.
   wal::SpacePolicy space_policy_;
   SpaceLevel space_level_ = SpaceLevel::kAllWrites;
-  const uint64_t poll_interval_bytes_;
-  uint64_t unpolled_bytes_ = 0;
-  uint64_t excess_segment_count_ = 0;  // Those of large commits, beyond their share of the states.
-  bool is_polling_ = false;
-  bool is_waiting_for_space_ = false;
+  wal::BulkLoadLimiter bulk_load_limiter_;
+  wal::CommitStatistics statistics_{loop_.Now()};
+  wal::DiskMonitor disk_;
+  wal::CommitWriter writer_;
 
   bool is_committing_ = false;  // Stays true after a failure.
   bool is_commit_urgent_ = false;
-  std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
   size_t payload_bytes_ = 0;  // Of the current commit, or else of the last one.
   TimePoint commit_start_time_;
-  Duration last_commit_latency_{};
-  TimePoint period_start_time_ = loop_.Now();  // A period has kIdleCommitCount commits.
-  bool was_last_period_idle_ = false;
-  LatencyHistogram commit_latency_;
+  TimePoint next_commit_time_;  // Valid while `commit_timer_` runs.
   std::vector<wal::WriteBuffer::DurableWrite> durable_writes_;
 
   Timer commit_timer_{loop_};
   Timer seal_timer_{loop_};
-  Timer retry_timer_{loop_};
-  Timer free_space_timer_{loop_};
   CallbackGuard guard_;
 };
 

@@ -151,9 +151,7 @@ class SharedLog {
   // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
   // Empty unless the disk is nearly full, or the segments in use hold more than max_retained_bytes
   // beside the data of live entries, which each group must bound by itself.
-  // Also not empty if IsBulkLoading and the segments of large commits exceed a sixth of the states
-  // plus four segments. From eight segments beyond that, large commits are delayed until snapshots
-  // catch up.
+  // Also not empty if IsBulkLoading and the snapshots are behind; see wal::BulkLoadLimiter.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
 
   // The bytes that `group` has written and that are not durable yet.
@@ -168,7 +166,8 @@ class SharedLog {
   // Differs between this log and any copy of it, and is stable across restarts.
   virtual FileIdentity GetIdentity() const = 0;
 
-  // The age of the oldest write that is not durable, or zero if there is none.
+  // The age of the oldest write that is not durable, or zero if there is none. A wait for the
+  // rate limit of a bulk load does not count.
   virtual Duration GetUnsyncedAge() const = 0;
 
   // The time to write and sync each batch since the log was opened.

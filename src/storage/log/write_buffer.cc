@@ -27,12 +27,13 @@ void WriteBuffer::GroupQueue::TrackIndexes(const Record& record) {
   }
 }
 
-LogSequence WriteBuffer::Add(const Record& record, TimePoint now) {
+WriteBuffer::BufferedWrite WriteBuffer::Add(const Record& record, TimePoint now) {
   GroupQueue& queue = queues_[record.group];
   queue.TrackIndexes(record);
   if (queue.chunks.empty() || queue.chunks.back().is_committing ||
       queue.chunks.back().records.size() + record.data.size() > max_chunk_bytes_) {
-    queue.chunks.push_back({std::exchange(queue.unused_buffer, {}), now});
+    queue.chunks.push_back(
+        {std::exchange(queue.unused_buffer, {}), std::max(now, queue.throttle_end_time)});
     ++chunk_count_;
   }
   Chunk& chunk = queue.chunks.back();
@@ -40,14 +41,19 @@ LogSequence WriteBuffer::Add(const Record& record, TimePoint now) {
   AppendRecord(record, chunk.records);
   queue.byte_count += chunk.records.size() - previous_bytes;
   chunk.last_sequence = ++last_sequence_;
-  return last_sequence_;
+  return {last_sequence_, queue.chunks.front().ready_time};
 }
 
-void WriteBuffer::StartCommit(std::string& payload) {
+void WriteBuffer::StartCommit(TimePoint now, Duration chunk_interval, std::string& payload) {
   for (auto& [id, queue] : queues_) {
-    if (queue.chunks.empty()) continue;
-    queue.chunks.front().is_committing = true;
-    payload.append(queue.chunks.front().records);
+    if (queue.chunks.empty() || queue.chunks.front().ready_time > now) continue;
+    Chunk& chunk = queue.chunks.front();
+    chunk.is_committing = true;
+    payload.append(chunk.records);
+    if (chunk_interval == 0ns) continue;
+    const size_t charged_bytes = std::min(chunk.records.size(), max_chunk_bytes_);
+    queue.throttle_end_time = now + Duration(chunk_interval * charged_bytes / max_chunk_bytes_);
+    if (queue.chunks.size() > 1) queue.chunks[1].ready_time = queue.throttle_end_time;
   }
 }
 
@@ -76,13 +82,12 @@ size_t WriteBuffer::GetBytes(GroupId group) const {
   return found == queues_.end() ? 0 : found->second.byte_count;
 }
 
-std::optional<TimePoint> WriteBuffer::GetOldestWriteTime() const {
-  if (IsEmpty()) return std::nullopt;
-  TimePoint oldest = TimePoint::max();
+TimePoint WriteBuffer::GetEarliestReadyTime() const {
+  TimePoint earliest = TimePoint::max();
   for (const auto& [id, queue] : queues_) {
-    if (!queue.chunks.empty()) oldest = std::min(oldest, queue.chunks.front().first_write_time);
+    if (!queue.chunks.empty()) earliest = std::min(earliest, queue.chunks.front().ready_time);
   }
-  return oldest;
+  return earliest;
 }
 
 }  // namespace ridgeway::wal

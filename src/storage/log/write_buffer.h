@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,7 +11,7 @@
 namespace ridgeway::wal {
 
 // The records that are not durable yet. Each group has a queue of chunks of bounded size, and a
-// commit takes one chunk from every group.
+// commit takes one chunk from every group that is within its rate limit.
 class WriteBuffer {
  public:
   struct DurableWrite {
@@ -20,23 +19,33 @@ class WriteBuffer {
     LogSequence sequence;
   };
 
+  struct BufferedWrite {
+    LogSequence sequence;
+    TimePoint ready_time;  // From which a commit takes the next chunk of the write's group.
+  };
+
   WriteBuffer(const Index& index, size_t max_chunk_bytes);
 
   // Aborts on an entry that would make the log unrecoverable.
-  LogSequence Add(const Record& record, TimePoint now);
+  BufferedWrite Add(const Record& record, TimePoint now);
 
   // Appends the next commit's records to `payload`. FinishCommit must follow before the next call.
-  void StartCommit(std::string& payload);
+  // Each group then waits for `chunk_interval` times the fraction of a full chunk that it has in
+  // this commit, so a group with few writes is not delayed.
+  void StartCommit(TimePoint now, Duration chunk_interval, std::string& payload);
   void FinishCommit(std::vector<DurableWrite>& durable_writes);
 
   bool IsEmpty() const { return chunk_count_ == 0; }
   size_t GetBytes(GroupId group) const;
-  std::optional<TimePoint> GetOldestWriteTime() const;
+
+  // The earliest time at which a buffered chunk was or will be ready to commit, or
+  // TimePoint::max().
+  TimePoint GetEarliestReadyTime() const;
 
  private:
   struct Chunk {
     std::string records;
-    TimePoint first_write_time;
+    TimePoint ready_time;  // Its first write, or the end of the wait for the rate limit.
     LogSequence last_sequence = 0;
     bool is_committing = false;
   };
@@ -47,6 +56,7 @@ class WriteBuffer {
     LogIndex base_index = 0;
     LogIndex last_index = 0;
     size_t byte_count = 0;
+    TimePoint throttle_end_time;
     std::deque<Chunk> chunks;
     std::string unused_buffer;  // The capacity of the last durable chunk.
   };

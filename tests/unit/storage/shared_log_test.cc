@@ -154,5 +154,33 @@ TEST_F(SharedLogTest, CommitOnFullDiskResumesWhenSpaceReturns) {
   EXPECT_TRUE(WaitUntilDurable(1, sequence));
 }
 
+TEST(BulkLoadTest, RateLimitDelaysOnlyTheLoadingGroup) {
+  constexpr GroupId kLoadingGroup = 1;
+  constexpr GroupId kOtherGroup = 2;
+  LogHarness harness;
+  harness.options = {
+      .segment_bytes = 256 << 10, .max_group_commit_bytes = 128 << 10, .reserve_bytes = 1 << 20};
+  ASSERT_TRUE(harness.Restart().ok());
+  const std::string data(harness.options.max_group_commit_bytes, 'x');
+  std::map<GroupId, LogIndex> last_indexes;
+  const auto measure_commit = [&](GroupId group, std::string_view entry) {
+    const TimePoint start_time = harness.simulator.Now();
+    EXPECT_TRUE(harness.WaitUntilDurable(
+        group, harness.log->Append(group, ++last_indexes[group], 1, 0, entry)));
+    return harness.simulator.Now() - start_time;
+  };
+  while (measure_commit(kLoadingGroup, data) < 50ms) ASSERT_LT(last_indexes[kLoadingGroup], 1000);
+
+  for (int count = 0; count < 8; ++count) {
+    harness.log->Append(kLoadingGroup, ++last_indexes[kLoadingGroup], 1, 0, data);
+  }
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LT(measure_commit(kOtherGroup, "small"), 5ms);
+    EXPECT_LT(harness.log->GetUnsyncedAge(), 5ms);
+    harness.simulator.RunFor(15ms);
+  }
+  EXPECT_GT(harness.log->GetUnsyncedBytes(kLoadingGroup), 4 * data.size());
+}
+
 }  // namespace
 }  // namespace ridgeway

@@ -1,0 +1,35 @@
+#include "storage/log/bulk_load_limiter.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace ridgeway::wal {
+namespace {
+
+constexpr uint64_t kStateBytesPerLogByte = 6;
+constexpr uint64_t kSegmentsBeforeSnapshots = 4;
+constexpr uint64_t kSegmentsBeforeRateLimit = 12;
+constexpr Duration kIntervalPerSegment = 8ms;
+constexpr Duration kMaxChunkInterval = 80ms;
+
+}  // namespace
+
+void BulkLoadLimiter::Update(uint64_t large_batch_bytes, uint64_t state_bytes) {
+  const uint64_t allowed_bytes = state_bytes / kStateBytesPerLogByte;
+  excess_segment_count_ =
+      (large_batch_bytes - std::min(large_batch_bytes, allowed_bytes)) / segment_bytes_;
+}
+
+bool BulkLoadLimiter::ShouldForceSnapshots() const {
+  return excess_segment_count_ > kSegmentsBeforeSnapshots;
+}
+
+Duration BulkLoadLimiter::GetChunkInterval() const {
+  if (excess_segment_count_ <= kSegmentsBeforeRateLimit) return 0ns;
+  RIDGEWAY_COVER("log.large_commit_throttled");
+  return std::min<Duration>(
+      (excess_segment_count_ - kSegmentsBeforeRateLimit) * kIntervalPerSegment, kMaxChunkInterval);
+}
+
+}  // namespace ridgeway::wal

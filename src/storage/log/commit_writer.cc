@@ -1,0 +1,85 @@
+#include "storage/log/commit_writer.h"
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+
+namespace ridgeway::wal {
+namespace {
+
+constexpr Duration kFullDiskRetryDelay = 100ms;
+
+}  // namespace
+
+struct CommitWriter::State {
+  void Encode() {
+    if (std::exchange(is_encoded, true)) return;
+    FinishBatch(manifest, commit.location, commit.header, commit.batch);
+  }
+
+  void WriteAndSync() {
+    Encode();
+    status = commit.file->Write(commit.location.offset, commit.batch);
+    was_disk_full = status.code() == ErrorCode::kNoSpace;
+    while (status.code() == ErrorCode::kNoSpace &&
+           reserve_file->ReleaseForCommit(commit.batch.size())) {
+      status = commit.file->Write(commit.location.offset, commit.batch);
+    }
+    // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
+    is_retryable = status.code() == ErrorCode::kNoSpace;
+    if (status.ok() && !IsBugInjected("log_skips_sync")) status = commit.file->Sync();
+  }
+
+  Manifest manifest;
+  std::shared_ptr<ReserveFile> reserve_file;
+  Commit commit;
+  bool is_encoded = false;
+  bool was_disk_full = false;
+  bool is_retryable = false;
+  Status status;
+};
+
+CommitWriter::CommitWriter(EventLoop& loop, FileSystem& file_system, const Manifest& manifest,
+                           DiskMonitor& disk, Callback on_done)
+    : loop_(loop),
+      file_system_(file_system),
+      disk_(disk),
+      on_done_(std::move(on_done)),
+      state_(std::make_shared<State>(State{manifest, disk.GetReserveFile()})) {}
+
+CommitWriter::Commit& CommitWriter::GetCommit() { return state_->commit; }
+
+// The wake-ups of the log executor's thread dominate the cost of a small commit.
+void CommitWriter::Start(bool extends_file) {
+  state_->is_encoded = false;
+  const bool is_large = state_->commit.batch.size() >= kBatchHeaderBytes + kLargeBatchBytes;
+  if (extends_file || is_large || !StartAsyncWrite()) StartBlockingWrite();
+}
+
+bool CommitWriter::StartAsyncWrite() {
+  state_->Encode();
+  const Commit& commit = state_->commit;
+  const auto finish_write = [this](const Status& status) {
+    if (status.code() == ErrorCode::kUnavailable) return StartBlockingWrite();
+    state_->status = status;
+    state_->was_disk_full = false;
+    FinishWrite();
+  };
+  return file_system_.StartDurableWrite(*commit.file, commit.location.offset, commit.batch,
+                                        guard_.Wrap(finish_write));
+}
+
+void CommitWriter::StartBlockingWrite() {
+  loop_.RunInBackground(
+      BackgroundExecutor::kLog, [state = state_] { state->WriteAndSync(); },
+      guard_.Wrap([this] { FinishWrite(); }));
+}
+
+void CommitWriter::FinishWrite() {
+  disk_.RecordWrite(state_->commit.batch.size(), state_->was_disk_full);
+  is_waiting_for_space_ = state_->is_retryable;
+  if (!is_waiting_for_space_) return on_done_(std::exchange(state_->status, {}));
+  RIDGEWAY_COVER("log.commit_waits_for_space");
+  retry_timer_.Start(kFullDiskRetryDelay, [this] { StartBlockingWrite(); });
+}
+
+}  // namespace ridgeway::wal
