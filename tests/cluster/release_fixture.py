@@ -6,6 +6,7 @@ A fixture holds no key: stored data does not depend on the credentials, so a tes
 from __future__ import annotations
 
 import json
+import random
 import shutil
 import tarfile
 import tempfile
@@ -24,9 +25,11 @@ EXPECTED_NAME = "expected.jsonl"
 NODE_COUNT = 3
 # The stored cluster maps name these ports, which no other test uses.
 BASE_PORT = 16000
-MAX_FIXTURE_BYTES = 1_000_000
+MAX_FIXTURE_BYTES = 3_000_000
 BOUNDARY_PATHS = ["/split", "/migrated", "/renamed/boundary"]
 LARGEST_LOCATIONS = [(2**32 - 1, 2**64 - 1)] * 1024
+# Log entries are compressed one by one, so only these fill a log.
+INCOMPRESSIBLE_LOCATIONS = [(index, random.Random(index).getrandbits(64)) for index in range(1024)]
 
 
 def describe_cluster(cluster: LocalCluster) -> list[Any]:
@@ -79,7 +82,7 @@ def force_snapshots(cluster: LocalCluster, client: ridgeway.Client) -> None:
         client.create(path)
         while not all(has_snapshot(cluster, number, shard)
                       for number in cluster.get_node_numbers()):
-            client.update(path, locations=LARGEST_LOCATIONS)
+            client.update(path, locations=INCOMPRESSIBLE_LOCATIONS)
         client.update(path, locations=[(1, 2)])
 
 
@@ -114,6 +117,14 @@ def write_log_tail(cluster: LocalCluster, client: ridgeway.Client) -> None:
     cluster.run("admin", "migrate", "/migrated", "--to", 5)
 
 
+def force_packed_segments(cluster: LocalCluster, client: ridgeway.Client,
+                          node_numbers: range) -> None:
+    while not all(any(cluster.get_node_directory(number).glob("data/log-*.packed-1"))
+                  for number in node_numbers):
+        client.update("/plain/updated", locations=INCOMPRESSIBLE_LOCATIONS)
+    client.update("/plain/updated", locations=LARGEST_LOCATIONS)  # A compressed log entry.
+
+
 def write_archive(cluster: LocalCluster, node_numbers: range, path: Path) -> None:
     def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
         member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
@@ -134,6 +145,7 @@ def write_fixture(cluster: LocalCluster, output_directory: Path) -> None:
         force_snapshots(cluster, client)
     node_numbers = replace_nodes(cluster)
     with ridgeway.Client(cluster.config_path) as client:
+        force_packed_segments(cluster, client, node_numbers)
         write_log_tail(cluster, client)
     cluster.run("backup", output_directory / BACKUP_NAME)
     (output_directory / EXPECTED_NAME).write_text(
