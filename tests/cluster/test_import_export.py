@@ -121,8 +121,8 @@ def test_spreadsheet_csv(cluster, directory, tmp_path):
 
 
 def test_ambiguous_rows_are_imported_only_with_an_option(cluster, directory):
-    rows = [f"{directory}/{index},{index},Oslo" for index in range(500)]
-    text = "\n".join(["path,size,location", *rows]).encode()
+    rows = [f"{directory}/{index},Oslo,{index}" for index in range(500)]
+    text = "\n".join(["path,location,size", *rows]).encode()
     options = []
     for expected_count, option in ((0, ["--ignore-field", "location"]),
                                    (499, ["--allow-unterminated-row"])):

@@ -62,7 +62,7 @@ void AddImportCommand(Command& root) {
       .AddFlag("--dry-run", arguments->dry_run,
                "Only parse the input, and print its records as JSON Lines")
       .AddTextList("--ignore-field", arguments->parse_options.ignored_fields,
-                   "An unknown key or column that holds no attribute (repeatable)")
+                   "A key or column to ignore (repeatable)")
       .AddFlag("--allow-unterminated-row", arguments->parse_options.allow_unterminated_row,
                "The CSV input is complete, although it has no final newline")
       .AddInteger<uint32_t>("--threads", arguments->options.thread_count,

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/parsing.h"
 #include "cli/transfer/csv_row_splitter.h"
 #include "cli/transfer/line_reader.h"
 #include "cli/transfer/record_parser.h"
@@ -14,17 +15,17 @@ namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 
-std::vector<std::string> SplitHeader(std::string_view line, char delimiter) {
-  CsvRowSplitter splitter(delimiter);
-  const auto fields = splitter.SplitLine(line);
-  if (!fields.ok()) return {};
-  return {fields->begin(), fields->end()};
+// Returns true if the splitter has removed a space or a tab from the end of an unquoted field.
+bool HasTrailingSpace(std::string_view raw_field) {
+  return (raw_field.ends_with(' ') || raw_field.ends_with('\t')) &&
+         !TrimSpace(raw_field).ends_with('"');
 }
 
-// Returns true if `field` stands in `line` with a space after it, which the splitter has removed.
-bool HasTrailingSpace(std::string_view line, std::string_view field) {
-  const size_t index = line.find(field);
-  return index != std::string_view::npos && line.substr(index + field.size()).starts_with(' ');
+// Returns true if the valid time `text` ends in "Z" or in an offset with minutes, such as "+05:30".
+bool HasWholeTimeZone(std::string_view text) {
+  constexpr size_t kOffsetLength = 6;
+  return text.ends_with('Z') || (text.find(':') != std::string_view::npos &&
+                                 text.find_last_of("+-") + kOffsetLength == text.size());
 }
 
 bool IsPathColumnName(std::string_view name) {
@@ -40,20 +41,27 @@ bool IsHeaderRow(std::span<const std::string> fields) {
          std::ranges::any_of(fields, IsPathColumnName);
 }
 
+bool IsAttributeColumn(RecordField column) { return column < RecordField::kAssigned; }
+
+// Returns `fields` without the empty ones at its end.
+std::span<const std::string> TrimEmptyFields(std::span<const std::string> fields) {
+  while (!fields.empty() && fields.back().empty()) fields = fields.first(fields.size() - 1);
+  return fields;
+}
+
 struct CsvHeader {
   char delimiter = ',';
-  std::vector<std::string> names;
-  std::vector<RecordField> columns;  // One for each of `names`.
-  bool has_padded_paths = false;     // The name of the path column has trailing spaces too.
+  std::string_view line_terminator;
+  size_t field_count = 0;
+  std::vector<RecordField> columns;  // Up to the last one that has a name.
+  size_t path_index = 0;
+  bool has_padded_paths = false;  // The name of the path column has trailing spaces too.
 };
 
 class CsvParser : public RecordParser {
  public:
   CsvParser(CsvHeader header, const ParseOptions& options)
-      : header_(std::move(header)),
-        options_(options),
-        splitter_(header_.delimiter),
-        checker_(options) {}
+      : header_(std::move(header)), options_(options), splitter_(header_.delimiter) {}
 
   std::unique_ptr<RecordParser> Clone() const override {
     return std::make_unique<CsvParser>(header_, options_);
@@ -79,48 +87,36 @@ class CsvParser : public RecordParser {
   }
 
   bool HasPartialRecord() const override { return splitter_.has_partial_row(); }
-  bool NeedsLineTerminator() const override { return !has_trailing_delimiter_; }
+  bool NeedsLineTerminator() const override { return may_be_truncated_; }
   bool CanContinue() const override { return !has_other_header_; }
 
  private:
   // Concatenated files have one header each.
   Status CheckRepeatedHeader(std::span<const std::string> fields) {
-    if (std::ranges::equal(fields, header_.columns, {}, ParseFieldName)) return Status();
+    const auto identify = [this](std::string_view name) { return IdentifyField(name, options_); };
+    if (std::ranges::equal(TrimEmptyFields(fields), header_.columns, {}, identify)) return Status();
     has_other_header_ = true;
     return MakeArgumentError(
         "the header differs from the first one; import the lines from here on as a separate file");
   }
 
   Result<EntryRecord> ParseRow(std::string_view line, std::span<const std::string> fields) {
-    if (fields.size() > header_.columns.size()) {
-      return MakeFieldCountError(fields.size(), "quote a field that contains the delimiter");
-    }
-    has_trailing_delimiter_ = fields.size() == header_.names.size() && header_.names.back().empty();
+    RIDGEWAY_RETURN_IF_ERROR(CheckExtraFields(fields));
     RecordBuilder builder;
-    unknown_fields_.clear();
-    for (size_t index = 0; index < fields.size(); ++index) {
-      RIDGEWAY_RETURN_IF_ERROR(ParseField(line, index, fields[index], builder));
+    for (size_t index = 0; index < std::min(fields.size(), header_.columns.size()); ++index) {
+      if (index == header_.path_index && !fields[index].empty()) {
+        const bool is_last = index + 1 == fields.size();
+        RIDGEWAY_RETURN_IF_ERROR(CheckPath(fields[index], is_last ? GetLineTerminator(line) : ""));
+      }
+      RIDGEWAY_RETURN_IF_ERROR(ParseField(header_.columns[index], fields[index], builder));
     }
-    const FieldSet declared_fields = builder.declared_fields();
     RIDGEWAY_ASSIGN_OR_RETURN(record, std::move(builder).Build(options_));
     RIDGEWAY_RETURN_IF_ERROR(CheckMissingFields(line, fields.size(), record.type));
-    RIDGEWAY_RETURN_IF_ERROR(checker_.CheckFields(unknown_fields_, declared_fields, record.type));
+    may_be_truncated_ = !HasLineTerminator(line) && !IsLastFieldComplete(fields);
     return std::move(record);
   }
 
-  Status ParseField(std::string_view line, size_t index, std::string_view text,
-                    RecordBuilder& builder) {
-    const RecordField column = header_.columns[index];
-    if (header_.names[index].empty()) {
-      // Data frames write their row numbers as a first column with no name.
-      if (index == 0 || text.empty()) return Status();
-      return MakeArgumentError("column {} has the value {} but no name in the header", index + 1,
-                               QuoteExcerpt(text));
-    }
-    if (column == RecordField::kUnknown) unknown_fields_.push_back({header_.names[index], text});
-    if (column == RecordField::kPath && !text.empty()) {
-      RIDGEWAY_RETURN_IF_ERROR(CheckPath(line, text));
-    }
+  static Status ParseField(RecordField column, std::string_view text, RecordBuilder& builder) {
     if (column == RecordField::kLocations && text.starts_with('[')) {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(column, {}));
       return AppendJsonLocations(text, builder.locations());
@@ -128,11 +124,23 @@ class CsvParser : public RecordParser {
     return builder.SetField(column, text);
   }
 
-  // A terminated row may omit the columns at its end that cannot have a value.
+  // A row may end in extra delimiters, if an attribute after the path shows that none of the row's
+  // delimiters is a part of the path.
+  Status CheckExtraFields(std::span<const std::string> fields) const {
+    const auto later_columns = std::span(header_.columns).subspan(header_.path_index + 1);
+    if (TrimEmptyFields(fields).size() > header_.columns.size() ||
+        (fields.size() > header_.field_count &&
+         std::ranges::none_of(later_columns, IsAttributeColumn) && !IsQuoted(header_.path_index))) {
+      return MakeFieldCountError(fields.size(), "quote a field that contains the delimiter");
+    }
+    return Status();
+  }
+
+  // A terminated row may omit the columns at its end that hold no attribute of its entry.
   Status CheckMissingFields(std::string_view line, size_t field_count, EntryType type) const {
     for (size_t index = field_count; index < header_.columns.size(); ++index) {
-      if (header_.names[index].empty()) continue;
-      if (!HasLineTerminator(line) || HasAttribute(type, header_.columns[index])) {
+      const RecordField column = header_.columns[index];
+      if (!HasLineTerminator(line) || (IsAttributeColumn(column) && HasAttribute(type, column))) {
         return MakeFieldCountError(
             field_count, "if the row is not truncated, add a delimiter for each empty field");
       }
@@ -140,32 +148,58 @@ class CsvParser : public RecordParser {
     return Status();
   }
 
+  // Returns true if no continuation of the last field could give another valid record.
+  bool IsLastFieldComplete(std::span<const std::string> fields) const {
+    const size_t index = fields.size() - 1;
+    if (index >= header_.columns.size() || !IsAttributeColumn(header_.columns[index])) return true;
+    const RecordField column = header_.columns[index];
+    // A quote after a path may be the first half of an escaped quote.
+    if (column == RecordField::kPath) return false;
+    const std::string_view text = fields.back();
+    return IsQuoted(index) || (column == RecordField::kType && !text.empty()) ||
+           (column == RecordField::kLocations && text.ends_with(']')) ||
+           (column == RecordField::kMtime && HasWholeTimeZone(text));
+  }
+
+  bool IsQuoted(size_t index) const {
+    return TrimSpace(splitter_.GetRawField(index)).ends_with('"');
+  }
+
   Status MakeFieldCountError(size_t field_count, std::string_view advice) const {
     return MakeArgumentError("the row has {} fields and the header has {}; {}", field_count,
                              header_.columns.size(), advice);
   }
 
-  Status CheckPath(std::string_view line, std::string_view path) const {
+  // `line_terminator` is empty unless it follows the path.
+  Status CheckPath(std::string_view path, std::string_view line_terminator) const {
     if (!simdjson::validate_utf8(path)) {
       return MakeArgumentError(
           "path {} is not valid UTF-8; save the file as UTF-8, or use JSON Lines for such names",
           QuoteExcerpt(path));
     }
-    if (!header_.has_padded_paths && HasTrailingSpace(line, path)) {
+    if (line_terminator.starts_with('\r') && line_terminator != header_.line_terminator &&
+        !IsQuoted(header_.path_index)) {
       return MakeArgumentError(
-          "path {} is followed by a space, which may be part of the name; remove the space or "
-          "quote the path",
+          "path {} is followed by a carriage return, which may be part of the name; end the line "
+          "as the header ends, or quote the path",
           QuoteExcerpt(path));
     }
-    return Status();
+    if (!HasTrailingSpace(splitter_.GetRawField(header_.path_index))) return Status();
+    if (header_.has_padded_paths) {
+      options_.on_warning(
+          "removing the spaces after unquoted paths, because the header has them too");
+      return Status();
+    }
+    return MakeArgumentError(
+        "path {} is followed by a space or a tab, which may be part of the name; remove it or "
+        "quote the path",
+        QuoteExcerpt(path));
   }
 
   const CsvHeader header_;
   const ParseOptions& options_;
   CsvRowSplitter splitter_;
-  UnknownFieldChecker checker_;
-  std::vector<UnknownField> unknown_fields_;  // Of the current row.
-  bool has_trailing_delimiter_ = false;       // The current row ends in one, as the header does.
+  bool may_be_truncated_ = false;  // Of the last parsed row.
   bool has_other_header_ = false;
 };
 
@@ -174,14 +208,30 @@ class CsvParser : public RecordParser {
 Result<std::unique_ptr<RecordParser>> CreateCsvParser(std::string_view line,
                                                       const ParseOptions& options) {
   for (const char delimiter : kDelimiters) {
-    CsvHeader header{.delimiter = delimiter, .names = SplitHeader(line, delimiter)};
-    const auto path_name = std::ranges::find_if(header.names, IsPathColumnName);
-    if (path_name == header.names.end()) continue;
-    header.has_padded_paths = HasTrailingSpace(line, *path_name);
-    RecordBuilder duplicate_detector;
-    for (const std::string& name : header.names) {
-      header.columns.push_back(ParseFieldName(name));
-      RIDGEWAY_RETURN_IF_ERROR(duplicate_detector.SetField(header.columns.back(), {}));
+    CsvRowSplitter splitter(delimiter);
+    const auto fields = splitter.SplitLine(line);
+    if (!fields.ok()) continue;
+    const std::span<const std::string> names = TrimEmptyFields(*fields);
+    const size_t path_index = std::ranges::find_if(names, IsPathColumnName) - names.begin();
+    if (path_index == names.size()) continue;
+    CsvHeader header{.delimiter = delimiter,
+                     .line_terminator = GetLineTerminator(line),
+                     .field_count = fields->size(),
+                     .path_index = path_index,
+                     .has_padded_paths = HasTrailingSpace(splitter.GetRawField(path_index))};
+    RecordBuilder builder;
+    for (const std::string& name : names) {
+      header.columns.push_back(IdentifyField(name, options));
+      RIDGEWAY_RETURN_IF_ERROR(builder.SetField(header.columns.back(), {}));
+    }
+    // Data frames write their index as columns with no name.
+    UnknownFieldChecker checker(options);
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (header.columns[index] != RecordField::kUnknown ||
+          (names[index].empty() && index < path_index))
+        continue;
+      RIDGEWAY_RETURN_IF_ERROR(
+          checker.CheckName(names[index], builder.declared_fields(), EntryType::kFile));
     }
     return std::unique_ptr<RecordParser>(std::make_unique<CsvParser>(std::move(header), options));
   }

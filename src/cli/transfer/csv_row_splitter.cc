@@ -16,6 +16,8 @@ CsvRowSplitter::CsvRowSplitter(char delimiter) {
 CsvRowSplitter::~CsvRowSplitter() { csv_free(&parser_); }
 
 Result<std::span<const std::string>> CsvRowSplitter::SplitLine(std::string_view line) {
+  row_text_.resize(partial_row_bytes_);
+  row_text_ += line;
   partial_row_bytes_ += line.size();
   if (partial_row_bytes_ > LineReader::kMaxLineBytes) {
     DiscardRow();
@@ -29,6 +31,20 @@ Result<std::span<const std::string>> CsvRowSplitter::SplitLine(std::string_view 
   }
   if (has_partial_row()) return std::span<const std::string>();
   return std::span<const std::string>(fields_.data(), std::exchange(field_count_, 0));
+}
+
+std::string_view CsvRowSplitter::GetRawField(size_t index) const {
+  std::string_view row = row_text_;
+  row.remove_suffix(GetLineTerminator(row).size());
+  size_t start_offset = 0;
+  bool is_quoted = false;
+  for (size_t offset = 0; offset < row.size(); ++offset) {
+    if (row[offset] == '"') is_quoted = !is_quoted;
+    if (is_quoted || row[offset] != delimiter()) continue;
+    if (index-- == 0) return row.substr(start_offset, offset - start_offset);
+    start_offset = offset + 1;
+  }
+  return row.substr(start_offset);
 }
 
 bool CsvRowSplitter::Feed(std::string_view text) {

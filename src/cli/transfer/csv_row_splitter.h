@@ -23,6 +23,9 @@ class CsvRowSplitter {
   // the line is blank or ends inside quotes. A failure discards the row.
   Result<std::span<const std::string>> SplitLine(std::string_view line);
 
+  // Returns field `index` of the row that SplitLine has just returned, with its quotes and spaces.
+  std::string_view GetRawField(size_t index) const;
+
   char delimiter() const { return static_cast<char>(parser_.delim_char); }
   bool has_partial_row() const { return partial_row_bytes_ > 0; }
 
@@ -32,6 +35,7 @@ class CsvRowSplitter {
 
   csv_parser parser_{};
   std::vector<std::string> fields_;  // Never shrinks, so that the strings keep their capacity.
+  std::string row_text_;
   size_t field_count_ = 0;
   size_t partial_row_bytes_ = 0;
 };

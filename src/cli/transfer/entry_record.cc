@@ -1,6 +1,8 @@
 #include "cli/transfer/entry_record.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 #include <array>
@@ -14,8 +16,41 @@ namespace ridgeway {
 namespace {
 
 // Indexed by RecordField.
-constexpr std::array<std::string_view, 7> kFieldNames = {"path",      "type",   "size",  "mtime_ns",
-                                                         "locations", "server", "object"};
+constexpr std::array<std::string_view, 8> kFieldNames = {
+    "path", "type", "size", "mtime_ns", "locations", "server", "object", "mtime"};
+
+template <typename Value, typename Target>
+Status AssignResult(const Result<Value>& result, Target& target) {
+  if (result.ok()) target = *result;
+  return result.status();
+}
+
+// Returns nanoseconds since the Unix epoch.
+Result<int64_t> ParseMtime(std::string_view text) {
+  constexpr size_t kDateLength = 10;
+  constexpr absl::Duration kLimit = absl::Nanoseconds(INT64_MAX);
+  std::string value(TrimSpace(text));
+  absl::Duration since_epoch;
+  bool is_valid = false;
+  if (value.find_first_not_of("-0123456789.") == std::string::npos) {
+    is_valid = absl::ParseDuration(value + "s", &since_epoch);
+  } else if (value.size() > kDateLength) {
+    if (value[kDateLength] == ' ') value[kDateLength] = 'T';
+    absl::Time time;
+    is_valid = absl::ParseTime(absl::RFC3339_full, value, &time, nullptr);
+    since_epoch = time - absl::UnixEpoch();
+  }
+  if (is_valid && absl::AbsDuration(since_epoch) <= kLimit) {
+    return absl::ToInt64Nanoseconds(since_epoch);
+  }
+  return MakeArgumentError(
+      "mtime {} is not a time before the year 2262 in Unix seconds, or in RFC 3339 with a time "
+      "zone "
+      "such as 2024-05-01T12:00:00Z; convert it, or pass --ignore-field mtime",
+      QuoteExcerpt(text));
+}
+
+}  // namespace
 
 std::string GetLowerCaseLettersAndDigits(std::string_view text) {
   std::string result;
@@ -24,14 +59,6 @@ std::string GetLowerCaseLettersAndDigits(std::string_view text) {
   }
   return result;
 }
-
-template <typename Value, typename Target>
-Status AssignResult(const Result<Value>& result, Target& target) {
-  if (result.ok()) target = *result;
-  return result.status();
-}
-
-}  // namespace
 
 RecordField ParseFieldName(std::string_view name) {
   const auto* exact_match = std::ranges::find(kFieldNames, name);
@@ -45,6 +72,16 @@ RecordField ParseFieldName(std::string_view name) {
     }
   }
   return key == "id" || key == "version" ? RecordField::kAssigned : RecordField::kUnknown;
+}
+
+RecordField IdentifyField(std::string_view name, const ParseOptions& options) {
+  return IsFieldIgnored(name, options) ? RecordField::kUnknown : ParseFieldName(name);
+}
+
+bool IsFieldIgnored(std::string_view name, const ParseOptions& options) {
+  return std::ranges::any_of(options.ignored_fields, [&](const std::string& ignored_name) {
+    return absl::EqualsIgnoreCase(ignored_name, {name.data(), name.size()});
+  });
 }
 
 std::string_view GetFieldName(RecordField field) { return kFieldNames[static_cast<size_t>(field)]; }
@@ -101,6 +138,9 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
       return AssignResult(ParseInteger<uint64_t>(name, text), record_.size);
     case RecordField::kMtimeNs:
       return AssignResult(ParseInteger<int64_t>(name, text), record_.mtime_ns);
+    case RecordField::kMtime:
+      mtime_text_ = text;
+      return Status();
     case RecordField::kServer:
       return AssignResult(ParseInteger<uint32_t>(name, text), single_location_.server);
     case RecordField::kObject:
@@ -131,6 +171,9 @@ Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
   if (record_.locations.size() > kMaxLocationCount) {
     return MakeArgumentError("there are {} locations; the limit is {}", record_.locations.size(),
                              kMaxLocationCount);
+  }
+  if (HasField(RecordField::kMtime) && !record_.mtime_ns) {
+    RIDGEWAY_RETURN_IF_ERROR(AssignResult(ParseMtime(mtime_text_), record_.mtime_ns));
   }
   RIDGEWAY_RETURN_IF_ERROR(ApplyDirectorySuffix());
   if (!IsCanonicalPath(record_.path)) {

@@ -33,6 +33,7 @@ enum class RecordField : uint8_t {
   kLocations,
   kServer,  // With kObject, one location.
   kObject,
+  kMtime,     // In seconds or RFC 3339. kMtimeNs takes precedence.
   kAssigned,  // An attribute that the cluster assigns: `id` or `version`.
   kUnknown,
 };
@@ -48,6 +49,13 @@ class FieldSet {
 
 // Identifies a JSON key or a CSV column. Ignores letter case, spaces and punctuation.
 RecordField ParseFieldName(std::string_view name);
+
+// As ParseFieldName, but returns kUnknown for a name that `options` ignores.
+RecordField IdentifyField(std::string_view name, const ParseOptions& options);
+
+bool IsFieldIgnored(std::string_view name, const ParseOptions& options);
+
+std::string GetLowerCaseLettersAndDigits(std::string_view text);
 
 // Requires a `field` before kAssigned.
 std::string_view GetFieldName(RecordField field);
@@ -79,6 +87,7 @@ class RecordBuilder {
 
   EntryRecord record_;
   Location single_location_;
+  std::string mtime_text_;
   FieldSet declared_fields_;
   FieldSet set_fields_;  // Those with a value.
 };

@@ -1,4 +1,7 @@
+#include <absl/strings/numbers.h>
 #include <simdjson.h>
+
+#include <cmath>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -24,11 +27,27 @@ Status MakeJsonError(const simdjson::simdjson_error& error) {
   return MakeArgumentError("the line is not one complete JSON object: {}", error.what());
 }
 
-// Returns the digits of a number, the still escaped contents of a string, or nothing for null.
-Result<std::string_view> GetScalarText(std::string_view name, json::value value) {
+// JSON writers print a double with all its significant digits, so "2.0E7" is exactly 20000000. A
+// number of 2^53 or more may have been rounded before, and is left for ParseInteger to refuse.
+std::string_view ExpandNumber(std::string_view token, std::string& buffer) {
+  const size_t index = token.find_last_not_of('0');
+  const bool has_zero_fraction = index != std::string_view::npos && token[index] == '.';
+  if (!has_zero_fraction && token.find_first_of("eE") == std::string_view::npos) return token;
+  double number = 0;
+  if (!absl::SimpleAtod({token.data(), token.size()}, &number) || std::abs(number) >= 0x1p53) {
+    return token;
+  }
+  buffer = fmt::format("{}", number);
+  return buffer;
+}
+
+// Returns the digits of a number, the still escaped contents of a string, or nothing for null. The
+// result may point into `buffer`.
+Result<std::string_view> GetScalarText(std::string_view name, json::value value,
+                                       std::string& buffer) {
   const json::json_type type = value.type();
   const std::string_view token = TrimSpace(value.raw_json_token());
-  if (type == json::json_type::number) return token;
+  if (type == json::json_type::number) return ExpandNumber(token, buffer);
   if (type == json::json_type::string) {
     value.get_raw_json_string().value();  // Consumes the value.
     return token.substr(1, token.size() - 2);
@@ -37,21 +56,22 @@ Result<std::string_view> GetScalarText(std::string_view name, json::value value)
   return MakeArgumentError("{} is neither a string nor a number", QuoteExcerpt(name));
 }
 
-// As GetScalarText, but returns the source text of any other value.
-std::string_view GetValueText(json::value value) {
+bool HasValue(json::value value) {
   const std::string_view text = TrimSpace(simdjson::to_json_string(value));
-  if (text == "null") return {};
-  return text.starts_with('"') ? text.substr(1, text.size() - 2) : text;
+  return text != "null" && text != R"("")";
 }
 
 Result<Location> ParseLocationFields(json::value value) {
   std::string_view server_text;
   std::string_view object_text;
+  std::string server_buffer;
+  std::string object_buffer;
   if (value.type() == json::json_type::array) {
     size_t index = 0;
     for (json::value element : value.get_array()) {
       if (index == 2) return MakeArgumentError("a location array is not [SERVER, OBJECT]");
-      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element));
+      RIDGEWAY_ASSIGN_OR_RETURN(
+          text, GetScalarText("location", element, index == 0 ? server_buffer : object_buffer));
       (index++ == 0 ? server_text : object_text) = text;
     }
   } else {
@@ -61,7 +81,8 @@ Result<Location> ParseLocationFields(json::value value) {
       if (field != RecordField::kServer && field != RecordField::kObject) {
         return MakeArgumentError("a location has the unknown key {}", QuoteExcerpt(key));
       }
-      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, member.value()));
+      std::string& buffer = field == RecordField::kServer ? server_buffer : object_buffer;
+      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, member.value(), buffer));
       std::string_view& target = field == RecordField::kServer ? server_text : object_text;
       if (!target.empty()) return MakeArgumentError("a location has {} twice", GetFieldName(field));
       target = text;
@@ -80,7 +101,8 @@ Status AppendLocationArray(json::array array, std::vector<Location>& locations) 
   locations.reserve(kTypicalLocationCount);
   for (json::value element : array) {
     if (element.is_scalar()) {
-      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element));
+      std::string buffer;
+      RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText("location", element, buffer));
       if (TrimSpace(text).empty()) return MakeArgumentError("a location is null or empty");
       RIDGEWAY_RETURN_IF_ERROR(AppendLocations(text, locations));
     } else {
@@ -111,14 +133,16 @@ class JsonLinesParser : public RecordParser {
       json::document document =
           parser_.iterate(line.data(), line.size(), line.size() + RecordParser::kPaddingBytes);
       RecordBuilder builder;
-      unknown_fields_.clear();
+      unknown_keys_.clear();
       for (json::field member : document.get_object()) {
         RIDGEWAY_RETURN_IF_ERROR(ParseMember(member, builder));
       }
       RIDGEWAY_RETURN_IF_ERROR(CheckEndOfDocument(document));
       const FieldSet declared_fields = builder.declared_fields();
       RIDGEWAY_ASSIGN_OR_RETURN(record, std::move(builder).Build(options_));
-      RIDGEWAY_RETURN_IF_ERROR(checker_.CheckFields(unknown_fields_, declared_fields, record.type));
+      for (const std::string_view key : unknown_keys_) {
+        RIDGEWAY_RETURN_IF_ERROR(checker_.CheckName(key, declared_fields, record.type));
+      }
       return std::optional(std::move(record));
     } catch (const simdjson::simdjson_error& error) {
       return MakeJsonError(error);
@@ -128,15 +152,16 @@ class JsonLinesParser : public RecordParser {
  private:
   Status ParseMember(json::field& member, RecordBuilder& builder) {
     const std::string_view key = member.unescaped_key();
-    const RecordField field = ParseFieldName(key);
+    const RecordField field = IdentifyField(key, options_);
     json::value value = member.value();
-    if (field == RecordField::kUnknown) unknown_fields_.push_back({key, GetValueText(value)});
+    if (field == RecordField::kUnknown && HasValue(value)) unknown_keys_.push_back(key);
     if (field >= RecordField::kAssigned) return Status();
     if (field == RecordField::kLocations && value.type() == json::json_type::array) {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
       return AppendLocationArray(value.get_array(), builder.locations());
     }
-    RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value));
+    std::string buffer;
+    RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value, buffer));
     if (text.find('\\') == std::string_view::npos) return builder.SetField(field, text);
     RIDGEWAY_ASSIGN_OR_RETURN(bytes, UnescapeJsonString(text));
     return builder.SetField(field, bytes);
@@ -144,7 +169,7 @@ class JsonLinesParser : public RecordParser {
 
   const ParseOptions& options_;
   UnknownFieldChecker checker_;
-  std::vector<UnknownField> unknown_fields_;  // Of the current line.
+  std::vector<std::string_view> unknown_keys_;  // Of the current line.
   json::parser parser_;
 };
 

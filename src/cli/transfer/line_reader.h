@@ -42,4 +42,12 @@ class LineReader {
   uint64_t consumed_bytes_ = 0;
 };
 
+// Returns "\r\n", "\n", "\r" or nothing. The result does not point into `line`.
+inline std::string_view GetLineTerminator(std::string_view line) {
+  for (const std::string_view terminator : {"\r\n", "\n", "\r"}) {
+    if (line.ends_with(terminator)) return terminator;
+  }
+  return {};
+}
+
 }  // namespace ridgeway

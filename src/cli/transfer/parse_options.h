@@ -9,7 +9,7 @@ namespace ridgeway {
 
 // The user's decisions about import input that is ambiguous, and is refused without them.
 struct ParseOptions {
-  std::vector<std::string> ignored_fields;  // Unknown keys or columns that hold no attribute.
+  std::vector<std::string> ignored_fields;  // Keys or columns that hold no attribute.
   bool allow_unterminated_row = false;      // A last CSV row with no line terminator is complete.
 
   // Called on any thread, and possibly many times with the same message.

@@ -1,77 +1,90 @@
 #include "cli/transfer/unknown_field_checker.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <algorithm>
+#include <regex>
 #include <utility>
 
 #include "base/errors.h"
-#include "cli/parsing.h"
 
 namespace ridgeway {
 namespace {
 
 using enum RecordField;
 
-constexpr std::pair<std::string_view, RecordField> kNameSubstrings[] = {
-    {"size", kSize},        {"bytes", kSize},         {"mtime", kMtimeNs},
-    {"modifi", kMtimeNs},   {"location", kLocations}, {"replica", kLocations},
-    {"server", kLocations}, {"object", kLocations}};
+constexpr size_t kMaxSynonymLength = 32;
 
-bool IsPlausibleValue(RecordField field, std::string_view text) {
-  if (field == kType) return ParseEntryType(text).ok();
-  if (std::ranges::none_of(text, absl::ascii_isdigit)) return false;
-  const Result<uint64_t> integer = ParseInteger<uint64_t>("value", text);
-  if (field == kSize) return integer.ok();
-  constexpr uint64_t kMinTimestamp = 1'000'000'000;  // The year 2001 in seconds, the largest unit.
-  if (field == kMtimeNs) return integer.ok() && *integer >= kMinTimestamp;
-  // An integer may be a server or an object.
-  std::vector<Location> locations;
-  return integer.ok() || text.starts_with('[') || text.starts_with('{') ||
-         AppendLocations(text, locations).ok();
+// Returns true if `key` is `name` with one letter added, removed, swapped with the next or, in a
+// long name, replaced. The first letter must match: `ctime_ns` is not a misspelled `mtime_ns`.
+bool IsMisspelling(std::string_view key, std::string_view name) {
+  constexpr size_t kMinLengthForReplacement = 6;  // `site` is not a misspelled `size`.
+  const size_t index = std::ranges::mismatch(key, name).in1 - key.begin();
+  if (index == 0) return false;
+  const bool allows_replacement = name.size() >= kMinLengthForReplacement;
+  key.remove_prefix(index);
+  name.remove_prefix(index);
+  if (key.size() > name.size()) return key.substr(1) == name;
+  if (key.size() < name.size()) return key == name.substr(1);
+  if (key.empty() || key.substr(1) == name.substr(1)) return key.empty() || allows_replacement;
+  return key[0] == name[1] && key[1] == name[0] && key.substr(2) == name.substr(2);
 }
 
-FieldSet GetMissingAttributes(FieldSet declared_fields, EntryType type) {
-  if (declared_fields.Contains(kServer)) declared_fields.Insert(kLocations);
-  FieldSet missing_fields;
-  for (const RecordField field : {kType, kSize, kMtimeNs, kLocations}) {
-    if (HasAttribute(type, field) && !declared_fields.Contains(field)) missing_fields.Insert(field);
+RecordField FindSimilarField(std::string_view name) {
+  static const std::pair<std::regex, RecordField> kSynonyms[] = {
+      {std::regex("(file|object|st)?size(in)?(bytes|[kmgt]?i?b)?|(n|num)?bytes|(content)?length"),
+       kSize},
+      {std::regex("((st)?mtime|(last|date)?modified|mod(ification)?)(at|time|date)?([mun]?s|utc)?"),
+       kMtimeNs},
+      {std::regex("(location|loc|replica|server|srv|object|obj)(id)?s?[0-9]*"), kLocations},
+      {std::regex("kind|entrytype|isdir(ectory)?"), kType}};
+  const std::string key = GetLowerCaseLettersAndDigits(name);
+  if (key.size() > kMaxSynonymLength) return kUnknown;
+  for (const auto& [pattern, field] : kSynonyms) {
+    if (std::regex_match(key, pattern) ||
+        IsMisspelling(key, GetLowerCaseLettersAndDigits(GetFieldName(field)))) {
+      return field;
+    }
   }
-  return missing_fields;
+  return kUnknown;
 }
 
-std::optional<RecordField> FindIntendedField(std::string_view text, FieldSet similar_fields,
-                                             FieldSet missing_fields) {
-  if (text.empty()) return std::nullopt;
-  if (similar_fields.Contains(kLocations)) return kLocations;
-  for (const RecordField field : {kSize, kMtimeNs}) {
-    if (missing_fields.Contains(field) && similar_fields.Contains(field)) return field;
+bool IsAttributeDeclared(RecordField field, FieldSet declared_fields) {
+  return declared_fields.Contains(field) ||
+         (field == kLocations && declared_fields.Contains(kServer)) ||
+         (field == kMtimeNs && declared_fields.Contains(kMtime));
+}
+
+std::string_view GetAdvice(RecordField field) {
+  switch (field) {
+    case kSize:
+      return "name it \"size\" if it is in bytes";
+    case kMtimeNs:
+      return R"(name it "mtime" if it is in seconds or RFC 3339, or "mtime_ns" if in nanoseconds)";
+    case kLocations:
+      return "put all SERVER:OBJECT pairs into \"locations\"";
+    default:
+      return R"(name it "type" if it is "file" or "directory")";
   }
-  for (const RecordField field : {kType, kSize, kMtimeNs, kLocations}) {
-    if (missing_fields.Contains(field) && IsPlausibleValue(field, text)) return field;
-  }
-  return std::nullopt;
 }
 
 }  // namespace
 
-Status UnknownFieldChecker::CheckFields(std::span<const UnknownField> fields,
-                                        FieldSet declared_fields, EntryType type) {
-  const FieldSet missing_fields = GetMissingAttributes(declared_fields, type);
-  for (const auto& [name, text] : fields) {
-    NameInfo& info = GetNameInfo(name);
-    if (info.is_ignored) continue;
-    if (const auto field = FindIntendedField(text, info.similar_fields, missing_fields)) {
-      return MakeArgumentError(
-          "the unknown field {0} with the value {1} may mean \"{2}\"; rename it, or pass "
-          "--ignore-field {0}",
-          QuoteExcerpt(name), QuoteExcerpt(text), GetFieldName(*field));
-    }
-    if (std::exchange(info.is_reported, true)) continue;
-    options_.on_warning(
-        fmt::format("ignoring the field {}; the fields are path, type, size, mtime_ns, locations",
-                    QuoteExcerpt(name)));
+Status UnknownFieldChecker::CheckName(std::string_view name, FieldSet declared_fields,
+                                      EntryType type) {
+  NameInfo& info = GetNameInfo(name);
+  const RecordField field = info.similar_field;
+  const bool is_numbered_location = field == kLocations && absl::ascii_isdigit(name.back());
+  if (field != kUnknown && HasAttribute(type, field) &&
+      (is_numbered_location || !IsAttributeDeclared(field, declared_fields))) {
+    return MakeArgumentError(
+        "the unknown field {0} may mean \"{1}\"; {2}, or pass --ignore-field {0}",
+        QuoteExcerpt(name), GetFieldName(field), GetAdvice(field));
+  }
+  if (std::exchange(info.needs_warning, false)) {
+    options_.on_warning(fmt::format(
+        "ignoring the field {}; the fields are path, type, size, mtime_ns, mtime, locations",
+        QuoteExcerpt(name)));
   }
   return Status();
 }
@@ -79,13 +92,7 @@ Status UnknownFieldChecker::CheckFields(std::span<const UnknownField> fields,
 UnknownFieldChecker::NameInfo& UnknownFieldChecker::GetNameInfo(std::string_view name) {
   if (const auto position = names_.find(name); position != names_.end()) return position->second;
   NameInfo& info = names_[std::string(name)];
-  const std::string key = absl::AsciiStrToLower(std::string(name));
-  for (const auto& [substring, field] : kNameSubstrings) {
-    if (key.find(substring) != std::string::npos) info.similar_fields.Insert(field);
-  }
-  info.is_ignored = std::ranges::any_of(options_.ignored_fields, [&](const std::string& ignored) {
-    return absl::EqualsIgnoreCase(ignored, {name.data(), name.size()});
-  });
+  if (!IsFieldIgnored(name, options_)) info = {FindSimilarField(name), /*needs_warning=*/true};
   return info;
 }
 

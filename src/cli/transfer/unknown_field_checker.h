@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -10,28 +9,21 @@
 
 namespace ridgeway {
 
-struct UnknownField {
-  std::string_view name;
-  std::string_view text;  // For a JSON array or object, its source text.
-};
-
-// Decides whether the unknown keys or columns of a record can be ignored, as `owner` can, or may
-// be an attribute under another name, as `location` or `bytes`. For one thread.
+// Decides by its name whether an unknown key or column can be ignored, as `owner` can, or may be an
+// attribute under another name, as `location` or `bytes`. For one thread.
 class UnknownFieldChecker {
  public:
   // `options` must outlive the checker.
   explicit UnknownFieldChecker(const ParseOptions& options) : options_(options) {}
 
-  // Fails if the name or the value of one of `fields` suits an attribute that a record of `type`
-  // has and `declared_fields` lacks, or if the name suggests a further location. Warns of others.
-  Status CheckFields(std::span<const UnknownField> fields, FieldSet declared_fields,
-                     EntryType type);
+  // Fails if `name` is a synonym or a misspelling of an attribute that an entry of `type` has and
+  // `declared_fields` lacks, or names a further location. Warns of any other name.
+  Status CheckName(std::string_view name, FieldSet declared_fields, EntryType type);
 
  private:
   struct NameInfo {
-    FieldSet similar_fields;
-    bool is_ignored = false;
-    bool is_reported = false;
+    RecordField similar_field = RecordField::kUnknown;
+    bool needs_warning = false;
   };
 
   NameInfo& GetNameInfo(std::string_view name);

@@ -95,7 +95,7 @@ TEST(RecordReaderTest, EmptyInputHasNoRecords) {
 TEST(RecordReaderTest, WarnsOfFieldsThatHoldNoAttribute) {
   for (const auto& [text, warning] : std::vector<std::pair<std::string, std::string>>{
            {R"({"owner": {"names": ["x"]}, "path": "/a"})", "\"owner\""},
-           {R"({"location": null, "path": "/a"})", "\"location\""},
+           {R"({"location": null, "path": "/a", "tags": ["v2"]})", "\"tags\""},
            {"path,owner,id\n/a,user7,2\n", "\"owner\""},
            {"path,size,locations,uid\n/a,,,1000\n", "\"uid\""},
            {"path,size,size_text\n/a,1024,1 KiB\n", "\"size_text\""},
@@ -110,11 +110,10 @@ TEST(RecordReaderTest, RefusesAnAttributeUnderAnotherNameUnlessItIsIgnored) {
   for (const auto& [name, value, field] :
        std::vector<std::array<std::string, 3>>{{"location", "17:991", "locations"},
                                                {"lcoations", "17:991 3:8", "locations"},
-                                               {"chunks", "[[17, 991]]", "locations"},
                                                {"Server ID", "17", "locations"},
                                                {"szie", "12", "size"},
                                                {"Size (MB)", "1.5", "size"},
-                                               {"mtime", "5", "mtime_ns"},
+                                               {"mtime_ms", "5", "mtime_ns"},
                                                {"LastModified", "2024-05-01", "mtime_ns"},
                                                {"kind", "dir", "type"}}) {
     for (const std::string& text : {fmt::format("path,{}\n/a,\"{}\"\n", name, value),
@@ -155,6 +154,65 @@ TEST(RecordReaderTest, RefusesALastRecordThatIsTruncatedAtAnyByte) {
       EXPECT_EQ(input.errors.size(), 1) << line.substr(0, length);
     }
   }
+}
+
+TEST(RecordReaderTest, IgnoresAnExtraColumnWhateverItsValues) {
+  for (const char* name :
+       {"index", "Unnamed: 0", "uid", "crc32", "rack", "ctime_ns", "atime", "mime", "site",
+        "replication", "block_size", "server_side_encryption", "mode"}) {
+    for (const char* value : {"0", "1700000000", "D", "12:30", "[1]"}) {
+      const std::string text = fmt::format("{},path\n{},/a\n", name, value);
+      EXPECT_THAT(ParseValidInput(text), ElementsAre(EntryRecord{.path = "/a"})) << text;
+    }
+  }
+}
+
+TEST(RecordReaderTest, RefusesAnAmbiguousColumnBeforeTheFirstRow) {
+  const ParsedInput input = ParseInput("path,bytes\n/a,\n/b,1\n/c,2\n");
+  EXPECT_THAT(input.errors, ElementsAre(StartsWith("line 1: the unknown field")));
+  EXPECT_THAT(input.records, IsEmpty());
+}
+
+TEST(RecordReaderTest, AcceptsARowWhoseAttributesAreComplete) {
+  for (const char* text :
+       {"path,size\n/a,\"20000000\"", "path,size,type\n/a,20000000,file",
+        "path,size,note\n/a,20000000,x", "path,size,note\n/a,20000000\n",
+        "path,size,locations\n/a,20000000,[]", "path,size\n/a,20000000,\n",
+        ",,path,size\ntrain,0,/a,20000000\n", R"({"path": "/a", "size": 2.0E7})",
+        R"({"path": "/a", "size": 2e+7})", R"({"path": "/a", "size": 20000000.000})"}) {
+    EXPECT_THAT(ParseValidInput(text), ElementsAre(EntryRecord{.path = "/a", .size = 20'000'000}))
+        << text;
+  }
+}
+
+TEST(RecordReaderTest, ReadsMtimeInSecondsOrRfc3339) {
+  const EntryRecord expected{.path = "/a", .mtime_ns = 1'700'000'000'250'000'000};
+  for (const char* text :
+       {"path,mtime\n/a,1700000000.2500000000\n", "path,mtime\n/a,2023-11-14T22:13:20.25Z",
+        "path,MTime\n/a,2023-11-15 03:43:20.25+05:30",
+        "path,mtime,mtime_ns\n/a,Nov 14,1700000000250000000\n",
+        R"({"path": "/a", "mtime": 1.70000000025E9})"}) {
+    EXPECT_THAT(ParseValidInput(text), ElementsAre(expected)) << text;
+  }
+  for (const char* value : {"1700000000250", "2023-11-14 22:13:20", "01/02/2024", "1.7E+09",
+                            "2023-11-14", "infinite-future"}) {
+    const std::string text = fmt::format("path,mtime\n/a,{}\n", value);
+    EXPECT_THAT(ParseInput(text).errors, ElementsAre(HasSubstr("RFC 3339"))) << text;
+    EXPECT_THAT(ParseInput(text, {.ignored_fields = {"mtime"}}).errors, IsEmpty()) << text;
+  }
+}
+
+TEST(RecordReaderTest, NeverTrimsANameSilently) {
+  for (const char* text :
+       {"size,path\n1,/Icon\r\n", "size,path\r\n1,/Icon\r\r\n", "size,path\n1,/a\t\n",
+        "size,path\n1,/a,\n", "source,path\n/a,/a \n", "path,note\n/a ,\"x\ny\"\n"}) {
+    const ParsedInput input = ParseInput(text);
+    EXPECT_EQ(input.errors.size(), 1) << text;
+    EXPECT_THAT(input.records, IsEmpty()) << text;
+  }
+  EXPECT_THAT(ParseInput("path ,size\n/a ,1\n").warnings, ElementsAre(HasSubstr("spaces")));
+  EXPECT_THAT(ParseValidInput("note,path\n/a b,/a\nx,\"/Icon\r\"\r\n"),
+              ElementsAre(EntryRecord{.path = "/a"}, EntryRecord{.path = "/Icon\r"}));
 }
 
 TEST(RecordReaderTest, AcceptsAnUnterminatedRowOnlyOnRequest) {
@@ -222,7 +280,7 @@ TEST(RecordReaderTest, NamesTheCauseOfABadCsvRowAndContinues) {
                         {"/a,1,17", "SERVER:OBJECT"},
                         {"/a,1,[17", "JSON array"},
                         {"/a,1,1:2,3:4", "4 fields"},
-                        {"/a,1,,", "4 fields"},
+                        {"/a,1,,2", "4 fields"},
                         {"/a,1", "2 fields"},
                         {"/a,9007199254740992.0,", "exact"},
                         {"/a,1.700000000123456768e+18,", "exact"},
