@@ -20,6 +20,7 @@ void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.write_count += metrics.write_count;
   total.applied_write_count += metrics.applied_write_count;
   total.redirect_count += metrics.redirect_count;
+  total.leaderless_read_count += metrics.leaderless_read_count;
   total.shed_count += metrics.shed_count;
   total.malformed_count += metrics.malformed_count;
   total.lookup_latency += metrics.lookup_latency;

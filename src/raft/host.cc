@@ -55,6 +55,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   uint64_t GetStateBytes() const override;
 
   void FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedReplica::*flush)());
+  void StartReads(std::vector<GroupId>& groups);
   void Tick();
   void DetectLoopDelay();
   void ScheduleWakeUp(TimePoint deadline);
@@ -71,12 +72,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
   DeferredTask send_task_{loop, [this] { outbox.Flush(); }};
   GroupPacer read_pacer_{loop, WorkClass::kReceive, options.batching_intervals_per_read_round,
-                         [this](auto& groups) {
-                           FlushReplicas(groups, &HostedReplica::StartReads);
-                           // Appends that are due before the next round share this round's
-                           // datagrams.
-                           append_pacer_.SendIfDueBy(read_pacer_.GetNextSendTime());
-                         }};
+                         [this](auto& groups) { StartReads(groups); }};
   GroupPacer append_pacer_{
       loop, WorkClass::kWrite, options.batching_intervals_per_append,
       [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
@@ -204,12 +200,26 @@ void HostImpl::FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedRepl
   ScheduleWakeUp(deadline);
 }
 
+void HostImpl::StartReads(std::vector<GroupId>& groups) {
+  Duration round_trip = options.tick_interval;
+  for (const GroupId id : groups) {
+    const HostedReplica* replica = directory_.FindReplica(id);
+    if (replica != nullptr) round_trip = std::min(round_trip, replica->GetReadRoundTrip());
+  }
+  read_pacer_.SetRoundTrip(round_trip);
+  append_pacer_.SetRoundTrip(round_trip);
+  FlushReplicas(groups, &HostedReplica::StartReads);
+  // Appends that are due before the next round share this round's datagrams.
+  append_pacer_.SendIfDueBy(read_pacer_.GetNextSendTime());
+}
+
 // Ticks all groups together, so that their heartbeats share one packet for each peer.
 void HostImpl::Tick() {
   DetectLoopDelay();
   was_last_tick_delayed_ = std::exchange(is_tick_delayed_, false);
   tick_time_ = loop.Now();
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
+  append_pacer_.SetRoundTrip({});  // Only reads measure it, and they may have ended.
   is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout;
   const std::vector<GroupId> pinning_groups = log->GetPinningGroups();
   for (auto& [id, replica] : directory_.GetReplicas()) {

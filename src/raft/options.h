@@ -47,9 +47,6 @@ struct Options {
   // intervals. See journal/write-batching.md.
   int batching_intervals_per_append = 10;
 
-  // The same for the followers that a quorum does not need.
-  int batching_intervals_per_lazy_append = 40;
-
   // The applied entries that a group keeps in memory. Older ones are read from the shared log.
   // A group whose log has not grown for 25 ticks keeps none.
   size_t max_cached_bytes = 2 << 20;

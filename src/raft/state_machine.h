@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -67,6 +68,13 @@ class StateMachine {
   // The applied state now serves linearizable reads for every ticket up to `ticket` that has not
   // failed.
   virtual void OnReadsConfirmed(ReadTicket ticket) = 0;
+
+  // The leader is unresponsive. The applied state and `unapplied_commands`, which need not be
+  // committed, include all that was committed before the tickets up to `ticket` were requested. So
+  // the applied state serves those of their reads whose answers these commands cannot change. The
+  // tickets are still confirmed or failed later.
+  virtual void OnLogConfirmed(ReadTicket /*ticket*/,
+                              std::span<const std::string_view> /*unapplied_commands*/) {}
 
   // Every unconfirmed ticket up to `ticket` has failed: the leader changed or is unreachable.
   virtual void OnReadsFailed(ReadTicket ticket) = 0;

@@ -48,6 +48,7 @@ struct ReplicaMetrics {
   uint64_t applied_write_count = 0;  // On leaders and followers.
   uint64_t redirect_count = 0;
   uint64_t shed_count = 0;
+  uint64_t leaderless_read_count = 0;  // Frames that were confirmed without the leader.
   uint64_t malformed_count = 0;
 
   // From arrival to reply, for one request in kLatencySamplePeriod, since a sample reads the clock.

@@ -134,6 +134,8 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
   list.Add("writes_total", requests.write_count, "Writes received as the leader.");
   list.Add("applied_writes_total", requests.applied_write_count, "Writes applied.");
   list.Add("redirects_total", requests.redirect_count, "Requests that were redirected.");
+  list.Add("leaderless_reads_total", requests.leaderless_read_count,
+           "Read frames that followers confirmed without the leader.");
   list.Add("shed_requests_total", requests.shed_count, "Requests shed under overload.");
   list.Add("malformed_requests_total", requests.malformed_count, "Malformed requests.");
 

@@ -35,6 +35,12 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
         recovery_->HandleRecoveryReply(sender, message);
       }
       break;
+    case MessageType::kPositionRequest:
+      position_rounds_.HandleRequest(sender, message);
+      break;
+    case MessageType::kPositionReply:
+      position_rounds_.HandleReply(sender, message);
+      break;
     case MessageType::kAppend:
     case MessageType::kAppendReply:
     case MessageType::kTimeoutNow:
@@ -196,11 +202,9 @@ void Consensus::SendReadRequest() {
                         .flags = GetFlagIf(state_.is_recovering, kRecovering),
                         .sequence = due->ticket,
                         .nonce = reads_.GetNonce()};
-  if (leader_) {
-    leader_->GetReadRounds().HandleRequest(state_.self, request);
-  } else {
-    state_.SendReadMessage(state_.leader, request, due->is_retry);
-  }
+  if (leader_) return leader_->GetReadRounds().HandleRequest(state_.self, request);
+  if (state_.leader != kNoNode) state_.SendReadMessage(state_.leader, request, due->is_retry);
+  if (due->is_leader_unresponsive) position_rounds_.StartRound(due->ticket, due->is_retry);
 }
 
 // Makes `leader_` agree with the role.

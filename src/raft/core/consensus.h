@@ -6,6 +6,7 @@
 #include "raft/core/election.h"
 #include "raft/core/follower.h"
 #include "raft/core/leader.h"
+#include "raft/core/position_rounds.h"
 #include "raft/core/read_queue.h"
 #include "raft/core/recovery.h"
 
@@ -22,6 +23,12 @@ class Consensus {
   const ReplicaState& GetState() const { return state_; }
   Conditions& GetConditions() { return state_.conditions; }
   ReadQueue& GetReads() { return reads_; }
+  PositionRounds& GetPositionRounds() { return position_rounds_; }
+
+  // The usual time that the confirmation of a read takes. Zero before the first.
+  Duration GetReadRoundTrip() const {
+    return leader_ ? leader_->GetReadRounds().GetRoundTrip() : reads_.GetRoundTrip();
+  }
 
   // Returns nullptr unless this replica leads. Any other call may invalidate the result.
   Leader* GetLeader() { return leader_ ? &*leader_ : nullptr; }
@@ -71,6 +78,7 @@ class Consensus {
   Election election_{state_};
   Follower follower_{state_};
   ReadQueue reads_{state_};
+  PositionRounds position_rounds_{state_, reads_.GetNonce()};
   std::optional<Recovery> recovery_;
   std::optional<Leader> leader_;
   bool is_preferred_leader_ = false;

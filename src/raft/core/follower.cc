@@ -19,7 +19,7 @@ void Follower::HandleAppend(const Message& append) {
 void Follower::HandleConfirmRequest(NodeId leader, const Message& request) {
   if (state_.is_recovering) return;  // It may have forgotten a later term.
   const uint16_t flags =
-      request.GetLaneFlag() | GetFlagIf(state_.options.use_leader_leases, kLeaseGranted);
+      request.GetDatagramFlag() | GetFlagIf(state_.options.use_leader_leases, kLeaseGranted);
   state_.Send(leader, {.type = MessageType::kConfirmReply,
                        .flags = flags,
                        .sequence = request.sequence,
@@ -38,12 +38,12 @@ void Follower::Flush() {
   const LogIndex index = GetAcknowledgeableIndex();
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
   // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.
-  const uint16_t lane_flag =
-      GetFlagIf(state_.conditions.IsBatching() && !session.is_reply_due, kDatagram);
+  const uint16_t datagram_flag =
+      GetFlagIf(state_.conditions.is_batching && !session.is_reply_due, kDatagram);
   session.is_reply_due = false;
   session.acknowledged_index = index;
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,
-                              .flags = static_cast<uint16_t>(GetReplyFlags() | lane_flag),
+                              .flags = static_cast<uint16_t>(GetReplyFlags() | datagram_flag),
                               .position = {.index = session.matched_index},
                               .index = index});
 }

@@ -19,9 +19,8 @@ class Leader {
   LogIndex GetTermStartIndex() const { return term_start_.index; }
   Replicator& GetReplicator() { return replicator_; }
   ReadRounds& GetReadRounds() { return read_rounds_; }
-  TimePoint GetDeadline() const {
-    return std::min(read_rounds_.GetDeadline(), replicator_.GetDeadline());
-  }
+  const ReadRounds& GetReadRounds() const { return read_rounds_; }
+  TimePoint GetDeadline() const { return read_rounds_.GetDeadline(); }
 
   // The size of the proposals that wait for the outcome of a transfer.
   size_t GetHeldBytes() const { return held_commands_.size(); }

@@ -40,6 +40,11 @@ enum class MessageType : uint8_t {
   // `nonce` names the leader's replica object, and `sequence` is its read round.
   kConfirmRequest = 15,
   kConfirmReply = 16,  // Echoes both. Only a replica that is not recovering sends it.
+  // `nonce` and `sequence` are as in kReadRequest. `position` is the sender's last.
+  kPositionRequest = 17,
+  // Echoes `nonce` and `sequence`. `position` is the later of the sender's last and its vote floor.
+  // After kNeedsEntries, `payload` may be an encoded kAppend. No recovering replica sends it.
+  kPositionReply = 18,
 };
 
 enum MessageFlag : uint16_t {
@@ -54,6 +59,7 @@ enum MessageFlag : uint16_t {
   kDatagram = 1 << 8,        // Travels as a datagram. So does the reply to a message for reads.
   kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
+  kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
@@ -71,7 +77,7 @@ struct Message {
   std::string_view payload;
 
   bool HasFlag(MessageFlag flag) const { return (flags & flag) != 0; }
-  uint16_t GetLaneFlag() const { return flags & kDatagram; }
+  uint16_t GetDatagramFlag() const { return flags & kDatagram; }
   bool operator==(const Message&) const = default;
 };
 

@@ -49,7 +49,6 @@ struct Progress {
   LogIndex match_index = 0;   // Durable on the follower.
   Inflights inflights;
   bool is_probing = false;
-  TimePoint next_append_time;   // Small appends wait for it, unless `is_read_target`.
   bool is_reply_needed = true;  // The next flush sends an append with kReplyRequested.
 
   // From the replies that were sent outside recovery. Only these count toward a quorum.

@@ -8,22 +8,27 @@ ReadQueue::ReadQueue(ReplicaState& state)
     : state_(state), nonce_(state.environment.GenerateRandom()), retry_timer_(state.options) {}
 
 std::optional<ReadQueue::Request> ReadQueue::TakeRequest() {
-  const bool has_work = issued_ticket_ > indexed_ticket_ && state_.leader != kNoNode;
-  if (!has_work || request_term_ != state_.term) retry_timer_.Cancel();
+  const bool has_work = issued_ticket_ > indexed_ticket_;
+  if (!has_work || request_term_ != state_.term || request_leader_ != state_.leader) {
+    retry_timer_.Cancel();
+  }
   if (!has_work) return std::nullopt;
   const TimePoint now = state_.environment.Now();
-  // After a change of term, the newest ticket is requested again.
+  // After a change of term or leader, the newest ticket is requested again.
   const bool is_unrequested = issued_ticket_ > requested_ticket_ || retry_timer_.IsIdle();
   const bool is_retry = retry_timer_.IsOverdue(now);
   if (!is_retry && (!is_unrequested || state_.conditions.is_read_batch_open)) return std::nullopt;
   retry_timer_.RecordSend(issued_ticket_, now);
   request_term_ = state_.term;
   requested_ticket_ = issued_ticket_;
-  return Request{requested_ticket_, is_retry};
+  request_leader_ = state_.leader;
+  is_leader_unresponsive_ |= is_retry || state_.leader == kNoNode;
+  return Request{requested_ticket_, is_retry, is_leader_unresponsive_};
 }
 
 void ReadQueue::HandleReadIndex(ReadTicket ticket, LogIndex read_index) {
   if (ticket <= indexed_ticket_ || ticket > requested_ticket_) return;
+  is_leader_unresponsive_ = false;
   indexed_ticket_ = ticket;
   unapplied_reads_.push_back({ticket, read_index});
   retry_timer_.RecordReply(ticket, state_.environment.Now());

@@ -24,12 +24,15 @@ class ReadQueue {
   struct Request {
     ReadTicket ticket = 0;
     bool is_retry = false;
+    bool is_leader_unresponsive = false;  // Or unknown.
   };
 
-  // Returns what to request from the leader now, if anything.
+  // Returns what to request now, if anything.
   std::optional<Request> TakeRequest();
 
   TimePoint GetDeadline() const { return retry_timer_.GetDeadline(); }
+
+  Duration GetRoundTrip() const { return retry_timer_.GetRoundTrip(); }
 
   // Every ticket up to `ticket` may be served once `read_index` is applied.
   void HandleReadIndex(ReadTicket ticket, LogIndex read_index);
@@ -48,6 +51,8 @@ class ReadQueue {
   const uint64_t nonce_;
   RetryTimer retry_timer_;
   uint64_t request_term_ = 0;
+  NodeId request_leader_ = kNoNode;
+  bool is_leader_unresponsive_ = false;  // From a retry until the next reply.
 
   // Each is the newest ticket that has reached the stage.
   ReadTicket issued_ticket_ = 0;

@@ -27,9 +27,7 @@ void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
                         request.sequence,
                         std::max(state_.commit_index, term_start_index_),
                         started_round_ + 1,
-                        request.GetLaneFlag()};
-  // The sender cannot answer its reads without the entries.
-  if (Progress* follower = replicator_.FindFollower(sender)) follower->next_append_time = {};
+                        request.GetDatagramFlag()};
   if (IsConfirmedOnArrival(sender, request)) return SendReply(pending);
   if (requests_.size() < kMaxRequestCount) requests_.push_back(pending);
 }
@@ -108,7 +106,7 @@ void ReadRounds::SendReply(const Request& request) {
     return local_reads_.HandleReadIndex(request.ticket, request.read_index);
   }
   state_.Send(request.sender, {.type = MessageType::kReadReply,
-                               .flags = request.lane_flag,
+                               .flags = request.datagram_flag,
                                .position = state_.log.GetLast(),
                                .index = request.read_index,
                                .commit_index = state_.commit_index,

@@ -18,6 +18,7 @@ class ReadRounds {
              LogIndex term_start_index);
 
   TimePoint GetDeadline() const { return retry_timer_.GetDeadline(); }
+  Duration GetRoundTrip() const { return retry_timer_.GetRoundTrip(); }
 
   // `request` is a kReadRequest of the current term. `sender` may be the leader itself.
   void HandleRequest(NodeId sender, const Message& request);
@@ -38,7 +39,7 @@ class ReadRounds {
     ReadTicket ticket = 0;
     LogIndex read_index = 0;
     uint64_t round = 0;
-    uint16_t lane_flag = 0;
+    uint16_t datagram_flag = 0;
   };
 
   bool IsConfirmedOnArrival(NodeId sender, const Message& request) const;

@@ -27,12 +27,10 @@ struct Conditions {
   bool is_disk_full = false;  // A vote might not become durable, so the replica declines transfers.
   bool is_read_batch_open = false;    // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
-  Duration lazy_append_interval{};    // See Options::batching_intervals_per_lazy_append.
+  bool is_batching = false;  // The event loop is under load, so further messages follow soon.
 
   // Until this time silence proves nothing, since the local event loop itself was delayed.
   TimePoint suspicion_time;
-
-  bool IsBatching() const { return lazy_append_interval > Duration::zero(); }
 };
 
 inline EntryView ViewEntry(const LogEntry& entry) {

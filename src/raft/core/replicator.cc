@@ -32,13 +32,7 @@ void Replicator::UpdateFollowers() {
 }
 
 void Replicator::Flush() {
-  deadline_ = TimePoint::max();
-  for (Progress& follower : followers_) {
-    Replicate(follower);
-    if (follower.next_index <= state_.log.GetLastIndex() && IsAppendDelayed(follower)) {
-      deadline_ = std::min(deadline_, follower.next_append_time);
-    }
-  }
+  for (Progress& follower : followers_) Replicate(follower);
 }
 
 void Replicator::Replicate(Progress& follower) {
@@ -68,16 +62,8 @@ bool Replicator::ShouldSendEntries(const Progress& follower) const {
       follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
     return false;
   }
-  return follower.is_reply_needed ||
-         (!state_.conditions.is_append_batch_open && !IsAppendDelayed(follower)) ||
+  return follower.is_reply_needed || !state_.conditions.is_append_batch_open ||
          state_.log.GetCache().GetBytesAfter(follower.next_index - 1) >= kFullBatchBytes;
-}
-
-// The leader and its read targets are a quorum, so no commit waits for another follower while
-// those are healthy.
-bool Replicator::IsAppendDelayed(const Progress& follower) const {
-  return !follower.is_read_target && follower.next_index > sync_index_ &&
-         state_.environment.Now() < follower.next_append_time;
 }
 
 void Replicator::SendCachedEntries(Progress& follower) {
@@ -93,7 +79,7 @@ void Replicator::SendCachedEntries(Progress& follower) {
 // follower rejects the next append, which follows soon only under load. Probes and heartbeats use
 // the connection, and so does an append that could overtake large ones.
 bool Replicator::ShouldSendDatagram(const Progress& follower) const {
-  return state_.conditions.IsBatching() && !follower.is_reply_needed &&
+  return state_.conditions.is_batching && !follower.is_reply_needed &&
          follower.next_index > follower.resend_index &&
          payload_.size() <= kMaxDatagramPayloadBytes &&
          follower.inflights.GetBytes() < kFullBatchBytes / 2;
@@ -113,9 +99,6 @@ void Replicator::SendAppend(Progress& follower, size_t entry_count) {
                               .payload = payload_});
   follower.is_reply_needed = false;
   follower.next_index += entry_count;
-  if (follower.next_index > state_.log.GetLastIndex()) {
-    follower.next_append_time = state_.environment.Now() + state_.conditions.lazy_append_interval;
-  }
   if (entry_count > 0) follower.inflights.Add(follower.next_index - 1, payload_.size());
   payload_.clear();
 }

@@ -28,7 +28,6 @@ class Replicator {
 
   // Sends what is due.
   void Flush();
-  TimePoint GetDeadline() const { return deadline_; }
 
   // Completes Environment::LoadEntries. `entries` is empty after a failure.
   void SendLoadedEntries(NodeId peer, std::span<const LogEntry> entries);
@@ -42,7 +41,6 @@ class Replicator {
  private:
   void Replicate(Progress& follower);
   bool ShouldSendEntries(const Progress& follower) const;
-  bool IsAppendDelayed(const Progress& follower) const;
   void SendCachedEntries(Progress& follower);
   bool ShouldSendDatagram(const Progress& follower) const;
   void SendAppend(Progress& follower, size_t entry_count);
@@ -50,7 +48,6 @@ class Replicator {
   ReplicaState& state_;
   std::vector<Progress> followers_;
   LogIndex sync_index_ = 0;
-  TimePoint deadline_ = TimePoint::max();
   std::string payload_;  // Reused for every append.
 };
 

@@ -20,6 +20,7 @@ class RetryTimer {
   bool IsIdle() const { return requests_.empty(); }
   bool IsOverdue(TimePoint now) const { return now >= deadline_; }
   TimePoint GetDeadline() const { return deadline_; }
+  Duration GetRoundTrip() const { return round_trip_; }
 
   // Records a first transmission or a retransmission. Beyond kMaxTrackedCount, `sequence` replaces
   // that of the newest request, which keeps its send time.

@@ -33,7 +33,7 @@ bool GroupPacer::RunSlice() {
   if (groups_.empty()) return false;
   // The time lies between two polls, so that jitter does not postpone a send by a whole interval.
   const Duration interval = loop_.GetBatchingInterval();
-  next_send_time_ = loop_.Now() + interval_count_ * interval - interval / 2;
+  next_send_time_ = loop_.Now() + std::max(interval_count_ * interval - interval / 2, min_period_);
   send_(groups_);
   return false;
 }

@@ -47,8 +47,8 @@ void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
     return snapshots_.HandleMessage(sender, message);
   }
   // The leader's window opens again after each disconnection. Heartbeats have no payload.
-  if (message.type == MessageType::kAppend && !message.payload.empty() &&
-      GetStalledBytes() >= GetHost().options.max_inflight_bytes) {
+  if ((message.type == MessageType::kAppend || message.type == MessageType::kPositionReply) &&
+      !message.payload.empty() && GetStalledBytes() >= GetHost().options.max_inflight_bytes) {
     RIDGEWAY_COVER("raft.append_dropped_on_stalled_disk");
     return;
   }
@@ -184,8 +184,7 @@ void HostedReplica::UpdateConditions() {
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
-  conditions.lazy_append_interval =
-      GetHost().options.batching_intervals_per_lazy_append * GetHost().loop.GetBatchingInterval();
+  conditions.is_batching = GetHost().loop.GetBatchingInterval() > 0ns;
   conditions.suspicion_time = GetHost().suspicion_time;
 }
 
@@ -219,11 +218,24 @@ void HostedReplica::ReportLeadership() {
   }
 }
 
+std::vector<std::string_view> HostedReplica::ListUnappliedCommands() const {
+  const EntryCache& cache = GetState().log.GetCache();
+  std::vector<std::string_view> commands;
+  for (LogIndex index = GetAppliedIndex() + 1; index <= cache.GetLastIndex(); ++index) {
+    const EntryView& entry = cache.GetEntry(index);
+    if (entry.type == EntryType::kCommand) commands.push_back(entry.data);
+  }
+  return commands;
+}
+
 void HostedReplica::ReportReads() {
   ReadQueue& reads = consensus_.GetReads();
   const bool can_serve_reads = snapshots_.HasState() && !GetState().is_recovering;
   if (can_serve_reads) {
     if (const auto ticket = reads.TakeConfirmed()) state_machine_.OnReadsConfirmed(*ticket);
+    if (const auto ticket = consensus_.GetPositionRounds().TakeConfirmed()) {
+      state_machine_.OnLogConfirmed(*ticket, ListUnappliedCommands());
+    }
   }
   if (const auto ticket = reads.TakeFailed(can_serve_reads)) state_machine_.OnReadsFailed(*ticket);
 }

@@ -19,6 +19,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   const ReplicaSnapshots& GetSnapshots() const { return snapshots_; }
   GroupStatus GetStatus() const;
   TimePoint GetDeadline() const { return consensus_.GetDeadline(); }
+  Duration GetReadRoundTrip() const { return consensus_.GetReadRoundTrip(); }
 
   // Schedules a flush, which sees the effects of the caller's use of the result.
   Consensus& UpdateConsensus();
@@ -62,6 +63,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   bool CanApply() const;
   bool ApplySlice();
   void ReportLeadership();
+  std::vector<std::string_view> ListUnappliedCommands() const;
   void ReportReads();
   void ReportGroupChange();
 

@@ -9,8 +9,8 @@ constexpr size_t kHeaderReserveBytes = 1 + 8 + 4 * kMaxVarintBytes;
 // A packet is sent early at this size, which also bounds the buffer that a peer keeps.
 constexpr size_t kFullPacketBytes = 64 << 10;
 
-// Leaves room for one more message, which has no payload, and for the transport's header.
-constexpr size_t kFullDatagramBytes = kMaxPeerDatagramBytes - 160;
+// Leaves room for the header of the transport.
+constexpr size_t kMaxDatagramPacketBytes = kMaxPeerDatagramBytes - 32;
 
 }  // namespace
 
@@ -19,8 +19,15 @@ void Outbox::Add(NodeId peer, const Message& message) {
   const Destination destination(peer,
                                 is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
   std::string& packet = GetPacket(destination);
+  const size_t earlier_bytes = packet.size();
   AppendMessage(message, packet);
-  if (packet.size() >= (is_datagram ? kFullDatagramBytes : kFullPacketBytes)) {
+  if (is_datagram && packet.size() > kMaxDatagramPacketBytes &&
+      earlier_bytes > kHeaderReserveBytes) {
+    // A larger packet would take the connection, where later datagrams overtake it.
+    packet.resize(earlier_bytes);
+    SendPacket(destination, packet);
+    AppendMessage(message, GetPacket(destination));
+  } else if (packet.size() >= kFullPacketBytes) {
     SendPacket(destination, packet);
   }
 }

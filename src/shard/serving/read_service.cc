@@ -1,5 +1,7 @@
 #include "shard/serving/read_service.h"
 
+#include <algorithm>
+
 #include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
 
@@ -62,6 +64,24 @@ void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
   const TimePoint now = context_.loop.Now();
   while (confirmed_count_ < frames_.size() && frames_[confirmed_count_].ticket <= ticket) {
     frames_[confirmed_count_++].confirmed_at = now;
+  }
+  if (HasWork()) job_.Wake();
+}
+
+// A frame that `changes` may affect is checked once, and then waits for a leader.
+void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges& changes) {
+  const raft::ReadTicket checked_ticket = std::exchange(log_confirmed_ticket_, ticket);
+  const auto first = frames_.begin() + static_cast<ptrdiff_t>(confirmed_count_);
+  const auto is_confirmed = [&](const Frame& frame) {
+    return frame.ticket > checked_ticket && frame.ticket <= ticket &&
+           !changes.MayAffectFrame(frame.bytes);
+  };
+  if (std::none_of(first, frames_.end(), is_confirmed)) return;
+  const auto last = std::stable_partition(first, frames_.end(), is_confirmed);
+  for (auto frame = first; frame != last; ++frame) {
+    frame->confirmed_at = context_.loop.Now();
+    ++confirmed_count_;
+    ++context_.metrics.leaderless_read_count;
   }
   if (HasWork()) job_.Wake();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "shard/serving/in_doubt_reads.h"
+#include "shard/serving/unapplied_changes.h"
 
 namespace ridgeway {
 
@@ -19,6 +20,7 @@ class ReadService {
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
 
   void OnReadsConfirmed(raft::ReadTicket ticket);
+  void OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges& changes);
   void OnReadsFailed(raft::ReadTicket ticket);
   void OnIntentsResolved() { in_doubt_reads_.OnIntentsResolved(); }
 
@@ -65,6 +67,7 @@ class ReadService {
   std::deque<Frame> frames_;  // The confirmed ones come first.
   std::deque<Frame> failed_frames_;
   size_t confirmed_count_ = 0;
+  raft::ReadTicket log_confirmed_ticket_ = 0;
   size_t queued_bytes_ = 0;
   std::vector<std::string> spare_buffers_;
 

@@ -72,6 +72,7 @@ void CheckedMachine::Apply(LogIndex index, std::string_view command) {
   const bool is_newest = index > history_.GetLastIndex();
   const auto [known, is_new] = history_.hashes.emplace(index, state_.hash);
   Check(is_new == is_newest && known->second == state_.hash, "two replicas diverged");
+  history_.command_hashes.emplace(index, XXH64(command.data(), command.size(), 0));
   if (!is_leading_) return;
   Check(!proposals_.empty() && proposals_.front() == command, "a proposal is out of order");
   if (!proposals_.empty()) proposals_.pop_front();
@@ -99,6 +100,23 @@ void CheckedMachine::OnReadsConfirmed(ReadTicket ticket) {
   for (; !reads_.empty() && reads_.front().ticket <= ticket; reads_.pop_front()) {
     Check(state_.last_index >= reads_.front().expected_index, "a read was stale");
     ++history_.confirmed_read_count;
+  }
+}
+
+void CheckedMachine::OnLogConfirmed(ReadTicket ticket,
+                                    std::span<const std::string_view> unapplied_commands) {
+  LogIndex last_index = state_.last_index;
+  for (const std::string_view command : unapplied_commands) {
+    const auto next = history_.command_hashes.upper_bound(last_index);
+    if (next == history_.command_hashes.end() ||
+        next->second != XXH64(command.data(), command.size(), 0)) {
+      break;
+    }
+    last_index = next->first;
+  }
+  for (const Read& read : reads_) {
+    Check(read.ticket > ticket || last_index >= read.expected_index,
+          "a confirmed log lacks a committed command");
   }
 }
 

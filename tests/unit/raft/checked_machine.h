@@ -11,8 +11,9 @@ namespace ridgeway::raft {
 
 // What all replicas of one group have done, across restarts.
 struct GroupHistory {
-  std::map<LogIndex, uint64_t> hashes;  // Of all commands up to each applied command.
-  std::map<uint64_t, NodeId> leaders;   // By term.
+  std::map<LogIndex, uint64_t> hashes;          // Of all commands up to each applied command.
+  std::map<LogIndex, uint64_t> command_hashes;  // Of each applied command alone.
+  std::map<uint64_t, NodeId> leaders;           // By term.
   uint64_t confirmed_read_count = 0;
   uint64_t failed_read_count = 0;
   std::vector<std::string> violations;
@@ -42,6 +43,8 @@ class CheckedMachine final : public StateMachine {
   void OnLeadershipStarted() override;
   void OnLeadershipEnded() override;
   void OnReadsConfirmed(ReadTicket ticket) override;
+  void OnLogConfirmed(ReadTicket ticket,
+                      std::span<const std::string_view> unapplied_commands) override;
   void OnReadsFailed(ReadTicket ticket) override;
 
  private:

@@ -264,9 +264,9 @@ TEST_F(LoadedHostTest, LostAppendDatagramsAreSentAgainOnTheConnection) {
   EXPECT_LT(MeasureCommitTime(ProposalPriority::kBatched), 90ms);
 }
 
-TEST_F(LoadedHostTest, FollowerBeyondTheQuorumGetsFewerAppendsAndStillServesReads) {
+TEST_F(LoadedHostTest, FollowerThatConfirmsNoReadsGetsEveryAppendAndServesReads) {
   ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
-  EXPECT_LE(CountAppends(3).second, 8);
+  EXPECT_GE(CountAppends(3).first, 19);
   for (int count = 0; count < 5; ++count) {
     MeasureCommitTime(ProposalPriority::kBatched);
     EXPECT_TRUE(cluster.ConfirmRead(3, kGroup, 1ms));

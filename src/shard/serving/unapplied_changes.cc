@@ -1,0 +1,122 @@
+#include "shard/serving/unapplied_changes.h"
+
+#include "base/injected_bug.h"
+#include "base/path.h"
+#include "shard/state/log_compression.h"
+#include "shard/state/log_entry.h"
+#include "shard/state/prepared_destination.h"
+
+namespace ridgeway {
+
+UnappliedChanges::UnappliedChanges(const ShardState& state,
+                                   std::span<const std::string_view> commands)
+    : state_(state) {
+  std::string buffer;
+  for (const std::string_view entry : commands) {
+    ByteReader reader(DecompressLogEntry(entry, buffer));
+    const auto kind = reader.ReadFixed<LogEntryKind>();
+    const std::string_view body = reader.remaining();
+    pb::ShardCommand command;
+    if (kind == LogEntryKind::kWriteBatch) {
+      AddWriteBatch(reader);
+    } else if (kind == LogEntryKind::kCommand &&
+               command.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+      AddCommand(command);
+    } else {
+      reader.Fail();
+    }
+    affects_all_paths_ |= !reader.ok();
+  }
+}
+
+void UnappliedChanges::AddWriteBatch(ByteReader& reader) {
+  if (IsBugInjected("read_ignores_unapplied_writes")) return;
+  const WriteBatchHeader header = WriteBatchHeader::Decode(reader);
+  for (Request request; !reader.empty();) {
+    if (!DecodeRequest(reader, request)) return reader.Fail();
+    if (header.has_destinations) PreparedDestination::Decode(reader);
+    AddPath(request.path);
+    if (request.operation == Operation::kRename) AddPath(request.destination);
+  }
+}
+
+void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
+  switch (command.kind_case()) {
+    case pb::ShardCommand::kPrepare:
+      if (IsBugInjected("read_ignores_unapplied_prepares")) break;
+      for (const std::string_view path : GetLockPaths(command.prepare())) AddPath(path);
+      break;
+    case pb::ShardCommand::kDecide: {
+      // After a migration, another shard accepts the writes. Its record may be unapplied too, or
+      // have a prefix that was renamed since.
+      const auto record = state_.transactions.find(command.decide().number());
+      affects_all_paths_ |= (record == state_.transactions.end() || !record->second.has_write()) &&
+                            command.decide().commit() &&
+                            !IsBugInjected("read_ignores_unapplied_migrations");
+      break;
+    }
+    // These change only the paths of intents, which are in `state_` or in an earlier command.
+    case pb::ShardCommand::kResolve:
+    case pb::ShardCommand::kResolveBatch:
+    // These change no entry that a path reaches, and move none to another shard.
+    case pb::ShardCommand::kImportChunk:
+    case pb::ShardCommand::kFinish:
+    case pb::ShardCommand::kBeginExport:
+    case pb::ShardCommand::kStartCopy:
+    case pb::ShardCommand::kHoldExport:
+    case pb::ShardCommand::kSplit:
+    case pb::ShardCommand::kMerge:
+    case pb::ShardCommand::kUpdateHints:
+    case pb::ShardCommand::kDropForwarding:
+    case pb::ShardCommand::kReclaimEntryCount:
+    case pb::ShardCommand::kReleaseResults:
+    case pb::ShardCommand::kWatermarkUs:
+    case pb::ShardCommand::kBeginCut:
+    case pb::ShardCommand::kRaiseIdBase:
+    case pb::ShardCommand::kDelegateSource:
+    case pb::ShardCommand::kMergeRenamedDirectory:
+      break;
+    default:
+      affects_all_paths_ = true;
+  }
+}
+
+void UnappliedChanges::AddPath(std::string_view path) { paths_.emplace(path); }
+
+bool UnappliedChanges::MayAffectFrame(std::string_view frame) const {
+  if (affects_all_paths_) return true;
+  Request request;
+  for (ByteReader reader(frame); !reader.empty();) {
+    if (!DecodeRequest(reader, request) || request.path.size() > kMaxRenamedPathBytes ||
+        !IsCanonicalPath(request.path) || MayAffectRead(request)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool UnappliedChanges::MayAffectRead(const Request& request) const {
+  const LockScope scope = GetReadScope(request.operation);
+  bool is_locked = false;
+  state_.intents.VisitLocks(request.path, scope, [&](const pb::Intent& intent) {
+    is_locked |= intent.subtree().action() != pb::SubtreeIntent::PIN &&
+                 !IsBugInjected("read_ignores_unapplied_decisions");
+  });
+  return is_locked || HasChangeWithin(request.path, scope);
+}
+
+bool UnappliedChanges::HasChangeWithin(std::string_view path, LockScope scope) const {
+  if (paths_.empty()) return false;
+  for (std::string_view ancestor = path;; ancestor = GetParentPath(ancestor)) {
+    if (paths_.contains(ancestor)) return true;
+    if (IsRootPath(ancestor)) break;
+  }
+  if (scope == LockScope::kPath) return false;
+  for (auto change = paths_.upper_bound(path); change != paths_.end() && change->starts_with(path);
+       ++change) {
+    if (IsBelowWithinScope(*change, path, scope)) return true;
+  }
+  return false;
+}
+
+}  // namespace ridgeway

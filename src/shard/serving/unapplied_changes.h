@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "protocol/shard.pb.h"
+#include "shard/state/shard_state.h"
+
+namespace ridgeway {
+
+// Decides which reads a replica can answer from its applied state although its log has further
+// entries, which may or may not be committed.
+class UnappliedChanges {
+ public:
+  // `commands` are the log entries after `state`, which must not change while this object lives.
+  UnappliedChanges(const ShardState& state, std::span<const std::string_view> commands);
+
+  // Returns false only if no prefix of the commands changes the answer to any read in `frame`.
+  bool MayAffectFrame(std::string_view frame) const;
+
+ private:
+  void AddWriteBatch(ByteReader& reader);
+  void AddCommand(const pb::ShardCommand& command);
+  void AddPath(std::string_view path);
+  bool MayAffectRead(const Request& request) const;
+  bool HasChangeWithin(std::string_view path, LockScope scope) const;
+
+  const ShardState& state_;
+  absl::btree_set<std::string, std::less<>>
+      paths_;  // Each change covers its path and all below it.
+  bool affects_all_paths_ = false;
+};
+
+}  // namespace ridgeway
