@@ -19,8 +19,8 @@
 // replies may come in any order and in any number of frames.
 namespace ridgeway {
 
-// The largest frame that fits one 1,400-byte datagram together with its envelope.
-inline constexpr size_t kMaxDatagramFrameBytes = 1280;
+// The largest frame that fits one 1,232-byte datagram together with its envelope.
+inline constexpr size_t kMaxDatagramFrameBytes = 1136;
 inline constexpr size_t kMaxRequestFrameBytes = 64 << 10;
 inline constexpr size_t kMaxReplyFrameBytes = 64 << 10;
 inline constexpr size_t kMaxStreamFrameBytes = 64 << 20;

@@ -16,6 +16,7 @@ constexpr size_t kMaxRetiredKeyCount = 16;
 
 void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
   if (keys.empty()) return;
+  address_token_key_ = HashToLabel(std::string("address token").append(ViewBytes(keys[0])));
   const std::vector<IdentifiedKey> previous_keys = std::exchange(keys_, {});
   for (const TicketKey& key : keys) {
     IdentifiedKey& entry = keys_.emplace_back(IdentifiedKey{.key = key});
@@ -28,6 +29,10 @@ void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
     }
   }
   for (auto& [id, credential] : credentials_) credential.cached_key_id.reset();
+}
+
+AddressToken AccessControl::ComputeAddressToken(const Address& client) const {
+  return std::max<AddressToken>(HashWithKey(address_token_key_, ViewBytes(client.ip)), 1);
 }
 
 void AccessControl::SetRevokedSerials(const std::vector<SerialNumber>& serials) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/address.h"
 #include "base/time.h"
 #include "runtime/security/credentials.h"
 #include "runtime/security/envelope.h"
@@ -64,6 +65,10 @@ class AccessControl {
   // key has opened a datagram.
   std::optional<ResolvedTicket> ResolveTicket(const Ticket& ticket);
 
+  // Returns a nonzero token for the IP address of `client`. All nodes with the same issuing key
+  // return the same token, and no client can compute it.
+  AddressToken ComputeAddressToken(const Address& client) const;
+
  private:
   struct IdentifiedKey {
     uint32_t id = 0;
@@ -72,6 +77,7 @@ class AccessControl {
   };
 
   std::vector<IdentifiedKey> keys_;  // The issuing key first, and the retired keys last.
+  KeyLabel address_token_key_{};
   Duration wall_offset_{};
   absl::flat_hash_set<SerialNumber> revoked_serials_;
   absl::node_hash_map<KeyLabel, KnownCredential> credentials_;

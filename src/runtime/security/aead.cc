@@ -57,6 +57,14 @@ SecretKey DeriveKey(const SecretKey& parent, const KeyLabel& label) {
   return key;
 }
 
+uint64_t HashWithKey(const KeyLabel& key, std::string_view bytes) {
+  uint64_t hash = 0;
+  static_assert(sizeof(hash) == crypto_shorthash_BYTES && sizeof(key) == crypto_shorthash_KEYBYTES);
+  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash),
+                   reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), key.data());
+  return hash;
+}
+
 KeyLabel HashToLabel(std::string_view bytes) {
   InitializeSodium();
   KeyLabel label;

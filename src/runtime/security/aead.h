@@ -20,6 +20,9 @@ void FillRandom(void* output, size_t byte_count);
 // A pseudorandom function: HChaCha20.
 SecretKey DeriveKey(const SecretKey& parent, const KeyLabel& label);
 
+// SipHash-2-4: a keyed hash for short inputs.
+uint64_t HashWithKey(const KeyLabel& key, std::string_view bytes);
+
 // BLAKE2b with 128 bits of output.
 KeyLabel HashToLabel(std::string_view bytes);
 

@@ -17,7 +17,14 @@
 namespace ridgeway {
 
 inline constexpr uint8_t kEnvelopeVersion = 1;
-inline constexpr size_t kMaxDatagramBytes = 1400;
+
+// The minimum MTU of IPv6, 1,280 bytes, less the IPv6 and UDP headers. Tunnels and overlay networks
+// often drop a larger datagram without an ICMP error.
+inline constexpr size_t kMaxDatagramBytes = 1232;
+
+// Proves that a client receives datagrams at its source IP address; see AddressValidator. The
+// value 0 is no token.
+using AddressToken = uint32_t;
 
 // Public. Only a holder of the ticket key can derive the session key from it.
 struct Ticket {
@@ -42,10 +49,12 @@ enum class DatagramType : uint8_t {
   kRequestFrame = 1,
   kIdentity = 2,  // The encoded Identity, in answer to kIdentityRequired.
   kPing = 3,
+  kAddressProof = 4,  // Only presents the address token, in answer to kAddressChallenge.
   kReplyFrame = 129,
   kIdentityRequired = 130,  // The node does not know the ticket's credential id.
   kTicketRejected = 131,    // The client must fetch a new ticket, which fails with the cause.
   kPong = 132,
+  kAddressChallenge = 133,  // The node withholds a reply until it receives the address token.
 };
 
 struct RequestHeader {
@@ -55,6 +64,8 @@ struct RequestHeader {
   uint8_t feature_version = kFeatureVersion;  // That of the payload.
   GroupId destination = 0;
   Ticket ticket;
+  // The last two that the client received, since it may have an IPv4 and an IPv6 address.
+  std::array<AddressToken, 2> address_tokens{};
   Nonce nonce{};
 };
 
@@ -63,15 +74,16 @@ struct ReplyHeader {
   DatagramType type = DatagramType::kReplyFrame;
   uint8_t fragment_index = 0;
   uint8_t fragment_count = 1;
-  uint32_t reply_id = 0;  // Shared by the fragments of one frame.
+  uint32_t reply_id = 0;           // Shared by the fragments of one frame.
+  AddressToken address_token = 0;  // Set if the request had no valid token.
   Nonce nonce{};
 };
 
-// Every fragment of a train but the last has exactly this payload size.
+// Every fragment of a reply but the last has exactly this payload size.
 inline constexpr size_t kFragmentBytes = kMaxDatagramBytes - sizeof(ReplyHeader) - kTagBytes;
 inline constexpr size_t kMaxFragmentCount = (kMaxReplyFrameBytes - 1) / kFragmentBytes + 1;
 
-static_assert(sizeof(RequestHeader) == 56 && sizeof(ReplyHeader) == 20);
+static_assert(sizeof(RequestHeader) == 64 && sizeof(ReplyHeader) == 24);
 static_assert(sizeof(RequestHeader) + kMaxDatagramFrameBytes + kTagBytes <= kMaxDatagramBytes);
 
 template <typename Structure>

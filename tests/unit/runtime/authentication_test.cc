@@ -37,7 +37,7 @@ class DatagramSink {
  private:
   Address address_;
   Descriptor socket_ = *OpenSocket(AF_INET, SOCK_DGRAM);
-  ReceiveBatch batch_{1, kMaxDatagramBytes};
+  ReceiveBatch batch_{1, 2 * kMaxDatagramBytes};
 };
 
 // Returns every truncation of `datagram`, every change of one byte, and two extensions.
@@ -106,6 +106,51 @@ TEST_F(AuthenticationTest, DamagedDatagramsAreIgnoredInBothDirections) {
   sink.Send(client_address, reply);
   ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
   EXPECT_THAT(client.frames, testing::ElementsAre("secret path"));
+}
+
+// The sink forwards a request whose token is that of the client's address, and not of its own.
+TEST_F(AuthenticationTest, UnvalidatedAddressGetsALargeReplyOnlyAfterItsProof) {
+  constexpr size_t kMinIpv6PayloadBytes = 1280 - 40 - 8;
+  TestNode& node = StartWildcardNode();
+  DatagramSink sink(node.address.port);
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "validated"), "validated");
+  client.SendDatagram(sink.GetAddress(), "size 20000");
+  const std::string request = WaitForDatagram(sink);
+  const Address client_address = sink.GetLastSource();
+
+  sink.Send(node.address, request);
+  const std::string challenge = WaitForDatagram(sink);
+  for (int index = 0; index < 20; ++index) {
+    node.endpoint->GetClientPort().Send(node.last_origin, "a further reply");
+  }
+  RunFor(50ms);
+  size_t reply_bytes = challenge.size();
+  while (const size_t size = sink.Receive().size()) reply_bytes += size;
+  EXPECT_LE(reply_bytes, 3 * request.size());
+
+  sink.Send(client_address, challenge);
+  sink.Send(node.address, WaitForDatagram(sink));
+  client.frames.clear();
+  for (size_t index = 0; index <= 20000 / kFragmentBytes; ++index) {
+    const std::string fragment = WaitForDatagram(sink);
+    EXPECT_LE(fragment.size(), kMinIpv6PayloadBytes);
+    sink.Send(client_address, fragment);
+  }
+  ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+  EXPECT_EQ(client.frames[0], MakePattern(20000));
+}
+
+TEST_F(AuthenticationTest, AddressTokenOfOneNodeSavesTheRoundTripAtAnother) {
+  TestNode& node = StartNode();
+  TestNode& other = StartNode();
+  const ClientNetworkOptions options = MakeClientOptions();
+  ASSERT_EQ(Call(StartClient(options), other.address, "identity"), "identity");
+  TestClient& client = StartClient(options);
+  ASSERT_EQ(Call(client, node.address, "small"), "small");
+  EXPECT_EQ(node.endpoint->GetStatistics().received_datagram_count, 1U);
+  EXPECT_EQ(Call(client, other.address, "size 60000"), MakePattern(60000));
+  EXPECT_EQ(other.endpoint->GetStatistics().received_datagram_count, 2U);
 }
 
 TEST_F(AuthenticationTest, AnotherClusterRejectsTicketAndCredentials) {

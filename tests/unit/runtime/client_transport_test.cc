@@ -4,7 +4,9 @@
 #include <algorithm>
 
 #include "protocol/frame.h"
+#include "runtime/linux/net/send_batch.h"
 #include "runtime/linux/net/socket.h"
+#include "runtime/security/envelope.h"
 #include "unit/runtime/loopback.h"
 
 namespace ridgeway {
@@ -42,9 +44,11 @@ TEST_F(ClientTransportTest, GrantsLargerThanADatagramReachAnotherNode) {
 }
 
 TEST_F(ClientTransportTest, LargeRepliesUseSeveralDatagrams) {
+  constexpr size_t kOffloadBytes = SendBatch::kMaxSegmentCount * kFragmentBytes;
   TestNode& node = StartNode();
   TestClient& client = StartClient();
-  for (const size_t size : {0, 1364, 1365, 2728, 62744, 62745, 65536}) {
+  for (const size_t size : {size_t{0}, kFragmentBytes, kFragmentBytes + 1, 2 * kFragmentBytes,
+                            kOffloadBytes, kOffloadBytes + 1, kMaxReplyFrameBytes}) {
     EXPECT_EQ(Call(client, node.address, "size " + std::to_string(size)), MakePattern(size));
     EXPECT_EQ(node.last_origin.connection_id, 0U);
   }

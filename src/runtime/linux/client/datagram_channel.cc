@@ -9,7 +9,7 @@
 namespace ridgeway {
 namespace {
 
-// With UDP receive offload (GRO), one slot takes a whole train.
+// With UDP receive offload (GRO), one slot takes all datagrams of a reply.
 constexpr size_t kSlotCount = 16;
 constexpr size_t kSlotBytes = 64 << 10;
 constexpr int kSocketBufferBytes = 4 << 20;  // A limit: an empty socket uses none of it.
@@ -48,6 +48,7 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                              .is_write = is_write,
                              .destination = destination,
                              .ticket = ticket_.ticket,
+                             .address_tokens = address_tokens_,
                              .nonce = resources_.nonces.GenerateNonce()};
   SealDatagram(ticket_.session_key, header, payload,
                resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
@@ -127,6 +128,12 @@ void DatagramChannel::ProcessDatagram(const Address& node, std::string_view data
     if (header->type == DatagramType::kTicketRejected) return;
   }
   if (!payload) return;
+  if (header->address_token != 0 && header->address_token != address_tokens_[0]) {
+    address_tokens_ = {header->address_token, address_tokens_[0]};
+  }
+  if (header->type == DatagramType::kAddressChallenge) {
+    return Send(node, DatagramType::kAddressProof, kNodeService, {});
+  }
   if (header->fragment_count == 1) return handler_.OnReply(node, header->type, *payload);
   if (const std::optional<std::string> frame =
           partial_replies_.AddFragment(node, *header, *payload)) {

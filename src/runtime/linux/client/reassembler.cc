@@ -18,24 +18,24 @@ std::optional<std::string> Reassembler::AddFragment(const Address& node, const R
       (is_last ? payload.size() > kFragmentBytes : payload.size() != kFragmentBytes)) {
     return std::nullopt;
   }
-  auto train = std::ranges::find_if(partial_replies_, [&](const PartialReply& other) {
+  auto reply = std::ranges::find_if(partial_replies_, [&](const PartialReply& other) {
     return other.id == header.reply_id && other.node == node && other.fragment_count == count;
   });
-  if (train == partial_replies_.end()) {
+  if (reply == partial_replies_.end()) {
     if (partial_replies_.size() == kMaxPartialReplyCount)
       partial_replies_.erase(partial_replies_.begin());
-    train = partial_replies_.insert(
+    reply = partial_replies_.insert(
         partial_replies_.end(),
         {node, header.reply_id, header.fragment_count, (uint64_t{1} << count) - 1,
          std::string(count * kFragmentBytes, '\0')});
   }
   const uint64_t bit = uint64_t{1} << header.fragment_index;
-  if ((train->missing_fragments & bit) == 0) return std::nullopt;
-  train->missing_fragments &= ~bit;
-  train->frame.replace(header.fragment_index * kFragmentBytes, kFragmentBytes, payload);
-  if (train->missing_fragments != 0) return std::nullopt;
-  std::string frame = std::move(train->frame);
-  partial_replies_.erase(train);
+  if ((reply->missing_fragments & bit) == 0) return std::nullopt;
+  reply->missing_fragments &= ~bit;
+  reply->frame.replace(header.fragment_index * kFragmentBytes, kFragmentBytes, payload);
+  if (reply->missing_fragments != 0) return std::nullopt;
+  std::string frame = std::move(reply->frame);
+  partial_replies_.erase(reply);
   return frame;
 }
 

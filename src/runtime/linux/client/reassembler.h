@@ -10,7 +10,7 @@
 
 namespace ridgeway {
 
-// Joins the authenticated fragments of reply frames, in any order. A few trains can be incomplete
+// Joins the authenticated fragments of reply frames, in any order. A few replies can be incomplete
 // at a time; one more displaces the oldest.
 class Reassembler {
  public:

@@ -13,7 +13,7 @@ namespace ridgeway {
 class SendBatch final : private LinuxEventLoop::Flusher {
  public:
   // The most that one UDP segmentation offload (GSO) message can carry.
-  static constexpr size_t kMaxSegmentCount = 46;
+  static constexpr size_t kMaxSegmentCount = 53;
 
   // `socket` is bound, and outlives the batch.
   SendBatch(LinuxEventLoop& loop, const Descriptor& socket);

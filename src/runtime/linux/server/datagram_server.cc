@@ -16,9 +16,16 @@ constexpr Duration kMaxQueueDelay = 10s;
 // The content of ClientOrigin::session.
 struct ReplyContext {
   SecretKey session_key{};
+  AddressToken missing_token = 0;  // 0 if the request had the token of its source address.
   Address local_address;  // Where the request came to, if the socket has a wildcard address.
-  std::array<uint8_t, sizeof(ClientOrigin::session) - sizeof(SecretKey) - sizeof(Address)> unused{};
+  std::array<uint8_t, sizeof(ClientOrigin::session) - sizeof(SecretKey) - sizeof(AddressToken) -
+                          sizeof(Address)>
+      unused{};
 };
+
+size_t CountFragments(std::string_view payload) {
+  return std::max<size_t>(1, (payload.size() + kFragmentBytes - 1) / kFragmentBytes);
+}
 
 }  // namespace
 
@@ -64,7 +71,8 @@ bool DatagramServer::ProcessDatagram(size_t index) {
   const auto payload = OpenDatagram(ticket->session_key, *header, datagram, payload_);
   if (!payload) return false;
 
-  ClientOrigin origin = CreateOrigin(index, ticket->session_key);
+  const AddressToken missing_token = ValidateSource(index, *header);
+  ClientOrigin origin = CreateOrigin(index, ticket->session_key, missing_token);
   const AccessControl::KnownCredential* credential = ticket->credential;
   if (ticket->is_key_retired || !FeatureVersionRange().Contains(header->feature_version) ||
       access_control_.GetWallTime(batch_time_) >= header->ticket.session.expires_at_s * 1s ||
@@ -89,8 +97,26 @@ bool DatagramServer::ProcessDatagram(size_t index) {
     case DatagramType::kPing:
       SendReply(origin, DatagramType::kPong, {});
       return true;
+    case DatagramType::kAddressProof:
+      if (missing_token == 0) SendWithheldReplies(origin.address);
+      return missing_token == 0;
     default:
       return false;
+  }
+}
+
+// Returns 0 if `header` has the token of the datagram's source address, and otherwise that token.
+AddressToken DatagramServer::ValidateSource(size_t index, const RequestHeader& header) {
+  const Address source = received_.GetSource(index);
+  const AddressToken token = access_control_.ComputeAddressToken(source);
+  if (std::ranges::count(header.address_tokens, token) > 0) return 0;
+  address_validator_.AddCredit(source, received_.GetDatagram(index).size());
+  return token;
+}
+
+void DatagramServer::SendWithheldReplies(const Address& source) {
+  for (const auto& [origin, frame] : address_validator_.TakeReplies(source)) {
+    SendDatagrams(origin, DatagramType::kReplyFrame, frame);
   }
 }
 
@@ -112,14 +138,17 @@ void DatagramServer::ReleaseWaitingFrames(const AccessControl::KnownCredential& 
   });
 }
 
-ClientOrigin DatagramServer::CreateOrigin(size_t index, const SecretKey& session_key) {
+ClientOrigin DatagramServer::CreateOrigin(size_t index, const SecretKey& session_key,
+                                          AddressToken missing_token) {
   SocketAddress local{};
   if (const auto ipv4 = received_.FindControl<in_pktinfo>(index, IPPROTO_IP, IP_PKTINFO)) {
     local.ipv4 = {.sin_family = AF_INET, .sin_addr = ipv4->ipi_spec_dst};
   } else if (auto ipv6 = received_.FindControl<in6_pktinfo>(index, IPPROTO_IPV6, IPV6_PKTINFO)) {
     local.ipv6.sin6_addr = ipv6->ipi6_addr;
   }
-  const ReplyContext context{.session_key = session_key, .local_address = local.ToAddress()};
+  const ReplyContext context{.session_key = session_key,
+                             .missing_token = missing_token,
+                             .local_address = local.ToAddress()};
   return {.address = received_.GetSource(index),
           .session = std::bit_cast<decltype(ClientOrigin::session)>(context)};
 }
@@ -137,12 +166,32 @@ void DatagramServer::SendFrame(const ClientOrigin& origin, std::string_view fram
 
 void DatagramServer::SendReply(const ClientOrigin& origin, DatagramType type,
                                std::string_view payload) {
+  if (std::bit_cast<ReplyContext>(origin.session).missing_token == 0) {
+    return SendDatagrams(origin, type, payload);
+  }
+  constexpr size_t kEmptyDatagramBytes = GetDatagramSize<ReplyHeader>(0);
+  const bool is_frame = type == DatagramType::kReplyFrame;
+  // A request may get several frames, so each leaves enough credit for a challenge.
+  if (address_validator_.SpendCredit(origin.address,
+                                     payload.size() + CountFragments(payload) * kEmptyDatagramBytes,
+                                     is_frame ? kEmptyDatagramBytes : 0)) {
+    SendDatagrams(origin, type, payload);
+  } else if (is_frame) {
+    address_validator_.WithholdReply(origin, payload);
+    if (address_validator_.SpendCredit(origin.address, kEmptyDatagramBytes, 0)) {
+      SendDatagrams(origin, DatagramType::kAddressChallenge, {});
+    }
+  }
+}
+
+void DatagramServer::SendDatagrams(const ClientOrigin& origin, DatagramType type,
+                                   std::string_view payload) {
   const auto context = std::bit_cast<ReplyContext>(origin.session);
-  const size_t fragment_count =
-      std::max<size_t>(1, (payload.size() + kFragmentBytes - 1) / kFragmentBytes);
+  const size_t fragment_count = CountFragments(payload);
   ReplyHeader header{.type = type,
                      .fragment_count = static_cast<uint8_t>(fragment_count),
-                     .reply_id = next_reply_id_++};
+                     .reply_id = next_reply_id_++,
+                     .address_token = context.missing_token};
   statistics_.sent_datagram_count += fragment_count;
   for (size_t first = 0; first < fragment_count; first += SendBatch::kMaxSegmentCount) {
     const size_t count = std::min(fragment_count - first, SendBatch::kMaxSegmentCount);

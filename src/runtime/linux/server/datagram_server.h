@@ -7,6 +7,7 @@
 #include "runtime/client_port.h"
 #include "runtime/linux/net/receive_batch.h"
 #include "runtime/linux/net/send_batch.h"
+#include "runtime/linux/server/address_validator.h"
 #include "runtime/linux/server/datagram_queues.h"
 #include "runtime/linux/server/node_endpoint.h"
 #include "runtime/security/access_control.h"
@@ -41,9 +42,12 @@ class DatagramServer final : private DatagramQueues::Receiver {
   void DiscardBatch() override { statistics_.stale_datagram_count += batch_size_; }
   bool ProcessDatagram(size_t index);
   void EnqueueFrame(WaitingFrame frame);
-  ClientOrigin CreateOrigin(size_t index, const SecretKey& session_key);
+  ClientOrigin CreateOrigin(size_t index, const SecretKey& session_key, AddressToken missing_token);
+  AddressToken ValidateSource(size_t index, const RequestHeader& header);
+  void SendWithheldReplies(const Address& source);
   TimePoint GetArrivalTime(size_t index);
   void SendReply(const ClientOrigin& origin, DatagramType type, std::string_view payload);
+  void SendDatagrams(const ClientOrigin& origin, DatagramType type, std::string_view payload);
 
   LinuxEventLoop& loop_;
   AccessControl& access_control_;
@@ -59,6 +63,7 @@ class DatagramServer final : private DatagramQueues::Receiver {
   TimePoint batch_time_;
   Duration batch_wall_time_{};
   std::deque<WaitingFrame> waiting_frames_;
+  AddressValidator address_validator_;
 };
 
 }  // namespace ridgeway
