@@ -1,21 +1,23 @@
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
+#include "node/daemon/async_log_sink.h"
 #include "node/daemon/daemon.h"
 #include "node/node_config.h"
 
 namespace {
 
 void ConfigureLogging(const std::string& level) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("ridgewayd"));
+  spdlog::set_default_logger(spdlog::create<ridgeway::AsyncLogSink>("ridgewayd", STDERR_FILENO));
   spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(level));
 }
 
 int ReportResult(const ridgeway::Status& status) {
+  spdlog::default_logger()->flush();
   if (!status.ok()) fmt::print(stderr, "ridgewayd: {}\n", status.ToString());
   return ridgeway::GetExitStatus(status);
 }
