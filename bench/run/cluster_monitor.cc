@@ -120,10 +120,17 @@ void ClusterMonitor::RecordPlacement(const pb::GroupStatus& shard, double time_s
 
 void ClusterMonitor::SampleRoutes(ClusterInterval& interval) {
   pb::ControlRequest request;
-  request.mutable_list_routes();
-  const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
-  if (!reply.ok()) return;
-  for (const pb::Route& route : reply->routes().table_routes()) {
+  pb::Route& previous = *request.mutable_list_routes()->mutable_previous();
+  while (true) {
+    const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
+    if (!reply.ok() || reply->routes().table_routes().empty()) return;
+    RecordRoutes(reply->routes(), interval);
+    previous = *reply->routes().table_routes().rbegin();
+  }
+}
+
+void ClusterMonitor::RecordRoutes(const pb::RouteUpdate& page, ClusterInterval& interval) {
+  for (const pb::Route& route : page.table_routes()) {
     PartitionHistory& history =
         partitions_[{route.directory_id(), route.first_hash(), route.last_hash()}];
     if (history.shard == route.shard()) continue;

@@ -41,6 +41,7 @@ class ClusterMonitor {
   void SampleStatus(ClusterInterval& interval);
   void RecordPlacement(const pb::GroupStatus& shard, double time_s);
   void SampleRoutes(ClusterInterval& interval);
+  void RecordRoutes(const pb::RouteUpdate& page, ClusterInterval& interval);
 
   Client& client_;
   bool tracks_routes_;

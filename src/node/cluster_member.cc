@@ -329,12 +329,16 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
     collector_.Collect(
         ReportCollector::Detail::kShardLoads, kReportsTimeout,
         [this, events = std::move(events), done = std::move(done)](const auto& reports) mutable {
-          done({.node = id(),
-                .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
-                .status = BuildClusterStatus(copy_.map(), reports),
-                .routes = copy_.route_table().GetAllRoutes(),
-                .reports = reports,
-                .events = {events.events().begin(), events.events().end()}});
+          ClusterSnapshot snapshot{.node = id(),
+                                   .wall_time_us = runtime_.loop.GetWallTimeNs() / 1000,
+                                   .status = BuildClusterStatus(copy_.map(), reports),
+                                   .reports = reports,
+                                   .events = {events.events().begin(), events.events().end()}};
+          route_collector_.Collect([snapshot = std::move(snapshot),
+                                    done = std::move(done)](std::vector<pb::Route> routes) mutable {
+            snapshot.routes = std::move(routes);
+            done(std::move(snapshot));
+          });
         });
   };
   CallController(caller_, call, kEventsTimeout, std::move(collect_reports));

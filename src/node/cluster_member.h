@@ -6,6 +6,7 @@
 #include "node/cluster_map/map_writer.h"
 #include "node/control/cluster_snapshot.h"
 #include "node/control/control_service.h"
+#include "node/control/route_service.h"
 #include "node/local_replicas.h"
 #include "node/reporting/load_monitor.h"
 #include "node/reporting/node_metrics.h"
@@ -82,6 +83,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   Reporter reporter_;
   ReportCollector collector_;
   ControlService control_service_;
+  RouteCollector route_collector_{runtime_.loop, copy_};
   uint64_t misdirected_frame_count_ = 0;
   bool is_stopping_ = false;
   ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map()};

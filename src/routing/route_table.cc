@@ -1,5 +1,6 @@
 #include "routing/route_table.h"
 
+#include "base/check.h"
 #include "base/path.h"
 #include "protocol/route_range.h"
 
@@ -17,24 +18,6 @@ void InsertByPrecedence(const CompactRoute& route, FragmentList& fragments) {
   fragments.Insert(route, [&](const CompactRoute& existing) {
     return GetPrecedence(existing) < GetPrecedence(route);
   });
-}
-
-// Inserts in an order that does not depend on the order of arrival.
-FragmentList ResolveOverlaps(std::vector<const pb::Route*> reports) {
-  std::ranges::sort(reports, {}, &pb::Route::first_hash);
-  FragmentList fragments;
-  for (const pb::Route* report : reports) InsertByPrecedence(ToCompactRoute(*report), fragments);
-  return fragments;
-}
-
-// Returns the prefix of the report that `fragment` is a part of.
-const std::string& GetReportedPrefix(const std::vector<const pb::Route*>& reports,
-                                     const CompactRoute& fragment) {
-  const auto report = std::ranges::find_if(reports, [&](const pb::Route* candidate) {
-    const CompactRoute route = ToCompactRoute(*candidate);
-    return HaveSameOwner(route, fragment) && route.range.Contains(fragment.range.first);
-  });
-  return (*report)->prefix();
 }
 
 pb::Route ToRoute(std::string_view prefix, const CompactRoute& fragment) {
@@ -70,22 +53,28 @@ void RouteTable::PutRoute(const pb::Route& route) {
   RemoveRoute(route.shard(), route.directory_id(), route.first_hash());
   const pb::Route& report =
       reported_routes_[{route.shard(), route.directory_id(), route.first_hash()}] = route;
-  reports_by_directory_[report.directory_id()].push_back(&report);
-  boundaries_[report.prefix()].reports.push_back(&report);
-  InvalidateDirectory(report.directory_id());
+  Directory& directory = directories_[report.directory_id()];
+  Boundary& boundary = boundaries_[report.prefix()];
+  directory.reports[{report.first_hash(), report.shard()}] = &report;
+  ++directory.report_counts[&boundary];
+  boundary.directory_ids.insert(report.directory_id());
+  InvalidateDirectory(directory);
 }
 
 void RouteTable::RemoveRoute(ShardId shard, EntryId directory_id, NameHash first_hash) {
   const auto position = reported_routes_.find({shard, directory_id, first_hash});
   if (position == reported_routes_.end()) return;
   const pb::Route& report = position->second;
-  InvalidateDirectory(directory_id);
-  Reports& directory_reports = reports_by_directory_.at(directory_id);
-  std::erase(directory_reports, &report);
-  if (directory_reports.empty()) reports_by_directory_.erase(directory_id);
-  Reports& boundary_reports = boundaries_.at(report.prefix()).reports;
-  std::erase(boundary_reports, &report);
-  if (boundary_reports.empty()) boundaries_.erase(report.prefix());
+  Directory& directory = directories_.at(directory_id);
+  Boundary& boundary = boundaries_.at(report.prefix());
+  InvalidateDirectory(directory);
+  if (--directory.report_counts.at(&boundary) == 0) {
+    directory.report_counts.erase(&boundary);
+    boundary.directory_ids.erase(directory_id);
+    if (boundary.directory_ids.empty()) boundaries_.erase(report.prefix());
+  }
+  directory.reports.erase({first_hash, shard});
+  if (directory.reports.empty()) directories_.erase(directory_id);
   reported_routes_.erase(position);
 }
 
@@ -96,28 +85,40 @@ void RouteTable::RemoveShardRoutes(ShardId shard) {
 }
 
 // A report under a directory's new prefix also hides the older reports under its former prefix.
-void RouteTable::InvalidateDirectory(EntryId directory_id) {
+void RouteTable::InvalidateDirectory(const Directory& directory) {
   scope_encoders_.clear();
-  std::string_view previous_prefix;
-  for (const pb::Route* report : reports_by_directory_.at(directory_id)) {
-    if (std::exchange(previous_prefix, report->prefix()) == report->prefix()) continue;
-    boundaries_.at(report->prefix()).fragments.reset();
+  for (const auto& [boundary, count] : directory.report_counts) boundary->fragments.reset();
+}
+
+// Returns the prefix of the report that `fragment` is a part of. That is the nearest one, unless
+// reports of one shard overlap.
+const std::string& RouteTable::GetReportedPrefix(const CompactRoute& fragment) const {
+  auto position =
+      reported_routes_.upper_bound({fragment.shard, fragment.directory_id, fragment.range.first});
+  while (true) {
+    RIDGEWAY_CHECK(position != reported_routes_.begin());
+    const pb::Route& report = (--position)->second;
+    const CompactRoute route = ToCompactRoute(report);
+    if (HaveSameOwner(route, fragment) && route.range.Contains(fragment.range.first)) {
+      return report.prefix();
+    }
   }
 }
 
 const FragmentList& RouteTable::GetFragments(std::string_view prefix,
                                              const Boundary& boundary) const {
   if (boundary.fragments) return *boundary.fragments;
-  std::map<EntryId, const Reports*> directories;
-  for (const pb::Route* report : boundary.reports) {
-    directories[report->directory_id()] = &reports_by_directory_.at(report->directory_id());
-  }
   FragmentList& fragments = boundary.fragments.emplace();
-  for (const auto& [directory_id, reports] : directories) {
-    const FragmentList candidates = ResolveOverlaps(*reports);
+  for (const EntryId directory_id : boundary.directory_ids) {
+    const Directory& directory = directories_.at(directory_id);
+    FragmentList candidates;
+    for (const auto& [key, report] : directory.reports) {
+      InsertByPrecedence(ToCompactRoute(*report), candidates);
+    }
     for (const CompactRoute& candidate : candidates.items()) {
-      if (GetReportedPrefix(*reports, candidate) == prefix)
+      if (directory.report_counts.size() == 1 || GetReportedPrefix(candidate) == prefix) {
         InsertByPrecedence(candidate, fragments);
+      }
     }
   }
   return fragments;
@@ -154,10 +155,20 @@ std::vector<pb::Route> RouteTable::FindFragments(std::string_view path) const {
   return routes;
 }
 
-std::vector<pb::Route> RouteTable::GetAllRoutes() const {
+std::vector<pb::Route> RouteTable::GetRoutesAfter(const pb::Route& previous,
+                                                  size_t max_bytes) const {
   std::vector<pb::Route> routes;
-  for (const auto& [prefix, boundary] : boundaries_) {
-    std::ranges::move(FindFragments(prefix), std::back_inserter(routes));
+  size_t total_bytes = 0;
+  for (auto position = boundaries_.lower_bound(previous.prefix()); position != boundaries_.end();
+       ++position) {
+    const auto& [prefix, boundary] = *position;
+    const bool is_continued = prefix == previous.prefix();
+    for (const CompactRoute& fragment : GetFragments(prefix, boundary).items()) {
+      if (is_continued && fragment.range.last <= previous.last_hash()) continue;
+      routes.push_back(ToRoute(prefix, fragment));
+      total_bytes += sizeof(pb::Route) + prefix.size();
+      if (total_bytes >= max_bytes) return routes;
+    }
   }
   return routes;
 }

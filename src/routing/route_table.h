@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -44,7 +47,11 @@ class RouteTable {
   std::vector<pb::Route> FindFragments(std::string_view path) const;
 
   // Ordered by prefix and first hash.
-  std::vector<pb::Route> GetAllRoutes() const;
+  std::vector<pb::Route> GetAllRoutes() const { return GetRoutesAfter({}, SIZE_MAX); }
+
+  // Returns about `max_bytes` of GetAllRoutes, from after the prefix and the last hash of
+  // `previous`. An empty `previous` is the start, and an empty result is the end.
+  std::vector<pb::Route> GetRoutesAfter(const pb::Route& previous, size_t max_bytes) const;
 
   // For a correction: adds to `update.table_routes` the fragments of the boundary directory that
   // holds `key`, or nothing if `principal` may not read `key`.
@@ -59,20 +66,27 @@ class RouteTable {
 
  private:
   using ReportKey = std::tuple<ShardId, EntryId, NameHash>;
-  using Reports = std::vector<const pb::Route*>;
 
   struct Boundary {
-    Reports reports;
+    std::set<EntryId> directory_ids;
     mutable std::optional<FragmentList> fragments;  // Resolved on demand.
   };
 
-  void InvalidateDirectory(EntryId directory_id);
+  struct Directory {
+    // By first hash, which is an order that does not depend on the order of arrival.
+    absl::btree_map<std::pair<NameHash, ShardId>, const pb::Route*> reports;
+    // For each prefix that the reports have. There are several while a rename is being reported.
+    absl::btree_map<Boundary*, size_t> report_counts;
+  };
+
+  void InvalidateDirectory(const Directory& directory);
+  const std::string& GetReportedPrefix(const CompactRoute& fragment) const;
   const FragmentList& GetFragments(std::string_view prefix, const Boundary& boundary) const;
   const ScopeEncoder& GetScopeEncoder(std::string_view directory) const;
 
   uint64_t hash_seed_;
   std::map<ReportKey, pb::Route> reported_routes_;
-  std::map<EntryId, Reports> reports_by_directory_;
+  std::map<EntryId, Directory> directories_;
   std::map<std::string, Boundary, std::less<>> boundaries_;
   mutable std::map<std::string, ScopeEncoder, std::less<>> scope_encoders_;
 };

@@ -100,7 +100,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kTop:
       return GetTop(timeout, std::move(done));
     case pb::ControlRequest::kListRoutes:
-      return done(ListRoutes(dependencies_.copy));
+      return done(ListRoutes(dependencies_.copy, request.list_routes()));
     case pb::ControlRequest::kGetSecurityState:
       return FetchSecurityState(timeout, std::move(done));
     case pb::ControlRequest::kRelay:

@@ -7,6 +7,9 @@
 namespace ridgeway {
 namespace {
 
+// A page takes the loop for about 0.3 ms.
+constexpr size_t kRoutePageBytes = 128 << 10;
+
 Status CreateNotServingError() {
   return Status(ErrorCode::kUnavailable, "this node does not know the cluster's shards yet");
 }
@@ -56,14 +59,25 @@ Result<pb::ControlReply> LocatePath(const MapCopy& copy, const Principal& princi
   return reply;
 }
 
-pb::ControlReply ListRoutes(const MapCopy& copy) {
+pb::ControlReply ListRoutes(const MapCopy& copy, const pb::ListRoutesRequest& request) {
   pb::ControlReply reply;
   pb::RouteUpdate& update = *reply.mutable_routes();
-  for (pb::Route& route : copy.route_table().GetAllRoutes()) {
+  for (pb::Route& route : copy.route_table().GetRoutesAfter(request.previous(), kRoutePageBytes)) {
     *update.add_table_routes() = std::move(route);
   }
   copy.AddLocations(kFirstShard, update);
   return reply;
+}
+
+void RouteCollector::Collect(Callback done, std::vector<pb::Route> routes) {
+  routes.reserve(copy_.route_table().GetRouteCount());
+  std::vector<pb::Route> page = copy_.route_table().GetRoutesAfter(
+      routes.empty() ? pb::Route() : routes.back(), kRoutePageBytes);
+  if (page.empty()) return done(std::move(routes));
+  std::ranges::move(page, std::back_inserter(routes));
+  loop_.Yield(guard_.Wrap([this, done = std::move(done), routes = std::move(routes)]() mutable {
+    Collect(std::move(done), std::move(routes));
+  }));
 }
 
 }  // namespace ridgeway

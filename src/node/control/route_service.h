@@ -12,6 +12,22 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
 Result<pb::ControlReply> LocatePath(const MapCopy& copy, const Principal& principal,
                                     const pb::LocateRequest& request);
 
-pb::ControlReply ListRoutes(const MapCopy& copy);
+pb::ControlReply ListRoutes(const MapCopy& copy, const pb::ListRoutesRequest& request);
+
+// Copies the whole route table, one page in each task of the loop.
+class RouteCollector {
+ public:
+  using Callback = absl::AnyInvocable<void(std::vector<pb::Route>)>;
+
+  RouteCollector(EventLoop& loop, const MapCopy& copy) : loop_(loop), copy_(copy) {}
+
+  // Continues after the last of `routes`.
+  void Collect(Callback done, std::vector<pb::Route> routes = {});
+
+ private:
+  EventLoop& loop_;
+  const MapCopy& copy_;
+  CallbackGuard guard_;
+};
 
 }  // namespace ridgeway

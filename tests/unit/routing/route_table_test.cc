@@ -75,6 +75,33 @@ RC_GTEST_PROP(RouteTableProperty, MatchesModelAfterEachChange, ()) {
   RC_ASSERT(table.GetAllRoutes().empty());
 }
 
+RC_GTEST_PROP(RouteTableProperty, PagesHaveEachRouteOnce, ()) {
+  RouteTable table(kTestHashSeed);
+  for (const pb::Route& route : GenerateReports()) table.PutRoute(route);
+  pb::Route previous;
+  for (const pb::Route& expected : table.GetAllRoutes()) {
+    const std::vector<pb::Route> page = table.GetRoutesAfter(previous, /*max_bytes=*/1);
+    RC_ASSERT(page.size() == 1U);
+    RC_ASSERT(page[0].SerializeAsString() == expected.SerializeAsString());
+    previous = page[0];
+  }
+  RC_ASSERT(table.GetRoutesAfter(previous, /*max_bytes=*/1).empty());
+}
+
+// Work that is quadratic in the fragment count does not finish at this size.
+TEST(RouteTableTest, RenamesADirectoryWithManyFragments) {
+  constexpr NameHash kFragmentCount = 300'000;
+  RouteTable table(kTestHashSeed);
+  for (NameHash hash = 0; hash < kFragmentCount; ++hash) {
+    table.PutRoute(MakeRoute("/old", 10, 1 + hash % 2, 1, {hash, hash}));
+  }
+  for (NameHash hash = 0; hash < kFragmentCount; hash += 2) {
+    table.PutRoute(MakeRoute("/new", 10, 1, 2, {hash, hash}));
+  }
+  EXPECT_EQ(table.FindFragments("/old").size(), kFragmentCount / 2);
+  EXPECT_EQ(table.FindFragments("/new").size(), kFragmentCount / 2);
+}
+
 TEST(RouteTableTest, MatchesWholeComponents) {
   RouteTable table(kTestHashSeed);
   table.PutRoute(MakeRoute("/", kRootId, 1));
