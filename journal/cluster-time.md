@@ -61,3 +61,25 @@ hear from its peers. Without a limit, a node with a truly expired certificate wo
 
 The first plan for tests on real processes was libfaketime. `ridgewayd --version` hangs under it, after a report of recursive calls of
 `clock_gettime`, probably from jemalloc's initialization. `tests/shifted_clock` replaces it.
+
+## Two clocks that disagree
+
+A node broke a tie with its last estimate, which after a restart is its own clock. So with one of three nodes down, a node that started
+with a wrong clock stored wrong `mtime_ns`, and neither node reported a skew.
+
+| Option | Problem |
+| --- | --- |
+| Refuse writes during a tie | One wrong clock would stop clients |
+| Always take the earlier, or the later, clock | Wrong for half of the faults |
+| Use the clients' clocks | They are trusted even less |
+| An estimate that two domains once agreed with, shared with peers; without one, the earlier clock unless it is behind the issue time | Chosen |
+
+One case cannot be decided: all remaining nodes restart, and the wrong clock is behind by less than the age of the last write (at most
+an hour plus the outage), or the issue time is ahead of both clocks. The nodes then agree on the earlier clock, and `status` warns of the other.
+
+## An issue time that survives a restart
+
+A step of all clocks that was corrected before any write left no trace in a log, so a restart set the issue clock back, and a running
+client's writes were refused for three minutes. Raising the clock to each logged write's issue time would let a client move it by a day
+with each write. Dating a write again would touch the argument for at-most-once execution. The controller now stores the issue time in the
+cluster map whenever it has gained an hour.

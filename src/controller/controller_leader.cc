@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/coverage.h"
 #include "controller/security_state.h"
 
 namespace ridgeway {
@@ -15,6 +16,8 @@ constexpr Duration kReconciliationDelayPerNode = 500us;
 // A page of events takes the loop for about 0.2 ms.
 constexpr ptrdiff_t kEventsPerReply = 256;
 constexpr Duration kQueryInterval = 20ms;
+// Far below the lead over its own issue time that a shard allows a write.
+constexpr Duration kMaxStoredIssueTimeAge = 1h;
 constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 constexpr char kRestoreReason[] = "a backup was restored";
@@ -58,6 +61,39 @@ std::vector<NodeId> FindCertificateHolders(const ClusterMap& map,
   return holders;
 }
 
+// Fails if a group that has a majority would lose it when `stopped_nodes` stop.
+Status CheckMajoritiesWithout(const ClusterMap& map, const std::vector<NodeId>& stopped_nodes) {
+  if (stopped_nodes.empty()) return {};
+  // A node that was revoked a moment ago is still recorded as up.
+  const auto& revoked_serials = map.settings().revoked_node_serials();
+  const std::vector<NodeId> revoked_nodes = FindCertificateHolders(
+      map, {revoked_serials.data(), static_cast<size_t>(revoked_serials.size())});
+  const auto is_running = [&](NodeId id) {
+    const pb::NodeRecord* node = map.FindNode(id);
+    return node != nullptr && node->up() && !absl::c_binary_search(revoked_nodes, id);
+  };
+  const auto keeps_running = [&](NodeId id) {
+    return is_running(id) && !absl::c_binary_search(stopped_nodes, id);
+  };
+  for (const auto& [id, group] : map.groups()) {
+    const auto& voters = group.has_observed() ? group.observed().voters() : group.target_voters();
+    const auto remaining_count = absl::c_count_if(voters, keeps_running);
+    if (2 * remaining_count > voters.size() ||
+        2 * absl::c_count_if(voters, is_running) <= voters.size()) {
+      continue;
+    }
+    RIDGEWAY_COVER("controller.revocation_refused");
+    return Status(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "nothing was revoked: the revocation would stop {} nodes and leave {} with {} of {} "
+            "replicas; first restart them with other credentials, or start the nodes that are down",
+            absl::c_count_if(stopped_nodes, is_running), GetGroupName(id), remaining_count,
+            voters.size()));
+  }
+  return {};
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -90,10 +126,21 @@ void ControllerLeader::InitializeMap() {
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
   tracker_.RaiseFeatureVersion();
+  StoreIssueTime();
   key_rotator_.Advance(state_.map().settings());
   ScheduleReconciliation();
   periodic_timer_.Start(GetReportInterval(editor_.map().nodes().size()),
                         [this] { RunPeriodicWork(); });
+}
+
+// Clients keep the issue time, so it must not fall when all nodes restart with their clocks set
+// back.
+void ControllerLeader::StoreIssueTime() {
+  const int64_t time_us = context_.time.GetIssueTimeUs(context_.loop.Now());
+  if (time_us - editor_.map().settings().min_issue_time_us() < kMaxStoredIssueTimeAge / 1us) return;
+  pb::ClusterSettings settings = editor_.map().settings();
+  settings.set_min_issue_time_us(time_us);
+  editor_.PutSettings(std::move(settings));
 }
 
 void ControllerLeader::ScheduleReconciliation() {
@@ -242,14 +289,7 @@ Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
                                        std::vector<uint64_t> node_serials,
                                        const std::string& reason) {
   const std::vector<NodeId> holders = FindCertificateHolders(editor_.map(), serials);
-  const std::vector<NodeId>& voters = group_.GetMembership().voters;
-  const auto is_holder = [&](NodeId voter) { return absl::c_linear_search(holders, voter); };
-  if (2 * absl::c_count_if(voters, is_holder) >= std::ssize(voters)) {
-    return Status(ErrorCode::kInvalidArgument,
-                  fmt::format("the revocation would stop {} nodes and leave the controller "
-                              "without a majority; restart them with other credentials first",
-                              holders.size()));
-  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckMajoritiesWithout(editor_.map(), holders));
   for (const NodeId holder : holders) {
     node_serials.push_back(editor_.map().FindNode(holder)->process().certificate_serial());
   }

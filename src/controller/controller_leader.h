@@ -34,6 +34,7 @@ class ControllerLeader {
   void AnswerRequest(const pb::ControllerRequest& request, ReplyCallback respond);
   void AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const;
   void RunPeriodicWork();
+  void StoreIssueTime();
   void ScheduleReconciliation();
   ReplyCallback DelayUntilKeysAreReplaced(ReplyCallback respond);
   void HandleReports(const pb::ReportBatch& batch, pb::ReportReply& reply);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/coverage.h"
+
 namespace ridgeway {
 namespace {
 
@@ -17,6 +19,11 @@ constexpr size_t kSuccessorDomainCount = 2;
 struct Medians {
   Duration GetNearest(Duration target) const {
     return abs(lower - target) <= abs(upper - target) ? lower : upper;
+  }
+
+  // Returns the earliest value that is not behind `minimum`, or `lower` if both are.
+  Duration GetEarliestFrom(Duration minimum) const {
+    return lower + kMaxClockSkew < minimum && minimum <= upper + kMaxClockSkew ? upper : lower;
   }
 
   Duration lower;
@@ -87,6 +94,9 @@ void ClockSynchronizer::HandleQuery(NodeId sender, const pb::ClockQuery& query) 
   answer.set_query_sent_at_ns(query.sent_at_ns());
   answer.set_wall_time_ns(loop_.GetWallTimeNs());
   answer.set_issue_time_us(GetIssueTimeUs(loop_.Now()));
+  if (is_confirmed_) {
+    answer.set_confirmed_time_ns((loop_.Now().time_since_epoch() + wall_offset_).count());
+  }
   messenger_.SendNodeMessage(sender, message);
 }
 
@@ -95,8 +105,12 @@ void ClockSynchronizer::HandleAnswer(NodeId sender, const pb::ClockAnswer& answe
   const TimePoint now = loop_.Now();
   const Duration round_trip = now.time_since_epoch() - Duration(answer.query_sent_at_ns());
   if (round_trip < 0s || round_trip > kMaxClockSkew) return;
-  readings_[sender] = {Duration(answer.wall_time_ns()) + round_trip / 2 - now.time_since_epoch(),
-                       now};
+  const Duration answer_time = now.time_since_epoch() - round_trip / 2;
+  Reading& reading = readings_[sender];
+  reading = {.wall_offset = Duration(answer.wall_time_ns()) - answer_time, .received_at = now};
+  if (answer.has_confirmed_time_ns()) {
+    reading.confirmed_offset = Duration(answer.confirmed_time_ns()) - answer_time;
+  }
   EstimateWallTime();
 }
 
@@ -138,18 +152,57 @@ void ClockSynchronizer::EstimateWallTime() {
   for (const auto& [node, reading] : readings_) {
     offsets_by_domain[GetFailureDomain(node)].push_back(reading.wall_offset);
   }
-  // A domain may have several machines, so it votes with their median. The previous estimate
-  // breaks each tie.
+  const int64_t issue_time_us =
+      std::max(GetIssueTimeUs(now), copy_.map().settings().min_issue_time_us());
+  issue_offset_us_ = issue_time_us - now.time_since_epoch() / 1us;
+  // If no node has a confirmed estimate, the only evidence is the issue time from the logs: a clock
+  // that is behind it is wrong.
+  const std::optional<Duration> confirmed_offset = FindConfirmedOffset();
+  const auto break_tie = [&](const Medians& medians) {
+    return confirmed_offset ? medians.GetNearest(*confirmed_offset)
+                            : medians.GetEarliestFrom(issue_offset_us_ * 1us);
+  };
+  // A domain may have several machines, so it votes with their median.
   std::vector<Duration> votes;
   votes.reserve(offsets_by_domain.size());
-  for (auto& [domain, offsets] : offsets_by_domain) {
-    votes.push_back(FindMedians(std::move(offsets)).GetNearest(wall_offset_));
+  for (const auto& [domain, offsets] : offsets_by_domain) {
+    votes.push_back(break_tie(FindMedians(offsets)));
   }
-  const Medians medians = FindMedians(std::move(votes));
-  wall_offset_ = medians.GetNearest(wall_offset_);
+  const Medians medians = FindMedians(votes);
+  if (medians.upper - medians.lower > kMaxClockSkew) RIDGEWAY_COVER("clock.tie_broken");
+  wall_offset_ = break_tie(medians);
+  const auto agrees = [this](Duration offset) {
+    return abs(offset - wall_offset_) <= kMaxClockSkew;
+  };
+  const bool has_one_domain = votes.size() == 1 && HasOneFailureDomain();
+  const std::vector<Duration>& independent_offsets =
+      has_one_domain ? offsets_by_domain.begin()->second : votes;
+  is_confirmed_ = (confirmed_offset && agrees(*confirmed_offset)) ||
+                  std::ranges::count_if(independent_offsets, agrees) >= 2;
   is_synchronized_ = !readings_.empty() || IsSoleVoter();
-  if (is_synchronized_) AdvanceIssueTime((now.time_since_epoch() + medians.lower) / 1us);
+  // The nodes of one host must not make their clock the evidence for a later tie.
+  if (independent_offsets.size() >= 2 || IsSoleVoter()) {
+    AdvanceIssueTime((now.time_since_epoch() + medians.lower) / 1us);
+  }
   if (on_estimated_) on_estimated_(*this);
+}
+
+std::optional<Duration> ClockSynchronizer::FindConfirmedOffset() const {
+  if (is_confirmed_) return wall_offset_;
+  std::vector<Duration> offsets;
+  for (const auto& [node, reading] : readings_) {
+    if (reading.confirmed_offset) offsets.push_back(*reading.confirmed_offset);
+  }
+  if (offsets.empty()) return std::nullopt;
+  return FindMedians(std::move(offsets)).lower;
+}
+
+bool ClockSynchronizer::HasOneFailureDomain() const {
+  const std::string_view domain = GetFailureDomain(messenger_.local_node());
+  return copy_.map().version() > 0 &&
+         std::ranges::all_of(copy_.map().nodes(), [&](const auto& item) {
+           return !IsClusterMember(item.second) || item.second.failure_domain() == domain;
+         });
 }
 
 Duration ClockSynchronizer::ReadLocalOffset(TimePoint now) const {

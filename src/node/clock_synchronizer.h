@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "node/cluster_map/map_copy.h"
@@ -14,6 +15,9 @@ namespace ridgeway {
 // Keeps the node's ClusterTime, by reading the clocks of a few other nodes every second. The wall
 // time is the median over the failure domains, because the nodes of one host share a clock. The
 // issue time is the maximum over the nodes. See journal/cluster-time.md.
+//
+// An estimate of the wall time is confirmed once two independent clocks have agreed with it. The
+// monotonic clock keeps it valid from then on, so it decides between two clocks that disagree.
 class ClockSynchronizer final : public ClusterTime {
  public:
   // `on_estimated` may be null.
@@ -41,6 +45,7 @@ class ClockSynchronizer final : public ClusterTime {
   // Here and below, an offset is a clock's time minus the local monotonic time.
   struct Reading {
     Duration wall_offset{};
+    std::optional<Duration> confirmed_offset;
     TimePoint received_at;
   };
 
@@ -49,6 +54,8 @@ class ClockSynchronizer final : public ClusterTime {
   std::vector<NodeId> ChoosePeers() const;
   void AddSuccessors(std::vector<NodeId>& peers) const;
   void EstimateWallTime();
+  std::optional<Duration> FindConfirmedOffset() const;
+  bool HasOneFailureDomain() const;
   bool IsSoleVoter() const;
   Duration ReadLocalOffset(TimePoint now) const;
   std::string_view GetFailureDomain(NodeId node) const;
@@ -60,6 +67,7 @@ class ClockSynchronizer final : public ClusterTime {
   const std::function<void(const ClusterTime&)> on_estimated_;
   std::map<NodeId, Reading> readings_;
   Duration wall_offset_;
+  bool is_confirmed_ = false;  // Of `wall_offset_`.
   int64_t issue_offset_us_ = 0;
   bool is_synchronized_ = false;
   Timer timer_;

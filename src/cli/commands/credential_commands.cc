@@ -126,11 +126,14 @@ Status CheckSameAuthority(Session& session, const Credentials& credentials) {
       credentials.identity.serial);
 }
 
-pb::ControlRequest MakeRevocation(uint64_t serial, bool has_node_role) {
+Status SendRevocation(Session& session, uint64_t serial, bool has_node_role) {
   pb::ControlRequest request;
   request.mutable_revoke_credential()->set_serial(serial);
   request.mutable_revoke_credential()->set_has_node_role(has_node_role);
-  return request;
+  Status status = session.RunRequest(request);
+  if (status.code() != ErrorCode::kUnavailable) return status;
+  return Status(ErrorCode::kOutcomeUnknown,
+                status.message() + "; the revocation may have taken effect, and is safe to repeat");
 }
 
 pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
@@ -147,7 +150,7 @@ Status RevokeSerial(Session& session, SerialNumber serial) {
                               "'credentials issue' or 'credentials show' printed",
                               serial));
   }
-  RIDGEWAY_RETURN_IF_ERROR(session.RunRequest(MakeRevocation(serial, /*has_node_role=*/false)));
+  RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, /*has_node_role=*/false));
   PrintMessage(
       fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "
                   "credentials and cannot confirm that any has this serial",
@@ -163,8 +166,7 @@ Status RunRevoke(Session& session, const CredentialArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(arguments.credentials_path));
   RIDGEWAY_RETURN_IF_ERROR(CheckSameAuthority(session, credentials));
   const Identity& identity = credentials.identity;
-  return session.RunRequest(
-      MakeRevocation(identity.serial, identity.principal.role == Role::kNode));
+  return SendRevocation(session, identity.serial, identity.principal.role == Role::kNode);
 }
 
 Status RunRotateTicketKeys(Session& session, const CredentialArguments& arguments) {

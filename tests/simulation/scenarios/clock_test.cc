@@ -68,6 +68,35 @@ class ClockScenarioTest : public testing::TestWithParam<Duration> {
         {.operation = operation, .path = "/file", .write_id = {{7, 7}, 1, 1, issue_time / 1us}});
   }
 
+  Duration ReadClock(size_t index) {
+    return Duration(test_.cluster().GetMachine(index).GetProcess()->GetLoop().GetWallTimeNs());
+  }
+
+  // Restarts the first `node_count` nodes, node 0 with a wrong clock, while node 2 is down. Expects
+  // that both running nodes follow the clock of node 1.
+  void ExpectWrongClockToLoseTheTie(size_t node_count) {
+    UseEveryShard();
+    test_.cluster().GetMachine(2).Kill();
+    test_.simulator().RunFor(40s);  // Its readings expire.
+    for (size_t index = 0; index < node_count; ++index) test_.cluster().GetMachine(index).Kill();
+    JumpClocks(1, GetParam());
+    for (size_t index = 0; index < node_count; ++index) test_.cluster().StartNode(index);
+    test_.simulator().RunFor(10s);
+    EXPECT_THAT(test_.cluster().GetStatus()->warnings(),
+                testing::Contains("nodes whose clocks are wrong by more than 2 s: 1"));
+    EXPECT_NEAR(ToSeconds(CreateFileAndGetMtime(ReadClock(1)) - ReadClock(1)), 0, 1);
+    test_.cluster().StartNode(2);
+    ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  }
+
+  Duration CreateFileAndGetMtime(Duration issue_time) {
+    const ReceivedReply reply = SendWrite(Operation::kCreate, issue_time);
+    ByteReader reader(reply.entry);
+    Entry entry;
+    EXPECT_TRUE(DecodeEntry(reader, entry));
+    return Duration(entry.mtime_ns);
+  }
+
   Scenario test_;
   size_t file_count_ = 0;
 };
@@ -133,11 +162,27 @@ TEST_P(ClockScenarioTest, WrongClockOfTheLeaderDoesNotReachTheMtime) {
   const Duration start_time = ReadLeaderClock();
   test_.GetLeaderMachine(1).JumpWallClock(GetParam());
   test_.simulator().RunFor(5s);
-  const ReceivedReply reply = SendWrite(Operation::kCreate, start_time);
-  ByteReader reader(reply.entry);
-  Entry entry;
-  ASSERT_TRUE(DecodeEntry(reader, entry));
-  EXPECT_NEAR(ToSeconds(Duration(entry.mtime_ns) - start_time), 5, 1);
+  EXPECT_NEAR(ToSeconds(CreateFileAndGetMtime(start_time) - start_time), 5, 1);
+}
+
+TEST_P(ClockScenarioTest, RestartedNodeAdoptsTheConfirmedTimeOfItsOnlyPeer) {
+  ExpectWrongClockToLoseTheTie(1);
+}
+
+TEST_P(ClockScenarioTest, TwoRestartedNodesChooseTheClockThatAgreesWithTheLogs) {
+  ExpectWrongClockToLoseTheTie(2);
+}
+
+// No log entry has the wrong time.
+TEST_P(ClockScenarioTest, ClientWritesAfterAClockStepThatWasCorrectedBeforeARestart) {
+  JumpClocks(kNodeCount, GetParam());
+  test_.simulator().RunFor(5s);
+  JumpClocks(kNodeCount, -GetParam());
+  test_.simulator().RunFor(5s);
+  test_.ReplaceClient();
+  UseEveryShard();
+  RestartCluster();
+  UseEveryShard();
 }
 
 INSTANTIATE_TEST_SUITE_P(Offsets, ClockScenarioTest,
