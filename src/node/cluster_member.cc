@@ -53,7 +53,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                 identity_.cluster().hash_seed()),
       controller_context_(CreateControllerContext()),
       replicas_(runtime, id(), CreateReplicaDependencies()),
-      call_server_(messenger_, router_, replicas_),
+      call_server_(runtime.loop, messenger_, router_, replicas_),
       monitor_(runtime, options, replicas_, clock_, [this] { reporter_.ReportSoon(); }),
       report_relay_(runtime.loop, messenger_, caller_, copy_),
       reporter_(id(),

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/backoff.h"
 #include "node/node_files.h"
 #include "node/rpc/peer_envelope.h"
 
@@ -50,7 +51,8 @@ void Joiner::SendRequests() {
         "event=join_pending message=[no seed has admitted this node; check `seeds`, the "
         "credentials, and that the cluster was bootstrapped and its controller has a majority]");
   }
-  retry_timer_.Start(std::clamp((now - start_time_) / 4, kMinRetryDelay, kMaxRetryDelay),
+  retry_timer_.Start(GetBackoffDelay(now - start_time_, kMinRetryDelay, kMaxRetryDelay,
+                                     runtime_.loop.GenerateRandom()),
                      [this] { SendRequests(); });
 }
 

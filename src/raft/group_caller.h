@@ -20,11 +20,14 @@ class GroupCaller {
  public:
   virtual ~GroupCaller() = default;
 
-  // Finds the leader, and sends `request` again after a leader change, a disconnection or silence,
-  // so the handler must be idempotent. Runs `done` exactly once, never inside this call: with a
+  // Finds the leader, and sends `request` again after a leader change or the loss of a message, so
+  // the handler must be idempotent. Runs `done` exactly once, never inside this call: with a
   // reply that a handler produced for this call, or with unavailable after `timeout`.
   virtual void Call(GroupId group, std::string request, PeerPriority priority, Duration timeout,
                     CallCallback done) = 0;
+
+  // The smoothed round trip to other nodes, without their handlers' time. Zero before any sample.
+  virtual Duration GetRoundTrip() const = 0;
 };
 
 // The receiving side of GroupCaller.
@@ -32,8 +35,8 @@ class CallHandler {
  public:
   virtual ~CallHandler() = default;
 
-  // Called on the leader only. The handler runs `respond` at most once, now or later. An error
-  // makes the caller look for the leader again.
+  // Called on the leader only. The handler runs `respond` at most once, now or later. An error,
+  // or destroying `respond`, makes the caller look for the leader again.
   virtual void HandleCall(std::string_view request, CallCallback respond) = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "base/path.h"
 #include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
@@ -50,6 +51,26 @@ pb::ShardReply AnswerDescribe(const Namespace& name_space, std::string_view path
 std::string_view GetRoutedPath(const pb::ShardCommand& command) {
   if (command.has_update_hints()) return command.update_hints().routes(0).prefix();
   return command.prepare().destination().path();
+}
+
+pb::ShardReply MakeOverloadedReply() {
+  pb::ShardReply reply;
+  reply.set_outcome(pb::ShardReply::CONFLICT);
+  reply.set_is_overloaded(true);
+  return reply;
+}
+
+// Returns the handover, to or from this shard, whose end decides where `prepare` belongs. Only an
+// optimistic rename may wait for it: it has no source intent that the handover could wait for.
+std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::Intent& prepare) {
+  if (prepare.transaction().number() < kMinOptimisticNumber) return std::nullopt;
+  const uint64_t hash_seed = state.name_space.hash_seed();
+  const RouteKey key = GetEntryRouteKey(hash_seed, prepare.destination().path());
+  const Resolution resolution = state.name_space.Resolve(key);
+  if (resolution.owned()) return FindHoldConflict(*resolution.partition);
+  const pb::Intent* import = state.intents.FindPreparedImport(hash_seed, key);
+  if (import == nullptr) return std::nullopt;
+  return ImportConflict{import->id()};
 }
 
 }  // namespace
@@ -103,6 +124,15 @@ void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallb
   // Waiting here could deadlock with the barrier's owner, which may wait for this source intent.
   if (conflicts_.IsBlocked(path)) {
     return respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+  }
+
+  if (std::optional<Conflict> handover = FindAwaitedHandover(context_.state, command.prepare())) {
+    RIDGEWAY_COVER("shard.prepare_waits_for_handover");
+    return conflicts_.Wait(std::move(*handover), context_.loop.Now() + kMaxPrepareTimeout,
+                           [this, request, respond = std::move(respond)](bool timed_out) mutable {
+                             timed_out ? respond(MakeOverloadedReply())
+                                       : HandleCommand(request, std::move(respond));
+                           });
   }
 
   const Namespace& name_space = context_.state.name_space;

@@ -1,5 +1,7 @@
 #include "shard/maintenance.h"
 
+#include "shard/coordination/preparation.h"
+
 namespace ridgeway {
 namespace {
 
@@ -40,13 +42,21 @@ void Maintenance::Reclaim() {
   commands_.Run(command, [this](const pb::ShardReply&) { is_reclaiming_ = false; });
 }
 
-void Maintenance::Tick() {
+// An intent normally lives for three round trips. A query before that would only add calls.
+void Maintenance::QueryOldIntents() {
+  const TimePoint now = context_.loop.Now();
+  if (now < next_query_time_) return;
+  next_query_time_ = now + std::min(8 * context_.node.caller.GetRoundTrip(), kMaxPrepareTimeout);
   const ShardState& state = context_.state;
   for (const auto& [id, intent] : state.intents.intents()) {
     if (id > last_intent_id_at_tick_) break;
     if (!intent.has_source()) resolver_.Query(intent.transaction(), nullptr);
   }
   last_intent_id_at_tick_ = state.last_intent_id;
+}
+
+void Maintenance::Tick() {
+  QueryOldIntents();
   hint_updater_.Advance();
   Schedule();
 }

@@ -28,6 +28,7 @@ class Maintenance {
   HintUpdater hint_updater_;
   bool is_reclaiming_ = false;
   uint64_t last_intent_id_at_tick_ = 0;
+  TimePoint next_query_time_;
   Timer reclaim_timer_;
   Timer tick_timer_;
   Timer watermark_timer_;

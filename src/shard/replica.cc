@@ -23,7 +23,7 @@ struct Leader {
          StatusResolver& resolver, const WatermarkClock& watermark_clock)
       : conflicts(context),
         commands(context, conflicts),
-        renames(context, [this] { coordinator.FlushCommits(); }),
+        renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),

@@ -5,163 +5,280 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+#include "base/check.h"
 #include "base/coding.h"
 #include "base/coverage.h"
-#include "node/rpc/call_messages.h"
 
 namespace ridgeway {
 namespace {
 
-// Each delay grows to a fraction of the call's age, so a failover is noticed quickly and a long
-// outage costs little.
-constexpr Duration kUrgentUnresponsiveTimeout = 40ms;
-constexpr Duration kBulkUnresponsiveTimeout = 300ms;
-constexpr Duration kRefusalDelay = 5ms;
-constexpr Duration kMaxRetryDelay = 500ms;
+// A call that commits takes two round trips and a sync. It is overdue after about twice that.
+constexpr int kRoundTripsPerProbe = 4;
+constexpr Duration kMinProbeDelay = 10ms;
+constexpr Duration kMaxProbeDelay = 200ms;
+constexpr size_t kMaxProbeBytes = 4 << 10;
 constexpr Duration kRelayUnresponsiveTimeout = 400ms;
-constexpr int kAgePerDelay = 8;
 
 // Two replicas with stale views may name each other as the leader.
-constexpr uint32_t kMaxImmediateRedirectCount = 3;
+constexpr uint32_t kMaxImmediateRedirectCount = 2;
 
 }  // namespace
 
 void CallClient::Call(GroupId group, std::string request, PeerPriority priority, Duration timeout,
                       raft::CallCallback done) {
-  SendToLeader(AddCall(group, std::move(request), priority, timeout, std::move(done)));
+  const TimePoint now = loop_.Now();
+  AddCall(group, /*is_relayed=*/false,
+          {priority, std::move(request), now, now + timeout, std::move(done)});
 }
 
 void CallClient::RelayedCaller::Call(GroupId group, std::string request, PeerPriority priority,
                                      Duration timeout, raft::CallCallback done) {
-  PendingCall& call =
-      client_.AddCall(group, std::move(request), priority, timeout, std::move(done));
-  call.relay_deadline = call.start_time + kRelayUnresponsiveTimeout;
-  client_.SendToLeader(call);
+  const TimePoint now = client_.loop_.Now();
+  client_.AddCall(group, /*is_relayed=*/true,
+                  {priority, std::move(request), now, now + timeout, std::move(done)});
 }
 
-CallClient::PendingCall& CallClient::AddCall(GroupId group, std::string request,
-                                             PeerPriority priority, Duration timeout,
-                                             raft::CallCallback done) {
-  const uint64_t id = next_call_id_++;
-  PendingCall& call = calls_.try_emplace(calls_.end(), id, loop_)->second;
-  call.id = id;
-  call.group = group;
-  call.priority = priority;
-  call.request = std::move(request);
-  call.start_time = loop_.Now();
-  call.deadline = call.start_time + timeout;
-  call.done = std::move(done);
-  return call;
+void CallClient::AddCall(GroupId group, bool is_relayed, PendingCall call) {
+  Destination& destination =
+      destinations_.try_emplace({group, is_relayed}, loop_, group).first->second;
+  // The backoff continues across calls that follow each other, but not across an idle period.
+  if (destination.calls.empty() && loop_.Now() > destination.last_probe_time + 2 * kMaxProbeDelay) {
+    destination.path = is_relayed ? CallPath::kRelayed : CallPath::kDirect;
+    destination.unanswered_since.reset();
+    destination.next_probe_time = TimePoint::max();
+  }
+  const uint64_t id = ++last_call_id_;
+  ++pending_call_count_;
+  destination.deadlines.emplace(call.deadline, id);
+  PendingCall& stored =
+      destination.calls.emplace_hint(destination.calls.end(), id, std::move(call))->second;
+  const NodeId leader = GetPresumedLeader(group);
+  leader == kNoNode ? StartLeaderSearch(destination) : SendCall(destination, id, stored, leader);
+}
+
+void CallClient::CompleteCall(Destination& destination, uint64_t id,
+                              Result<std::string_view> result) {
+  const auto call = destination.calls.extract(id);
+  if (!call) return;
+  RIDGEWAY_CHECK(destination.deadlines.erase({call.mapped().deadline, id}) == 1);
+  --pending_call_count_;
+  call.mapped().done(std::move(result));
+}
+
+void CallClient::SendCall(Destination& destination, uint64_t id, PendingCall& call, NodeId node) {
+  call.target = node;
+  call.send_time = loop_.Now();
+  call.probe_time = call.send_time + GenerateProbeDelay(call.send_time - call.start_time);
+  ++call.transmission_count;
+  Transmit(destination, node, id, call.priority, call.request);
+  ScheduleProbe(destination, call.probe_time);
+}
+
+void CallClient::Transmit(const Destination& destination, NodeId node, uint64_t id,
+                          PeerPriority priority, std::string_view payload) {
+  const CallRequestHeader header{id, destination.group, priority == PeerPriority::kBulk,
+                                 destination.path, (loop_.Now() - TimePoint()) / 1ns};
+  if (destination.path == CallPath::kRelayed) {
+    pb::RelayedMessage message;
+    message.mutable_call_request()->append(GetHeaderBytes(header)).append(payload);
+    return router_.SendDown(node, std::move(message));
+  }
+  messenger_.SendOnChannel(node, priority, PeerChannel::kCallRequest, GetHeaderBytes(header),
+                           payload);
 }
 
 void CallClient::HandleReply(NodeId sender, std::string_view message) {
   ByteReader reader(message);
   const auto header = reader.ReadFixed<CallReplyHeader>();
-  const auto found = calls_.find(header.call_id);
-  if (!reader.ok() || found == calls_.end()) return;
-  PendingCall& call = found->second;
-  if (header.outcome == CallOutcome::kNotLeader) {
-    RIDGEWAY_COVER("call.redirected");
-    if (header.leader != kNoNode && header.leader != sender) SetLeader(call.group, header.leader);
-    if (call.target == sender) AbandonTarget(call);
+  const CallRequestHeader& request = header.request;
+  const auto found = destinations_.find({request.group, request.path != CallPath::kDirect});
+  if (!reader.ok() || found == destinations_.end()) return;
+  Destination& destination = found->second;
+  const TimePoint send_time = TimePoint() + request.send_time_ns * 1ns;
+  if (request.is_bulk == 0 && request.path == CallPath::kDirect &&
+      sender != messenger_.local_node()) {
+    RecordRoundTrip(loop_.Now() - send_time);
+  }
+  if (header.outcome == CallOutcome::kNotLeader) return HandleRefusal(destination, sender, header);
+
+  destination.unanswered_since.reset();
+  if (const auto call = destination.calls.find(request.call_id); call != destination.calls.end()) {
+    call->second.target = sender;
+  } else if (request.call_id != kProbeCallId) {
     return;
   }
-  call.target = sender;
-  call.target_has_answered = true;
-  if (loop_.Now() < call.relay_deadline) {
-    call.relay_deadline = loop_.Now() + kMaxRetryDelay + kRelayUnresponsiveTimeout;
+  SetLeader(request.group, sender);
+  if (request.call_id == kProbeCallId) {
+    return ResendLostCalls(destination, sender, send_time, reader.remaining());
   }
-  SetLeader(call.group, sender);
-  if (header.outcome == CallOutcome::kReplied) Complete(call, reader.remaining());
+  CompleteCall(destination, request.call_id, reader.remaining());
+}
+
+void CallClient::HandleRefusal(Destination& destination, NodeId sender,
+                               const CallReplyHeader& header) {
+  const NodeId hint = header.leader == sender ? kNoNode : header.leader;
+  if (hint != kNoNode) destination.hinted_leader = hint;
+  NodeId& leader = leaders_[destination.group];
+  if (header.request.call_id == kProbeCallId) {
+    if (leader == sender) leader = kNoNode;
+    return;
+  }
+  const auto found = destination.calls.find(header.request.call_id);
+  if (found == destination.calls.end() || found->second.target != sender) return;
+  RIDGEWAY_COVER("call.redirected");
+  found->second.target = kNoNode;
+  leader = kNoNode;
+  if (hint != kNoNode && found->second.transmission_count <= kMaxImmediateRedirectCount) {
+    return SetLeader(destination.group, hint);
+  }
+  StartLeaderSearch(destination);
+}
+
+// A probe follows its calls on their connection, and its reply follows theirs. So a pending call
+// that the leader does not hold has lost its request or its reply.
+void CallClient::ResendLostCalls(Destination& destination, NodeId leader, TimePoint probe_time,
+                                 std::string_view call_ids) {
+  for (ByteReader reader(call_ids); reader.remaining().size() >= sizeof(uint64_t);) {
+    const auto found = destination.calls.find(reader.ReadFixed<uint64_t>());
+    if (found == destination.calls.end() || found->second.send_time >= probe_time) continue;
+    RIDGEWAY_COVER("call.resent_after_loss");
+    SendCall(destination, found->first, found->second, leader);
+  }
+}
+
+void CallClient::RecordRoundTrip(Duration sample) {
+  // The upper bound limits the effect of a peer that was paused.
+  sample = std::clamp<Duration>(sample, 0ns, kMaxProbeDelay);
+  round_trip_ += round_trip_ == 0ns ? sample : (sample - round_trip_) / 8;
 }
 
 void CallClient::HandlePeerDisconnected(NodeId peer) {
-  for (auto& [id, call] : calls_) {
-    if (call.target == peer) AbandonTarget(call);
+  for (auto& [key, destination] : destinations_) {
+    for (auto& [id, call] : destination.calls) {
+      if (call.target != peer) continue;
+      call.target = kNoNode;
+      leaders_[destination.group] = kNoNode;
+      StartLeaderSearch(destination);
+    }
   }
 }
 
 void CallClient::SetLeader(GroupId group, NodeId leader) {
   if (leader == kNoNode || std::exchange(leaders_[group], leader) == leader) return;
-  for (auto& [id, call] : calls_) {
-    if (call.group == group && call.target != leader &&
-        call.redirect_count++ < kMaxImmediateRedirectCount) {
-      SendToLeader(call);
+  for (const bool is_relayed : {false, true}) {
+    const auto found = destinations_.find({group, is_relayed});
+    if (found == destinations_.end()) continue;
+    for (auto& [id, call] : found->second.calls) {
+      if (call.target != leader) SendCall(found->second, id, call, leader);
     }
   }
 }
 
-NodeId CallClient::GetPresumedLeader(GroupId group) {
-  NodeId& leader = leaders_[group];
-  if (leader == kNoNode) leader = GetNextReplica(group, kNoNode, 0);
-  return leader;
-}
-
-// Cycles through the replicas other than `after`. Returns `after` if there is no other.
-NodeId CallClient::GetNextReplica(GroupId group, NodeId after, uint32_t skip_count) const {
+std::vector<NodeId> CallClient::GetReplicas(GroupId group) const {
   const pb::GroupRecord* record = map_.FindGroup(group);
-  if (record == nullptr) return after;
-  std::vector<NodeId> nodes = GetReplicaNodes(*record);
-  absl::c_rotate(nodes, absl::c_find(nodes, after));
-  std::erase(nodes, after);
-  return nodes.empty() ? after : nodes[skip_count % nodes.size()];
+  return record == nullptr ? std::vector<NodeId>() : GetReplicaNodes(*record);
 }
 
-void CallClient::SendToLeader(PendingCall& call) {
-  call.target = GetPresumedLeader(call.group);
-  call.target_has_answered = false;
-  Transmit(call, call.target);
-  StartRetryTimer(call, call.priority == PeerPriority::kBulk ? kBulkUnresponsiveTimeout
-                                                             : kUrgentUnresponsiveTimeout);
+NodeId CallClient::GetPresumedLeader(GroupId group) {
+  if (const auto found = leaders_.find(group); found != leaders_.end()) return found->second;
+  const std::vector<NodeId> replicas = GetReplicas(group);
+  return leaders_[group] = replicas.empty() ? kNoNode : replicas.front();
 }
 
-void CallClient::Transmit(const PendingCall& call, NodeId node) {
-  const CallRequestHeader header{call.id, call.group, call.priority == PeerPriority::kBulk,
-                                 loop_.Now() < call.relay_deadline};
-  if (header.is_relayed != 0) {
-    pb::RelayedMessage message;
-    message.mutable_call_request()->append(GetHeaderBytes(header)).append(call.request);
-    return router_.SendDown(node, std::move(message));
+void CallClient::StartLeaderSearch(Destination& destination) {
+  ScheduleProbe(destination, std::max(loop_.Now(), destination.last_probe_time + kMinProbeDelay));
+}
+
+Duration CallClient::GenerateProbeDelay(Duration elapsed) {
+  return GetBackoffDelay(elapsed, kMinProbeDelay + kRoundTripsPerProbe * round_trip_,
+                         kMaxProbeDelay, loop_.GenerateRandom());
+}
+
+// While probes are unanswered, only their backoff schedules the next.
+void CallClient::ScheduleProbe(Destination& destination, TimePoint time) {
+  if (!destination.unanswered_since) {
+    destination.next_probe_time = std::min(destination.next_probe_time, time);
   }
-  messenger_.SendOnChannel(node, call.priority, PeerChannel::kCallRequest, GetHeaderBytes(header),
-                           call.request);
+  StartTimer(destination);
 }
 
-void CallClient::AbandonTarget(PendingCall& call) {
-  NodeId& leader = leaders_[call.group];
-  if (leader == call.target) leader = GetNextReplica(call.group, leader, 0);
-  call.target = kNoNode;
-  StartRetryTimer(call, kRefusalDelay);
-}
-
-void CallClient::StartRetryTimer(PendingCall& call, Duration min_delay) {
+void CallClient::SendProbes(Destination& destination) {
   const TimePoint now = loop_.Now();
-  const Duration delay =
-      std::clamp((now - call.start_time) / kAgePerDelay, min_delay, kMaxRetryDelay);
-  call.timer.Start(std::clamp(call.deadline - now, Duration(0), delay),
-                   [this, &call] { Retry(call); });
+  const NodeId leader = GetPresumedLeader(destination.group);
+  const TimePoint unanswered_since = destination.unanswered_since.value_or(now);
+  if (destination.path == CallPath::kRelayed &&
+      now - unanswered_since >= kRelayUnresponsiveTimeout) {
+    destination.path = CallPath::kRelayFallback;
+  }
+  bool has_probed_leader = ProbeOverdueCalls(destination, PeerPriority::kUrgent);
+  has_probed_leader |= ProbeOverdueCalls(destination, PeerPriority::kBulk);
+  const bool is_searching = leader == kNoNode || destination.unanswered_since;
+  if (is_searching) {
+    RIDGEWAY_COVER("call.leader_search");
+    std::vector<NodeId> nodes = GetReplicas(destination.group);
+    for (const NodeId node : {leader, destination.hinted_leader}) {
+      if (node != kNoNode && !absl::c_linear_search(nodes, node)) nodes.push_back(node);
+    }
+    if (has_probed_leader) std::erase(nodes, leader);
+    for (const NodeId node : nodes) {
+      Transmit(destination, node, kProbeCallId, PeerPriority::kUrgent, {});
+    }
+  }
+  if (is_searching || has_probed_leader) {
+    destination.unanswered_since = unanswered_since;
+    destination.last_probe_time = now;
+    destination.next_probe_time = now + GenerateProbeDelay(now - unanswered_since);
+    return;
+  }
+  destination.next_probe_time = TimePoint::max();
+  for (const auto& [id, call] : destination.calls) {
+    destination.next_probe_time = std::min(destination.next_probe_time, call.probe_time);
+  }
 }
 
-void CallClient::Retry(PendingCall& call) {
-  if (loop_.Now() >= call.deadline) {
-    return Complete(
-        call, Status(ErrorCode::kUnavailable,
-                     fmt::format("no leader of {} answered in {:.1f} s", GetGroupName(call.group),
-                                 ToSeconds(call.deadline - call.start_time))));
+// Returns true if it sent a probe.
+bool CallClient::ProbeOverdueCalls(Destination& destination, PeerPriority priority) {
+  const TimePoint now = loop_.Now();
+  const NodeId leader = GetPresumedLeader(destination.group);
+  if (leader == kNoNode) return false;
+  std::string call_ids;
+  for (auto& [id, call] : destination.calls) {
+    RIDGEWAY_CHECK(call.target == leader);
+    if (call.priority != priority || now < call.probe_time) continue;
+    call.probe_time = now + GenerateProbeDelay(now - call.start_time);
+    AppendFixed(id, call_ids);
+    if (call_ids.size() == kMaxProbeBytes) break;
   }
-  // A paused leader says nothing, so another replica is asked whether it was replaced.
-  if (call.target != kNoNode && !call.target_has_answered) {
-    const NodeId other = GetNextReplica(call.group, call.target, call.probe_count++);
-    if (other != call.target) Transmit(call, other);
-  }
-  call.redirect_count = 0;
-  SendToLeader(call);
+  if (!call_ids.empty()) Transmit(destination, leader, kProbeCallId, priority, call_ids);
+  return !call_ids.empty();
 }
 
-void CallClient::Complete(PendingCall& call, Result<std::string_view> result) {
-  raft::CallCallback done = std::move(call.done);
-  calls_.erase(uint64_t{call.id});
-  done(std::move(result));
+// The timer is only ever advanced, so a call that completes in time does not touch it.
+void CallClient::StartTimer(Destination& destination) {
+  if (destination.calls.empty()) return;
+  const TimePoint expiry =
+      std::min(destination.next_probe_time, destination.deadlines.begin()->first);
+  if (destination.timer.IsRunning() && destination.timer_expiry <= expiry) return;
+  destination.timer_expiry = expiry;
+  destination.timer.Start(std::max<Duration>(expiry - loop_.Now(), 0ns),
+                          [this, &destination] { OnTimer(destination); });
+}
+
+void CallClient::OnTimer(Destination& destination) {
+  const TimePoint now = loop_.Now();
+  const uint64_t last_id = last_call_id_;  // A callback may add a call that has already expired.
+  while (!destination.deadlines.empty()) {
+    const auto [deadline, id] = *destination.deadlines.begin();
+    if (deadline > now || id > last_id) break;
+    const Duration timeout = deadline - destination.calls.at(id).start_time;
+    CompleteCall(destination, id,
+                 Status(ErrorCode::kUnavailable,
+                        fmt::format("no leader of {} answered in {:.1f} s",
+                                    GetGroupName(destination.group), ToSeconds(timeout))));
+  }
+  if (!destination.calls.empty() && now >= destination.next_probe_time) SendProbes(destination);
+  StartTimer(destination);
 }
 
 }  // namespace ridgeway

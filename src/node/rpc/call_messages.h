@@ -9,21 +9,32 @@
 // The fixed headers of PeerChannel::kCallRequest and kCallReply. The payload follows.
 namespace ridgeway {
 
+// The call id of a probe. Its payload is an array of call ids, and the leader's reply has those
+// that no handler holds. Any other replica answers kNotLeader.
+inline constexpr uint64_t kProbeCallId = 0;
+
+enum class CallPath : uint16_t {
+  kDirect,
+  kRelayed,        // Through the relay tree.
+  kRelayFallback,  // Direct, after the relay tree did not deliver.
+};
+
+// The reply takes the lane and the path of the request.
 struct CallRequestHeader {
   uint64_t call_id = 0;
   GroupId group = 0;
-  uint16_t is_bulk = 0;     // The reply takes the lane of the request,
-  uint16_t is_relayed = 0;  // and passes the relay tree if the request did.
+  uint16_t is_bulk = 0;
+  CallPath path = CallPath::kDirect;
+  int64_t send_time_ns = 0;  // By the caller's monotonic clock.
 };
 
 enum class CallOutcome : uint32_t {
   kReplied = 1,
-  kInProgress = 2,  // The handler has an earlier copy of the request.
-  kNotLeader = 3,
+  kNotLeader = 2,  // Also if the handler failed, or dropped its callback.
 };
 
 struct CallReplyHeader {
-  uint64_t call_id = 0;
+  CallRequestHeader request;  // The time that the handler took is added to `send_time_ns`.
   CallOutcome outcome = CallOutcome::kReplied;
   NodeId leader = kNoNode;  // As far as the sender knows.
 };

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <memory>
 #include <utility>
 
 #include "node/cluster_map/relay_router.h"
@@ -12,28 +11,28 @@
 
 namespace ridgeway {
 
-// Passes calls to the local leaders. While a handler holds a call, retransmissions of it are
-// acknowledged and not passed on.
+// Passes calls to the local leaders, and answers probes. Each call gets a reply, even if its
+// handler drops the callback. While a handler holds a call, duplicates of it are ignored.
 class CallServer {
  public:
-  CallServer(PeerMessenger& messenger, RelayRouter& router, LocalReplicas& replicas)
-      : messenger_(messenger), router_(router), replicas_(replicas) {}
+  CallServer(EventLoop& loop, PeerMessenger& messenger, RelayRouter& router,
+             LocalReplicas& replicas)
+      : loop_(loop), messenger_(messenger), router_(router), replicas_(replicas) {}
 
   void HandleRequest(NodeId sender, std::string_view message);
 
  private:
-  using CallKey = std::pair<NodeId, uint64_t>;
-  using CallSet = absl::flat_hash_set<CallKey>;
-  class Registration;
-
+  void AnswerProbe(NodeId caller, const CallRequestHeader& request, std::string_view call_ids);
+  void FinishCall(NodeId caller, const CallRequestHeader& request,
+                  const Result<std::string_view>& result);
   void SendReply(NodeId caller, const CallRequestHeader& request, CallOutcome outcome,
                  std::string_view payload = {});
 
+  EventLoop& loop_;
   PeerMessenger& messenger_;
   RelayRouter& router_;
   LocalReplicas& replicas_;
-  // Shared, because a handler may drop its callback after this object is gone.
-  std::shared_ptr<CallSet> active_calls_ = std::make_shared<CallSet>();
+  absl::flat_hash_set<std::pair<NodeId, uint64_t>> active_calls_;
   CallbackGuard guard_;
 };
 

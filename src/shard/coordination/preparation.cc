@@ -4,6 +4,11 @@
 
 namespace ridgeway {
 
+Duration GetPrepareTimeout(const ShardContext& context) {
+  return std::min(kMaxPrepareTimeout / 2 + 8 * context.node.caller.GetRoundTrip(),
+                  kMaxPrepareTimeout);
+}
+
 void DescribeRename(const Namespace& name_space, const Request& request, const EntrySlot& source,
                     pb::DestinationIntent& intent) {
   intent.set_path(std::string(request.destination));

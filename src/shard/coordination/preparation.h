@@ -7,7 +7,11 @@
 
 namespace ridgeway {
 
-inline constexpr Duration kPrepareTimeout = 200ms;
+// Leaves time to refuse a write within 500 ms.
+inline constexpr Duration kMaxPrepareTimeout = 400ms;
+
+// For a step of a transaction that holds locks. It follows the measured round trip.
+Duration GetPrepareTimeout(const ShardContext& context);
 
 // Fills `intent` for the rename `request`, whose source is in `source`.
 void DescribeRename(const Namespace& name_space, const Request& request, const EntrySlot& source,

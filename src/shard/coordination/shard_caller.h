@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "shard/shard_context.h"
+#include "shard/coordination/owner_locator.h"
 
 namespace ridgeway {
 
@@ -14,7 +14,7 @@ class ShardCaller {
  public:
   using OwnerReplyCallback = absl::AnyInvocable<void(ShardId owner, const pb::ShardReply&)>;
 
-  explicit ShardCaller(const ShardContext& context) : context_(context) {}
+  explicit ShardCaller(const ShardContext& context) : context_(context), locator_(context) {}
 
   void Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
             ShardReplyCallback done, PeerPriority lane = PeerPriority::kUrgent);
@@ -27,7 +27,7 @@ class ShardCaller {
                  OwnerReplyCallback done);
 
   // The route with which CallOwner starts.
-  pb::Route FindFirstHop(const RouteKey& key) const;
+  pb::Route FindFirstHop(const RouteKey& key) const { return locator_.FindFirstHop(key); }
 
  private:
   struct RoutedCall;
@@ -35,6 +35,7 @@ class ShardCaller {
   void CallNextHop(std::unique_ptr<RoutedCall> call);
 
   const ShardContext& context_;
+  OwnerLocator locator_;
   CallbackGuard guard_;
 };
 

@@ -69,7 +69,7 @@ void BoundaryMerger::LocateParent(ShardId queue_key) {
     pb::ShardRequest request;
     *request.mutable_command()->mutable_update_hints()->add_routes() =
         partition->GetRoute(name_space.shard());
-    return caller_.CallOwner(partition->prefix, std::move(request), kPrepareTimeout,
+    return caller_.CallOwner(partition->prefix, std::move(request), GetPrepareTimeout(context_),
                              [this, queue_key](ShardId owner, const pb::ShardReply& reply) {
                                reply.outcome() == pb::ShardReply::OK
                                    ? Migrate(queue_key, owner)

@@ -4,7 +4,7 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kResolveTimeout = 1s;
-constexpr Duration kMaxQueueTime = 1ms;
+constexpr Duration kMinQueueTime = 1ms;
 
 // Bounds the time in which a participant applies one entry.
 constexpr int kMaxBatchSize = 64;
@@ -22,7 +22,12 @@ void CommitSender::Add(const pb::Transaction& record) {
     is_full |= batch.resolves_size() == kMaxBatchSize;
   }
   if (is_full) return Flush();
-  if (!timer_.IsRunning()) timer_.Start(kMaxQueueTime, [this] { Flush(); });
+  if (timer_.IsRunning()) return;
+  timer_.Start(kMinQueueTime + context_.node.caller.GetRoundTrip() / 2, [this] { Flush(); });
+}
+
+void CommitSender::FlushShard(ShardId shard) {
+  if (const auto queued = queued_.extract(shard)) Send(shard, std::move(queued.mapped()));
 }
 
 void CommitSender::Flush() {

@@ -15,17 +15,23 @@ class CommitSender {
   using ResolvedCallback = std::function<void(uint64_t number)>;
 
   CommitSender(const ShardContext& context, ResolvedCallback on_resolved)
-      : caller_(context), on_resolved_(std::move(on_resolved)), timer_(context.loop) {}
+      : context_(context),
+        caller_(context),
+        on_resolved_(std::move(on_resolved)),
+        timer_(context.loop) {}
 
-  // Queues the commit for each participant of `record`, until Flush or for at most a millisecond.
+  // Queues the commit for each participant of `record`, until a flush or for at most a millisecond
+  // plus half a round trip.
   void Add(const pb::Transaction& record);
 
   bool HasQueuedCommits() const { return !queued_.empty(); }
   void Flush();
+  void FlushShard(ShardId shard);
 
  private:
   void Send(ShardId shard, pb::ShardRequest request);
 
+  const ShardContext& context_;
   ShardCaller caller_;
   ResolvedCallback on_resolved_;
   std::map<ShardId, pb::ShardRequest> queued_;

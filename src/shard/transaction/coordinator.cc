@@ -143,7 +143,8 @@ void Coordinator::Finish(uint64_t number) {
     ProposeFinish(write_pause / 1us);
     transaction.reply.set_write_pause_ms(ToMilliseconds(write_pause));
   } else if (!finish_timer_.IsRunning()) {
-    finish_timer_.Start(kFinishDelay, [this] { ProposeFinish(0); });
+    finish_timer_.Start(kFinishDelay + 2 * context_.node.caller.GetRoundTrip(),
+                        [this] { ProposeFinish(0); });
   }
   for (AdminCallback& waiter : transaction.waiters) waiter(transaction.reply);
 }

@@ -29,7 +29,7 @@ class Coordinator {
 
   // For a record that began as committed. If `expects_more`, the commit waits for FlushCommits.
   void CompleteCommitted(uint64_t number, bool expects_more);
-  void FlushCommits() { commits_.Flush(); }
+  void FlushCommits(ShardId shard) { commits_.FlushShard(shard); }
 
   std::string* GetEffectBuffer(uint64_t number, bool may_start_chunk);
 

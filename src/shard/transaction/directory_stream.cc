@@ -28,7 +28,7 @@ void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, Done
   reader_ = SubtreeReader(context_.state.name_space.tree(), {children_key_});
   first_new_key_ = vote.first_directory_key();
   sender_ =
-      std::make_unique<ChunkSender>(context_, destination, vote.id(), kPrepareTimeout,
+      std::make_unique<ChunkSender>(context_, destination, vote.id(), GetPrepareTimeout(context_),
                                     [this, done = std::move(done)](const Status& status) mutable {
                                       if (!status.ok()) return done(false);
                                       if (!reader_.done()) return SendNextChunk();

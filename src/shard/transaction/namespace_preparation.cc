@@ -107,7 +107,7 @@ void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
 void NamespacePreparation::PrepareDestination() {
   pb::ShardRequest prepare = MakePrepareRequest();
   *prepare.mutable_command()->mutable_prepare()->mutable_destination() = destination_;
-  caller_.CallOwner(destination_.path(), std::move(prepare), kPrepareTimeout,
+  caller_.CallOwner(destination_.path(), std::move(prepare), GetPrepareTimeout(context_),
                     std::bind_front(&NamespacePreparation::OnDestinationReply, this));
 }
 
@@ -153,9 +153,9 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
   }
   for (const ShardId shard : subtree.discovery.TakeNewShards()) {
     if (!subtree.is_probing) GetIntentIds(shard);
-    caller_.Call(shard, request, kPrepareTimeout, [this, &subtree, shard](const auto& reply) {
-      OnSubtreeReply(subtree, shard, reply);
-    });
+    caller_.Call(
+        shard, request, GetPrepareTimeout(context_),
+        [this, &subtree, shard](const auto& reply) { OnSubtreeReply(subtree, shard, reply); });
   }
 }
 

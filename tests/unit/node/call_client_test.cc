@@ -32,7 +32,7 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
     if (channel == PeerChannel::kCallReply) return client.HandleReply(sender, body);
     ++request_count;
     const CallReplyHeader header{
-        ByteReader(body).ReadFixed<CallRequestHeader>().call_id,
+        ByteReader(body).ReadFixed<CallRequestHeader>(),
         leader == messenger.local_node() ? CallOutcome::kReplied : CallOutcome::kNotLeader, leader};
     messenger.SendOnChannel(sender, PeerPriority::kUrgent, PeerChannel::kCallReply,
                             GetHeaderBytes(header), std::to_string(messenger.local_node()));
