@@ -86,7 +86,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   RouteCollector route_collector_{runtime_.loop, copy_};
   uint64_t misdirected_frame_count_ = 0;
   bool is_stopping_ = false;
-  ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map()};
+  ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map(),
+                           options_.max_warm_connection_count};
   Timer stop_timer_;
 };
 

@@ -36,8 +36,9 @@ struct NodeOptions {
   std::string failure_domain;
   FeatureVersionRange feature_versions;  // Tests change it, to act as another release.
   pb::NodeProcess process;
-  uint64_t memory_limit_bytes = 0;     // 0: no limit.
-  uint64_t max_retry_bytes = 1 << 30;  // Of the retry tables of all replicas together.
+  uint64_t memory_limit_bytes = 0;       // 0: no limit.
+  uint64_t max_retry_bytes = 1 << 30;    // Of the retry tables of all replicas together.
+  size_t max_warm_connection_count = 0;  // See ConnectionWarmer.
   Duration replacement_delay = 20s;
   size_t relay_fan_out = 16;  // At least 2, and the same on all nodes. See RelayTree.
   raft::Options raft;

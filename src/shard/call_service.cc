@@ -60,10 +60,23 @@ pb::ShardReply MakeOverloadedReply() {
   return reply;
 }
 
+pb::ShardReply MakeRedirect(const Namespace& name_space, std::string_view path,
+                            const RouteHint& hint) {
+  pb::ShardReply reply;
+  reply.set_outcome(pb::ShardReply::NOT_OWNER);
+  AddRedirectRoutes(name_space, GetEntryRouteKey(name_space.hash_seed(), path), hint,
+                    *reply.mutable_routes());
+  return reply;
+}
+
+bool IsOptimistic(const pb::Intent& prepare) {
+  return prepare.transaction().number() >= kMinOptimisticNumber;
+}
+
 // Returns the handover, to or from this shard, whose end decides where `prepare` belongs. Only an
 // optimistic rename may wait for it: it has no source intent that the handover could wait for.
 std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::Intent& prepare) {
-  if (prepare.transaction().number() < kMinOptimisticNumber) return std::nullopt;
+  if (!IsOptimistic(prepare)) return std::nullopt;
   const uint64_t hash_seed = state.name_space.hash_seed();
   const RouteKey key = GetEntryRouteKey(hash_seed, prepare.destination().path());
   const Resolution resolution = state.name_space.Resolve(key);
@@ -96,7 +109,7 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
     respond(std::string_view(reply.SerializeAsString()));
   };
   request.has_admin() ? HandleAdminCommand(request.admin(), std::move(send_reply))
-                      : HandleCommand(request, std::move(send_reply));
+                      : HandleCommand(std::move(request), std::move(send_reply));
 }
 
 pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
@@ -110,7 +123,7 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
   return reply;
 }
 
-void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond) {
+void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback respond) {
   const pb::ShardCommand& command = request.command();
   const bool stages_entries =
       command.prepare().has_staged() || command.prepare().destination().has_stream();
@@ -119,37 +132,51 @@ void CallService::HandleCommand(const pb::ShardRequest& request, ShardReplyCallb
         CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
             .reply);
   }
+  if (GetRoutedPath(command).empty()) return commands_.Run(command, std::move(respond));
+  // Any other command belongs to work that already holds locks, or to a migration.
+  const bool needs_admission = IsOptimistic(command.prepare());
+  RouteCommand(std::move(request), needs_admission, std::move(respond));
+}
+
+void CallService::RouteCommand(pb::ShardRequest request, bool needs_admission,
+                               ShardReplyCallback respond) {
+  const pb::ShardCommand& command = request.command();
   const std::string_view path = GetRoutedPath(command);
-  if (path.empty()) return commands_.Run(command, std::move(respond));
   // Waiting here could deadlock with the barrier's owner, which may wait for this source intent.
   if (conflicts_.IsBlocked(path)) {
     return respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
   }
-
   if (std::optional<Conflict> handover = FindAwaitedHandover(context_.state, command.prepare())) {
     RIDGEWAY_COVER("shard.prepare_waits_for_handover");
+    auto resume = [this, request = std::move(request),
+                   respond = std::move(respond)](bool timed_out) mutable {
+      if (timed_out) return respond(MakeOverloadedReply());
+      RouteCommand(std::move(request), /*needs_admission=*/true, std::move(respond));
+    };
     return conflicts_.Wait(std::move(*handover), context_.loop.Now() + kMaxPrepareTimeout,
-                           [this, request, respond = std::move(respond)](bool timed_out) mutable {
-                             timed_out ? respond(MakeOverloadedReply())
-                                       : HandleCommand(request, std::move(respond));
-                           });
+                           std::move(resume));
   }
 
   const Namespace& name_space = context_.state.name_space;
-  auto add_redirect = [&name_space, path = std::string(path), respond = std::move(respond),
-                       hint = RouteHint{request.route_directory_id(), request.route_hash()}](
-                          const pb::ShardReply& reply) mutable {
-    if (reply.outcome() != pb::ShardReply::NOT_OWNER) return respond(reply);
-    pb::ShardReply redirect = reply;
-    AddRedirectRoutes(name_space, GetEntryRouteKey(name_space.hash_seed(), path), hint,
-                      *redirect.mutable_routes());
-    respond(redirect);
-  };
+  const RouteHint hint{request.route_directory_id(), request.route_hash()};
   // A redirect is only a hint, so it needs no log entry.
   if (!name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), path)).owned()) {
-    return add_redirect(CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER).reply);
+    return respond(MakeRedirect(name_space, path, hint));
   }
-  commands_.Run(command, std::move(add_redirect));
+  if (needs_admission) {
+    const size_t bytes = request.ByteSizeLong();
+    auto resume = [this, request = std::move(request),
+                   respond = std::move(respond)](bool is_admitted) mutable {
+      if (!is_admitted) return respond(MakeOverloadedReply());
+      RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
+    };
+    return writes_.AdmitCommand(bytes, std::move(resume));
+  }
+  commands_.Run(command, [&name_space, path = std::string(path), hint,
+                          respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+    if (reply.outcome() != pb::ShardReply::NOT_OWNER) return respond(reply);
+    respond(MakeRedirect(name_space, path, hint));
+  });
 }
 
 void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,

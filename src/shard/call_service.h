@@ -5,23 +5,27 @@
 
 namespace ridgeway {
 
-// Answers the calls of other shards, the controller and operators on the leader. None is shed.
+// Answers the calls of other shards, the controller and operators on the leader. Only the prepares
+// of optimistic renames wait with the client writes, and may be refused as overloaded.
 class CallService {
  public:
   CallService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands,
-              ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames)
+              ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames,
+              WriteService& writes)
       : context_(context),
         read_barrier_(read_barrier),
         commands_(commands),
         conflicts_(conflicts),
         coordinator_(coordinator),
-        renames_(renames) {}
+        renames_(renames),
+        writes_(writes) {}
 
   void HandleCall(std::string_view bytes, raft::CallCallback respond);
 
  private:
   pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;
-  void HandleCommand(const pb::ShardRequest& request, ShardReplyCallback respond);
+  void HandleCommand(pb::ShardRequest request, ShardReplyCallback respond);
+  void RouteCommand(pb::ShardRequest request, bool needs_admission, ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
   void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
   void BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond);
@@ -32,6 +36,7 @@ class CallService {
   ConflictQueue& conflicts_;
   Coordinator& coordinator_;
   const OptimisticRenames& renames_;
+  WriteService& writes_;
   CallbackGuard guard_;
 };
 

@@ -27,7 +27,7 @@ struct Leader {
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
-        calls(context, read_barrier, commands, conflicts, coordinator, renames),
+        calls(context, read_barrier, commands, conflicts, coordinator, renames, writes),
         maintenance(context, commands, resolver, watermark_clock) {}
 
   ConflictQueue conflicts;

@@ -195,6 +195,8 @@ class Daemon {
         .failure_domain = config_.failure_domain.empty() ? GetHostName() : config_.failure_domain,
         .memory_limit_bytes = GetMemoryLimitBytes(),
         .max_retry_bytes = GetMemoryLimitBytes() / 5,
+        // At 64 KiB each, they take at most a sixteenth of the memory.
+        .max_warm_connection_count = std::min(GetMemoryLimitBytes() >> 20, RaiseFileLimit() / 4),
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
         .raft = {.use_leader_leases = config_.leader_leases},
         .balancer = {.cost_factor = config_.balancer_cost_factor},

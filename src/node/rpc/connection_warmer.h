@@ -1,45 +1,40 @@
 #pragma once
 
+#include <vector>
+
 #include "controller/cluster_map.h"
 #include "node/rpc/peer_messenger.h"
 
 namespace ridgeway {
 
-// Keeps both connections to every other node open, if the cluster is small enough for that. The
-// split of a hot directory needs many of them at once, when the node has no CPU for handshakes.
+struct PeerLink {
+  NodeId node = kNoNode;
+  PeerPriority lane = PeerPriority::kUrgent;
+
+  bool operator==(const PeerLink&) const = default;
+};
+
+// Returns the links that `local_node` keeps open: both lanes to every node that is up, as far as
+// `max_link_count` and its share of its host's budget allow. The urgent lane comes first, and then
+// the nodes with the nearest ids, so that both ends of a link select it.
+std::vector<PeerLink> SelectWarmLinks(const ClusterMap& map, NodeId local_node,
+                                      size_t max_link_count);
+
+// Opens connections before they are needed, one at a time, and keeps them from becoming idle. The
+// split of a hot directory needs many at once, when the node has no CPU for handshakes.
 class ConnectionWarmer {
  public:
-  ConnectionWarmer(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
-      : messenger_(messenger), map_(map), timer_(loop) {
-    ScheduleKeepalives();
-  }
+  ConnectionWarmer(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map,
+                   size_t max_link_count);
 
  private:
-  static constexpr size_t kMaxNodeCount = 32;  // Their TLS sessions take about 4 MiB.
-  static constexpr Duration kInterval = 2s;
-
-  void ScheduleKeepalives() {
-    timer_.Start(kInterval, [this] {
-      SendKeepalives();
-      ScheduleKeepalives();
-    });
-  }
-
-  void SendKeepalives() {
-    std::vector<NodeId> nodes;
-    for (const auto& [id, node] : map_.nodes()) {
-      if (node.up()) nodes.push_back(id);
-      if (nodes.size() > kMaxNodeCount) return;
-    }
-    for (const NodeId node : nodes) {
-      for (const PeerPriority priority : {PeerPriority::kUrgent, PeerPriority::kBulk}) {
-        messenger_.SendOnChannel(node, priority, PeerChannel::kNode, {}, {});
-      }
-    }
-  }
+  void SendKeepalive();
 
   PeerMessenger& messenger_;
   const ClusterMap& map_;
+  const size_t max_link_count_;
+  std::vector<PeerLink> links_;
+  size_t next_index_ = 0;
   Timer timer_;
 };
 

@@ -17,16 +17,19 @@ bool MustDie(const Conflict& conflict) {
 
 // A client waits for several steps of a transaction in a row, so none waits for a batch. A
 // transaction on a subtree is rare, and each of its steps takes as long as the slowest of many
-// shards.
+// shards. A handover holds the writes to a whole partition.
 raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
   using enum raft::ProposalPriority;
   switch (command.kind_case()) {
     case pb::ShardCommand::kPrepare:
-      return command.prepare().has_subtree() || command.prepare().destination().hints_size() > 0
+      return command.prepare().has_subtree() || command.prepare().has_staged() ||
+                     command.prepare().destination().hints_size() > 0
                  ? kUrgent
                  : kPrompt;
     case pb::ShardCommand::kDecide:
-      return command.decide().participants_size() > 2 ? kUrgent : kPrompt;
+      return command.decide().participants_size() > 2 || command.decide().partition_version() != 0
+                 ? kUrgent
+                 : kPrompt;
     case pb::ShardCommand::kResolveBatch:
     case pb::ShardCommand::kFinish:
     case pb::ShardCommand::kReleaseResults:

@@ -40,75 +40,64 @@ bool OptimisticRenames::IsEligible(const Request& request) {
   return source_.exists && !source_.is_directory() && !source_.parent.partition->outgoing.held;
 }
 
-bool OptimisticRenames::Start(const Request& request, std::string_view encoded, Attempt attempt) {
+void OptimisticRenames::Start(const Request& request, std::string_view encoded, TimePoint deadline,
+                              Callback done) {
   const WriteKey key(request.write_id.client, request.write_id.sequence);
-  // A second prepare would conflict with the intent of the first.
-  if (const auto found = renames_.find(key); found != renames_.end()) {
-    if (found->second.is_proposed) return false;  // The retry table will answer.
+  const auto [position, is_new] = renames_.try_emplace(key);
+  Rename& rename = position->second;
+  RIDGEWAY_CHECK(!rename.done);
+  // A client that reuses an id must not get another destination. Apply validates the source.
+  if (!is_new && rename.destination_path != request.destination) return done(nullptr);
+  rename.done = std::move(done);
+  rename.refusal_time = deadline;
+  refusal_times_.emplace_hint(refusal_times_.end(), deadline, key);
+  if (refusal_times_.begin()->second == key) {
+    refusal_timer_.Start(std::max<Duration>(deadline - context_.loop.Now(), 0ns),
+                         [this] { RefuseOverdueRenames(); });
+  }
+  if (!is_new) {
     RIDGEWAY_COVER("shard.rename_retry_joins_prepare");
-    SetAttempt(found->second, encoded, std::move(attempt));
-    return true;
+    return;
   }
-  if (!IsEligible(request)) return false;
-  Rename& rename = renames_[key];
   rename.key = key;
-  rename.destination_path = request.destination;
-  rename.route = locator_.FindFirstHop(GetDestinationKey(rename));
-  rename.memory_bytes = sizeof(rename) + encoded.size() + request.destination.size();
-  SetAttempt(rename, encoded, std::move(attempt));
-  Dispatch(rename);
-  return true;
-}
-
-void OptimisticRenames::SetAttempt(Rename& rename, std::string_view encoded, Attempt attempt) {
   rename.encoded = encoded;
-  if (!rename.attempt) {
-    rename.refusal_time = context_.loop.Now() + kMaxPrepareTimeout;
-    refusal_times_.emplace_hint(refusal_times_.end(), rename.refusal_time, rename.key);
-    if (!refusal_timer_.IsRunning()) {
-      refusal_timer_.Start(kMaxPrepareTimeout, [this] { RefuseOverdueAttempts(); });
-    }
-  }
-  rename.attempt = std::move(attempt);
+  rename.destination_path = request.destination;
+  rename.memory_bytes = sizeof(rename) + encoded.size() + request.destination.size();
+  rename.route = locator_.FindFirstHop(GetDestinationKey(rename));
+  Dispatch(rename);
 }
 
-std::optional<OptimisticRenames::Attempt> OptimisticRenames::TakeAttempt(Rename& rename) {
+OptimisticRenames::Callback OptimisticRenames::TakeCallback(Rename& rename) {
   refusal_times_.erase({rename.refusal_time, rename.key});
-  return std::exchange(rename.attempt, std::nullopt);
+  return std::exchange(rename.done, nullptr);
 }
 
-void OptimisticRenames::RefuseOverdueAttempts() {
+void OptimisticRenames::RefuseOverdueRenames() {
   const TimePoint now = context_.loop.Now();
   while (!refusal_times_.empty()) {
     const auto [time, key] = *refusal_times_.begin();
-    if (time > now) return refusal_timer_.Start(time - now, [this] { RefuseOverdueAttempts(); });
+    if (time > now) return refusal_timer_.Start(time - now, [this] { RefuseOverdueRenames(); });
     RIDGEWAY_COVER("shard.rename_refused_without_log_entry");
     Rename& rename = renames_.at(key);
     if (rename.queue_position) {
       Dequeue(rename);
       Refuse(rename);
-    } else if (std::optional<Attempt> attempt = TakeAttempt(rename)) {
-      attempt->refuse(Disposition::kOverloaded);
+    } else {
+      TakeCallback(rename)(nullptr);
     }
   }
 }
 
 void OptimisticRenames::Refuse(Rename& rename) {
-  std::optional<Attempt> attempt = TakeAttempt(rename);
+  Callback done = TakeCallback(rename);
   renames_.erase(WriteKey(rename.key));
-  if (attempt) attempt->refuse(Disposition::kOverloaded);
+  if (done) done(nullptr);
 }
 
 void OptimisticRenames::Propose(Rename& rename, const PreparedDestination& prepared) {
-  std::optional<Attempt> attempt = TakeAttempt(rename);
-  const std::string encoded = std::move(rename.encoded);
-  rename.is_proposed = true;
-  if (prepared.transaction == 0) {
-    renames_.erase(WriteKey(rename.key));
-  } else if (!attempt) {
-    Close(prepared, /*committed=*/false);
-  }
-  if (attempt) attempt->propose(encoded, prepared);
+  Callback done = TakeCallback(rename);
+  renames_.erase(WriteKey(rename.key));
+  done ? done(&prepared) : Close(prepared, /*committed=*/false);
 }
 
 void OptimisticRenames::Dispatch(Rename& rename) {
@@ -150,7 +139,7 @@ void OptimisticRenames::SendPrepare(Rename& rename) {
                                      .shard = rename.route.shard(),
                                      .source_id = source_.entry.attributes.id,
                                      .source_version = source_.entry.attributes.version};
-  open_transactions_.emplace_hint(open_transactions_.end(), prepared.transaction, rename.key);
+  open_numbers_.emplace_hint(open_numbers_.end(), prepared.transaction);
   pb::ShardRequest call;
   pb::Intent& intent = *call.mutable_command()->mutable_prepare();
   *intent.mutable_transaction() = MakeTransactionId(context_.state.shard(), prepared.transaction,
@@ -184,7 +173,7 @@ void OptimisticRenames::OnPrepareReply(Rename& rename, PreparedDestination prepa
     prepared.replaced_entry = reply.replaced_entry();
     return Propose(rename, prepared);
   }
-  open_transactions_.erase(prepared.transaction);
+  open_numbers_.erase(prepared.transaction);
   if (reply.outcome() == pb::ShardReply::OK || reply.timed_out()) {
     caller_.SendAbort(prepared.shard,
                       MakeTransactionId(context_.state.shard(), prepared.transaction));
@@ -201,19 +190,10 @@ void OptimisticRenames::OnPrepareReply(Rename& rename, PreparedDestination prepa
 }
 
 void OptimisticRenames::Close(const PreparedDestination& prepared, bool committed) {
-  const auto transaction = open_transactions_.extract(prepared.transaction);
-  RIDGEWAY_CHECK(!transaction.empty());
-  renames_.erase(transaction.mapped());
+  RIDGEWAY_CHECK(open_numbers_.erase(prepared.transaction) == 1);
   if (committed || prepared.intent_id == 0) return;
   caller_.SendAbort(prepared.shard,
                     MakeTransactionId(context_.state.shard(), prepared.transaction));
-}
-
-void OptimisticRenames::RejectAll() {
-  for (auto& [key, rename] : renames_) {
-    if (std::optional<Attempt> attempt = TakeAttempt(rename))
-      attempt->refuse(Disposition::kNotLeader);
-  }
 }
 
 }  // namespace ridgeway

@@ -27,34 +27,28 @@ inline constexpr uint64_t kMinOptimisticNumber = uint64_t{1} << 63;
 // slow destination causes neither aborts nor repeated prepares.
 class OptimisticRenames {
  public:
-  // One transmission of a client's rename. One of the callbacks runs, possibly inside Start, unless
-  // a retransmission replaces the attempt.
-  struct Attempt {
-    // Must propose the write with `destination`, which has no transaction if the write must take
-    // the general path. The arguments are valid during the call.
-    absl::AnyInvocable<void(std::string_view encoded, const PreparedDestination& destination)>
-        propose;
-    absl::AnyInvocable<void(Disposition)> refuse;
-  };
+  // Must propose the write with `destination`, which has no transaction if the write must take the
+  // general path, or refuse it as overloaded if that is null. It is valid during the call.
+  using Callback = absl::AnyInvocable<void(const PreparedDestination* destination)>;
 
   // `before_prepare` may send other calls to its shard, which then share a packet and a commit with
   // the prepare.
   OptimisticRenames(const ShardContext& context, absl::AnyInvocable<void(ShardId)> before_prepare);
 
-  size_t open_count() const { return open_transactions_.size(); }
+  size_t open_count() const { return open_numbers_.size(); }
 
   // Returns true if the transaction `number` is undecided and has no record.
-  bool IsOpen(uint64_t number) const { return open_transactions_.contains(number); }
+  bool IsOpen(uint64_t number) const { return open_numbers_.contains(number); }
 
-  // Returns false, and the write must take the general path, unless the rename `request` moves an
-  // unlocked local file to another shard. `encoded` is `request`.
-  bool Start(const Request& request, std::string_view encoded, Attempt attempt);
+  // Returns true if the rename `request` moves an unlocked local file to another shard.
+  bool IsEligible(const Request& request);
+
+  // Runs `done` by `deadline`, and possibly inside this call. `encoded` is `request`. Requires that
+  // every earlier attempt of the same write was refused or applied.
+  void Start(const Request& request, std::string_view encoded, TimePoint deadline, Callback done);
 
   // Called directly after the write with `prepared` was applied.
   void Close(const PreparedDestination& prepared, bool committed);
-
-  // Tells the clients of all renames that are not proposed yet to find the new leader.
-  void RejectAll();
 
  private:
   using WriteKey = std::pair<ClientId, uint64_t>;  // The client and the sequence.
@@ -64,11 +58,10 @@ class OptimisticRenames {
     std::string encoded;
     std::string destination_path;
     size_t memory_bytes = 0;
-    std::optional<Attempt> attempt;  // Absent after a refusal, until the client retries.
+    Callback done;  // Null after a refusal, until the client retries.
     TimePoint refusal_time;
     pb::Route route;
     int hop_count = 0;
-    bool is_proposed = false;
     std::optional<std::list<Rename*>::iterator> queue_position;
   };
 
@@ -79,11 +72,9 @@ class OptimisticRenames {
   };
 
   RouteKey GetDestinationKey(const Rename& rename) const;
-  bool IsEligible(const Request& request);
 
-  void SetAttempt(Rename& rename, std::string_view encoded, Attempt attempt);
-  std::optional<Attempt> TakeAttempt(Rename& rename);
-  void RefuseOverdueAttempts();
+  Callback TakeCallback(Rename& rename);
+  void RefuseOverdueRenames();
   void Refuse(Rename& rename);
   void Propose(Rename& rename, const PreparedDestination& prepared);
 
@@ -101,10 +92,10 @@ class OptimisticRenames {
   EntrySlot source_;  // Of the last call of IsEligible.
   uint64_t last_number_;
   std::map<WriteKey, Rename> renames_;
-  std::map<uint64_t, WriteKey> open_transactions_;
+  std::set<uint64_t> open_numbers_;
   std::map<ShardId, Destination> destinations_;
   size_t queued_bytes_ = 0;
-  std::set<std::pair<TimePoint, WriteKey>> refusal_times_;  // Of the renames with an attempt.
+  std::set<std::pair<TimePoint, WriteKey>> refusal_times_;  // Of the renames with a callback.
   Timer refusal_timer_;
 };
 

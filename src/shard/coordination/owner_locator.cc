@@ -39,9 +39,12 @@ pb::Route OwnerLocator::FindFirstHop(const RouteKey& key) const {
   AddRedirectRoutes(name_space, key, {.directory_id = 0}, routes);
   const std::optional<pb::Route> hinted = SelectRoute(routes, name_space.hash_seed(), key, {});
   const std::optional<pb::Route> listed = context_.node.cluster.FindRoute(key);
-  pb::Route route = listed && (!hinted || listed->prefix().size() > hinted->prefix().size())
-                        ? *listed
-                        : hinted.value_or(GetInitialRootRoute());
+  pb::Route route = hinted.value_or(GetInitialRootRoute());
+  if (listed &&
+      (!hinted || listed->prefix().size() > route.prefix().size() ||
+       (listed->directory_id() == route.directory_id() && listed->version() > route.version()))) {
+    route = *listed;
+  }
   ApplyCachedRoutes(key, route);
   return route;
 }

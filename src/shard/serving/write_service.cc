@@ -185,7 +185,7 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
     RIDGEWAY_COVER("shard.write_waits_for_log_space");
     Answer(write, kWaitForSpaceResult, request_);
-  } else if (request_.operation == Operation::kRename && !write.has_met_lock) {
+  } else if (request_.operation == Operation::kRename) {
     StartRename(write, encoded);
   } else {
     ProposeRequest(write, encoded);
@@ -205,14 +205,16 @@ void WriteService::ProposeRequest(PendingWrite& write, std::string_view encoded)
 }
 
 void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
-  if (conflicts_.IsBlocked(request_.path)) {
+  if (!write.has_met_lock && conflicts_.IsBlocked(request_.path)) {
     return WaitForLock(write, encoded, std::nullopt, request_);
   }
   if (!renames_.IsEligible(request_)) return ProposeRequest(write, encoded);
   RetainRequest(write, encoded);
-  renames_.Prepare(request_, [this, &write](const PreparedDestination& destination) {
-    Propose(write, write.encoded, /*refuse_on_conflict=*/false, destination);
-  });
+  renames_.Start(request_, encoded, write.arrival + kMaxWaitTime,
+                 [this, &write](const PreparedDestination* destination) {
+                   if (destination == nullptr) return Answer(write, {Disposition::kOverloaded});
+                   Propose(write, write.encoded, /*refuse_on_conflict=*/false, *destination);
+                 });
 }
 
 void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
