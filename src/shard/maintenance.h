@@ -18,6 +18,7 @@ class Maintenance {
 
  private:
   void Reclaim();
+  void QueryOldIntents();
   void Tick();
   void AdvanceWatermark();
 

@@ -17,7 +17,7 @@ namespace {
 constexpr int kRoundTripsPerProbe = 4;
 constexpr Duration kMinProbeDelay = 10ms;
 constexpr Duration kMaxProbeDelay = 200ms;
-constexpr size_t kMaxProbeBytes = 4 << 10;
+constexpr size_t kMaxProbeBytes = 32 << 10;
 constexpr Duration kRelayUnresponsiveTimeout = 400ms;
 
 // Two replicas with stale views may name each other as the leader.
@@ -237,21 +237,23 @@ void CallClient::SendProbes(Destination& destination) {
   }
 }
 
-// Returns true if it sent a probe.
+// If a call of the lane `priority` is overdue, asks about all of them and returns true.
 bool CallClient::ProbeOverdueCalls(Destination& destination, PeerPriority priority) {
   const TimePoint now = loop_.Now();
   const NodeId leader = GetPresumedLeader(destination.group);
-  if (leader == kNoNode) return false;
+  const auto is_overdue = [&](const auto& entry) {
+    return entry.second.priority == priority && now >= entry.second.probe_time;
+  };
+  if (leader == kNoNode || absl::c_none_of(destination.calls, is_overdue)) return false;
   std::string call_ids;
   for (auto& [id, call] : destination.calls) {
     RIDGEWAY_CHECK(call.target == leader);
-    if (call.priority != priority || now < call.probe_time) continue;
+    if (call.priority != priority) continue;
     call.probe_time = now + GenerateProbeDelay(now - call.start_time);
-    AppendFixed(id, call_ids);
-    if (call_ids.size() == kMaxProbeBytes) break;
+    if (call_ids.size() < kMaxProbeBytes) AppendFixed(id, call_ids);
   }
-  if (!call_ids.empty()) Transmit(destination, leader, kProbeCallId, priority, call_ids);
-  return !call_ids.empty();
+  Transmit(destination, leader, kProbeCallId, priority, call_ids);
+  return true;
 }
 
 // The timer is only ever advanced, so a call that completes in time does not touch it.

@@ -185,7 +185,7 @@ void OptimisticRenames::OnPrepareReply(Rename& rename, PreparedDestination prepa
     return Propose(rename, {});
   }
   rename.route = locator_.FollowRedirect(GetDestinationKey(rename), rename.route, reply.routes());
-  if (!rename.attempt || ++rename.hop_count == OwnerLocator::kMaxHopCount) return Refuse(rename);
+  if (!rename.done || ++rename.hop_count == OwnerLocator::kMaxHopCount) return Refuse(rename);
   Dispatch(rename);
 }
 

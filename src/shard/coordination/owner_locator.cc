@@ -85,7 +85,9 @@ pb::Route OwnerLocator::FollowRedirect(const RouteKey& key, const pb::Route& use
 
 void OwnerLocator::CacheRoute(const pb::Route& route) {
   CachedDirectory& directory = cache_[route.prefix()];
-  if (directory.id != route.directory_id()) directory = {route.directory_id()};
+  if (std::exchange(directory.id, route.directory_id()) != route.directory_id()) {
+    directory.fragments.Remove({0, kMaxNameHash}, UINT64_MAX);
+  }
   directory.fragments.Assign(ToFragment(route));
 }
 

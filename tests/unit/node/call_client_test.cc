@@ -31,11 +31,30 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
                  std::string_view body) override {
     if (channel == PeerChannel::kCallReply) return client.HandleReply(sender, body);
     ++request_count;
-    const CallReplyHeader header{
-        ByteReader(body).ReadFixed<CallRequestHeader>(),
-        leader == messenger.local_node() ? CallOutcome::kReplied : CallOutcome::kNotLeader, leader};
-    messenger.SendOnChannel(sender, PeerPriority::kUrgent, PeerChannel::kCallReply,
-                            GetHeaderBytes(header), std::to_string(messenger.local_node()));
+    ByteReader reader(body);
+    const auto request = reader.ReadFixed<CallRequestHeader>();
+    if (leader != messenger.local_node())
+      return SendReply(sender, request, CallOutcome::kNotLeader, {});
+    if (request.call_id == kProbeCallId) {
+      std::string unknown_ids;
+      while (!reader.empty()) {
+        const auto id = reader.ReadFixed<uint64_t>();
+        if (!held_call_ids.contains(id)) AppendFixed(id, unknown_ids);
+      }
+      return SendReply(sender, request, CallOutcome::kReplied, unknown_ids);
+    }
+    if (holds_calls) {
+      held_call_ids.insert(request.call_id);
+    } else {
+      SendReply(sender, request, CallOutcome::kReplied, std::to_string(messenger.local_node()));
+    }
+  }
+
+  void SendReply(NodeId caller, const CallRequestHeader& request, CallOutcome outcome,
+                 std::string_view payload) {
+    const CallReplyHeader header{request, outcome, leader};
+    messenger.SendOnChannel(caller, PeerPriority::kUrgent, PeerChannel::kCallReply,
+                            GetHeaderBytes(header), payload);
   }
 
   PeerMessenger messenger;
@@ -43,7 +62,9 @@ struct CallingNode final : PeerNetwork::Handler, PeerMessenger::Handler {
   RelayRouter router{messenger, tree};
   CallClient client;
   NodeId leader = kNoNode;
-  int request_count = 0;
+  int request_count = 0;  // Probes included.
+  bool holds_calls = false;
+  std::multiset<uint64_t> held_call_ids;
 };
 
 // Nodes 1 to 3 are the group's replicas, and node 4 calls.
@@ -79,6 +100,12 @@ class CallClientTest : public testing::Test {
     EXPECT_EQ(outcome, "");
     EXPECT_TRUE(simulator_.RunUntil([&] { return !outcome.empty(); }, timeout + 1ms));
     return outcome;
+  }
+
+  void StartCalls(int count, Duration timeout) {
+    for (int index = 0; index < count; ++index) {
+      nodes_[4]->client.Call(kGroup, "request", PeerPriority::kUrgent, timeout, [](const auto&) {});
+    }
   }
 
   ClusterMap map_;
@@ -121,6 +148,45 @@ TEST_F(CallClientTest, CircularRedirectsDoNotSpin) {
   SetLeader(1, {2});
   EXPECT_EQ(Call(1s), "unavailable");
   EXPECT_LT(nodes_[1]->request_count + nodes_[2]->request_count, 200);
+}
+
+TEST_F(CallClientTest, SlowLeaderGetsEachCallOnce) {
+  SetLeader(1);
+  nodes_[1]->holds_calls = true;
+  StartCalls(500, 5s);
+  simulator_.RunFor(6s);
+  EXPECT_EQ(nodes_[1]->held_call_ids.size(), 500);
+  EXPECT_LT(nodes_[1]->request_count, 600);
+  EXPECT_EQ(nodes_[2]->request_count + nodes_[3]->request_count, 0);
+  EXPECT_EQ(nodes_[4]->client.GetPendingCallCount(), 0);
+}
+
+TEST_F(CallClientTest, CallsShareOneLeaderSearch) {
+  StartCalls(500, 5s);
+  simulator_.RunFor(1s);
+  EXPECT_LT(nodes_[1]->request_count, 550);
+  EXPECT_LT(nodes_[2]->request_count, 50);
+  SetLeader(2);
+  simulator_.RunFor(130ms);
+  EXPECT_EQ(nodes_[4]->client.GetPendingCallCount(), 0);
+}
+
+TEST_F(CallClientTest, ResendsAfterALostRequestOrReply) {
+  SetLeader(1);
+  for (const int lost_index : {0, 1}) {
+    simulator_.GetNetwork().SetFilter([lost_index, index = 0](const simulation::Message&) mutable {
+      return index++ != lost_index;
+    });
+    EXPECT_EQ(Call(20ms), "1");
+  }
+}
+
+TEST_F(CallClientTest, MeasuresTheRoundTripEvenIfTheCallTimesOut) {
+  SetLeader(1);
+  simulator_.GetNetwork().GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
+  EXPECT_EQ(Call(5ms), "unavailable");
+  simulator_.RunFor(1s);
+  EXPECT_NEAR(ToMilliseconds(nodes_[4]->client.GetRoundTrip()), 100, 1);
 }
 
 TEST_F(CallClientTest, NodeThatReusesAnAddressIgnoresItsPredecessorsMessages) {

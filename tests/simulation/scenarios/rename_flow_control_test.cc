@@ -1,0 +1,165 @@
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/coding.h"
+#include "base/coverage.h"
+#include "node/rpc/call_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+constexpr ShardId kSourceShard = 2;
+
+uint64_t GetHitCount(const std::string& mark) { return GetCoverageCounts()[mark]; }
+
+// Renames files from /a to /b, and counts the messages that carry calls or probes to shards.
+class RenameFlowControlTest : public testing::Test {
+ protected:
+  RenameFlowControlTest() {
+    for (ShardId shard = kSourceShard + 1; shard <= Scenario::kShardCount; ++shard) {
+      if (GetExclusiveNodes(shard).size() > GetExclusiveNodes(destination_).size())
+        destination_ = shard;
+    }
+    test_.MkdirOnShard("/a", kSourceShard);
+    test_.MkdirOnShard("/b", destination_);
+    for (int index = 0; index < 2000; ++index) test_.Create(fmt::format("/a/{}", index));
+    test_.WaitUntilQuiescent();
+    test_.ReplaceClient(60s);
+    test_.simulator().GetNetwork().SetFilter([this](const Message& message) {
+      std::string_view body = message.bytes;
+      if (message.kind != MessageKind::kUrgentPeer) return true;
+      const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+      if (envelope && envelope->channel == PeerChannel::kCallRequest &&
+          ByteReader(body).ReadFixed<CallRequestHeader>().group != kControllerGroup) {
+        ++call_count_;
+      }
+      return true;
+    });
+  }
+
+  // Returns the indexes of the nodes that have a replica of `shard`, and none of the source.
+  std::vector<size_t> GetExclusiveNodes(ShardId shard) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+      LocalReplicas& replicas = test_.cluster().FindMember(index)->replicas();
+      if (replicas.FindReplica(shard) != nullptr && replicas.FindReplica(kSourceShard) == nullptr) {
+        indexes.push_back(index);
+      }
+    }
+    return indexes;
+  }
+
+  void SetNetwork(Duration round_trip, double loss_probability = 0) {
+    test_.simulator().GetNetwork().GetConditions() = {.min_latency = round_trip * 2 / 5,
+                                                      .max_latency = round_trip * 3 / 5,
+                                                      .loss_probability = loss_probability};
+  }
+
+  void SetDestinationDiskLatency(Duration latency) {
+    for (const size_t index : GetExclusiveNodes(destination_)) {
+      DiskConditions& conditions = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+      conditions.min_latency = conditions.max_latency = latency;
+    }
+  }
+
+  std::vector<Future> StartRenames(int count, Duration interval) {
+    std::vector<Future> renames;
+    for (; count > 0; --count, ++next_index_) {
+      renames.push_back(
+          test_.StartRename(fmt::format("/a/{}", next_index_), fmt::format("/b/{}", next_index_)));
+      test_.simulator().RunFor(interval);
+    }
+    return renames;
+  }
+
+  // Expects all renames to succeed.
+  double MeasureCallsPerRename(int count, Duration interval) {
+    call_count_ = 0;
+    for (const Future& rename : StartRenames(count, interval)) EXPECT_EQ(test_.Wait(rename), kOk);
+    test_.simulator().RunFor(1s);
+    fmt::print("{:.2f} calls for each rename\n", static_cast<double>(call_count_) / count);
+    return static_cast<double>(call_count_) / count;
+  }
+
+  uint64_t GetAbortCount() {
+    test_.WaitForState(kSourceShard, [](const ShardState&) { return true; });
+    return test_.FindLeaderState(kSourceShard)->counters.aborted_transactions();
+  }
+
+  uint64_t call_count_ = 0;
+  Scenario test_;
+  ShardId destination_ = kSourceShard;
+  int next_index_ = 0;
+};
+
+TEST_F(RenameFlowControlTest, SlowDestinationAddsNoCalls) {
+  ASSERT_GE(GetExclusiveNodes(destination_).size(), 2);
+  SetNetwork(15ms);
+  const double normal_ratio = MeasureCallsPerRename(500, 1ms);
+  EXPECT_GE(normal_ratio, 1);
+  EXPECT_LT(normal_ratio, 2.1);
+  SetDestinationDiskLatency(80ms);
+  const uint64_t wait_count = GetHitCount("shard.rename_waits_for_window");
+  EXPECT_LT(MeasureCallsPerRename(1500, 1ms), 1.5 * normal_ratio);
+  EXPECT_GT(GetHitCount("shard.rename_waits_for_window"), wait_count);
+  EXPECT_EQ(GetAbortCount(), 0);
+  SetDestinationDiskLatency(1ms);
+}
+
+TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
+  test_.Create("/a/first");
+  test_.BlockCallsTo(destination_);
+  const ReplicaMetrics& metrics = test_.cluster()
+                                      .FindMember(test_.GetLeaderIndex(kSourceShard))
+                                      ->replicas()
+                                      .FindReplica(kSourceShard)
+                                      ->metrics();
+  const uint64_t applied_count = metrics.applied_write_count;
+  const uint64_t refusal_count = GetHitCount("shard.rename_refused_without_log_entry");
+  const std::vector<Future> renames = StartRenames(40, 0ms);
+  test_.simulator().RunFor(500ms);
+  EXPECT_EQ(GetHitCount("shard.rename_refused_without_log_entry") - refusal_count, renames.size());
+  test_.simulator().RunFor(3s);
+  EXPECT_EQ(metrics.applied_write_count, applied_count);
+
+  const Future create = test_.StartCreate("/a/second");
+  test_.simulator().RunFor(5ms);
+  EXPECT_EQ(*create, kOk);
+  test_.UnblockCalls();
+  for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
+}
+
+TEST_F(RenameFlowControlTest, PacketLossAbortsNoRename) {
+  SetNetwork(15ms, /*loss_probability=*/0.01);
+  EXPECT_LT(MeasureCallsPerRename(2000, 1ms), 2.2);
+  EXPECT_EQ(GetAbortCount(), 0);
+  SetNetwork(1ms);
+}
+
+TEST_F(RenameFlowControlTest, LongRoundTripAbortsNoRename) {
+  test_.Mkdir("/a/directory");
+  SetNetwork(100ms);
+  EXPECT_LT(MeasureCallsPerRename(500, 5ms), 2.2);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/a/directory", "/b/directory")), kOk);
+  EXPECT_EQ(GetAbortCount(), 0);
+  SetNetwork(1ms);
+}
+
+TEST_F(RenameFlowControlTest, MigrationOfTheDestinationAbortsNoRename) {
+  SetNetwork(15ms);
+  MeasureCallsPerRename(200, 1ms);
+  const uint64_t fallback_count = GetHitCount("shard.optimistic_rename_falls_back");
+  const uint64_t wait_count = GetHitCount("shard.prepare_waits_for_handover");
+  const Future migration = test_.StartMigrate("/b", kFirstShard);
+  EXPECT_LT(MeasureCallsPerRename(1800, 1ms), 2.2);
+  EXPECT_EQ(test_.Wait(migration), kOk);
+  EXPECT_GT(GetHitCount("shard.prepare_waits_for_handover"), wait_count);
+  EXPECT_EQ(GetHitCount("shard.optimistic_rename_falls_back"), fallback_count);
+  EXPECT_EQ(GetAbortCount(), 0);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
