@@ -60,12 +60,12 @@ pb::ShardReply MakeOverloadedReply() {
   return reply;
 }
 
-pb::ShardReply MakeRedirect(const Namespace& name_space, std::string_view path,
-                            const RouteHint& hint) {
+pb::ShardReply MakeRedirect(const Namespace& name_space, const pb::ShardRequest& request) {
   pb::ShardReply reply;
   reply.set_outcome(pb::ShardReply::NOT_OWNER);
-  AddRedirectRoutes(name_space, GetEntryRouteKey(name_space.hash_seed(), path), hint,
-                    *reply.mutable_routes());
+  AddRedirectRoutes(name_space,
+                    GetEntryRouteKey(name_space.hash_seed(), GetRoutedPath(request.command())),
+                    {request.route_directory_id(), request.route_hash()}, *reply.mutable_routes());
   return reply;
 }
 
@@ -135,12 +135,13 @@ void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback res
   if (GetRoutedPath(command).empty()) return commands_.Run(command, std::move(respond));
   // Any other command belongs to work that already holds locks, or to a migration.
   const bool needs_admission = IsOptimistic(command.prepare());
-  RouteCommand(std::move(request), needs_admission, std::move(respond));
+  RouteCommand(std::make_unique<pb::ShardRequest>(std::move(request)), needs_admission,
+               std::move(respond));
 }
 
-void CallService::RouteCommand(pb::ShardRequest request, bool needs_admission,
+void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool needs_admission,
                                ShardReplyCallback respond) {
-  const pb::ShardCommand& command = request.command();
+  const pb::ShardCommand& command = request->command();
   const std::string_view path = GetRoutedPath(command);
   // Waiting here could deadlock with the barrier's owner, which may wait for this source intent.
   if (conflicts_.IsBlocked(path)) {
@@ -158,13 +159,12 @@ void CallService::RouteCommand(pb::ShardRequest request, bool needs_admission,
   }
 
   const Namespace& name_space = context_.state.name_space;
-  const RouteHint hint{request.route_directory_id(), request.route_hash()};
   // A redirect is only a hint, so it needs no log entry.
   if (!name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), path)).owned()) {
-    return respond(MakeRedirect(name_space, path, hint));
+    return respond(MakeRedirect(name_space, *request));
   }
   if (needs_admission) {
-    const size_t bytes = request.ByteSizeLong();
+    const size_t bytes = request->ByteSizeLong();
     auto resume = [this, request = std::move(request),
                    respond = std::move(respond)](bool is_admitted) mutable {
       if (!is_admitted) return respond(MakeOverloadedReply());
@@ -172,11 +172,19 @@ void CallService::RouteCommand(pb::ShardRequest request, bool needs_admission,
     };
     return writes_.AdmitCommand(bytes, std::move(resume));
   }
-  commands_.Run(command, [&name_space, path = std::string(path), hint,
-                          respond = std::move(respond)](const pb::ShardReply& reply) mutable {
-    if (reply.outcome() != pb::ShardReply::NOT_OWNER) return respond(reply);
-    respond(MakeRedirect(name_space, path, hint));
-  });
+  auto on_applied = [this, request = std::move(request),
+                     respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+    if (reply.outcome() == pb::ShardReply::NOT_OWNER) {
+      return respond(MakeRedirect(context_.state.name_space, *request));
+    }
+    // A hold may have preceded the command in the log.
+    if (reply.outcome() == pb::ShardReply::CONFLICT &&
+        FindAwaitedHandover(context_.state, request->command().prepare())) {
+      return RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
+    }
+    respond(reply);
+  };
+  commands_.Run(command, std::move(on_applied));
 }
 
 void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,

@@ -25,7 +25,8 @@ class CallService {
  private:
   pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;
   void HandleCommand(pb::ShardRequest request, ShardReplyCallback respond);
-  void RouteCommand(pb::ShardRequest request, bool needs_admission, ShardReplyCallback respond);
+  void RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool needs_admission,
+                    ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
   void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
   void BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond);
