@@ -97,7 +97,8 @@ void OptimisticRenames::Refuse(Rename& rename) {
 void OptimisticRenames::Propose(Rename& rename, const PreparedDestination& prepared) {
   Callback done = TakeCallback(rename);
   renames_.erase(WriteKey(rename.key));
-  done ? done(&prepared) : Close(prepared, /*committed=*/false);
+  if (done) return done(&prepared);
+  if (prepared.transaction != 0) Close(prepared, /*committed=*/false);
 }
 
 void OptimisticRenames::Dispatch(Rename& rename) {
