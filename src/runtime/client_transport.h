@@ -41,6 +41,10 @@ class ClientTransport {
   // The first ticket comes from the most responsive of `nodes` and the next frame's node.
   virtual void SetTicketSources(const std::vector<Address>& /*nodes*/) {}
 
+  // `node` has not answered for some time, whatever other nodes do. If only its datagrams are
+  // blocked, later frames to it use TCP.
+  virtual void ReportUnresponsive(const Address& /*node*/) {}
+
   // Starts to load the memory that Send reads.
   virtual void PrefetchState() const {}
 

@@ -167,7 +167,7 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   ReadService& reads = is_scan ? components.scans : components.lookups;
   const TimePoint now = components.context.loop.Now();
   const Duration delay = now - arrival + (IsWrite(operation) ? 0ns : reads.GetBacklogDelay(now));
-  components.admission.ObserveDelay(operation, now, delay);
+  components.admission.ObserveFrame(frame, now, delay);
   components.load.ObserveFrame(origin, frame,
                                components.admission.GetQueue(operation).GetOfferedRatio());
   if (components.admission.ShouldShed(frame, delay)) {

@@ -12,6 +12,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "protocol/frame.h"
+#include "protocol/request_id.h"
 #include "ridgeway/async_client.h"
 #include "routing/route_search.h"
 
@@ -36,9 +37,9 @@ struct Call {
   enum class State : uint8_t { kIdle, kStarted, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
 
   enum class Target : uint8_t {
-    kPreferred,  // See ReplicaSet::ChooseReplica.
-    kLeader,     // A replica has named it.
-    kFollower,   // It knows whether the leader is gone or slow, and whether the write is fenced.
+    kPreferred,  // See RetryPolicy::ChooseTarget.
+    kLeader,     // Even if it is suspected.
+    kOther,      // Not the node of the last attempt.
   };
 
   // Restarts whenever the call goes to another shard or takes a new sequence.
@@ -46,11 +47,14 @@ struct Call {
     ShardChannel* channel = nullptr;
     uint64_t serial = 0;  // Identifies the binding in request ids. 0 until the first attempt.
     uint32_t attempt_count = 0;
-    uint32_t failure_count = 0;  // Attempts that ended without a final reply.
-    bool needs_token = false;    // The last attempt is a congestion signal.
-    bool holds_token = false;    // Of the retry budget. It lasts while the call follows hints.
-    Target target = Target::kPreferred;  // Of the next attempt.
-    bool was_hinted = false;             // No attempt was lost since the last hint.
+    uint32_t failure_count = 0;   // Attempts that ended without a final reply.
+    uint32_t timeout_count = 0;   // Since the last reply.
+    uint32_t tried_replicas = 0;  // A ReplicaSet::Mask.
+    float cost = 0;  // In tokens: of the last attempt that needed some, or else of the first.
+    bool needs_token = false;            // The next attempt is charged to the retry budget.
+    bool earns_refund = false;           // Some attempt has needed tokens.
+    bool holds_window_slot = false;      // From an attempt until a reply. A timeout keeps the slot.
+    Target target = Target::kPreferred;  // Of the attempt in flight, or else of the next one.
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.
     bool waits_for_space = false;        // The last reply was kOverloaded with no_space.
     Address node;                        // Of the last attempt.
@@ -61,6 +65,7 @@ struct Call {
   struct Progress {
     State state = State::kIdle;
     bool has_queried_route = false;
+    bool has_confirmed_route = false;
     bool has_checked_space = false;
     uint32_t redirect_count = 0;
     TimePoint started_at;
@@ -72,6 +77,8 @@ struct Call {
     if (request.operation == Operation::kLookup) return RequestClass::kLookup;
     return IsWrite(request.operation) ? RequestClass::kWrite : RequestClass::kScan;
   }
+
+  bool IsNextPage() const { return request.cursor.directory_id != 0; }
 
   // A write that has a sequence may have been applied, and may go to no other shard.
   bool IsInDoubt() const { return sequence_hook.is_linked(); }
@@ -115,12 +122,8 @@ class CallPool {
 
   // Returns the id of the call's last attempt.
   static uint64_t GetRequestId(const Call& call) {
-    return (call.binding.serial << kSlotBitCount | call.slot) << kSlotShift |
-           ((call.binding.attempt_count - 1) & kAttemptMask) << 1;
-  }
-
-  static bool IsFirstAttempt(const Call& call, uint64_t request_id) {
-    return (request_id >> 1 & kAttemptMask) == 0 && call.binding.attempt_count <= kAttemptMask + 1;
+    return (call.binding.serial << kSlotBitCount | call.slot) << kSlotShift | GetAttemptNumber(call)
+                                                                                  << 1;
   }
 
   bool IsFull() const { return free_calls_.empty() && calls_.size() == kMaxCallCount; }
@@ -135,9 +138,15 @@ class CallPool {
  private:
   static constexpr int kSlotShift = 5;
   static constexpr int kSlotBitCount = 22;
-  static constexpr uint32_t kAttemptMask = 15;
+  static constexpr uint32_t kMaxAttemptNumber = kRequestIdAttemptMask >> 1;
   static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
   static constexpr uint64_t kMaxSerial = UINT64_MAX >> (kSlotShift + kSlotBitCount);
+
+  // Only the first attempt has the number 0.
+  static uint32_t GetAttemptNumber(const Call& call) {
+    const uint32_t attempt_count = call.binding.attempt_count;
+    return attempt_count <= 1 ? 0 : 1 + (attempt_count - 2) % kMaxAttemptNumber;
+  }
 
   std::vector<std::unique_ptr<Call>> calls_;  // By slot.
   std::vector<Call*> free_calls_;

@@ -46,7 +46,7 @@ void CallScheduler::CancelFlushes(const FrameSender& sender) {
 void CallScheduler::SendCalls() {
   RouteStartedCalls();
   for (const auto& [sender, channel, request_class] : pending_flushes_)
-    sender->FlushClass(*channel, request_class);
+    sender->FlushQueue(*channel, request_class);
   pending_flushes_.clear();
 }
 

@@ -34,7 +34,7 @@ class CallScheduler {
   // Chooses the route of `call` by the end of this iteration, and passes it to its owner.
   void AddStartedCall(Call& call);
 
-  // Calls FrameSender::FlushLane later in this iteration, after the started calls are queued.
+  // Calls FrameSender::FlushQueue later in this iteration, after the started calls are queued.
   void RequestFlush(FrameSender& sender, ShardChannel& channel, RequestClass request_class);
   void CancelFlushes(const FrameSender& sender);
 

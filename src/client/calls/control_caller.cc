@@ -16,7 +16,7 @@ constexpr size_t kTicketSourceCount = 3;
 // clock, and this many random nodes are not all on one host of three.
 constexpr size_t kFinalRejectionCount = 16;
 
-constexpr Duration kResponderLifetime = 10ms;
+constexpr Duration kPreferenceLifetime = 10ms;
 
 // After this many failed attempts, all known nodes may have been replaced.
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
@@ -33,10 +33,12 @@ Duration GenerateInterval(EventLoop& loop, Duration initial, uint32_t exponent) 
 
 }  // namespace
 
-ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
+ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
+                             const CircuitBreakers& breakers, const Seeds& seeds,
                              ClientStatistics& statistics)
     : loop_(loop),
       transport_(transport),
+      breakers_(breakers),
       statistics_(statistics),
       next_request_id_(static_cast<uint32_t>(loop.GenerateRandom()) | 1),
       resolve_seeds_(seeds.resolve) {
@@ -48,6 +50,22 @@ void ControlCaller::AddNode(const Address& node) {
   if (nodes_.size() < kMaxNodeCount && known_nodes_.insert(node).second) nodes_.push_back(node);
 }
 
+size_t ControlCaller::ChooseNodeIndex(std::span<const Address> avoided_nodes) {
+  size_t index = loop_.GenerateRandom() % nodes_.size();
+  for (size_t step = 0; step < nodes_.size(); ++step, index = (index + 1) % nodes_.size()) {
+    if (std::ranges::count(avoided_nodes, nodes_[index]) == 0 &&
+        !breakers_.IsSuspected(nodes_[index], loop_.Now())) {
+      break;
+    }
+  }
+  return index;
+}
+
+void ControlCaller::AvoidNodes(std::span<const Address> nodes) {
+  preferred_index_ = ChooseNodeIndex(nodes);
+  preference_expiry_ = loop_.Now() + kPreferenceLifetime;
+}
+
 void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration timeout,
                                 Callback done) {
   const uint64_t request_id = next_request_id_ += 2;  // Odd; see CallPool.
@@ -57,9 +75,7 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   pending.deadline = loop_.Now() + timeout;
   pending.done = std::move(done);
   // A new client's second query goes to the node that answered its first, which is not paused.
-  const bool is_responder_known = loop_.Now() < responder_expiry_;
-  pending.node_index =
-      is_responder_known ? responder_index_ : loop_.GenerateRandom() % nodes_.size();
+  pending.node_index = loop_.Now() < preference_expiry_ ? preferred_index_ : ChooseNodeIndex({});
   SendAttempt(request_id);
 }
 
@@ -109,7 +125,7 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
       frame);
   const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
   if (is_route_query) ++statistics_.route_query_count;
-  if (is_route_query && request.attempt_count == 0 && responder_expiry_ == TimePoint()) {
+  if (is_route_query && request.attempt_count == 0 && preference_expiry_ == TimePoint()) {
     // At random: the replicas of a shard, which may all be paused, lie at a fixed stride.
     std::vector<Address> sources{nodes_[request.node_index]};
     while (sources.size() < std::min(kTicketSourceCount, nodes_.size())) {
@@ -176,8 +192,8 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
   }
   last_failure_.clear();
   if (const auto responder = std::ranges::find(nodes_, node); responder != nodes_.end()) {
-    responder_index_ = responder - nodes_.begin();
-    responder_expiry_ = loop_.Now() + kResponderLifetime;
+    preferred_index_ = responder - nodes_.begin();
+    preference_expiry_ = loop_.Now() + kPreferenceLifetime;
   }
   if (reply.error != ErrorCode::kOk) {
     return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));

@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "client/flow/circuit_breakers.h"
 #include "client/routing/seeds.h"
 #include "protocol/control.pb.h"
 #include "protocol/frame.h"
@@ -20,14 +22,17 @@ class ControlCaller {
  public:
   using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
 
-  ControlCaller(EventLoop& loop, ClientTransport& transport, const Seeds& seeds,
-                ClientStatistics& statistics);
+  ControlCaller(EventLoop& loop, ClientTransport& transport, const CircuitBreakers& breakers,
+                const Seeds& seeds, ClientStatistics& statistics);
 
   void AddNode(const Address& node);
   size_t GetNodeCount() const { return nodes_.size(); }
 
   // `done` never runs inside this call. After `timeout` it gets unavailable.
   void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done);
+
+  // A request that follows at once starts at none of `nodes`, if another node is known.
+  void AvoidNodes(std::span<const Address> nodes);
 
   // Describes the last failed attempt. Empty after an answer.
   const std::string& GetLastFailure() const { return last_failure_; }
@@ -55,6 +60,7 @@ class ControlCaller {
     Timer timer;
   };
 
+  size_t ChooseNodeIndex(std::span<const Address> avoided_nodes);
   void SendAttempt(uint64_t request_id);
   void RetryAtNextNode(uint64_t request_id);
   void RefreshSeeds();
@@ -66,11 +72,12 @@ class ControlCaller {
 
   EventLoop& loop_;
   ClientTransport& transport_;
+  const CircuitBreakers& breakers_;
   ClientStatistics& statistics_;
   std::vector<Address> nodes_;
   absl::flat_hash_set<Address> known_nodes_;
-  size_t responder_index_ = 0;  // Of the node that answered last.
-  TimePoint responder_expiry_;
+  size_t preferred_index_ = 0;  // Of the node that answered last, or that AvoidNodes chose.
+  TimePoint preference_expiry_;
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;

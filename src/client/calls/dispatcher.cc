@@ -1,6 +1,7 @@
 #include "client/calls/dispatcher.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
@@ -19,17 +20,8 @@ constexpr Duration kMinBacklogAge = 1s;
 // A call of the backlog is sent alone when only this much of its timeout is left.
 constexpr Duration kBacklogDeadlineMargin = 100ms;
 
-// A shorter silence is a failover or a queue. It causes no route query from all clients at once.
-constexpr Duration kMinUnresponsiveDuration = 500ms;
-
-// A write that was sent must return to the same shard, even after a split has ended the overload.
-constexpr Duration kMaxWritePacingInterval = 500ms;
-
-// Three timeouts at the leader, and a follower's report after each: more than a checkpoint's start.
-constexpr uint32_t kMinPacedFailureCount = 6;
-
-// A write that waits for space is resent when an older write ends, or else after this delay.
-constexpr Duration kSpaceRetryDelay = 500ms;
+// After a route change, a queue is searched until this many calls in a row have kept their shard.
+constexpr size_t kMaxUnmovedCallCount = 32;
 
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
@@ -44,9 +36,10 @@ Dispatcher::Dispatcher(CallScheduler& scheduler, std::unique_ptr<ClientTransport
       statistics_(statistics),
       scheduler_(scheduler),
       transport_(std::move(transport)),
+      policy_(loop_),
       router_(loop_, control_, config.max_cached_routes, [this] { OnQueryDone(); }),
-      sender_(scheduler, *transport_, router_.clock(), timeout_, statistics),
-      control_(loop_, *transport_, seeds, statistics) {
+      sender_(scheduler, *transport_, policy_, router_.clock(), timeout_, statistics),
+      control_(loop_, *transport_, policy_.breakers(), seeds, statistics) {
   transport_->SetHandler(this);
 }
 
@@ -60,7 +53,7 @@ Dispatcher::~Dispatcher() {
 }
 
 Call* Dispatcher::CreateCall(Operation operation) {
-  if (call_count_ == kMaxCallCount || scheduler_.pool().IsFull()) return nullptr;
+  if (!CanCreateCall()) return nullptr;
   PrefetchLine(transport_.get());
   Call& call = scheduler_.pool().AcquireCall(*this);
   calls_.push_back(call);
@@ -73,6 +66,7 @@ void Dispatcher::StartCall(Call& call) {
   ++statistics_.request_count;
   call.request.path = call.path;
   call.progress.started_at = loop_.Now();
+  if (call_count_ == 1) freshness_.OnFirstCall(call.progress.started_at);
   scheduler_.AddStartedCall(call);
 }
 
@@ -84,7 +78,7 @@ void Dispatcher::PrefetchSendState(const Call& call) const {
 void Dispatcher::OnRouteChosen(Call& call) {
   BindCall(call);
   if (ShardChannel* const channel = call.binding.channel) {
-    sender_.EnqueueBacklog(channel->GetClassState(call.GetRequestClass()));
+    sender_.EnqueueBacklog(channel->GetQueue(call.GetRequestClass()));
   }
 }
 
@@ -95,8 +89,15 @@ void Dispatcher::DispatchCall(Call& call) {
 
 void Dispatcher::BindCall(Call& call) {
   if (!call.IsInDoubt()) {
+    if (freshness_.IsStale() && call.GetRequestClass() == RequestClass::kWrite &&
+        !call.progress.has_confirmed_route && CanCreateCall()) {
+      return ConfirmRoute(call);
+    }
     ShardChannel* const channel = router_.ResolveCall(call);
-    if (channel != call.binding.channel) call.binding = {.channel = channel};
+    if (channel != call.binding.channel) {
+      sender_.ReleaseWindowSlot(call);
+      call.binding = {.channel = channel};
+    }
   }
   if (call.binding.channel != nullptr) return sender_.EnqueueCall(call);
   call.progress.state = State::kAwaitingRoute;
@@ -105,22 +106,68 @@ void Dispatcher::BindCall(Call& call) {
   router_.QueryRoute(call);
 }
 
+// A write that was sent cannot leave its shard, even if that has lost the path and is paused. A
+// lookup can, so a lookup of the path goes first. Its replies also update the other routes, so the
+// other writes to the same shard wait for it.
+void Dispatcher::ConfirmRoute(Call& write) {
+  const ShardId shard = write.progress.route.route.shard;
+  const auto [writes, is_first] = unconfirmed_writes_.try_emplace(shard);
+  writes->second.push_back(write);
+  write.progress.state = State::kAwaitingRoute;
+  scheduler_.timer().ScheduleCall(write, GetDeadline(write));
+  if (!is_first) return;
+
+  RIDGEWAY_COVER("client.confirms_stale_route");
+  write.progress.has_confirmed_route = true;
+  Call& lookup = *CreateCall(Operation::kLookup);
+  lookup.path = write.path;
+  lookup.request.path = lookup.path;
+  lookup.progress.started_at = loop_.Now();
+  lookup.done = [this, shard](const Call& /*lookup*/, const Reply& /*reply*/) {
+    DispatchCalls(unconfirmed_writes_.extract(shard).mapped());
+  };
+  DispatchCall(lookup);
+}
+
+// An expired call is left to its timer: a write that was sent now would be in doubt for nothing.
+void Dispatcher::DispatchCalls(CallQueue& calls) {
+  while (!calls.empty()) {
+    Call& call = calls.front();
+    calls.pop_front();
+    if (loop_.Now() < GetDeadline(call)) DispatchCall(call);
+  }
+}
+
+void Dispatcher::RerouteUnsentCalls() {
+  sender_.VisitBlockedQueues([this](SendQueue& queue) {
+    size_t unmoved_count = 0;
+    for (auto next = queue.unsent_calls.begin();
+         next != queue.unsent_calls.end() && unmoved_count < kMaxUnmovedCallCount;) {
+      Call& call = *next++;
+      router_.ChooseRoute(call);
+      ++unmoved_count;
+      if (call.progress.route.route.shard == call.binding.channel->shard) continue;
+      RIDGEWAY_COVER("client.reroutes_unsent_call");
+      unmoved_count = 0;
+      SuspendCall(call);
+      BindCall(call);
+    }
+  });
+}
+
 void Dispatcher::OnQueryDone() {
+  RerouteUnsentCalls();
   CallQueue calls;
   calls.swap(unrouted_calls_);
   // The first call goes last, so that one that cannot be routed does not take every query.
   calls.shift_forward();
-  while (!calls.empty()) {
-    Call& call = calls.front();
-    calls.pop_front();
-    DispatchCall(call);
-  }
+  DispatchCalls(calls);
   if (outage_.IsOffline()) router_.ProbeCluster();
 }
 
 void Dispatcher::OnWake(Call& call) {
   if (loop_.Now() >= GetDeadline(call)) return ExpireCall(call);
-  if (call.progress.state == State::kInFlight) return OnAttemptLost(call, /*is_timeout=*/true);
+  if (call.progress.state == State::kInFlight) return OnTimeout(call);
   RetryCall(call, Duration::zero());
 }
 
@@ -129,66 +176,62 @@ void Dispatcher::OnUnreachable(const Address& node) {
   CallQueue& calls = scheduler_.GetInFlightCalls(*this, node);
   for (auto next = calls.begin(); next != calls.end();) {
     Call& call = *next++;  // OnAttemptLost removes only this call from the list.
-    if (call.owner == this && call.binding.node == node) OnAttemptLost(call, /*is_timeout=*/false);
+    if (call.owner != this || call.binding.node != node) continue;
+    OnAttemptLost(call, policy_.OnUnreachable(call, loop_.Now()));
   }
 }
 
-void Dispatcher::OnAttemptLost(Call& call, bool is_timeout) {
-  const TimePoint now = loop_.Now();
-  Call::Binding& binding = call.binding;
-  ReplicaSet& replicas = binding.channel->replicas;
-  TimeoutBackoff& backoff = binding.channel->timeout_backoff;
-  binding.needs_token = is_timeout;
-  binding.was_hinted = false;
-  const bool asks_follower =
-      call.IsInDoubt() && binding.node == replicas.GetLeader() && replicas.replicas().size() > 1;
-  if (asks_follower) binding.target = Call::Target::kFollower;
-  if (is_timeout) {
-    ++statistics_.timeout_count;
-    backoff.OnTimeout(binding.sent_at);
-    ShardChannel::RequestClassState& state = binding.channel->GetClassState(call.GetRequestClass());
-    state.window.OnCongestion(binding.sent_at, now);
-    // A shard that is only silent may be back at any time, so its interval follows the silence.
-    const Duration silence = backoff.GetUnresponsiveDuration(now);
-    // A follower tells a slow leader from a paused one, for which pacing would delay the failover.
-    if ((replicas.IsBusy(now) && !asks_follower) || silence >= kMinUnresponsiveDuration) {
-      const Duration busy_limit = call.IsInDoubt() ? kMaxWritePacingInterval : Duration::max();
-      state.pacer.OnLoss(now - binding.sent_at, replicas.IsBusy(now) ? busy_limit : silence / 4);
-    }
-  }
-  replicas.SuspectReplica(binding.node, is_timeout ? binding.sent_at : now, now);
+void Dispatcher::OnTimeout(Call& call) {
+  ++statistics_.timeout_count;
+  RetryPolicy::Decision decision = policy_.OnTimeout(call, loop_.Now());
+  decision.rechecks_route |= freshness_.IsStale();
+  OnAttemptLost(call, decision);
+}
 
-  outage_.OnUnresponsive(binding.node, control_.GetNodeCount(), now);
+void Dispatcher::OnAttemptLost(Call& call, const RetryPolicy::Decision& decision) {
+  outage_.OnUnresponsive(call.binding.node, control_.GetNodeCount(), loop_.Now());
   if (outage_.IsOffline()) {
     RIDGEWAY_COVER("client.offline");
     sender_.Pause();
     router_.ProbeCluster();
   }
-  if (++binding.failure_count == 1) return RetryCall(call, Duration::zero());
-  if (!is_timeout ||
-      backoff.GetUnresponsiveDuration(now) >=
-          kMinUnresponsiveDuration + loop_.GenerateDuration(3 * kMinUnresponsiveDuration)) {
+  ApplyDecision(call, decision);
+}
+
+void Dispatcher::ApplyDecision(Call& call, const RetryPolicy::Decision& decision) {
+  if (decision.rechecks_udp) transport_->ReportUnresponsive(call.binding.node);
+  if (decision.rechecks_route) {
+    control_.AvoidNodes(call.binding.channel->replicas.addresses());
     router_.RecheckRoute(call);
   }
-  RetryCall(call, GenerateBackoff(binding.first_sent_at));
+  RetryCall(call, decision.delay);
 }
 
 void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   PrefetchState();
   const TimePoint now = loop_.Now();
+  freshness_.OnFrame(now);
   if (outage_.OnFrame(now)) {
+    policy_.OnOutageEnded(now);
     sender_.Resume();
     ScheduleBacklog(now);
   }
   ByteReader reader(frame);
   Reply reply;
-  while (!reader.empty() && DecodeReply(reader, reply)) {
+  bool has_routes = false;
+  for (bool is_first = true; !reader.empty() && DecodeReply(reader, reply); is_first = false) {
     if (CallPool::IsControlId(reply.request_id)) {
       control_.OnReply(node, reply);
-    } else if (Call* const call = scheduler_.pool().FindCall(*this, reply.request_id)) {
-      OnReply(*call, node, reply, now);
+      continue;
     }
+    policy_.OnReply(node, reply, now);
+    Call* const call = scheduler_.pool().FindCall(*this, reply.request_id);
+    if (call == nullptr) continue;
+    if (is_first) freshness_.OnFirstReply(reply);
+    has_routes |= !reply.routes.empty() || !reply.feed_routes.empty();
+    OnReply(*call, node, reply, now);
   }
+  if (has_routes) RerouteUnsentCalls();
 }
 
 // All clients return together, each with the calls of the whole outage. Recent calls go at once.
@@ -206,21 +249,22 @@ void Dispatcher::ScheduleBacklog(TimePoint now) {
   const Duration delay = period / 2 + loop_.GenerateDuration(period / 2);
   for (Call* call : calls) {
     const bool is_recent = now - call->progress.started_at < kMinBacklogAge;
+    sender_.ReleaseWindowSlot(*call);
+    call->binding.needs_token = false;  // The earlier attempts have not reached a node.
+    call->binding.target = Call::Target::kPreferred;
     RetryCall(*call, is_recent
                          ? Duration::zero()
                          : std::min(delay, GetDeadline(*call) - now - kBacklogDeadlineMargin));
     if (call->progress.state == State::kBackingOff && call->binding.channel != nullptr) {
-      call->binding.channel->GetClassState(call->GetRequestClass()).backlog.push_back(*call);
+      call->binding.channel->GetQueue(call->GetRequestClass()).backlog.push_back(*call);
     }
   }
 }
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
-  ReplicaSet& replicas = call.binding.channel->replicas;
-  replicas.OnReply(node, now);
-  call.binding.channel->timeout_backoff.OnReply(now);
-  if (reply.busy) replicas.SpreadReads(now);
-  if (reply.request_id != CallPool::GetRequestId(call)) outage_.OnLateReply(now);
+  if (reply.send_interval_us != 0) outage_.OnOverload(now);
+  // A replica that has passed the call on does not know the load of the one that serves it.
+  if (reply.disposition != Disposition::kNotLeader) sender_.ApplySendInterval(call, reply, now);
   router_.ApplyFeed(reply);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
@@ -228,28 +272,28 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   if (reply.error == ErrorCode::kNoSpace) call.binding.channel->is_out_of_space = true;
   if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply, now);
 
-  // The retry after an earlier attempt has been decided already.
-  if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call)) {
+  // The retry after an earlier attempt has been decided already, and a probe needs none.
+  if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call) ||
+      node != call.binding.node) {
     return;
   }
-  ++call.binding.failure_count;
-  const Duration retry_after = std::chrono::microseconds(reply.retry_after_us);
+  sender_.ReleaseWindowSlot(call);
   call.binding.waits_for_space = reply.error == ErrorCode::kNoSpace;
-  if (call.binding.waits_for_space) return WaitForSpace(call);
-  if (reply.disposition == Disposition::kOverloaded) return OnOverloaded(call, retry_after);
-  OnNotLeader(call, node, names_leader, retry_after);
+  if (call.binding.waits_for_space) {
+    call.binding.channel->has_waiting_writes = true;
+    ApplyDecision(call, policy_.OnNoSpace(call, now));
+  } else if (reply.disposition == Disposition::kOverloaded) {
+    ++statistics_.overloaded_count;
+    ApplyDecision(call, policy_.OnOverloaded(call, reply, now));
+  } else {
+    ++statistics_.not_leader_count;
+    ApplyDecision(call, policy_.OnNotLeader(call, reply, names_leader, now));
+  }
 }
 
 void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ShardChannel& channel = *call.binding.channel;
-  if (reply.request_id == CallPool::GetRequestId(call)) {
-    sender_.AddRoundTrip(call, now - call.binding.sent_at);
-  } else if (CallPool::IsFirstAttempt(call, reply.request_id)) {
-    sender_.AddRoundTrip(call, now - call.binding.first_sent_at);
-  }
-  channel.GetClassState(call.GetRequestClass()).window.OnAnswer();
-  channel.GetClassState(call.GetRequestClass()).pacer.OnAnswer(reply.busy);
-  channel.retry_budget.OnAnswer(call.binding.needs_token || call.binding.holds_token, now);
+  policy_.OnFinalReply(call, reply, now);
   // A follower too redirects a fenced write.
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner) {
     channel.replicas.OnWriteAnswered(node);
@@ -267,7 +311,8 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   const bool is_redirect = reply.disposition == Disposition::kNotOwner;
   if (is_redirect) ++statistics_.redirect_count;
   const bool is_immediate = is_redirect && call.progress.redirect_count <= kImmediateRedirectCount;
-  RetryCall(call, is_immediate ? Duration::zero() : GenerateBackoff(call.progress.started_at));
+  RetryCall(call, is_immediate ? Duration::zero()
+                               : policy_.GenerateBackoff(now - call.progress.started_at));
 }
 
 // A write that has ended frees the space of its result. Resending two waiting writes for it, oldest
@@ -285,64 +330,6 @@ void Dispatcher::OnWriteEnded(ShardChannel& channel, const Call& call) {
   channel.has_waiting_writes = false;
 }
 
-// The shard has answered promptly, so neither the window nor the retry budget shrinks.
-void Dispatcher::WaitForSpace(Call& call) {
-  Call::Binding& binding = call.binding;
-  ShardChannel& channel = *binding.channel;
-  channel.has_waiting_writes = true;
-  binding.needs_token = false;
-  if (std::exchange(binding.holds_token, false)) {
-    channel.retry_budget.OnAnswer(/*used_token=*/true, loop_.Now());
-  }
-  const bool follows_older_write = call.IsInDoubt() && &channel.writes_in_doubt.front() != &call;
-  RetryCall(call,
-            GenerateBackoff(binding.first_sent_at) + (follows_older_write ? kSpaceRetryDelay : 0s));
-}
-
-void Dispatcher::OnNotLeader(Call& call, const Address& node, bool names_leader,
-                             Duration leader_delay) {
-  ++statistics_.not_leader_count;
-  Call::Binding& binding = call.binding;
-  ReplicaSet& replicas = binding.channel->replicas;
-  binding.needs_token = false;
-  const bool follows_hint = names_leader && replicas.GetLeader() != node;
-  if (follows_hint) {
-    binding.target = Call::Target::kLeader;
-  } else {
-    replicas.SuspectReplica(node, loop_.Now(), loop_.Now());
-  }
-  if (binding.failure_count > replicas.replicas().size()) router_.RecheckRoute(call);
-  if (leader_delay > Duration::zero() && binding.attempt_count > 1) {
-    RIDGEWAY_COVER("client.waits_for_slow_leader");
-    if (binding.failure_count >= kMinPacedFailureCount) {
-      binding.channel->GetClassState(RequestClass::kWrite)
-          .pacer.OnLoss(leader_delay / 2, kMaxWritePacingInterval);
-    }
-    binding.holds_token = false;
-    return RetryCall(call, leader_delay);
-  }
-  // The failed attempt that the hint leads to has the backoff. Only hints in a circle need one
-  // here.
-  const bool is_immediate = follows_hint && !std::exchange(binding.was_hinted, true);
-  RetryCall(call, is_immediate ? Duration::zero() : GenerateBackoff(binding.first_sent_at));
-}
-
-void Dispatcher::OnOverloaded(Call& call, Duration retry_after) {
-  ++statistics_.overloaded_count;
-  Call::Binding& binding = call.binding;
-  binding.channel->GetClassState(call.GetRequestClass())
-      .window.OnCongestion(binding.sent_at, loop_.Now());
-  binding.needs_token = true;
-  RetryCall(call, retry_after + GenerateBackoff(binding.first_sent_at));
-}
-
-// Full jitter under a limit that is proportional to the duration of the failure, and so grows
-// exponentially with the attempts. It adds at most a quarter to the stall of a failover.
-Duration Dispatcher::GenerateBackoff(TimePoint failing_since) {
-  return loop_.GenerateDuration(
-      std::clamp<Duration>((loop_.Now() - failing_since) / 4, 4ms, 500ms));
-}
-
 void Dispatcher::RetryCall(Call& call, Duration delay) {
   SuspendCall(call);
   if (IsBugInjected("client_new_sequence")) UnbindCall(call);
@@ -351,20 +338,15 @@ void Dispatcher::RetryCall(Call& call, Duration delay) {
   scheduler_.timer().ScheduleCall(call, std::min(loop_.Now() + delay, GetDeadline(call)));
 }
 
-// Takes the call out of its queue or its window, and leaves its timer to the caller.
+// Takes the call out of its list, and leaves its timer to the caller.
 void Dispatcher::SuspendCall(Call& call) {
-  if (call.progress.state == State::kInFlight) {
-    ShardChannel& channel = *call.binding.channel;
-    ShardChannel::RequestClassState& state = channel.GetClassState(call.GetRequestClass());
-    state.window.Release();
-    if (state.HasQueuedCalls()) sender_.RequestFlush(channel, call.GetRequestClass());
-  }
   call.queue_hook.unlink();
   call.progress.state = State::kIdle;
 }
 
 void Dispatcher::UnbindCall(Call& call) {
   SuspendCall(call);
+  sender_.ReleaseWindowSlot(call);
   call.sequence_hook.unlink();
   call.binding = {};
 }
@@ -393,6 +375,14 @@ void Dispatcher::ExpireCall(Call& call) {
     cause += ": " + control_.GetLastFailure();
   } else if (call.progress.state == State::kBackingOff) {
     cause += " of redirects or lock conflicts";
+  }
+  if (call.binding.channel != nullptr) {
+    std::vector<std::string> addresses;
+    for (const Address& node : call.binding.channel->replicas.addresses()) {
+      if (policy_.breakers().IsSuspected(node, loop_.Now())) addresses.push_back(node.ToString());
+    }
+    if (!addresses.empty())
+      cause += fmt::format(" (not answering: {})", fmt::join(addresses, ", "));
   }
   FailCall(call, ErrorCode::kUnavailable, cause);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -7,12 +8,15 @@
 #include "client/calls/control_caller.h"
 #include "client/calls/frame_sender.h"
 #include "client/flow/outage_detector.h"
+#include "client/flow/retry_policy.h"
+#include "client/routing/route_freshness.h"
 #include "client/routing/router.h"
 #include "ridgeway/client_config.h"
 
 namespace ridgeway {
 
 // Drives each call to its final answer or its deadline: the state machine of redirects and retries.
+// RetryPolicy decides where and when a failed attempt is repeated.
 //
 // A write keeps its shard and its sequence from its first attempt until that shard gives a final
 // reply, so the shard's retry table sees every attempt. A read may change its shard at any retry.
@@ -55,21 +59,23 @@ class Dispatcher : private ClientTransport::Handler {
   void OnUnreachable(const Address& node) override;
   void OnAuthenticationFailure(const Address& node, const Status& error) override;
 
+  bool CanCreateCall() { return call_count_ < kMaxCallCount && !scheduler_.pool().IsFull(); }
   void DispatchCall(Call& call);
+  void DispatchCalls(CallQueue& calls);
   void BindCall(Call& call);
   void OnQueryDone();
-  void OnAttemptLost(Call& call, bool is_timeout);
+  void ConfirmRoute(Call& write);
+  void RerouteUnsentCalls();
+  void OnTimeout(Call& call);
+  void OnAttemptLost(Call& call, const RetryPolicy::Decision& decision);
+  void ApplyDecision(Call& call, const RetryPolicy::Decision& decision);
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
-  void WaitForSpace(Call& call);
-  void OnNotLeader(Call& call, const Address& node, bool names_leader, Duration leader_delay);
-  void OnOverloaded(Call& call, Duration retry_after);
   void ScheduleBacklog(TimePoint now);
 
-  Duration GenerateBackoff(TimePoint failing_since);
   void RetryCall(Call& call, Duration delay);
-  void SuspendCall(Call& call);
+  static void SuspendCall(Call& call);
   void UnbindCall(Call& call);
   void ExpireCall(Call& call);
   void FailCall(Call& call, ErrorCode code, std::string_view cause);
@@ -85,10 +91,13 @@ class Dispatcher : private ClientTransport::Handler {
   CallList<&Call::owner_hook> calls_;
   size_t call_count_ = 0;
   OutageDetector outage_;
+  RouteFreshness freshness_;
+  RetryPolicy policy_;
   Router router_;
   FrameSender sender_;
   ControlCaller control_;  // This and the later members are not prefetched.
   CallQueue unrouted_calls_;
+  std::map<ShardId, CallQueue> unconfirmed_writes_;  // See ConfirmRoute.
 };
 
 }  // namespace ridgeway

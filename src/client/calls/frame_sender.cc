@@ -1,5 +1,7 @@
 #include "client/calls/frame_sender.h"
 
+#include "base/coverage.h"
+
 namespace ridgeway {
 namespace {
 
@@ -10,43 +12,35 @@ using Delivery = ClientTransport::Delivery;
 constexpr size_t kMinStreamCallCount = 96;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 
-// In the order of Lane. A request that a killed leader took with it waits this long.
-constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {15ms, 30ms, 50ms};
-constexpr Duration kUnmeasuredTimeout = 100ms;
-// In a large cluster a client may use a shard once in minutes. One slow reply would otherwise set
-// the timeout for all that time.
-constexpr Duration kRoundTripLifetime = 3s;
-// TCP loses nothing and reports a killed node itself, but may need a handshake first.
-constexpr Duration kStreamTimeoutSlack = 250ms;
+// This many calls about fill a datagram, so they would gain nothing from a send interval.
+constexpr size_t kFullFrameCallCount = 12;
+
+// The minimum rate of retries: a queue without tokens sends one frame after about this long.
+constexpr Duration kForcedRetryInterval = 125ms;
 
 // A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
 // drains at twice the rate at which it arrived, for 40% more load.
 constexpr size_t kBacklogCallsPerNewCall = 2;
 
-// All clients return from an outage together, and the queues that they cause are not losses.
-constexpr Duration kRecoveryDuration = 2s;
-constexpr Duration kRecoveryTimeout = 500ms;
-
 // How long a refused write keeps its issue time, which is its priority in lock conflicts.
 constexpr int64_t kMaxInheritedAgeUs = 5'000'000;
 
-bool IsBulkWork(const ShardChannel::RequestClassState& state) {
-  size_t call_count = 0;
-  for (const Call& call : state.queue) {
-    if (call.binding.attempt_count > 0) return false;
-    if (++call_count == kMinStreamCallCount) return true;
-  }
-  return false;
+// Unlike CallQueue::size, this does not visit a long queue.
+bool HasAtLeast(const CallQueue& calls, size_t min_count) {
+  auto call = calls.begin();
+  for (; min_count > 0 && call != calls.end(); ++call) --min_count;
+  return min_count == 0;
 }
 
 }  // namespace
 
-FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport,
+FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, RetryPolicy& policy,
                          const ClusterClock& clock, Duration call_timeout,
                          ClientStatistics& statistics)
     : loop_(scheduler.loop()),
       transport_(transport),
       scheduler_(scheduler),
+      policy_(policy),
       clock_(clock),
       call_timeout_(call_timeout),
       statistics_(statistics),
@@ -55,100 +49,178 @@ FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport,
       last_serial_(loop_.GenerateRandom() % (1 << 22)) {}
 
 void FrameSender::EnqueueCall(Call& call) {
-  ShardChannel::RequestClassState& state =
-      call.binding.channel->GetClassState(call.GetRequestClass());
-  (call.binding.needs_token ? state.retry_queue : state.queue).push_back(call);
+  const Call::Binding& binding = call.binding;
+  SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
+  const bool is_retry = binding.attempt_count > 0;
+  CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
+  const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
+  if (is_retry && calls.empty()) queue.forced_retry_at = GenerateForcedRetryTime();
+  calls.insert(goes_first ? calls.begin() : calls.end(), call);
   call.progress.state = Call::State::kQueued;
-  TimePoint wake_at = call.progress.started_at + call_timeout_;
-  if (call.binding.needs_token) {
-    wake_at = std::min(wake_at, loop_.Now() + RetryBudget::kRefillInterval);
-  }
-  scheduler_.timer().ScheduleCall(call, wake_at);
-  RequestFlush(*call.binding.channel, call.GetRequestClass());
+  scheduler_.timer().ScheduleCall(call, call.progress.started_at + call_timeout_);
+  RequestFlush(*binding.channel, call.GetRequestClass());
 }
 
-void FrameSender::EnqueueBacklog(ShardChannel::RequestClassState& state) {
-  for (size_t count = 0; count < kBacklogCallsPerNewCall && !state.backlog.empty(); ++count) {
-    Call& call = state.backlog.front();
-    state.backlog.pop_front();
+void FrameSender::EnqueueBacklog(SendQueue& queue) {
+  for (size_t count = 0; count < kBacklogCallsPerNewCall && !queue.backlog.empty(); ++count) {
+    Call& call = queue.backlog.front();
+    queue.backlog.pop_front();
     EnqueueCall(call);
   }
 }
 
-void FrameSender::Resume() {
-  is_paused_ = false;
-  recovery_end_ = loop_.Now() + kRecoveryDuration;
-}
-
 void FrameSender::RequestFlush(ShardChannel& channel, RequestClass request_class) {
-  if (std::exchange(channel.GetClassState(request_class).is_flush_pending, true)) return;
+  if (std::exchange(channel.GetQueue(request_class).is_flush_pending, true)) return;
   scheduler_.RequestFlush(*this, channel, request_class);
 }
 
-void FrameSender::FlushClass(ShardChannel& channel, RequestClass request_class) {
-  ShardChannel::RequestClassState& state = channel.GetClassState(request_class);
-  state.is_flush_pending = false;
-  if (is_paused_ || !state.HasQueuedCalls() || state.window.GetFreeCount() == 0) return;
-  if (state.pacer.IsActive() && !AcquireSendSlot(channel, request_class)) return;
-  const bool is_bulk_work = IsBulkWork(state);
-  const Address& replica =
-      channel.replicas.ChooseReplica(request_class != RequestClass::kWrite, loop_);
-  const Address* follower = nullptr;
-  const auto choose_node = [&](Call::Target target) -> const Address& {
-    if (target == Call::Target::kPreferred) return replica;
-    if (target == Call::Target::kLeader) return channel.replicas.GetLeader();
-    if (follower == nullptr) follower = &channel.replicas.ChooseFollower(loop_);
-    return *follower;
-  };
+void FrameSender::ScheduleFlush(ShardChannel& channel, RequestClass request_class,
+                                TimePoint flush_at) {
+  SendQueue& queue = channel.GetQueue(request_class);
+  if (queue.flush_at <= flush_at) return;
+  queue.flush_at = flush_at;
+  loop_.StartTimer(std::max(flush_at - loop_.Now(), Duration::zero()),
+                   guard_.Wrap([this, &channel, &queue, request_class, flush_at] {
+                     if (queue.flush_at != flush_at) return;
+                     queue.flush_at = TimePoint::max();
+                     RequestFlush(channel, request_class);
+                   }));
+}
+
+void FrameSender::ApplySendInterval(const Call& call, const Reply& reply, TimePoint now) {
+  SendQueue& queue = call.binding.channel->GetQueue(call.GetRequestClass());
+  const Duration interval = reply.send_interval_us * 1us;
+  queue.send_interval = interval == Duration::zero()
+                            ? interval
+                            : interval * 3 / 4 + loop_.GenerateDuration(interval / 2);
+  queue.send_interval_expiry = now + reply.send_interval_lifetime_ms * 1ms;
+  if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
+}
+
+void FrameSender::ReleaseWindowSlot(Call& call) {
+  if (!std::exchange(call.binding.holds_window_slot, false)) return;
+  SendQueue& queue = call.binding.channel->GetQueue(call.GetRequestClass());
+  queue.window.Release();
+  if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
+}
+
+void FrameSender::VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit) {
+  blocked_queues_.remove_if([](const SendQueue& queue) { return queue.unsent_calls.empty(); });
+  for (SendQueue& queue : blocked_queues_) visit(queue);
+}
+
+void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) {
+  SendQueue& queue = channel.GetQueue(request_class);
+  queue.is_flush_pending = false;
+  if (is_paused_ || queue.IsEmpty()) return;
   const TimePoint now = loop_.Now();
-  const std::string& buffer = scheduler_.frame_buffer();
-  Frame frame;
-  while (Call* const call = DequeueCall(channel, state)) {
-    // Retries use datagrams, in case the node has no room for another connection.
+  const TimePoint send_at =
+      std::min(queue.sent_at + queue.send_interval, queue.send_interval_expiry);
+  // A call that follows a hint has already waited for its interval.
+  const bool follows_hint = !queue.retries.empty() && !queue.retries.front().binding.needs_token;
+  if (now < send_at && !follows_hint && !HasAtLeast(queue.unsent_calls, kFullFrameCallCount)) {
+    RIDGEWAY_COVER("client.waits_for_send_interval");
+    ScheduleFlush(channel, request_class, send_at);
+  } else if (!queue.window.IsFull() || !queue.retries.empty()) {
+    Flush flush{channel, request_class, queue, now};
+    SendFirstAttempts(flush);
+    SendRetries(flush);
+    SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
+  }
+  if (!queue.unsent_calls.empty() && !queue.blocked_hook.is_linked()) {
+    blocked_queues_.push_back(queue);
+  }
+}
+
+void FrameSender::SendFirstAttempts(Flush& flush) {
+  CallQueue& calls = flush.queue.unsent_calls;
+  if (calls.empty() || flush.queue.window.IsFull()) return;
+  const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
+  auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
+  while (!calls.empty() && !flush.queue.window.IsFull()) {
+    // In a long overload the oldest call is always about to expire, and every later one would wait
+    // as long. So the newest goes first, and the older ones get the capacity that is left.
+    const bool is_last_in_first_out =
+        flush.now - calls.front().progress.started_at > call_timeout_ / 3 &&
+        !calls.front().IsNextPage();
+    Call& call = is_last_in_first_out ? calls.back() : calls.front();
     const bool uses_stream =
-        (is_bulk_work || call->prefers_stream) && call->binding.attempt_count == 0;
-    const Frame next_frame{choose_node(call->binding.target),
-                           uses_stream ? Delivery::kStream : Delivery::kDatagram};
-    const size_t previous_bytes = buffer.size();
-    AppendAttempt(*call, next_frame, now);
-    if (next_frame.node != frame.node || next_frame.delivery != frame.delivery ||
-        buffer.size() > (uses_stream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes)) {
-      SendFrame(channel.shard, frame, previous_bytes);
+        is_bulk_work || (call.prefers_stream && flush.channel.replicas.GetMask(node) != 0);
+    call.binding.cost =
+        AddAttempt(flush, call, {node, uses_stream ? Delivery::kStream : Delivery::kDatagram});
+    if (probed_node) {
+      std::string probe;
+      AppendRequest(call.request, probe);
+      ++statistics_.attempt_count;
+      transport_.Send(*probed_node, flush.channel.shard, probe, Delivery::kDatagram);
+      probed_node.reset();
     }
-    frame = next_frame;
   }
-  SendFrame(channel.shard, frame, buffer.size());
 }
 
-// Returns false, and flushes the channel again later, if the pacer's interval has not passed.
-bool FrameSender::AcquireSendSlot(ShardChannel& channel, RequestClass request_class) {
-  ShardChannel::RequestClassState& state = channel.GetClassState(request_class);
-  const TimePoint now = loop_.Now();
-  Pacer& pacer = state.pacer;
-  if (now >= pacer.GetNextSendTime()) {
-    pacer.OnSend(now + pacer.GetInterval() / 2 + loop_.GenerateDuration(pacer.GetInterval()));
-    return true;
+// Retries use datagrams, in case the node has no room for another connection.
+void FrameSender::SendRetries(Flush& flush) {
+  SendQueue& queue = flush.queue;
+  if (queue.retries.empty()) return;
+  size_t forced_call_count = 0;
+  if (flush.now >= queue.forced_retry_at) {
+    // One call is enough to test a shard that refuses work.
+    const bool is_costly = flush.request_class == RequestClass::kScan ||
+                           queue.retries.front().binding.timeout_count == 0;
+    forced_call_count = is_costly ? 1 : kFullFrameCallCount;
+    queue.forced_retry_at = GenerateForcedRetryTime();
   }
-  if (std::exchange(state.has_pacing_timer, true)) return false;
-  loop_.StartTimer(pacer.GetNextSendTime() - now, guard_.Wrap([this, &channel, request_class] {
-    channel.GetClassState(request_class).has_pacing_timer = false;
-    RequestFlush(channel, request_class);
-  }));
-  return false;
+  const uint64_t random = loop_.GenerateRandom();
+  // The purpose of a send interval is one frame for all waiting calls.
+  const std::optional<Address> shared_node =
+      scheduler_.frame_buffer().empty() ? std::nullopt : std::optional(flush.frame.node);
+  const bool is_paced = flush.now < queue.send_interval_expiry;
+  while (!queue.retries.empty()) {
+    Call& call = queue.retries.front();
+    Call::Binding& binding = call.binding;
+    const Address node = shared_node && (binding.target == Call::Target::kPreferred ||
+                                         (is_paced && flush.request_class != RequestClass::kWrite))
+                             ? *shared_node
+                             : policy_.ChooseRetryNode(call, random, flush.now);
+    const bool has_tokens =
+        policy_.budget().HasTokens(policy_.breakers().IsSuspected(node, flush.now), flush.now);
+    if (binding.needs_token && !has_tokens) {
+      if (forced_call_count == 0) break;
+      --forced_call_count;
+    }
+    const float cost = AddAttempt(flush, call, {node, Delivery::kDatagram});
+    if (!binding.needs_token) continue;
+    if (has_tokens) policy_.budget().Withdraw(cost);
+    // An answer to a forced retry earns the refund too, which restarts an empty budget.
+    binding.cost = cost;
+    binding.earns_refund = true;
+  }
+  if (queue.retries.empty()) return;
+  RIDGEWAY_COVER("client.retry_budget_exhausted");
+  ScheduleFlush(flush.channel, flush.request_class, queue.forced_retry_at);
 }
 
-Call* FrameSender::DequeueCall(ShardChannel& channel, ShardChannel::RequestClassState& state) {
-  if (state.window.GetFreeCount() == 0) return nullptr;
-  const bool sends_retry =
-      !state.retry_queue.empty() && channel.retry_budget.TryAcquire(loop_.Now());
-  CallQueue& queue = sends_retry ? state.retry_queue : state.queue;
-  if (queue.empty()) return nullptr;
-  // In a long overload the oldest call is always about to expire, so its answer would be wasted.
-  Call& call = state.pacer.IsActive() ? queue.back() : queue.front();
+TimePoint FrameSender::GenerateForcedRetryTime() {
+  return loop_.Now() + kForcedRetryInterval / 2 + loop_.GenerateDuration(kForcedRetryInterval);
+}
+
+float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
   call.queue_hook.unlink();
-  call.binding.holds_token |= sends_retry;
-  state.window.Acquire();
-  return &call;
+  if (!std::exchange(call.binding.holds_window_slot, true)) flush.queue.window.Acquire();
+  flush.queue.sent_at = flush.now;
+  const std::string& buffer = scheduler_.frame_buffer();
+  const size_t previous_bytes = buffer.size();
+  AppendAttempt(call, frame, flush.now);
+  const size_t max_bytes =
+      frame.delivery == Delivery::kStream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes;
+  const bool starts_frame = previous_bytes == 0 || frame.node != flush.frame.node ||
+                            frame.delivery != flush.frame.delivery || buffer.size() > max_bytes;
+  if (starts_frame) {
+    SendFrame(flush.channel.shard, flush.frame, previous_bytes);
+    flush.frame = frame;
+  }
+  return starts_frame || flush.request_class == RequestClass::kScan ? RetryBudget::kFrameCost
+                                                                    : RetryBudget::kSharedFrameCost;
 }
 
 void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
@@ -161,14 +233,16 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   }
   binding.node = frame.node;
   binding.sent_at = now;
-  binding.target = Call::Target::kPreferred;
 
   Request& request = call.request;
   const RouteChoice& choice = call.progress.route;
   request.request_id = CallPool::GetRequestId(call);
   request.timeout_ms = std::clamp<int64_t>((deadline - now) / 1ms + 1, 1, UINT32_MAX);
   request.route = {choice.route.directory_id, choice.hash, choice.route.version};
-  if (call.IsInDoubt()) {
+  if (IsRead(request.operation)) {
+    request.allows_relay = binding.channel->replicas.GetMask(frame.node) == 0;
+    request.hot_shard_digest = policy_.hot_shards().digest();
+  } else if (call.IsInDoubt()) {
     request.write_id.lowest_sequence =
         binding.channel->writes_in_doubt.front().request.write_id.sequence;
   }
@@ -181,7 +255,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   call.progress.state = Call::State::kInFlight;
   scheduler_.GetInFlightCalls(*call.owner, frame.node).push_back(call);
   scheduler_.timer().ScheduleCall(
-      call, std::min(deadline, now + GetAttemptTimeout(call, frame.delivery, now)));
+      call, std::min(deadline, now + policy_.GenerateAttemptTimeout(call, frame.delivery, now)));
 }
 
 void FrameSender::BindWrite(Call& call, TimePoint now) {
@@ -198,7 +272,7 @@ void FrameSender::BindWrite(Call& call, TimePoint now) {
 // If the frame is lost, the client's next write or the shard's watermark frees the results.
 void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path) {
   if (channel.retained_result_bytes <= kMinRetryQuotaBytes ||
-      channel.GetClassState(RequestClass::kWrite).HasQueuedCalls()) {
+      !channel.GetQueue(RequestClass::kWrite).IsEmpty()) {
     return;
   }
   channel.retained_result_bytes = 0;
@@ -226,37 +300,6 @@ void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count
   transport_.Send(frame.node, shard, std::string_view(buffer).substr(0, byte_count),
                   frame.delivery);
   buffer.erase(0, byte_count);
-}
-
-void FrameSender::AddRoundTrip(const Call& call, Duration round_trip) {
-  ShardChannel::RequestClassState& state =
-      call.binding.channel->GetClassState(call.GetRequestClass());
-  const TimePoint now = loop_.Now();
-  if (now >= state.round_trip_expiry) state.round_trip = {};
-  state.round_trip_expiry = now + kRoundTripLifetime;
-  state.round_trip.AddSample(round_trip);
-  initial_round_trips_[static_cast<size_t>(call.GetRequestClass())].AddSample(round_trip);
-}
-
-// The slack of a write or a page covers what it takes beyond a lookup.
-const RoundTripEstimator& FrameSender::GetInitialEstimator(RequestClass request_class) const {
-  const RoundTripEstimator& estimator = initial_round_trips_[static_cast<size_t>(request_class)];
-  return estimator.HasSample() ? estimator
-                               : initial_round_trips_[static_cast<size_t>(RequestClass::kLookup)];
-}
-
-Duration FrameSender::GetAttemptTimeout(const Call& call, Delivery delivery, TimePoint now) const {
-  const auto class_index = static_cast<size_t>(call.GetRequestClass());
-  const Duration slack =
-      delivery == Delivery::kStream ? kStreamTimeoutSlack : kTimeoutSlack[class_index];
-  const ShardChannel::RequestClassState& state = call.binding.channel->class_states[class_index];
-  const RoundTripEstimator& estimator = now < state.round_trip_expiry
-                                            ? state.round_trip
-                                            : GetInitialEstimator(call.GetRequestClass());
-  return std::max(
-      {estimator.HasSample() ? estimator.GetTimeout(slack) : std::max(slack, kUnmeasuredTimeout),
-       call.binding.channel->timeout_backoff.GetMinTimeout(now),
-       now < recovery_end_ ? kRecoveryTimeout : Duration::zero()});
 }
 
 }  // namespace ridgeway

@@ -1,44 +1,54 @@
 #pragma once
 
-#include <array>
+#include <absl/functional/function_ref.h>
+
 #include <string_view>
 
 #include "client/calls/call_scheduler.h"
 #include "client/calls/shard_channel.h"
 #include "client/cluster_clock.h"
+#include "client/flow/retry_policy.h"
 #include "runtime/client_transport.h"
 
 namespace ridgeway {
 
-// Sends queued calls at the end of the loop iteration, as far as each shard's window and retry
-// budget allow, so that calls to one shard share frames.
+// Sends queued calls at the end of the loop iteration, so that calls to one shard share frames. A
+// call may wait for the shard's send interval, a first attempt also for the shard's window, and a
+// retry for the retry budget.
 class FrameSender {
  public:
-  FrameSender(CallScheduler& scheduler, ClientTransport& transport, const ClusterClock& clock,
-              Duration call_timeout, ClientStatistics& statistics);
+  FrameSender(CallScheduler& scheduler, ClientTransport& transport, RetryPolicy& policy,
+              const ClusterClock& clock, Duration call_timeout, ClientStatistics& statistics);
   ~FrameSender() { scheduler_.CancelFlushes(*this); }
 
-  // Queues a call that is bound to a channel, and wakes it if it waits for long.
+  // Queues a call that is bound to a channel, and wakes it at its deadline.
   void EnqueueCall(Call& call);
 
   // Queues a few calls of the request class's backlog, to share the frame of a new call.
-  void EnqueueBacklog(ShardChannel::RequestClassState& state);
+  void EnqueueBacklog(SendQueue& queue);
 
-  // Call this when the window of a request class may have grown.
+  // Call this when a queue may be able to send more calls.
   void RequestFlush(ShardChannel& channel, RequestClass request_class);
 
   // For the scheduler, after RequestFlush.
-  void FlushClass(ShardChannel& channel, RequestClass request_class);
+  void FlushQueue(ShardChannel& channel, RequestClass request_class);
 
   // Lets the shard free its results if they are many and no write is left that would do so. `path`
   // is that of any earlier write. Requires that no write is in doubt.
   void ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path);
 
-  void AddRoundTrip(const Call& call, Duration round_trip);
+  // Replaces the send interval of the call's queue with that of `reply`.
+  void ApplySendInterval(const Call& call, const Reply& reply, TimePoint now);
+
+  void ReleaseWindowSlot(Call& call);
+
+  // Visits the queues that have been unable to send a first attempt. `visit` may remove and queue
+  // calls.
+  void VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit);
 
   // While paused, calls stay in their queues.
   void Pause() { is_paused_ = true; }
-  void Resume();
+  void Resume() { is_paused_ = false; }
 
  private:
   struct Frame {
@@ -46,28 +56,41 @@ class FrameSender {
     ClientTransport::Delivery delivery{};
   };
 
-  bool AcquireSendSlot(ShardChannel& channel, RequestClass request_class);
-  Call* DequeueCall(ShardChannel& channel, ShardChannel::RequestClassState& state);
+  // The state of one FlushQueue.
+  struct Flush {
+    ShardChannel& channel;
+    RequestClass request_class;
+    SendQueue& queue;
+    TimePoint now;
+    Frame frame;  // Of the requests in the frame buffer.
+  };
+
+  void ScheduleFlush(ShardChannel& channel, RequestClass request_class, TimePoint flush_at);
+  void SendFirstAttempts(Flush& flush);
+  void SendRetries(Flush& flush);
+  TimePoint GenerateForcedRetryTime();
+
+  // Returns the cost of the attempt in tokens.
+  float AddAttempt(Flush& flush, Call& call, const Frame& frame);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   void BindWrite(Call& call, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);
-  const RoundTripEstimator& GetInitialEstimator(RequestClass request_class) const;
-  Duration GetAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
-                             TimePoint now) const;
 
   EventLoop& loop_;
   ClientTransport& transport_;
   CallScheduler& scheduler_;
+  RetryPolicy& policy_;
   const ClusterClock& clock_;
   const Duration call_timeout_;
   ClientStatistics& statistics_;
   const ClientId client_id_;
   uint64_t last_serial_;
   bool is_paused_ = false;
-  TimePoint recovery_end_;
-  // Over all shards, for a shard that has no sample of its own yet.
-  std::array<RoundTripEstimator, kRequestClassCount> initial_round_trips_;
+  boost::intrusive::list<
+      SendQueue, boost::intrusive::member_hook<SendQueue, Call::ListHook, &SendQueue::blocked_hook>,
+      boost::intrusive::constant_time_size<false>>
+      blocked_queues_;
   CallbackGuard guard_;
 };
 

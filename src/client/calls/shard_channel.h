@@ -4,51 +4,56 @@
 
 #include "base/prefetch.h"
 #include "client/calls/call.h"
-#include "client/flow/flow_control.h"
+#include "client/flow/congestion_window.h"
 #include "client/routing/replica_set.h"
 
 namespace ridgeway {
 
-// All that a client keeps for one shard. Channels share no queue or limit.
+// The calls of one request class that wait to be sent to one shard, and what they wait for.
+struct alignas(kCacheLineBytes) SendQueue {
+  bool IsEmpty() const { return unsent_calls.empty() && retries.empty(); }
+
+  CongestionWindow window;
+  CallQueue unsent_calls;
+  CallQueue retries;  // Those that need no token of the retry budget come first.
+  CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.
+  TimePoint sent_at;
+  TimePoint send_interval_expiry;
+  Duration send_interval{};  // Reply::send_interval_us, with jitter.
+  bool is_flush_pending = false;
+
+  // Only a queue that cannot send all its calls uses these.
+  TimePoint flush_at = TimePoint::max();  // Of the earliest timer.
+  TimePoint forced_retry_at;              // When one frame of retries is sent even without tokens.
+  Call::ListHook blocked_hook;
+};
+
+// All that a client keeps for one shard.
 struct ShardChannel {
-  struct alignas(kCacheLineBytes) RequestClassState {
-    bool HasQueuedCalls() const { return !queue.empty() || !retry_queue.empty(); }
-
-    CongestionWindow window;
-    RoundTripEstimator round_trip;
-    TimePoint round_trip_expiry = TimePoint::min();
-    Pacer pacer;
-    bool has_pacing_timer = false;
-    bool is_flush_pending = false;
-    CallQueue retry_queue;  // Each call in it needs a token of the retry budget.
-    CallQueue queue;
-    CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.
-  };
-
   explicit ShardChannel(ShardId shard) : shard(shard) {}
 
-  RequestClassState& GetClassState(RequestClass request_class) {
-    return class_states[static_cast<size_t>(request_class)];
+  SendQueue& GetQueue(RequestClass request_class) {
+    return queues[static_cast<size_t>(request_class)];
   }
 
-  // Starts to load the members that a call of `request class` uses.
+  // Starts to load the members that a call of `request_class` uses.
   void PrefetchClassState(RequestClass request_class) {
-    PrefetchBytes(this, reinterpret_cast<char*>(&class_states) - reinterpret_cast<char*>(this));
-    PrefetchBytes(&GetClassState(request_class), sizeof(RequestClassState));
+    PrefetchBytes(this, reinterpret_cast<char*>(&queues) - reinterpret_cast<char*>(this));
+    SendQueue& queue = GetQueue(request_class);
+    PrefetchBytes(&queue,
+                  reinterpret_cast<char*>(&queue.flush_at) - reinterpret_cast<char*>(&queue));
   }
 
   const ShardId shard;
   uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
   ReplicaSet replicas;
-  RetryBudget retry_budget;
-  TimeoutBackoff timeout_backoff;
   uint64_t next_sequence = 1;
-  bool is_out_of_space = false;     // A create sends kCheckSpace first.
-  bool has_waiting_writes = false;  // Some write may have Binding::waits_for_space.
-  // In the order of Lane. A page is up to 64 KiB, so its window is small.
-  std::array<RequestClassState, kRequestClassCount> class_states{
-      RequestClassState{{256, 4096}}, RequestClassState{{256, 4096}}, RequestClassState{{8, 8}}};
+  bool is_out_of_space = false;                    // A create sends kCheckSpace first.
+  bool has_waiting_writes = false;                 // Some write may have Binding::waits_for_space.
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
+  // By RequestClass. A page is up to 64 KiB, so its window is small.
+  std::array<SendQueue, kRequestClassCount> queues{SendQueue{{256, 4096}}, SendQueue{{256, 4096}},
+                                                   SendQueue{{8, 8}}};
 };
 
 }  // namespace ridgeway

@@ -27,8 +27,8 @@ class OutageDetector {
                    now - unresponsive_since_ >= GetMinOutageDuration(now);
   }
 
-  // A reply that came after its timeout shows that a silence may be a queue.
-  void OnLateReply(TimePoint now) { cooldown_end_ = now + kCooldownDuration; }
+  // A reply has stated an overload, so a silence may be a queue.
+  void OnOverload(TimePoint now) { cooldown_end_ = now + kCooldownDuration; }
 
   // Returns true if this frame ends an outage.
   bool OnFrame(TimePoint now) {

@@ -45,7 +45,7 @@ Router::Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, 
 
 ShardChannel* Router::FindChannel(ShardId shard) {
   ShardChannel* const channel = shard < channels_.size() ? channels_[shard].get() : nullptr;
-  return channel == nullptr || channel->replicas.replicas().empty() ? nullptr : channel;
+  return channel == nullptr || channel->replicas.addresses().empty() ? nullptr : channel;
 }
 
 void Router::PrefetchChannelPointer(const Call& call) const {
@@ -174,9 +174,8 @@ bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_s
     if (channel == nullptr) channel = std::make_unique<ShardChannel>(location.group());
     ReplicaSet& replicas = channel->replicas;
     const bool is_redirect = location.group() == redirecting_shard;
-    names_leader |= replicas.ApplyLocation(location, is_redirect, loop_.Now()) && is_redirect;
-    for (const ReplicaSet::Replica& replica : replicas.replicas())
-      control_.AddNode(replica.address);
+    names_leader |= replicas.ApplyLocation(location, is_redirect) && is_redirect;
+    for (const Address& node : replicas.addresses()) control_.AddNode(node);
   }
   return names_leader;
 }

@@ -1,57 +1,70 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string_view>
+#include <utility>
 
 #include "protocol/frame.h"
+#include "protocol/request_id.h"
 #include "runtime/event_loop.h"
 #include "shard/serving/queue_monitor.h"
+#include "shard/serving/send_interval_controller.h"
 
 namespace ridgeway {
 
-// Decides from the delays of a replica's two queues what to refuse, and what to tell the clients.
+// Decides from the delays of a replica's queues what to refuse, and what to tell the clients.
 class Admission {
  public:
   explicit Admission(EventLoop& loop) : loop_(loop) {}
 
-  void ObserveDelay(Operation operation, TimePoint now, Duration delay) {
+  void ObserveFrame(std::string_view frame, TimePoint now, Duration delay) {
     now_ = now;
-    (IsWrite(operation) ? writes_ : reads_).ObserveDelay(now, delay);
+    Queue& queue = queues_[GetQueueIndex(static_cast<Operation>(frame[0]))];
+    queue.cheap_byte_balance += IsCostly(frame) ? -std::ssize(frame) : std::ssize(frame);
+    if (!queue.monitor.ObserveDelay(now, delay)) return;
+    const bool is_mostly_cheap = std::exchange(queue.cheap_byte_balance, 0) > 0;
+    queue.controller.Update(now, is_mostly_cheap ? queue.monitor.GetStandingDelay(now) : 0ns);
   }
 
   const QueueMonitor& GetQueue(Operation operation) const {
-    return IsWrite(operation) ? writes_ : reads_;
+    return queues_[GetQueueIndex(operation)].monitor;
   }
 
   // Followers should share the reads.
   bool IsBusy() const { return GetStandingDelay() > kBusyDelay; }
 
-  // For a frame with one lookup or write, a refusal costs almost as much as the answer, and the
-  // retry costs the same again. So only costly frames are refused, and only a sample of the late
-  // ones, which is enough to shrink their clients' windows. The kernel drops any other excess.
-  bool ShouldShed(std::string_view frame, Duration delay) {
-    const auto operation = static_cast<Operation>(frame[0]);
-    const bool is_costly = frame.size() >= kMinCostlyFrameBytes ||
-                           (operation != Operation::kLookup && !IsWrite(operation));
-    return is_costly && GetQueue(operation).GetStandingDelay(now_) > kTargetDelay &&
-           delay > 2 * kTargetDelay && loop_.GenerateRandom() % kShedPeriod == 0;
+  // For a frame with a few lookups or writes, a refusal costs as much as the answer, so the send
+  // interval limits those. Costly frames are refused: retries first, then first attempts, and last
+  // the next pages of listings, whose earlier pages would be wasted.
+  bool ShouldShed(std::string_view frame, Duration delay) const {
+    if (delay <= kTargetDelay || !IsCostly(frame) ||
+        GetQueue(static_cast<Operation>(frame[0])).GetStandingDelay(now_) <= kTargetDelay / 2) {
+      return false;
+    }
+    ByteReader reader(frame);
+    Request request;
+    if (!DecodeRequest(reader, request)) return false;
+    if (request.cursor.directory_id != 0) return delay > kMaxQueueDelay;
+    return IsRetryId(request.request_id) || delay > kMaxFirstAttemptDelay;
   }
 
+  // The interval stays in force for one more frame if the reply to the next one is lost.
   void SetSendInterval(Operation operation, Reply& reply) const {
-    const Duration delay = GetQueue(operation).GetStandingDelay(now_);
-    if (delay <= kTargetDelay) return;
-    reply.send_interval_us = static_cast<uint32_t>(delay / 1us);
-    reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * delay / 1ms);
+    const Duration interval = queues_[GetQueueIndex(operation)].controller.GetInterval();
+    reply.send_interval_us = static_cast<uint32_t>(interval / 1us);
+    reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * interval / 1ms);
   }
 
   uint32_t GenerateRetryAfterUs() {
-    return GenerateRetryAfterUs(std::max(GetStandingDelay(), kTargetDelay));
+    const Duration delay = std::max(GetStandingDelay(), kTargetDelay);
+    return static_cast<uint32_t>((delay + loop_.GenerateDuration(2 * delay)) / 1us);
   }
 
   // A follower learns from the log how long writes wait at the leader.
   void ObserveLeaderDelay(Duration delay) {
     if (delay <= kTargetDelay && leader_delay_ == Duration::zero()) return;
-    leader_delay_ = delay > kTargetDelay ? std::min(delay, kMaxLeaderDelay) : Duration::zero();
+    leader_delay_ = delay > kTargetDelay ? std::min(delay, kMaxQueueDelay) : Duration::zero();
     leader_delay_expiry_ = loop_.Now() + kLeaderDelayLifetime;
   }
 
@@ -59,33 +72,49 @@ class Admission {
   // attempt is probably still in its queue, and another would only lengthen that. Otherwise 0.
   uint32_t GenerateLeaderRetryAfterUs() {
     if (leader_delay_ == Duration::zero() || loop_.Now() >= leader_delay_expiry_) return 0;
-    return GenerateRetryAfterUs(leader_delay_ / 2) +
-           (leader_delay_ / 2 + kLeaderDelayLifetime) / 1us;
+    return static_cast<uint32_t>(
+        (leader_delay_ + kLeaderDelayLifetime + loop_.GenerateDuration(leader_delay_ / 2)) / 1us);
   }
 
  private:
+  struct Queue {
+    QueueMonitor monitor;
+    SendIntervalController controller;
+    int64_t cheap_byte_balance =
+        0;  // Of cheap frames minus costly ones, in the monitor's interval.
+  };
+
   // Reads on followers need more messages than on the leader. A lower threshold made a cluster near
   // its capacity spread all reads, and so exceed it.
   static constexpr Duration kBusyDelay = 3ms;
-  static constexpr Duration kTargetDelay = 5ms;
+  static constexpr Duration kTargetDelay = SendIntervalController::kTargetDelay;
+  static constexpr Duration kMaxFirstAttemptDelay = 25ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
   // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
-  static constexpr Duration kMaxLeaderDelay = 200ms;
-  static constexpr uint64_t kShedPeriod = 8;
+  static constexpr Duration kMaxQueueDelay = 200ms;
   static constexpr size_t kMinCostlyFrameBytes = 1024;  // About eight requests.
 
-  Duration GetStandingDelay() const {
-    return std::max(reads_.GetStandingDelay(now_), writes_.GetStandingDelay(now_));
+  static size_t GetQueueIndex(Operation operation) {
+    if (operation == Operation::kLookup) return 0;
+    return IsWrite(operation) ? 1 : 2;
   }
 
-  uint32_t GenerateRetryAfterUs(Duration delay) {
-    return static_cast<uint32_t>((delay + loop_.GenerateDuration(2 * delay)) / 1us);
+  static bool IsCostly(std::string_view frame) {
+    const auto operation = static_cast<Operation>(frame[0]);
+    return frame.size() >= kMinCostlyFrameBytes ||
+           (operation != Operation::kLookup && !IsWrite(operation));
+  }
+
+  Duration GetStandingDelay() const {
+    Duration delay{};
+    for (const Queue& queue : queues_)
+      delay = std::max(delay, queue.monitor.GetStandingDelay(now_));
+    return delay;
   }
 
   EventLoop& loop_;
   TimePoint now_;  // Of the last frame. Reading the clock for each reply would cost more.
-  QueueMonitor reads_;
-  QueueMonitor writes_;
+  std::array<Queue, 3> queues_;  // For lookups, writes and scans.
   Duration leader_delay_{};
   TimePoint leader_delay_expiry_;
 };

@@ -9,9 +9,12 @@ namespace ridgeway {
 // Derives the state of a receive queue from the delays of the frames that leave it.
 class QueueMonitor {
  public:
-  void ObserveDelay(TimePoint now, Duration delay) {
-    if (now >= interval_start_ + kInterval) StartInterval(now);
+  // Returns true if an interval has ended, and so the results below have changed.
+  bool ObserveDelay(TimePoint now, Duration delay) {
+    const bool ends_interval = now >= interval_start_ + kInterval;
+    if (ends_interval) StartInterval(now);
     min_delay_ = std::min(min_delay_, delay);
+    return ends_interval;
   }
 
   // As in CoDel, the minimum delay of the last interval, which a burst does not raise.

@@ -97,7 +97,8 @@ void FakeCluster::HandleRequest(NodeId node, GroupId destination, const Request&
     routes = answer.update.SerializeAsString();
   }
   answer.reply.request_id = request.request_id;
-  answer.reply.busy = is_busy;
+  answer.reply.send_interval_us = send_interval / 1us;
+  answer.reply.send_interval_lifetime_ms = 2 * send_interval / 1ms;
   answer.reply.entry = answer.entry;
   answer.reply.routes = routes;
   answer.reply.payload = answer.payload;

@@ -53,7 +53,7 @@ class FakeCluster {
   std::map<ShardId, NodeId> leaders;
   std::map<std::string, Entry> entries;
   Script script;
-  bool is_busy = false;
+  Duration send_interval{};  // Stated in each reply, for twice as long.
   std::vector<Attempt> attempts;
   size_t frame_count = 0;
 

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <set>
-
 #include "unit/client/fake_cluster.h"
 
 namespace ridgeway {
@@ -35,6 +33,22 @@ class ClientRetryTest : public ClientFixture {
     const TimePoint start = simulator_.Now();
     EXPECT_TRUE(Create(path).ok());
     return simulator_.Now() - start;
+  }
+
+  Duration MeasureLookup(const std::string& path) {
+    const TimePoint start = simulator_.Now();
+    EXPECT_TRUE(Lookup(path).ok());
+    return simulator_.Now() - start;
+  }
+
+  size_t CountNodeAttempts(NodeId node) const {
+    return std::ranges::count(cluster_.attempts, node, &FakeCluster::Attempt::node);
+  }
+
+  void DropRequests(int request_count) {
+    network_.SetFilter([=](const Message& message) mutable {
+      return message.kind != MessageKind::kClientRequest || --request_count < 0;
+    });
   }
 
   // Starts 50 lookups a second, over three shards.
@@ -113,9 +127,9 @@ TEST_F(ClientRetryTest, OnlyAFinalReplyChangesTheSequence) {
 
 TEST_F(ClientRetryTest, DeadlineDistinguishesUnavailableFromOutcomeUnknown) {
   PauseShard(2);
-  EXPECT_EQ(
-      Create("/2/f").status().ToString(),
-      "outcome_unknown: create \"/2/f\": timed out after 10 s without an answer from shard 2");
+  EXPECT_EQ(Create("/2/f").status().ToString(),
+            "outcome_unknown: create \"/2/f\": timed out after 10 s without an answer from shard 2 "
+            "(not answering: 10.0.0.4:7000, 10.0.0.5:7000, 10.0.0.6:7000)");
   EXPECT_EQ(Lookup("/2/f").code(), ErrorCode::kUnavailable);
 
   network_.Isolate(client_machine_.GetAddress());
@@ -170,6 +184,7 @@ TEST_F(ClientRetryTest, FollowsAnElectionAfterAPause) {
 
 TEST_F(ClientRetryTest, JitterAndLongRoundTripsCauseFewRetries) {
   network_.GetConditions() = {.min_latency = 500us, .max_latency = 5ms};
+  client_ = CreateClient();  // A client of the faster network would hedge its first lookup.
   OfferLookups(20s);
   EXPECT_EQ(client_->GetStatistics().timeout_count, 0);
   network_.GetConditions() = {.min_latency = 60ms, .max_latency = 65ms};
@@ -236,38 +251,110 @@ TEST_F(ClientRetryTest, SilentShardGetsFewCopiesAndCausesNoEarlyRouteQuery) {
   EXPECT_EQ(client_->GetStatistics().route_query_count, before.route_query_count);
 }
 
-TEST_F(ClientRetryTest, LossesAtABusyShardMakeCallsShareFrames) {
-  cluster_.is_busy = true;
-  ASSERT_TRUE(Lookup("/2").ok());
-  size_t frame_count = 0;
-  network_.SetFilter([&](const Message& message) {
-    return message.kind == MessageKind::kClientReply || ++frame_count % 4 == 0;
-  });
+TEST_F(ClientRetryTest, SendIntervalMakesCallsShareFramesUntilItIsWithdrawn) {
+  cluster_.send_interval = 200ms;
+  const size_t previous_frame_count = cluster_.frame_count;
   for (int index = 0; index < 500; ++index) {
-    client_->Lookup("/2", {}, [](const auto&) {});
+    client_->Lookup("/2", {}, [this](const Result<Entry>& entry) { success_count_ += entry.ok(); });
     simulator_.RunFor(20ms);
   }
-  EXPECT_LT(frame_count, 100);
+  EXPECT_NEAR(cluster_.frame_count - previous_frame_count, 50, 5);
 
-  cluster_.is_busy = false;
-  network_.SetFilter(nullptr);
-  simulator_.RunFor(4s);
+  cluster_.send_interval = {};
   EXPECT_LT(MeasureCreate("/2/f"), 1ms);
-  const TimePoint start = simulator_.Now();
-  for (int index = 0; index < 3; ++index) EXPECT_TRUE(Lookup("/2").ok());
-  EXPECT_LT(simulator_.Now() - start, 3ms);
+  EXPECT_LT(MeasureLookup("/3"), 1ms);
+  EXPECT_LT(MeasureLookup("/2"), 251ms);
+  EXPECT_EQ(success_count_, 500);
+  EXPECT_LT(MeasureLookup("/2"), 1ms);
 }
 
-TEST_F(ClientRetryTest, BusyLeaderSpreadsReadsButNotWrites) {
-  cluster_.is_busy = true;
-  for (int index = 0; index < 30; ++index) {
-    ASSERT_TRUE(Lookup("/2").ok());
-    ASSERT_TRUE(Create(fmt::format("/2/{}", index)).ok());
+TEST_F(ClientRetryTest, UnsentCallFollowsARouteChange) {
+  cluster_.send_interval = 1s;
+  ASSERT_TRUE(Create("/2/f").ok());
+  simulator_.Schedule(10ms, [&] {
+    cluster_.AssignRoute("/2", 3);
+    client_->Lookup("/2/f", {}, [](const auto&) {});
+  });
+  EXPECT_LT(MeasureCreate("/2/g"), 12ms);
+}
+
+TEST_F(ClientRetryTest, ReadsAvoidAPausedLeaderAndReturnAfterAProbe) {
+  cluster_.GetMachine(4).Pause();
+  EXPECT_LT(MeasureLookup("/2"), 6ms);
+  for (int index = 0; index < 400; ++index) {
+    ASSERT_LT(MeasureLookup("/2"), 1ms);
+    simulator_.RunFor(20ms);
   }
-  std::set<NodeId> nodes;
-  for (const FakeCluster::Attempt& attempt : cluster_.attempts) nodes.insert(attempt.node);
-  EXPECT_EQ(nodes.size(), 3);
-  EXPECT_EQ(client_->GetStatistics().not_leader_count, 0);
+  cluster_.GetMachine(4).Resume();
+  simulator_.RunFor(5ms);
+  EXPECT_GT(CountNodeAttempts(4), 5);
+  EXPECT_LT(CountNodeAttempts(4), 40);
+  ASSERT_TRUE(Lookup("/2").ok());
+  EXPECT_EQ(cluster_.attempts.back().node, 4);
+}
+
+TEST_F(ClientRetryTest, NotLeaderReplyDoesNotClearASuspicion) {
+  cluster_.script = [](const FakeCluster::Attempt& attempt, Reply& reply) {
+    reply.disposition = Disposition::kNotLeader;
+    return attempt.node == 4;
+  };
+  OfferLookups(10s);
+  EXPECT_EQ(success_count_, 500);
+  EXPECT_GT(CountNodeAttempts(4), 5);
+  EXPECT_EQ(client_->GetStatistics().not_leader_count, 1);
+}
+
+TEST_F(ClientRetryTest, ReadGoesToTheOtherFollowerAtOnce) {
+  cluster_.GetMachine(4).Pause();
+  ScriptReplies(Disposition::kNotLeader, 1);
+  EXPECT_LT(MeasureLookup("/2"), 7ms);
+  EXPECT_EQ(CountNodeAttempts(5), 1);
+  EXPECT_EQ(CountNodeAttempts(6), 1);
+}
+
+TEST_F(ClientRetryTest, ThreeLostDatagramsOnASlowNetworkCostUnder700Milliseconds) {
+  network_.GetConditions() = {.min_latency = 3ms, .max_latency = 40ms};
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_TRUE(Create(fmt::format("/3/{}", index)).ok());
+    ASSERT_TRUE(Lookup("/3").ok());
+  }
+  DropRequests(3);
+  EXPECT_LT(MeasureLookup("/2"), 700ms);
+  DropRequests(3);
+  EXPECT_LT(MeasureCreate("/2/f"), 700ms);
+}
+
+TEST_F(ClientRetryTest, PausedShardLeavesTokensForTheHedgesOfOthers) {
+  PauseShard(2);
+  OfferLookups(5s);
+  cluster_.GetMachine(7).Pause();
+  EXPECT_LT(MeasureLookup("/3"), 6ms);
+}
+
+TEST_F(ClientRetryTest, OnlyAnIdleClientConfirmsTheRouteOfAWrite) {
+  for (int index = 0; index < 20; ++index) {
+    simulator_.RunFor(100ms);
+    ASSERT_TRUE(Lookup("/3").ok());
+  }
+  ASSERT_TRUE(Create("/2/f").ok());
+  EXPECT_EQ(cluster_.CountAttempts(2), 1);
+
+  simulator_.RunFor(1s);
+  for (int index = 0; index < 10; ++index) {
+    client_->Create(fmt::format("/2/{}", index), {}, [](const auto&) {});
+  }
+  simulator_.RunFor(2ms);
+  EXPECT_EQ(cluster_.CountAttempts(2), 1 + 1 + 10);
+}
+
+TEST_F(ClientRetryTest, ConfirmationAtAPausedShardDelaysNoOtherWrite) {
+  PauseShard(2);
+  simulator_.RunFor(1s);
+  ErrorCode code = ErrorCode::kOk;
+  client_->Create("/2/f", {}, [&](const Result<Entry>& entry) { code = entry.code(); });
+  EXPECT_LT(MeasureCreate("/3/f"), 2ms);
+  simulator_.RunFor(11s);
+  EXPECT_EQ(code, ErrorCode::kUnavailable);  // The write was never sent.
 }
 
 TEST_F(ClientRetryTest, DestructionDropsPendingCallbacks) {

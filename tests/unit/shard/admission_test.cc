@@ -7,14 +7,27 @@
 namespace ridgeway {
 namespace {
 
+std::string EncodeFrame(const Request& request, int request_count = 1) {
+  std::string frame;
+  for (int index = 0; index < request_count; ++index) AppendRequest(request, frame);
+  return frame;
+}
+
 class AdmissionTest : public testing::Test {
  protected:
   // Observes a frame each millisecond, whose delay grows by `growth` each time.
-  void ObserveQueue(Operation operation, Duration growth) {
+  void ObserveQueue(Operation operation, Duration growth, int request_count = 1) {
     for (int index = 0; index < 60; ++index) {
       simulator_.RunFor(1ms);
-      admission_.ObserveDelay(operation, loop_.Now(), index * growth);
+      admission_.ObserveFrame(EncodeFrame({.operation = operation}, request_count), loop_.Now(),
+                              index * growth);
     }
+  }
+
+  Duration GetSendInterval(Operation operation) const {
+    Reply reply;
+    admission_.SetSendInterval(operation, reply);
+    return reply.send_interval_us * 1us;
   }
 
   simulation::Simulator simulator_{1};
@@ -29,6 +42,36 @@ TEST_F(AdmissionTest, GrowingQueueShowsTheOfferedRate) {
   EXPECT_EQ(admission_.GetQueue(Operation::kLookup).GetOfferedRatio(), 1);
   ObserveQueue(Operation::kLookup, 0us);
   EXPECT_FALSE(admission_.IsBusy());
+}
+
+TEST_F(AdmissionTest, SendIntervalIsShorterThanTheOverloadAndEndsWithIt) {
+  ObserveQueue(Operation::kCreate, 500us);
+  EXPECT_GT(GetSendInterval(Operation::kCreate), 10ms);
+  EXPECT_LT(GetSendInterval(Operation::kCreate), 60ms);
+  EXPECT_EQ(GetSendInterval(Operation::kLookup), 0ms);
+  ObserveQueue(Operation::kCreate, 0us);
+  EXPECT_EQ(GetSendInterval(Operation::kCreate), 0ms);
+}
+
+TEST_F(AdmissionTest, QueueOfFullFramesCausesNoSendInterval) {
+  ObserveQueue(Operation::kLookup, 500us, /*request_count=*/200);
+  EXPECT_EQ(GetSendInterval(Operation::kLookup), 0ms);
+  EXPECT_TRUE(admission_.ShouldShed(EncodeFrame({}, 200), 30ms));
+  EXPECT_FALSE(admission_.ShouldShed(EncodeFrame({}), 30ms));
+}
+
+TEST_F(AdmissionTest, ShedsRetriesThenNewListingsThenNextPages) {
+  const std::string retry = EncodeFrame({.operation = Operation::kList, .request_id = 2});
+  const std::string first_page = EncodeFrame({.operation = Operation::kList});
+  const std::string next_page =
+      EncodeFrame({.operation = Operation::kList, .cursor = {.directory_id = 7}});
+  EXPECT_FALSE(admission_.ShouldShed(retry, 50ms));
+  ObserveQueue(Operation::kList, 500us);
+  EXPECT_TRUE(admission_.ShouldShed(retry, 10ms));
+  EXPECT_FALSE(admission_.ShouldShed(first_page, 10ms));
+  EXPECT_TRUE(admission_.ShouldShed(first_page, 50ms));
+  EXPECT_FALSE(admission_.ShouldShed(next_page, 50ms));
+  EXPECT_TRUE(admission_.ShouldShed(next_page, 300ms));
 }
 
 TEST_F(AdmissionTest, FollowerReportsOnlyALeaderThatIsSlowNow) {

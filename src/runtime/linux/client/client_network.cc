@@ -66,6 +66,10 @@ class LinuxClientTransport final : public ClientTransport,
 
   void SetTicketSources(const std::vector<Address>& nodes) override { ticket_sources_ = nodes; }
 
+  void ReportUnresponsive(const Address& node) override {
+    if (ticket_count_ > 0) shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
+  }
+
   void PrefetchState() const override {
     const auto* const end = reinterpret_cast<const char*>(&streams_);
     PrefetchBytes(this, end - reinterpret_cast<const char*>(this));
@@ -170,7 +174,7 @@ class LinuxClientTransport final : public ClientTransport,
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override {
     unanswered_count_ = 0;
-    shared_.probe.ReportReply(channel_.GetTicket());
+    shared_.probe.ReportReply(node, channel_.GetTicket());
     if (type == DatagramType::kReplyFrame) {
       OnStreamFrame(node, payload);
     } else if (type == DatagramType::kIdentityRequired) {

@@ -20,20 +20,31 @@ ConnectivityProbe::ConnectivityProbe(DatagramChannel::Resources& resources, Tick
       timer_(resources.loop) {}
 
 void ConnectivityProbe::ReportUnresponsive(const Address& node, const IssuedTicket& ticket) {
-  if (step_ != Step::kIdle || resources_.loop.Now() < next_probe_time_) return;
+  if (step_ != Step::kIdle || resources_.loop.Now() < next_probe_time_ || CheckUdpBlocked(node))
+    return;
+  StartTest(node);
   step_ = Step::kConnect;
-  node_ = node;
   old_ticket_ = ticket;
-  has_reply_ = false;
   timer_.Start(resources_.loop.GenerateDuration(unresponsive_timeout_), [this] { Connect(); });
 }
 
 bool ConnectivityProbe::CheckUdpBlocked(const Address& node) {
-  if (is_udp_blocked_ && step_ == Step::kIdle && resources_.loop.Now() >= next_probe_time_) {
-    node_ = node;
+  if (blocked_nodes_.empty()) return false;
+  const auto blocked = blocked_nodes_.find(node);
+  if (!all_blocked_until_ && blocked == blocked_nodes_.end()) return false;
+  const TimePoint test_at = all_blocked_until_ ? *all_blocked_until_ : blocked->second;
+  if (step_ == Step::kIdle && resources_.loop.Now() >= std::max(test_at, next_probe_time_)) {
+    StartTest(node);
     FetchTicket();
   }
-  return is_udp_blocked_;
+  return true;
+}
+
+void ConnectivityProbe::StartTest(const Address& node) {
+  node_ = node;
+  has_reply_ = false;
+  // A repeated test of one blocked node is no evidence about the others.
+  has_other_reply_ = !all_blocked_until_ && blocked_nodes_.contains(node);
 }
 
 void ConnectivityProbe::Connect() {
@@ -55,16 +66,14 @@ void ConnectivityProbe::StartPings(Step step, const IssuedTicket& ticket) {
 
 void ConnectivityProbe::SendPing(int remaining_count) {
   if (has_reply_) {
-    is_udp_blocked_ = false;
-    Finish();
+    RecordResult(/*is_blocked=*/false);
   } else if (remaining_count > 0) {
     channel_->Send(node_, DatagramType::kPing, kNodeService, {});
     timer_.Start(kPingInterval, [this, remaining_count] { SendPing(remaining_count - 1); });
   } else if (step_ == Step::kPingWithOldTicket) {
     FetchTicket();
   } else {
-    is_udp_blocked_ = true;
-    Finish();
+    RecordResult(/*is_blocked=*/true);
   }
 }
 
@@ -84,20 +93,31 @@ void ConnectivityProbe::FetchTicket() {
 void ConnectivityProbe::OnReply(const Address& /*node*/, DatagramType /*type*/,
                                 std::string_view /*payload*/) {
   if (channel_->GetTicket().ticket.key_id != old_ticket_.ticket.key_id) ++ticket_generation_;
-  is_udp_blocked_ = false;
-  Finish();
+  RecordResult(/*is_blocked=*/false);
 }
 
 // A firewall may refuse datagrams too, so a refusal counts as silence.
 void ConnectivityProbe::OnRefused(const Address& /*node*/) {}
+
+void ConnectivityProbe::RecordResult(bool is_blocked) {
+  all_blocked_until_.reset();
+  blocked_nodes_.erase(node_);
+  if (is_blocked) {
+    const TimePoint test_at = resources_.loop.Now() + udp_retry_interval_ +
+                              resources_.loop.GenerateDuration(udp_retry_interval_);
+    blocked_nodes_[node_] = test_at;
+    if (!has_other_reply_) all_blocked_until_ = test_at;
+  }
+  Finish();
+}
 
 void ConnectivityProbe::Finish() {
   step_ = Step::kIdle;
   channel_.reset();
   dialer_.reset();
   timer_.Cancel();
-  const Duration pause = is_udp_blocked_ ? udp_retry_interval_ : unresponsive_timeout_;
-  next_probe_time_ = resources_.loop.Now() + pause + resources_.loop.GenerateDuration(pause);
+  next_probe_time_ = resources_.loop.Now() + unresponsive_timeout_ +
+                     resources_.loop.GenerateDuration(unresponsive_timeout_);
 }
 
 }  // namespace ridgeway

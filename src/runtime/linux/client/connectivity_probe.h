@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "runtime/linux/client/client_network.h"
@@ -13,7 +15,8 @@ namespace ridgeway {
 //   1. A bare TCP connect fails: the node or the network is down. Nothing changes.
 //   2. A ping is answered: the silence is over. Nothing changes.
 //   3. A ping with a new ticket is answered: the old tickets are obsolete, if their key differs.
-//   4. Otherwise UDP is blocked, and frames go over TCP until a later ping is answered.
+//   4. Otherwise UDP is blocked, and frames to the node go over TCP until it answers a later ping.
+//      If no other node has replied during the test either, so do the frames to all nodes.
 //
 // So an outage causes no TLS handshake. One probe runs at a time for all transports of a network.
 class ConnectivityProbe final : private DatagramChannel::Handler {
@@ -21,16 +24,17 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   ConnectivityProbe(DatagramChannel::Resources& resources, TicketFetcher& fetcher,
                     const ClientNetworkOptions& options);
 
-  // Reports that datagrams with `ticket` have had no reply for the silence timeout.
+  // Reports that `node` has not replied to datagrams with `ticket`.
   void ReportUnresponsive(const Address& node, const IssuedTicket& ticket);
 
-  // Reports a reply to any transport. It refutes the probe's evidence: an overloaded node drops
-  // pings too, and a change to TCP would add a handshake for each client to its load.
-  void ReportReply(const IssuedTicket& ticket) {
-    has_reply_ |= ticket.ticket.key_id == old_ticket_.ticket.key_id;
+  // Reports a reply to any transport. One from the tested node refutes the probe's evidence: an
+  // overloaded node drops pings too, and TCP would add a handshake for each client to its load.
+  void ReportReply(const Address& node, const IssuedTicket& ticket) {
+    if (step_ == Step::kIdle || ticket.ticket.key_id != old_ticket_.ticket.key_id) return;
+    (node == node_ ? has_reply_ : has_other_reply_) = true;
   }
 
-  // While UDP is blocked, occasionally starts a test with `node`.
+  // While UDP to `node` is blocked, occasionally tests it again.
   bool CheckUdpBlocked(const Address& node);
 
   // Changes when all earlier tickets must be replaced.
@@ -41,10 +45,12 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override;
   void OnRefused(const Address& node) override;
+  void StartTest(const Address& node);
   void Connect();
   void StartPings(Step step, const IssuedTicket& ticket);
   void SendPing(int remaining_count);
   void FetchTicket();
+  void RecordResult(bool is_blocked);
   void Finish();
 
   DatagramChannel::Resources& resources_;
@@ -58,8 +64,11 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   std::optional<Dialer> dialer_;
   Timer timer_;
   TimePoint next_probe_time_;
-  bool has_reply_ = false;  // Since the probe started.
-  bool is_udp_blocked_ = false;
+  bool has_reply_ = false;  // From `node_`, since the probe started.
+  bool has_other_reply_ = false;
+  // The values are the times of the next tests.
+  absl::flat_hash_map<Address, TimePoint> blocked_nodes_;
+  std::optional<TimePoint> all_blocked_until_;
   uint32_t ticket_generation_ = 0;
   CallbackGuard guard_;
 };

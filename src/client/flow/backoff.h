@@ -1,0 +1,17 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+inline constexpr Duration kMaxCallBackoff = 500ms;
+
+// The longest wait before the next attempt. It is proportional to `failure_duration`, and so grows
+// exponentially with the attempts, but adds at most a quarter to the stall of a failover.
+constexpr Duration GetBackoffLimit(Duration failure_duration) {
+  return std::clamp<Duration>(failure_duration / 4, 4ms, kMaxCallBackoff);
+}
+
+}  // namespace ridgeway

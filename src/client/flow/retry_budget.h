@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+// One token bucket for all retries, hedges and probes of a client. A token is what a node pays for
+// one datagram, so the bucket limits the work that failed retries add to a tenth of the useful
+// work.
+class RetryBudget {
+ public:
+  static constexpr float kFrameCost = 1;
+  // Of a lookup or a write that is not the first of its frame.
+  static constexpr float kSharedFrameCost = 0.125F;
+
+  // Retries to suspected nodes get only the upper half of the bucket, so that a shard that is down
+  // leaves tokens for the others.
+  bool HasTokens(bool is_node_suspected, TimePoint now) {
+    Deposit(static_cast<float>(ToSeconds(now - refilled_at_)) * kTokensPerSecond);
+    refilled_at_ = now;
+    return tokens_ > (is_node_suspected ? kCapacity / 2 : 0);
+  }
+
+  // Requires HasTokens. The balance may become negative by less than `cost`.
+  void Withdraw(float cost) { tokens_ -= cost; }
+
+  // An answered retry was necessary, so its `cost` is refunded too.
+  void OnAttemptAnswered(float cost, bool is_retry) {
+    Deposit(cost * (kRetryRatio + (is_retry ? 1.0F : 0.0F)));
+  }
+
+  void Drain(TimePoint now) {
+    tokens_ = 0;
+    refilled_at_ = now;
+  }
+
+ private:
+  static constexpr float kCapacity = 16;
+  static constexpr float kRetryRatio = 0.1F;
+  static constexpr float kTokensPerSecond = 0.5F;
+
+  void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, kCapacity); }
+
+  float tokens_ = kCapacity;
+  TimePoint refilled_at_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,247 @@
+#include "client/flow/retry_policy.h"
+
+#include "base/coverage.h"
+#include "client/flow/backoff.h"
+
+namespace ridgeway {
+namespace {
+
+// By RequestClass. Covers delays that a few samples do not predict, such as a disk's.
+constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 50ms};
+// TCP loses nothing and reports a killed node itself, but may need a handshake first.
+constexpr Duration kStreamTimeoutSlack = 250ms;
+constexpr Duration kUnmeasuredRoundTrip = 20ms;
+constexpr Duration kMaxRetransmissionTimeout = 2s;
+
+// The least timeout of the attempt after a timeout. It doubles with each further one. A longer
+// measured timeout does not double, or three lost datagrams on a slow network would cost a second.
+constexpr Duration kInitialBackoffTimeout = 20ms;
+
+// A shorter silence is a failover or a queue, about which not all clients may ask at once.
+constexpr Duration kMinUnresponsiveDuration = 500ms;
+
+void RecordFailure(Call& call, bool needs_token) {
+  Call::Binding& binding = call.binding;
+  const ReplicaSet& replicas = binding.channel->replicas;
+  const ReplicaSet::Mask replica = replicas.GetMask(binding.node);
+  binding.tried_replicas |= replica;
+  if (replicas.ContainsAll(binding.tried_replicas)) binding.tried_replicas = replica;
+  ++binding.failure_count;
+  binding.target = Call::Target::kOther;
+  binding.needs_token = needs_token;
+}
+
+bool CanUseRelay(const Call& call) {
+  return IsRead(call.request.operation) && !call.prefers_stream && !call.IsNextPage();
+}
+
+bool HasTriedAllReplicas(const Call::Binding& binding) {
+  return binding.failure_count >= binding.channel->replicas.addresses().size();
+}
+
+}  // namespace
+
+Address RetryPolicy::ChoosePreferredNode(const Call& call, bool is_bulk_work, TimePoint now) {
+  const ShardChannel& channel = *call.binding.channel;
+  const Address& leader = channel.replicas.GetLeader();
+  if (call.GetRequestClass() == RequestClass::kWrite) return leader;
+  if (!is_bulk_work && CanUseRelay(call)) {
+    return hot_shards_.ChooseReadTarget(channel.shard, loop_).value_or(leader);
+  }
+  const ReplicaSet::Addresses& replicas = channel.replicas.addresses();
+  return hot_shards_.IsHot(channel.shard, now) ? replicas[loop_.GenerateRandom() % replicas.size()]
+                                               : leader;
+}
+
+std::optional<Address> RetryPolicy::ChooseOtherHotTarget(const Call& call, const Address& excluded,
+                                                         TimePoint now) {
+  if (!CanUseRelay(call)) return std::nullopt;
+  const std::optional<Address> node =
+      hot_shards_.ChooseReadTarget(call.binding.channel->shard, loop_, &excluded);
+  return node && !breakers_.IsSuspected(*node, now) ? node : std::nullopt;
+}
+
+RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now) {
+  const Address preferred = ChoosePreferredNode(call, is_bulk_work, now);
+  if (!breakers_.IsSuspected(preferred, now)) return {preferred};
+
+  const std::optional<Address> hot_target =
+      is_bulk_work ? std::nullopt : ChooseOtherHotTarget(call, preferred, now);
+  Target target{hot_target.value_or(
+      ChooseReplica(call.binding.channel->replicas, 0, loop_.GenerateRandom(), now))};
+  if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&
+      breakers_.IsProbeDue(preferred, now) && budget_.HasTokens(/*is_node_suspected=*/true, now)) {
+    RIDGEWAY_COVER("client.probes_suspected_node");
+    budget_.Withdraw(RetryBudget::kFrameCost);
+    breakers_.OnFailure(preferred, now);  // Until it answers the probe.
+    target.probed_node = preferred;
+  }
+  return target;
+}
+
+Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoint now) {
+  const Call::Binding& binding = call.binding;
+  const ReplicaSet& replicas = binding.channel->replicas;
+  const Address& leader = replicas.GetLeader();
+  if (binding.target == Call::Target::kLeader) return leader;
+  if (binding.target == Call::Target::kPreferred) return ChooseReplica(replicas, 0, random, now);
+  // A write that the leader has not answered goes to a follower, which knows whether the leader is
+  // gone or slow, and whether the write is fenced.
+  if (call.GetRequestClass() == RequestClass::kWrite && leader != binding.node &&
+      !breakers_.IsSuspected(leader, now)) {
+    return leader;
+  }
+  // The first hedge of a hot read must not return to the overloaded replicas.
+  const std::optional<Address> hot_target =
+      binding.failure_count == 1 ? ChooseOtherHotTarget(call, binding.node, now) : std::nullopt;
+  return hot_target.value_or(ChooseReplica(replicas, binding.tried_replicas, random, now));
+}
+
+// All clients leave a slow leader together, and must not all turn to the same follower.
+const Address& RetryPolicy::ChooseReplica(const ReplicaSet& replicas,
+                                          ReplicaSet::Mask tried_replicas, uint64_t random,
+                                          TimePoint now) const {
+  const auto get_rank = [&](const Address& node) {
+    return std::pair((tried_replicas & replicas.GetMask(node)) != 0,
+                     breakers_.IsSuspected(node, now));
+  };
+  const size_t follower_count = replicas.addresses().size() - 1;
+  const Address* best = &replicas.GetLeader();
+  for (size_t step = 0; step < follower_count; ++step) {
+    const Address& node = replicas.GetFollower((random % follower_count + step) % follower_count);
+    if (get_rank(node) < get_rank(*best)) best = &node;
+  }
+  return *best;
+}
+
+// A class without a sample uses another's: the slacks cover the difference.
+Duration RetryPolicy::GetRetransmissionTimeout(RequestClass request_class) const {
+  const auto class_index = static_cast<size_t>(request_class);
+  const auto* estimator = &round_trips_[class_index];
+  if (!estimator->HasSample()) {
+    estimator = std::ranges::find_if(round_trips_, &RoundTripEstimator::HasSample);
+  }
+  const Duration round_trip =
+      estimator != round_trips_.end() ? estimator->GetUpperBound() : kUnmeasuredRoundTrip;
+  return std::min(round_trip + kTimeoutSlack[class_index], kMaxRetransmissionTimeout);
+}
+
+Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
+                                             TimePoint now) {
+  const Call::Binding& binding = call.binding;
+  Duration timeout = GetRetransmissionTimeout(call.GetRequestClass());
+  if (call.request.allows_relay) timeout *= 2;  // The relay adds its own round trip.
+  if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
+  if (binding.failure_count == 0) return timeout;
+
+  Duration backoff = GetBackoffLimit(now - binding.first_sent_at);
+  if (binding.timeout_count > 0) {
+    const int64_t factor = int64_t{1} << std::min(binding.timeout_count - 1, 16U);
+    backoff = std::clamp(kInitialBackoffTimeout * factor, backoff, kMaxCallBackoff);
+  }
+  return std::max(timeout, backoff) + loop_.GenerateDuration(backoff / 4);
+}
+
+void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {
+  const Call::Binding& binding = call.binding;
+  const RequestClass request_class = call.GetRequestClass();
+  binding.channel->GetQueue(request_class).window.OnAnswer();
+  const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
+  if (is_last_attempt) budget_.OnAttemptAnswered(binding.cost, binding.earns_refund);
+  if (!is_last_attempt && IsRetryId(reply.request_id)) return;
+
+  // One write that waited for a lock must not delay the retransmission of the next ones. A slow
+  // read counts in full: otherwise all clients would hedge every read when the network becomes
+  // slower.
+  const Duration max_sample = request_class == RequestClass::kWrite
+                                  ? GetRetransmissionTimeout(request_class)
+                                  : kMaxRetransmissionTimeout;
+  round_trips_[static_cast<size_t>(request_class)].AddSample(
+      std::min(now - (is_last_attempt ? binding.sent_at : binding.first_sent_at), max_sample));
+}
+
+RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
+  Call::Binding& binding = call.binding;
+  const RequestClass request_class = call.GetRequestClass();
+  RecordFailure(call, /*needs_token=*/true);
+  // A lookup's first timeout is so short that it is no evidence of a loss.
+  if (++binding.timeout_count == 1 && request_class == RequestClass::kLookup) {
+    RIDGEWAY_COVER("client.hedged_read");
+  } else {
+    binding.channel->GetQueue(request_class).window.OnCongestion(binding.sent_at, now);
+  }
+  binding.channel->replicas.OnFailure(binding.node);
+  const Duration unresponsive_duration = breakers_.OnFailure(binding.node, now);
+  return {.rechecks_route =
+              binding.timeout_count > 1 &&
+              now - binding.first_sent_at >=
+                  kMinUnresponsiveDuration + loop_.GenerateDuration(3 * kMinUnresponsiveDuration),
+          .rechecks_udp = unresponsive_duration >= kMinUnresponsiveDuration};
+}
+
+RetryPolicy::Decision RetryPolicy::OnUnreachable(Call& call, TimePoint now) {
+  const Call::Binding& binding = call.binding;
+  RecordFailure(call, /*needs_token=*/false);
+  binding.channel->replicas.OnFailure(binding.node);
+  breakers_.OnFailure(binding.node, now);
+  if (!HasTriedAllReplicas(binding)) return {};
+  return {.delay = GenerateBackoff(now - binding.first_sent_at), .rechecks_route = true};
+}
+
+RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, bool names_leader,
+                                               TimePoint now) {
+  Call::Binding& binding = call.binding;
+  ReplicaSet& replicas = binding.channel->replicas;
+  const bool follows_timeout = std::exchange(binding.timeout_count, 0) > 0;
+  const bool was_hinted = binding.target == Call::Target::kLeader;
+  RecordFailure(call, /*needs_token=*/false);
+  const bool has_hint = names_leader && replicas.GetLeader() != binding.node;
+  if (!has_hint) breakers_.OnFailure(binding.node, now);
+
+  Decision decision{.rechecks_route = binding.failure_count > replicas.addresses().size() &&
+                                      !(has_hint && follows_timeout)};
+  bool is_immediate = !HasTriedAllReplicas(binding);
+  if (has_hint && call.GetRequestClass() == RequestClass::kWrite) {
+    binding.target = Call::Target::kLeader;
+    if (reply.retry_after_us != 0 && follows_timeout) {
+      RIDGEWAY_COVER("client.waits_for_slow_leader");
+      // The attempt that timed out has already spent that long in the leader's queue.
+      decision.delay = reply.retry_after_us * 1us - GetRetransmissionTimeout(RequestClass::kWrite);
+      return decision;
+    }
+    // The failed attempt that a hint leads to has the backoff. Only hints in a circle need one
+    // here.
+    is_immediate |= !was_hinted;
+  }
+  if (!is_immediate) decision.delay = GenerateBackoff(now - binding.first_sent_at);
+  return decision;
+}
+
+RetryPolicy::Decision RetryPolicy::OnOverloaded(Call& call, const Reply& reply, TimePoint now) {
+  Call::Binding& binding = call.binding;
+  binding.timeout_count = 0;
+  RecordFailure(call, /*needs_token=*/true);
+  if (call.GetRequestClass() == RequestClass::kWrite) binding.target = Call::Target::kLeader;
+  binding.channel->GetQueue(call.GetRequestClass()).window.OnCongestion(binding.sent_at, now);
+  return {reply.retry_after_us * 1us + GenerateBackoff(now - binding.first_sent_at)};
+}
+
+// The shard has answered promptly, so neither the window nor the budget shrinks. A write that
+// follows an older one is resent when that ends, so its own timer is only a fallback.
+RetryPolicy::Decision RetryPolicy::OnNoSpace(Call& call, TimePoint now) {
+  Call::Binding& binding = call.binding;
+  binding.timeout_count = 0;
+  RecordFailure(call, /*needs_token=*/false);
+  binding.target = Call::Target::kLeader;
+  budget_.OnAttemptAnswered(binding.cost, std::exchange(binding.earns_refund, false));
+  const bool follows_older_write =
+      call.IsInDoubt() && &binding.channel->writes_in_doubt.front() != &call;
+  return {GenerateBackoff(now - binding.first_sent_at) +
+          (follows_older_write ? kMaxCallBackoff : 0s)};
+}
+
+Duration RetryPolicy::GenerateBackoff(Duration failure_duration) {
+  return loop_.GenerateDuration(GetBackoffLimit(failure_duration));
+}
+
+}  // namespace ridgeway

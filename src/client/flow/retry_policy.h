@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "client/calls/shard_channel.h"
+#include "client/flow/circuit_breakers.h"
+#include "client/flow/retry_budget.h"
+#include "client/flow/round_trip_estimator.h"
+#include "client/routing/hot_shards.h"
+#include "runtime/client_transport.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+// Decides where each attempt of a call goes, how long it may take, and when the next one follows.
+//
+// A client of a large cluster sends each shard less than one request a second. So the round trips,
+// the budget and the suspicions are those of the whole client, and not of a shard.
+class RetryPolicy {
+ public:
+  struct Target {
+    Address node;
+    // A suspected node that would have been chosen. It gets a copy of one lookup.
+    std::optional<Address> probed_node;
+  };
+
+  struct Decision {
+    Duration delay{};             // Before the next attempt.
+    bool rechecks_route = false;  // The route or the shard's replicas may have changed.
+    bool rechecks_udp = false;    // The node has been unresponsive for longer than a failover.
+  };
+
+  explicit RetryPolicy(EventLoop& loop) : loop_(loop) {}
+
+  RetryBudget& budget() { return budget_; }
+  const CircuitBreakers& breakers() const { return breakers_; }
+  const HotShards& hot_shards() const { return hot_shards_; }
+
+  // For the first attempts of `call` and of the calls that are queued behind it.
+  Target ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now);
+
+  // Calls with the same `random` and the same failures get the same node.
+  Address ChooseRetryNode(const Call& call, uint64_t random, TimePoint now);
+
+  Duration GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
+                                  TimePoint now);
+
+  // For each reply of a shard, also one whose call has ended.
+  void OnReply(const Address& node, const Reply& reply, TimePoint now) {
+    hot_shards_.OnReply(reply, now);
+    if (reply.disposition == Disposition::kAnswered) breakers_.OnAnswer(node, now);
+  }
+
+  void OnFinalReply(const Call& call, const Reply& reply, TimePoint now);
+
+  // Each is for the failure of the call's last attempt, and sets Call::Binding::target and
+  // Call::Binding::needs_token for the next one.
+  Decision OnTimeout(Call& call, TimePoint now);
+  Decision OnUnreachable(Call& call, TimePoint now);
+  Decision OnNotLeader(Call& call, const Reply& reply, bool names_leader, TimePoint now);
+  Decision OnOverloaded(Call& call, const Reply& reply, TimePoint now);
+  Decision OnNoSpace(Call& call, TimePoint now);
+
+  // The outage explains all failures so far. All clients return from it together, and the queues
+  // that they cause are no reason for hedges.
+  void OnOutageEnded(TimePoint now) {
+    breakers_ = {};
+    budget_.Drain(now);
+  }
+
+  Duration GenerateBackoff(Duration failure_duration);
+
+ private:
+  // Returns the leader, or for a read of a hot shard possibly a follower or a relay.
+  Address ChoosePreferredNode(const Call& call, bool is_bulk_work, TimePoint now);
+
+  // Returns an unsuspected follower or relay other than `excluded`, if `call` reads a hot shard.
+  std::optional<Address> ChooseOtherHotTarget(const Call& call, const Address& excluded,
+                                              TimePoint now);
+
+  // Returns the first of: a replica that is neither tried nor suspected, one that is not tried, one
+  // that is not suspected. The leader goes before its followers.
+  const Address& ChooseReplica(const ReplicaSet& replicas, ReplicaSet::Mask tried_replicas,
+                               uint64_t random, TimePoint now) const;
+
+  Duration GetRetransmissionTimeout(RequestClass request_class) const;
+
+  EventLoop& loop_;
+  std::array<RoundTripEstimator, kRequestClassCount> round_trips_;
+  RetryBudget budget_;
+  CircuitBreakers breakers_;
+  HotShards hot_shards_;
+};
+
+}  // namespace ridgeway

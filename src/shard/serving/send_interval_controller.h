@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+// Computes Reply::send_interval_us for one queue. A window cannot limit thousands of clients, since
+// even one request in flight for each is too many. An interval makes their calls share datagrams.
+//
+// It is a proportional-integral controller. The growth of the delay shows how far the arrival rate
+// exceeds the capacity, and the delay itself how much is still to be drained.
+class SendIntervalController {
+ public:
+  static constexpr Duration kTargetDelay = 5ms;
+
+  Duration GetInterval() const { return interval_; }
+
+  // `delay` is the queue's standing delay, or 0 if an interval would not shorten it.
+  void Update(TimePoint now, Duration delay) {
+    const Duration elapsed = std::min(now - updated_at_, 2 * kMaxInterval);
+    if (delay > kTargetDelay) {
+      const double excess = ToSeconds(delay - kTargetDelay) / ToSeconds(kDrainTime);
+      // An interval that exceeds the age of the overload would outlast a short burst.
+      interval_ += std::min(delay - delay_ + FromSeconds(excess * ToSeconds(elapsed)), elapsed);
+    } else {
+      // At the speed of time, the waits of all clients would end together.
+      interval_ -= elapsed * 3 / 4;
+    }
+    interval_ = std::clamp(interval_, Duration::zero(), kMaxInterval);
+    updated_at_ = now;
+    delay_ = delay;
+  }
+
+ private:
+  static constexpr Duration kDrainTime = 200ms;
+  static constexpr Duration kMaxInterval = 1s;
+
+  TimePoint updated_at_;
+  Duration delay_{};
+  Duration interval_{};
+};
+
+}  // namespace ridgeway
