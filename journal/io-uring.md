@@ -148,3 +148,36 @@ The ring adds 0.2 µs to each send. It wins only for a lone received datagram, b
 `SQPOLL` spins a kernel thread, which costs a core for each loaded node. Zero-copy sends do not pay for replies of a few hundred bytes, and
 loopback copies anyway. The peers' TLS connections (5% of the profile) stayed on epoll. `log-dsync` deserves a new
 measurement on a disk with FUA or without a volatile cache, where it needs no thread at all.
+
+## The loop must not start the write
+
+`log-dsync` submitted its write with `RWF_NOWAIT`, and we assumed that the call could then not block. It can: ext4 updates the file's
+time under a journal handle whatever that flag says. With a stalled disk, the loop stopped in `io_uring_enter`, and so did all lookups.
+
+| Option | Result |
+| --- | --- |
+| Avoid the time update | No flag of `open` does that. `lazytime` is the operator's choice, and fixes one wait of one file system |
+| The log thread | Three wake-ups for each commit, and it missed the write SLO on pinned real-time nodes |
+| The log thread submits to the ring | The completion's task work wakes the submitter, so two wake-ups. Not built |
+| `IOSQE_ASYNC` | One wake-up: a worker starts the direct write and sleeps, and the loop gets the completion |
+| **The same, with the worker of a pinned real-time loop on that loop's core, and `sched_yield`** | Chosen. The worker inherits the loop's priority, so it could not preempt a loop on any other core |
+
+Three pinned real-time nodes, `peak` at 60,000/s for 3 s, three alternating rounds. Compilers kept all 32 cores busy, so only the CPU
+time of the helper thread is a firm result. The generators had no real-time priority, and the tails are omitted.
+
+| Variant | Helper thread, µs a commit | Mean commit, ms | Write p50, ms | Server CPU, µs |
+| --- | --- | --- | --- | --- |
+| The loop starts the write | 0 | 1.62, 1.44, 1.56 | 5.8, 4.9, 3.7 | 23.9, 29.2, 25.0 |
+| **Worker on the loop's core** | 55, 65, 53 | 1.54, 1.69, 1.50 | 4.0, 7.9, 4.1 | 26.1, 27.7, 27.5 |
+| Worker on any core | 74, 68, 53 | 1.55, 2.06, 1.25 | 4.9, 5.1, 5.5 | 28.5, 24.5, 24.5 |
+| Log thread | 144, 159, 136 | 0.49, 0.60, 0.50 | 2.5, 2.9, 2.9 | 28.1, 29.1, 24.6 |
+
+The worker's time includes the submission, which the loop did before. At 500 commits a second it is at most 3% of a core. These runs
+cannot show what pinning the worker gains, since 29 cores had no real-time thread.
+
+Unexpected: on this saturated host the log thread committed three times faster than any io_uring variant. The likely cause is that the
+flush of `RWF_DSYNC` runs in a kernel worker of normal priority, while the log thread is real-time. That was not traced.
+
+Two more calls of the same kind were on the loop. The last `close` of a file can free blocks, so a short-lived thread now makes it.
+And `io_uring_setup` under systemd's `SystemCallFilter` ends the process with `SIGSYS`. Disabling io_uring under every filter would
+penalize each container, so a forked child tries the three calls first.

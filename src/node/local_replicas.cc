@@ -166,6 +166,14 @@ SpaceLevel LocalReplicas::GetSpaceLevel(const raft::Group& group) const {
   return std::max(majority_level, std::min(levels.back(), SpaceLevel::kNoGrowth));
 }
 
+void LocalReplicas::UpdateMemoryBudgets(const MemoryBudget& local_budget) {
+  host_->PublishMemoryBudget(local_budget);
+  for (const auto& [id, member] : members_) {
+    std::optional<ReplicaContext>& context = member->context;
+    if (context) context->memory_budget = host_->GetMemoryBudget(id);
+  }
+}
+
 // A retry table may take what the others leave unused, and always half of an equal share.
 void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
   local_space_level_ = local_level;
@@ -178,6 +186,9 @@ void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
     std::optional<ReplicaContext>& context = member->context;
     if (!context) continue;
     context->space_level = GetSpaceLevel(*member->group);
+    if (context->memory_budget.growth_bytes == 0) {
+      context->space_level = std::max(context->space_level, SpaceLevel::kNoGrowth);
+    }
     const uint64_t other_bytes = total_bytes - member->replica->state().retries.GetBytes();
     context->max_retry_bytes = std::max(max_total_bytes - std::min(other_bytes, max_total_bytes),
                                         max_total_bytes / members_.size() / 2);

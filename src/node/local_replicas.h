@@ -53,6 +53,9 @@ class LocalReplicas final : private raft::Host::Handler {
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
 
+  // Publishes `local_budget`, and renews the budget in each replica's context.
+  void UpdateMemoryBudgets(const MemoryBudget& local_budget);
+
   // Sets the space limits in each replica's context. `local_level` is that of this node.
   void UpdateSpaceLimits(SpaceLevel local_level);
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "raft/hosting/group_pacer.h"
+#include "raft/hosting/memory_reports.h"
 #include "raft/hosting/replica_directory.h"
 #include "raft/hosting/snapshot_scheduler.h"
 #include "storage/atomic_file.h"
@@ -39,6 +40,13 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   Group* FindGroup(GroupId id) override { return directory_.FindReplica(id); }
   std::vector<GroupStatus> GetGroupStatuses() const override;
   const SharedLog& GetLog() const override { return *log; }
+  void PublishMemoryBudget(const MemoryBudget& budget) override {
+    memory_reports_.PublishMemoryBudget(budget);
+    flush_task_.Schedule();
+  }
+  MemoryBudget GetMemoryBudget(GroupId id) const override {
+    return memory_reports_.GetMemoryBudget(id);
+  }
   void HandOverLeadership(Duration timeout, Task done) override;
 
  private:
@@ -47,6 +55,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void ScheduleAppends(GroupId group) override { append_pacer_.AddGroup(group); }
   void SkipAppendDelay() override { append_pacer_.SkipDelay(); }
   size_t CountGroupsLedWith(NodeId peer) const override;
+  uint64_t GetReservedStateBytes() const override;
   void ReportRollback() override;
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;
@@ -64,6 +73,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void AdvanceHandover();
 
   ReplicaDirectory directory_{*this};
+  MemoryReports memory_reports_{*this, directory_};
   bool has_failed_ = false;
 
   std::vector<GroupId> dirty_groups_;
@@ -108,7 +118,12 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
   if (reader.ok()) witness.RecordDiskVersion(sender, disk_version);
   while (!reader.empty()) {
     const Message decoded = ReadMessage(reader);
-    if (reader.ok()) directory_.HandleMessage(sender, disk_version, decoded);
+    if (!reader.ok()) break;
+    if (decoded.type == MessageType::kMemoryReport) {
+      memory_reports_.HandleReport(sender, decoded);
+    } else {
+      directory_.HandleMessage(sender, disk_version, decoded);
+    }
   }
   if (!reader.ok()) spdlog::debug("dropped a malformed Raft packet from node {}", sender);
   flush_task_.Schedule();
@@ -171,6 +186,14 @@ uint64_t HostImpl::GetStateBytes() const {
   uint64_t total_bytes = 0;
   for (const auto& [id, replica] : directory_.GetReplicas()) {
     total_bytes += replica.GetSnapshots().GetStateBytes();
+  }
+  return total_bytes;
+}
+
+uint64_t HostImpl::GetReservedStateBytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, replica] : directory_.GetReplicas()) {
+    total_bytes += replica.GetSnapshots().GetReservedBytes();
   }
   return total_bytes;
 }
@@ -296,7 +319,9 @@ Result<std::unique_ptr<Host>> Host::Open(EventLoop& loop, FileSystem& file_syste
   // First, because a partial snapshot may have filled the disk.
   RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system));
   RecoveredLog recovered;
-  auto log = SharedLog::Open(loop, file_system, options.log, recovered);
+  SharedLogOptions log_options = options.log;
+  log_options.omitted_entry_type = static_cast<uint8_t>(EntryType::kCommand);
+  auto log = SharedLog::Open(loop, file_system, log_options, recovered);
   if (!log.ok()) return log.status();
   auto host =
       std::make_unique<HostImpl>(loop, file_system, transport, handler, options, *std::move(log));

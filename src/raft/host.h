@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/memory_budget.h"
 #include "raft/group.h"
 #include "raft/group_status.h"
 #include "raft/options.h"
@@ -90,6 +91,12 @@ class Host {
   virtual std::vector<GroupStatus> GetGroupStatuses() const = 0;
 
   virtual const SharedLog& GetLog() const = 0;
+
+  // Sends this node's `budget` to the leaders of its groups. Call it several times a second.
+  virtual void PublishMemoryBudget(const MemoryBudget& budget) = 0;
+
+  // On the leader of a group, the smallest budget of this node and the voters that are up.
+  virtual MemoryBudget GetMemoryBudget(GroupId id) const = 0;
 
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
   // inside this call, once this node leads no group that has another voter, or after `timeout`.

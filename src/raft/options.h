@@ -64,6 +64,9 @@ struct Options {
   uint64_t min_snapshot_log_bytes = 16 << 20;
   double snapshot_log_ratio = 0.5;
 
+  // A node refuses a snapshot with which the states of its replicas would exceed this size.
+  uint64_t max_state_bytes = UINT64_MAX;
+
   // Paces each snapshot that is sent to a follower.
   uint64_t snapshot_bytes_per_second = 200 << 20;
 };

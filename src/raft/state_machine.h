@@ -33,6 +33,10 @@ class SnapshotLoader {
   // replica replace its snapshot, and with version_mismatch on a block of a later release.
   virtual Status AddBlock(std::string_view block) = 0;
 
+  // Runs on the event loop, before the first block. Frees the live state, which is older than the
+  // snapshot and gets no command or read confirmation before Install. A small state may stay.
+  virtual void DropLiveState() {}
+
   // Runs on the event loop and replaces the live state.
   virtual Status Install() = 0;
 };

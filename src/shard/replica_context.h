@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/latency_histogram.h"
+#include "base/memory_budget.h"
 #include "base/space_level.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
@@ -26,6 +27,9 @@ struct ReplicaContext {
   // The node updates these two for each replica. A leader refuses imports as it does creates.
   SpaceLevel space_level = SpaceLevel::kAllWrites;
   uint64_t max_retry_bytes = UINT64_MAX;
+
+  // That of the shard's fullest replica. The leader reserves from it until the node's next update.
+  mutable MemoryBudget memory_budget;
 
   // Called when the result of Replica::GetRoutes has changed.
   std::function<void(ShardId)> on_routes_changed;

@@ -280,9 +280,9 @@ Result<std::unique_ptr<SharedLog>> SharedLog::Open(EventLoop& loop, FileSystem& 
       file_system, wal::SpacePolicy(options.reserve_bytes).GetFullReserveFileBytes());
   const wal::Manifest new_manifest{loop.GenerateRandom(),
                                    static_cast<uint32_t>(options.block_bytes)};
-  auto state = RecoverLog(file_system, new_manifest, recovered);
+  auto state = RecoverLog(file_system, options, new_manifest, recovered);
   while (state.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForRecovery()) {
-    state = RecoverLog(file_system, new_manifest, recovered);
+    state = RecoverLog(file_system, options, new_manifest, recovered);
   }
   if (!state.ok()) return state.status();
   return std::unique_ptr<SharedLog>(std::make_unique<SegmentedLog>(

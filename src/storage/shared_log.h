@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,7 +48,8 @@ struct RecoveredGroup {
   std::string metadata;
   LogIndex base_index = 0;  // From the last Compact or Reset.
   uint64_t base_term = 0;
-  std::vector<LogEntry> entries;  // Consecutive, from base_index + 1.
+  std::vector<LogEntry> entries;    // Consecutive, from base_index + 1.
+  LogIndex last_omitted_index = 0;  // See SharedLogOptions::omitted_entry_type.
 
   bool operator==(const RecoveredGroup&) const = default;
 };
@@ -71,6 +73,10 @@ struct SharedLogOptions {
   size_t max_group_commit_bytes = 256 << 10;  // For each group; one larger record goes alone.
   uint64_t reserve_bytes = 64 << 20;          // See GetSpaceLevel.
   uint64_t min_packing_bytes = 32 << 20;  // Full segments are packed while the log exceeds this.
+
+  // Open leaves out the data of the entries of this type up to each group's commit index, so that a
+  // long log takes little memory. ReadEntries returns that data.
+  std::optional<uint8_t> omitted_entry_type;
 };
 
 // The write-ahead log of one node, shared by all its Raft groups.

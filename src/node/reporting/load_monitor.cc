@@ -24,7 +24,7 @@ LoadMonitor::LoadMonitor(const NodeRuntime& runtime, const NodeOptions& options,
       replicas_(replicas),
       clock_(clock),
       on_space_changed_(std::move(on_space_changed)),
-      space_guard_(options.memory_limit_bytes),
+      memory_account_(options.memory_limit_bytes),
       window_start_(runtime.loop.Now()),
       timer_(runtime.loop) {
   load_.set_memory_limit_bytes(options.memory_limit_bytes);
@@ -46,10 +46,13 @@ void LoadMonitor::TakeSample() {
   if (options_.memory_limit_bytes != 0 && usage.resident_bytes > options_.memory_limit_bytes) {
     DropLargeCuts();
   }
-  space_guard_.Update(usage.resident_bytes, state_bytes);
+  memory_account_.Update(
+      usage.resident_bytes, state_bytes,
+      std::ranges::any_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_recovering));
+  replicas_.UpdateMemoryBudgets(memory_account_.GetBudget());
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
   const SpaceLevel level = std::max(
-      disk_level, space_guard_.IsExhausted() ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
+      disk_level, memory_account_.IsExhausted() ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
   replicas_.UpdateSpaceLimits(level);
   if (static_cast<uint32_t>(level) == load_.space_level()) return;
   load_.set_space_level(static_cast<uint32_t>(level));

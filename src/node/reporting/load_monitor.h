@@ -4,8 +4,8 @@
 
 #include "node/clock_synchronizer.h"
 #include "node/local_replicas.h"
+#include "node/memory_account.h"
 #include "node/node_options.h"
-#include "node/space_guard.h"
 #include "protocol/control.pb.h"
 
 namespace ridgeway {
@@ -35,7 +35,7 @@ class LoadMonitor {
   LocalReplicas& replicas_;
   const ClockSynchronizer& clock_;
   const std::function<void()> on_space_changed_;
-  SpaceGuard space_guard_;
+  MemoryAccount memory_account_;
   pb::NodeLoad load_;
 
   // At the start of the current rate window.

@@ -81,7 +81,9 @@ void Follower::Reject(const Message& append) {
 
 LogIndex Follower::GetAcknowledgeableIndex() {
   // Withholding acknowledgements closes the leader's window, which bounds the unapplied entries.
-  if (state_.GetApplyBacklogBytes() > state_.options.max_apply_backlog_bytes) {
+  // It also delays the promotion of a learner, whose reads would wait for those entries.
+  if (state_.GetApplyBacklogBytes() > state_.options.max_apply_backlog_bytes ||
+      (!state_.IsVoter() && state_.IsBehindInApply())) {
     RIDGEWAY_COVER("raft.acknowledgement_withheld");
     return session_.acknowledged_index;
   }

@@ -36,7 +36,7 @@ void AppendMessage(const Message& message, std::string& output) {
 Message ReadMessage(ByteReader& reader) {
   const Message message{
       .type = static_cast<MessageType>(
-          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kPositionReply))),
+          reader.ReadBoundedVarint(static_cast<uint64_t>(MessageType::kMemoryReport))),
       .flags = static_cast<uint16_t>(reader.ReadBoundedVarint(UINT16_MAX)),
       .group = static_cast<GroupId>(reader.ReadBoundedVarint(kMaxShard)),
       .term = reader.ReadBoundedVarint(kMaxCounter),

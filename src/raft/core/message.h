@@ -34,9 +34,15 @@ enum class MessageType : uint8_t {
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.
-  // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header.
+  // `nonce` names the transfer; `payload` is block `sequence`, of which 0 is the header. With
+  // kReplyRequested, it is probe number `index`, and has no payload. `commit_index` is the size of
+  // the
+  // state in memory, in bytes.
   kSnapshotBlock = 13,
-  kSnapshotReply = 14,  // Echoes `nonce` and `sequence`.
+  // Echoes `nonce` and `index`. The blocks up to `sequence` are stored, and `commit_index` blocks
+  // have
+  // arrived. `position.index` is the least interval between two blocks, in microseconds.
+  kSnapshotReply = 14,
   // `nonce` names the leader's replica object, and `sequence` is its read round.
   kConfirmRequest = 15,
   kConfirmReply = 16,  // Echoes both. Only a replica that is not recovering sends it.
@@ -45,6 +51,8 @@ enum class MessageType : uint8_t {
   // Echoes `nonce` and `sequence`. `position` is the later of the sender's last and its vote floor.
   // After kNeedsEntries, `payload` may be an encoded kAppend. No recovering replica sends it.
   kPositionReply = 18,
+  // For the node. `index` and `sequence` are `growth_bytes` and `rename_bytes` of a MemoryBudget.
+  kMemoryReport = 19,
 };
 
 enum MessageFlag : uint16_t {

@@ -25,6 +25,8 @@ ReplicaState::ReplicaState(NodeId self, GroupId group, const Options& options,
   log.MarkDurable(0);
   AdvanceCommitIndex(std::min(persistent.hard_state.commit_index, log.GetLastIndex()));
   saved_commit_index_ = commit_index;
+  RIDGEWAY_CHECK(persistent.last_omitted_index <= commit_index);
+  log.TrimCache(persistent.last_omitted_index, 0);
   if (log.GetLast().term > term) {  // A crash interrupted the bootstrap.
     term = log.GetLast().term;
     vote = kNoNode;

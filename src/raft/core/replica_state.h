@@ -16,6 +16,7 @@ struct PersistentState {
   GroupMetadata metadata;
   LogPosition base;
   std::vector<LogEntry> entries;
+  LogIndex last_omitted_index = 0;  // The commands up to here are committed, and have no data.
 };
 
 // Facts from outside the core. The owner keeps them current.

@@ -33,6 +33,9 @@ class HostContext {
   // See Environment::CountGroupsLedWith.
   virtual size_t CountGroupsLedWith(NodeId peer) const = 0;
 
+  // The sum of ReplicaSnapshots::GetReservedBytes.
+  virtual uint64_t GetReservedStateBytes() const = 0;
+
   // See Environment::ReportRollback.
   virtual void ReportRollback() = 0;
 

@@ -23,7 +23,7 @@ Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup>&& groups) {
     } else {
       recovered_groups_[id] = {group.hard_state, *std::move(metadata),
                                LogPosition{group.base_term, group.base_index},
-                               std::move(group.entries)};
+                               std::move(group.entries), group.last_omitted_index};
     }
   }
   return Status();

@@ -12,6 +12,9 @@ constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
 constexpr double kOverdueFactor = 1.25;
 
+// A transfer pins old pages, so it ends after this many election timeouts without any reply.
+constexpr int kFollowerTimeoutCount = 40;
+
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
 
@@ -24,7 +27,10 @@ ReplicaSnapshots::ReplicaSnapshots(HostContext& host, Consensus& consensus,
       state_(consensus.GetState()),
       state_machine_(state_machine),
       on_changed_(std::move(on_changed)),
-      store_(host.loop, host.file_system, *host.log, host.options, state_.group, *this) {
+      store_(host.loop, host.file_system, *host.log, host.options, state_.group, *this),
+      replayer_(*host.log, state_.group, std::bind_front(&ReplicaSnapshots::OnEntriesRead, this)),
+      replay_job_(host.loop.GetScheduler(), WorkClass::kApply, state_.group,
+                  [this] { return ReplaySlice(); }) {
   RestartLogCount();
 }
 
@@ -70,14 +76,21 @@ void ReplicaSnapshots::StartWrite() {
 
 void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
-  if (!pending_base_) return;
-  Leader* leader = consensus_.GetLeader();
-  if (leader != nullptr && leader->GetReplicator().IsEntryNeeded(pending_base_->position.index) &&
-      !(is_pinning && host_.log->IsDiskNearlyFull()) && host_.loop.Now() < compaction_deadline_) {
-    return;
-  }
+  if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
   pending_base_.reset();
+}
+
+// A follower that loses the entries it needs starts again with another snapshot. So after the
+// deadline too, the entries stay for as long as they are the shorter transfer.
+bool ReplicaSnapshots::ShouldDelayCompaction(bool is_pinning) {
+  Leader* leader = consensus_.GetLeader();
+  if (leader == nullptr || (is_pinning && host_.log->IsDiskNearlyFull()) ||
+      (senders_.empty() && !leader->GetReplicator().IsEntryNeeded(pending_base_->position.index))) {
+    return false;
+  }
+  return host_.loop.Now() < compaction_deadline_ ||
+         (!is_pinning && GetLogFillRatio(static_cast<double>(GetStateBytes())) < 1);
 }
 
 void ReplicaSnapshots::SendTo(NodeId peer) {
@@ -89,7 +102,11 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
                state_.conditions.applied_index, peer);
   senders_.try_emplace(
       peer, host_.loop, *host_.log, host_.options, DescribeAppliedState(),
-      state_machine_.PinSnapshot(), [this, peer](Message block) { SendBulk(peer, block); },
+      state_machine_.PinSnapshot(),
+      [this, peer, state_bytes = GetStateBytes()](Message block) {
+        block.commit_index = state_bytes;
+        SendBulk(peer, block);
+      },
       [this, peer](LogIndex index) {
         senders_.erase(peer);
         Leader* leader = consensus_.GetLeader();
@@ -100,8 +117,12 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
 
 void ReplicaSnapshots::CancelObsoleteTransfers() {
   std::erase_if(senders_, [&](const auto& sender) {
-    return state_.role != Role::kLeader || state_.term != sending_term_ ||
-           !IsMember(state_.GetMembership(), sender.first);
+    Leader* leader = consensus_.GetLeader();
+    if (leader == nullptr || state_.term != sending_term_) return true;
+    const Progress* follower = leader->GetReplicator().FindFollower(sender.first);
+    return follower == nullptr ||
+           host_.loop.Now() >
+               follower->reply_time + kFollowerTimeoutCount * host_.options.election_timeout;
   });
 }
 
@@ -113,8 +134,26 @@ void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.term >= state_.term) {
     const LogIndex min_index =
         std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
-    store_.HandleBlock(sender, message, min_index, state_machine_);
+    const bool is_refused = message.sequence == 0 && !HasMemoryForState(message.commit_index);
+    store_.HandleBlock(sender, message,
+                       is_refused ? std::numeric_limits<LogIndex>::max() : min_index);
   }
+}
+
+uint64_t ReplicaSnapshots::GetReservedBytes() const {
+  return std::max(GetStateBytes(), store_.GetIncomingStateBytes());
+}
+
+bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
+  const uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
+  if (state_bytes <= GetReservedBytes() ||
+      other_bytes + state_bytes <= host_.options.max_state_bytes) {
+    return true;
+  }
+  RIDGEWAY_COVER("raft.snapshot_exceeds_memory");
+  spdlog::warn("event=snapshot_refused group={} state_bytes={} other_state_bytes={} limit_bytes={}",
+               state_.group, state_bytes, other_bytes, host_.options.max_state_bytes);
+  return false;
 }
 
 void ReplicaSnapshots::OnSnapshotLoaded(const Status& status, SnapshotImage& image) {
@@ -127,11 +166,36 @@ void ReplicaSnapshots::OnSnapshotLoaded(const Status& status, SnapshotImage& ima
   on_changed_();
 }
 
+bool ReplicaSnapshots::ReplaySlice() {
+  if (!HasSnapshotState()) return false;
+  LogIndex& applied_index = consensus_.GetConditions().applied_index;
+  while (HasEntriesToReplay()) {
+    const std::optional<LogEntry> entry =
+        replayer_.TakeEntry(applied_index + 1, state_.log.GetCache().GetFirstIndex() - 1);
+    if (!entry) return false;
+    const EntryView view = ViewEntry(*entry);
+    CountAppliedBytes(EntryCache::GetCost(view));
+    ++applied_index;
+    if (view.type == EntryType::kCommand) state_machine_.Apply(applied_index, view.data);
+    if (!host_.loop.HasSliceTimeLeft()) return true;
+  }
+  replayer_.Clear();
+  on_changed_();
+  return false;
+}
+
+// A received snapshot may have replaced the entries during the read.
+void ReplicaSnapshots::OnEntriesRead(const Status& status, LogIndex first_index) {
+  if (status.ok() || first_index <= state_.log.GetBase().index) return replay_job_.Wake();
+  host_.Fail(Status(status.code(), fmt::format("group {}: cannot replay entry {}: {}", state_.group,
+                                               first_index, status.message())));
+}
+
 void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
   const bool is_damaged = error.code() == ErrorCode::kCorruption;
   const bool is_missing = error.code() == ErrorCode::kNotFound;
   const bool has_whole_log = state_.log.GetBase().index == 0;
-  if (is_missing && has_whole_log) return;
+  if (is_missing && has_whole_log) return replay_job_.Wake();
   const std::string description =
       fmt::format("group {}: cannot load the snapshot: {}", state_.group, error.ToString());
   if ((!is_damaged && !is_missing) ||
@@ -143,6 +207,7 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
                 has_whole_log ? "the log" : "the leader");
   // The log is intact, so the replica keeps voting and acknowledging.
   consensus_.GetConditions().needs_snapshot = !has_whole_log;
+  replay_job_.Wake();
 }
 
 void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
@@ -156,9 +221,32 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
 
+// Memory never holds two states of the replica.
+std::unique_ptr<SnapshotLoader> ReplicaSnapshots::CreateReceptionLoader() {
+  return state_.conditions.applied_index == 0 ? state_machine_.CreateLoader() : nullptr;
+}
+
+// Leaves the replica as a restart would: it acknowledges and votes, but neither leads nor answers
+// reads until it has loaded the file.
+void ReplicaSnapshots::ReloadState(const SnapshotHeader& header) {
+  RIDGEWAY_COVER("raft.state_dropped_for_snapshot");
+  if (state_.role != Role::kFollower) consensus_.StepDown();
+  Conditions& conditions = consensus_.GetConditions();
+  conditions.can_lead = false;
+  conditions.applied_index = 0;
+  consensus_.AdoptSnapshot(header.position, header.membership);
+  std::unique_ptr<SnapshotLoader> loader = state_machine_.CreateLoader();
+  loader->DropLiveState();
+  store_.Load(std::move(loader), BackgroundExecutor::kRecovery);
+}
+
 Status ReplicaSnapshots::OnSnapshotReceived(SnapshotImage& image) {
   RIDGEWAY_COVER("raft.snapshot_received");
-  RIDGEWAY_RETURN_IF_ERROR(Install(image));
+  if (!image.HasLoader() && image.GetHeader().position.index > state_.conditions.applied_index) {
+    ReloadState(image.GetHeader());
+  } else {
+    RIDGEWAY_RETURN_IF_ERROR(Install(image));
+  }
   ++snapshot_count_;
   on_changed_();
   return Status();
@@ -191,6 +279,7 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
   saved_state_bytes_ = GetStateBytes();
+  replay_job_.Wake();
   return Status();
 }
 

@@ -5,24 +5,30 @@
 
 #include "raft/core/consensus.h"
 #include "raft/hosting/host_context.h"
+#include "raft/hosting/log_replayer.h"
 #include "raft/snapshot/snapshot_sender.h"
 #include "raft/snapshot/snapshot_store.h"
 
 namespace ridgeway::raft {
 
 // Ties the snapshots of one replica to its log and its state machine: when to take one, when to
-// compact the log, and what a loaded, received or damaged snapshot means.
+// compact the log, and what a loaded, received or damaged snapshot means. After a restart it also
+// replays the committed entries that follow the snapshot.
 class ReplicaSnapshots final : private SnapshotStore::Handler {
  public:
   // Runs `on_changed` after each change to the consensus state.
   ReplicaSnapshots(HostContext& host, Consensus& consensus, StateMachine& state_machine,
                    Task on_changed);
 
-  // False while the state machine lacks the state at the base of the log.
-  bool HasState() const { return !store_.IsLoading() && !state_.conditions.needs_snapshot; }
+  // False until the state machine has the snapshot, and the later entries that are only on disk.
+  bool HasState() const { return HasSnapshotState() && !HasEntriesToReplay(); }
 
   bool IsWriting() const { return store_.IsWriting(); }
   uint64_t GetStateBytes() const { return state_machine_.EstimateSnapshotBytes(); }
+
+  // The size of the state, or of the one that is being received or loaded if that is larger.
+  uint64_t GetReservedBytes() const;
+
   uint64_t GetSnapshotCount() const { return snapshot_count_; }
 
   // The disk space that the next snapshot takes beyond the present files.
@@ -53,7 +59,8 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   void SendTo(NodeId peer);
 
-  // Cancels the transfers of an ended leadership, and those to nodes that have left the group.
+  // Cancels the transfers of an ended leadership, and those to nodes that have left the group or
+  // stopped replying.
   void CancelObsoleteTransfers();
 
   // Accepts kSnapshotBlock and kSnapshotReply.
@@ -61,11 +68,22 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
  private:
   void OnSnapshotLoaded(const Status& status, SnapshotImage& image) override;
+  std::unique_ptr<SnapshotLoader> CreateReceptionLoader() override;
   void OnSnapshotWritten(const SnapshotHeader& header) override;
   Status OnSnapshotReceived(SnapshotImage& image) override;
   void OnSnapshotFailed(const Status& error) override;
   void SendSnapshotReply(NodeId peer, const Message& reply) override;
 
+  bool HasSnapshotState() const { return !store_.IsLoading() && !state_.conditions.needs_snapshot; }
+  bool HasEntriesToReplay() const {
+    return state_.conditions.applied_index + 1 < state_.log.GetCache().GetFirstIndex();
+  }
+  bool ReplaySlice();
+  void OnEntriesRead(const Status& status, LogIndex first_index);
+
+  bool HasMemoryForState(uint64_t state_bytes) const;
+  bool ShouldDelayCompaction(bool is_pinning);
+  void ReloadState(const SnapshotHeader& header);
   double GetLogFillRatio(double allowed_bytes) const;
   SnapshotHeader DescribeAppliedState() const;
   Status Install(SnapshotImage& image);
@@ -79,6 +97,8 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   StateMachine& state_machine_;
   Task on_changed_;
   SnapshotStore store_;
+  LogReplayer replayer_;
+  Job replay_job_;
   std::map<NodeId, SnapshotSender> senders_;
   uint64_t sending_term_ = 0;
 

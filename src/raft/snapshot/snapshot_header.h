@@ -11,6 +11,10 @@ namespace ridgeway::raft {
 // The blocks of one transfer that may be unacknowledged at once.
 inline constexpr size_t kMaxInflightSnapshotBlocks = 16;
 
+// A transfer ends after this many election timeouts without a stored block. Many transfers may
+// share one slow link.
+inline constexpr int kSnapshotProgressTimeoutCount = 250;
+
 // Starts each snapshot, in a file and in a transfer.
 struct SnapshotHeader {
   GroupId group = 0;

@@ -20,6 +20,7 @@ class SnapshotImage {
       : file_system_(file_system), header_(std::move(header)), loader_(std::move(loader)) {}
 
   const SnapshotHeader& GetHeader() const { return header_; }
+  bool HasLoader() const { return loader_ != nullptr; }
   SnapshotLoader& GetLoader() { return *loader_; }
 
   // Of the file that is read, or of what has been written so far. Any thread may call it.

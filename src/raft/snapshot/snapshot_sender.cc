@@ -2,12 +2,17 @@
 
 #include "base/coverage.h"
 #include "base/errors.h"
+#include "raft/snapshot/block_interval.h"
 
 namespace ridgeway::raft {
 namespace {
 
-// The receiver may wait this many election timeouts for its disk before the transfer fails.
-constexpr int kMaxAttemptCount = 40;
+// One block travels while the other is acknowledged.
+constexpr size_t kMinWindowSize = 2;
+
+// The window grows while a round trip takes at most twice the shortest one, plus this time for the
+// receiver's background thread.
+constexpr Duration kTargetQueueDelay = 5ms;
 
 }  // namespace
 
@@ -22,30 +27,57 @@ SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Opti
       stream_(std::make_shared<Stream>(Stream{std::move(source), EncodeSnapshotHeader(header)})),
       send_(std::move(send)),
       done_(std::move(done)),
+      max_window_size_(kMinWindowSize),
+      send_job_(loop.GetScheduler(), WorkClass::kBackground, header.group,
+                [this] {
+                  SendNextBlock();
+                  return false;
+                }),
       steps_(loop, BackgroundExecutor::kRecovery) {
   SendNextBlock();
 }
 
-// A reply also acknowledges all earlier blocks.
 void SnapshotSender::HandleReply(const Message& reply) {
-  if (reply.nonce != nonce_ || reply.sequence < first_sequence_ ||
-      reply.sequence - first_sequence_ >= window_.size()) {
-    return;
+  const uint64_t end_sequence = first_sequence_ + window_.size();
+  if (reply.nonce != nonce_ || reply.sequence >= end_sequence) return;
+  if (reply.sequence >= first_sequence_) {
+    if (reply.HasFlag(kRejected)) return Finish(0);
+    AcknowledgeBlocks(reply.sequence);
+    if (has_sent_last_block_ && window_.empty()) return Finish(index_);
+    receiver_interval_ =
+        std::min<uint64_t>(reply.position.index, options_.tick_interval / 1us) * 1us;
   }
-  if (reply.HasFlag(kRejected)) return Finish(0);
-  unused_buffer_ = std::move(window_.front());
-  for (; first_sequence_ <= reply.sequence; ++first_sequence_) window_.pop_front();
-  if (has_sent_last_block_ && window_.empty()) return Finish(index_);
-  is_retransmitting_ &= !window_.empty();
-  if (is_retransmitting_) SendBlock(0);
-  ScheduleRetransmission(1);
+  ResendLostBlocks(reply.commit_index, reply.index);
   ReadNextBlock();
+}
+
+void SnapshotSender::AcknowledgeBlocks(uint64_t last_sequence) {
+  AdjustWindow(loop_.Now() - window_[last_sequence - first_sequence_].send_time);
+  unused_buffer_ = std::move(window_.front().bytes);
+  for (; first_sequence_ <= last_sequence; ++first_sequence_) window_.pop_front();
+  ScheduleProbe(1);
+}
+
+void SnapshotSender::AdjustWindow(Duration round_trip) {
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const bool is_queueing = round_trip > 2 * min_round_trip_ + kTargetQueueDelay;
+  max_window_size_ = std::clamp(is_queueing ? max_window_size_ - 1 : max_window_size_ + 1,
+                                kMinWindowSize, kMaxInflightSnapshotBlocks);
+}
+
+// The receiver drops the blocks that follow a gap.
+void SnapshotSender::ResendLostBlocks(uint64_t first_missing_sequence, uint64_t probe_number) {
+  if (first_missing_sequence < first_sequence_) return;
+  size_t window_index = first_missing_sequence - first_sequence_;
+  if (window_index >= window_.size() || window_[window_index].probe_count >= probe_number) return;
+  RIDGEWAY_COVER("raft.snapshot_block_resent");
+  for (; window_index < window_.size(); ++window_index) SendBlock(window_index);
 }
 
 // The follower rejects a block that overtakes the header, so the header is acknowledged first.
 void SnapshotSender::ReadNextBlock() {
-  if (is_preparing_block_ || is_retransmitting_ || has_sent_last_block_ || first_sequence_ == 0 ||
-      window_.size() == kMaxInflightSnapshotBlocks) {
+  if (is_preparing_block_ || has_sent_last_block_ || first_sequence_ == 0 ||
+      window_.size() >= max_window_size_) {
     return;
   }
   is_preparing_block_ = true;
@@ -59,42 +91,49 @@ void SnapshotSender::ReadNextBlock() {
       [this](const Status& status) {
         if (!status.ok()) return Finish(0);
         pacing_timer_.Start(std::max(next_block_time_ - loop_.Now(), Duration::zero()),
-                            [this] { SendNextBlock(); });
+                            [this] { send_job_.Wake(); });
       });
 }
 
-// The delay for bulk I/O also limits the share of two loaded event loops that encryption takes.
 void SnapshotSender::SendNextBlock() {
   const Duration rate_delay =
       Duration(1s) * stream_->block.size() / options_.snapshot_bytes_per_second;
-  next_block_time_ = loop_.Now() + std::max(rate_delay, log_.GetBulkIoDelay());
+  next_block_time_ = loop_.Now() + std::max({rate_delay, receiver_interval_,
+                                             GetSnapshotBlockInterval(loop_, log_)});
   is_preparing_block_ = false;
   has_sent_last_block_ = stream_->is_at_end;
-  window_.push_back(std::exchange(stream_->block, std::exchange(unused_buffer_, {})));
+  window_.push_back({std::exchange(stream_->block, std::exchange(unused_buffer_, {}))});
   SendBlock(window_.size() - 1);
-  if (window_.size() == 1) ScheduleRetransmission(1);
+  if (window_.size() == 1) ScheduleProbe(1);
   ReadNextBlock();
 }
 
 void SnapshotSender::SendBlock(size_t window_index) {
   const bool is_last = has_sent_last_block_ && window_index + 1 == window_.size();
+  Block& block = window_[window_index];
+  block.send_time = loop_.Now();
+  block.probe_count = probe_count_;
   send_({.type = MessageType::kSnapshotBlock,
          .flags = GetFlagIf(is_last, kLastBlock),
          .sequence = first_sequence_ + window_index,
          .nonce = nonce_,
-         .payload = window_[window_index]});
+         .payload = block.bytes});
 }
 
-void SnapshotSender::ScheduleRetransmission(int attempt_count) {
-  if (window_.empty()) return retransmission_timer_.Cancel();
-  retransmission_timer_.Start(options_.election_timeout, [this, attempt_count] {
-    if (attempt_count == kMaxAttemptCount) {
+void SnapshotSender::ScheduleProbe(int timeout_count) {
+  if (window_.empty()) return probe_timer_.Cancel();
+  probe_timer_.Start(options_.election_timeout, [this, timeout_count] {
+    if (timeout_count == kSnapshotProgressTimeoutCount) {
       RIDGEWAY_COVER("raft.snapshot_transfer_timed_out");
       return Finish(0);
     }
-    is_retransmitting_ = true;
-    SendBlock(0);
-    ScheduleRetransmission(attempt_count + 1);
+    ScheduleProbe(timeout_count + 1);
+    if (first_sequence_ == 0) return SendBlock(0);  // The header is as small as a probe.
+    send_({.type = MessageType::kSnapshotBlock,
+           .flags = kReplyRequested,
+           .index = ++probe_count_,
+           .sequence = first_sequence_,
+           .nonce = nonce_});
   });
 }
 

@@ -17,6 +17,10 @@ namespace ridgeway::raft {
 
 // Streams a pinned state to one follower, in paced blocks with a sliding window. It reads
 // memory and no file, so it is as current as possible and independent of the leader's disk.
+//
+// The window shrinks while blocks queue on the way. A timeout sends only a probe, which follows the
+// blocks on their connection, and a block is sent again only if a later probe has arrived without
+// it.
 class SnapshotSender {
  public:
   using SendFunction = absl::AnyInvocable<void(Message)>;
@@ -39,10 +43,19 @@ class SnapshotSender {
     bool is_at_end = false;
   };
 
+  struct Block {
+    std::string bytes;
+    TimePoint send_time;
+    uint64_t probe_count = 0;  // `probe_count_` at `send_time`.
+  };
+
+  void AcknowledgeBlocks(uint64_t last_sequence);
+  void AdjustWindow(Duration round_trip);
+  void ResendLostBlocks(uint64_t first_missing_sequence, uint64_t probe_number);
   void ReadNextBlock();
   void SendNextBlock();
   void SendBlock(size_t window_index);
-  void ScheduleRetransmission(int attempt_count);
+  void ScheduleProbe(int timeout_count);
   void Finish(LogIndex index);
 
   EventLoop& loop_;
@@ -53,15 +66,19 @@ class SnapshotSender {
   const std::shared_ptr<Stream> stream_;
   SendFunction send_;
   Callback done_;
-  std::deque<std::string> window_;  // The unacknowledged blocks.
-  uint64_t first_sequence_ = 0;     // Of the first block of `window_`.
+  std::deque<Block> window_;     // The unacknowledged blocks.
+  uint64_t first_sequence_ = 0;  // Of the first block of `window_`.
   bool is_preparing_block_ = false;
   bool has_sent_last_block_ = false;
-  bool is_retransmitting_ = false;  // From a timeout until `window_` is empty, one block at a time.
-  std::string unused_buffer_;       // The capacity of the last acknowledged block.
+  size_t max_window_size_;
+  Duration min_round_trip_ = Duration::max();
+  Duration receiver_interval_{};  // The time between two blocks that the receiver asks for.
+  uint64_t probe_count_ = 0;
+  std::string unused_buffer_;  // The capacity of the last acknowledged block.
   TimePoint next_block_time_;
   Timer pacing_timer_{loop_};
-  Timer retransmission_timer_{loop_};
+  Timer probe_timer_{loop_};
+  Job send_job_;
   BackgroundSteps steps_;
 };
 

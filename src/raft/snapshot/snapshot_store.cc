@@ -5,12 +5,10 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/errors.h"
+#include "raft/snapshot/block_interval.h"
 
 namespace ridgeway::raft {
 namespace {
-
-// A reception is cancelled after this many election timeouts without a block.
-constexpr int kReceptionTimeoutCount = 40;
 
 // Each write waits behind the syncs of a bulk load, so shorter ones fall behind its log.
 constexpr size_t kBulkLoadWriteBytes = 4 << 20;
@@ -49,15 +47,14 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
       });
 }
 
-void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
-                                StateMachine& state_machine) {
+void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index) {
   const bool is_known = sender == reception_.sender && block.nonce == reception_.nonce;
   if (!is_known && block.sequence == 0) {
-    StartReception(sender, block, min_index, state_machine);
-  } else if (is_known && block.sequence < reception_.stored_count) {
-    SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/true);
-  } else if (!is_known || job_ != Job::kReceive) {
-    SendReply(sender, block.nonce, block.sequence, /*is_accepted=*/false);
+    StartReception(sender, block, min_index);
+  } else if (!is_known || (job_ != Job::kReceive && block.sequence >= reception_.stored_count)) {
+    SendRejection(sender, block.nonce, block.sequence);
+  } else if (block.HasFlag(kReplyRequested) || block.sequence < reception_.stored_count) {
+    SendAcknowledgement(block.index);
   } else if (block.sequence == reception_.stored_count + reception_.queued_count &&
              reception_.queued_count < kMaxInflightSnapshotBlocks && !reception_.has_last_block) {
     StoreBlock(block);
@@ -66,7 +63,8 @@ void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex mi
 
 void SnapshotStore::Tick() {
   if (job_ == Job::kReceive && reception_.queued_count == 0 &&
-      loop_.Now() > reception_.block_time + kReceptionTimeoutCount * options_.election_timeout) {
+      loop_.Now() >
+          reception_.block_time + kSnapshotProgressTimeoutCount * options_.election_timeout) {
     CancelJob();
   }
 }
@@ -112,18 +110,20 @@ void SnapshotStore::CancelJob() {
   image_.reset();
 }
 
-void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex min_index,
-                                   StateMachine& state_machine) {
+void SnapshotStore::StartReception(NodeId sender, const Message& block, LogIndex min_index) {
   const std::optional<SnapshotHeader> header = DecodeSnapshotHeader(block.payload, group_);
   if (!header || IsLoading() || header->position.index < min_index ||
       header->position.term > block.term) {
-    return SendReply(sender, block.nonce, 0, /*is_accepted=*/false);
+    return SendRejection(sender, block.nonce, 0);
   }
   CancelJob();
-  StartJob(Job::kReceive, BackgroundExecutor::kRecovery, *header, state_machine.CreateLoader());
-  reception_ = {
-      .sender = sender, .nonce = block.nonce, .stored_count = 1, .block_time = loop_.Now()};
-  SendReply(sender, block.nonce, 0, /*is_accepted=*/true);
+  StartJob(Job::kReceive, BackgroundExecutor::kRecovery, *header, handler_.CreateReceptionLoader());
+  reception_ = {.sender = sender,
+                .nonce = block.nonce,
+                .state_bytes = block.commit_index,
+                .stored_count = 1,
+                .block_time = loop_.Now()};
+  SendAcknowledgement();
 }
 
 void SnapshotStore::StoreBlock(const Message& block) {
@@ -142,18 +142,30 @@ void SnapshotStore::FinishBlock(Status status, bool is_last) {
   --reception_.queued_count;
   reception_.block_time = loop_.Now();
   if (status.ok() && is_last) status = handler_.OnSnapshotReceived(*EndJob());
-  SendReply(reception_.sender, reception_.nonce, reception_.stored_count, status.ok());
   if (status.ok()) {
     ++reception_.stored_count;
+    SendAcknowledgement();
   } else {
+    SendRejection(reception_.sender, reception_.nonce, reception_.stored_count);
     CancelJob();
     handler_.OnSnapshotFailed(status);
   }
 }
 
-void SnapshotStore::SendReply(NodeId peer, uint64_t nonce, uint64_t sequence, bool is_accepted) {
+void SnapshotStore::SendAcknowledgement(uint64_t probe_number) {
+  const auto interval_us = static_cast<uint64_t>(GetSnapshotBlockInterval(loop_, log_) / 1us);
+  handler_.SendSnapshotReply(reception_.sender,
+                             {.type = MessageType::kSnapshotReply,
+                              .position = {.index = interval_us},
+                              .index = probe_number,
+                              .commit_index = reception_.stored_count + reception_.queued_count,
+                              .sequence = reception_.stored_count - 1,
+                              .nonce = reception_.nonce});
+}
+
+void SnapshotStore::SendRejection(NodeId peer, uint64_t nonce, uint64_t sequence) {
   handler_.SendSnapshotReply(peer, {.type = MessageType::kSnapshotReply,
-                                    .flags = GetFlagIf(!is_accepted, kRejected),
+                                    .flags = kRejected,
                                     .sequence = sequence,
                                     .nonce = nonce});
 }

@@ -22,6 +22,10 @@ class SnapshotStore {
     // `image` is complete if `status` is ok. Its loader is not installed yet.
     virtual void OnSnapshotLoaded(const Status& status, SnapshotImage& image) = 0;
 
+    // Returns the loader that gets the blocks of a reception as they arrive, or null to only store
+    // them.
+    virtual std::unique_ptr<SnapshotLoader> CreateReceptionLoader() = 0;
+
     // The file is durable.
     virtual void OnSnapshotWritten(const SnapshotHeader& header) = 0;
     virtual Status OnSnapshotReceived(SnapshotImage& image) = 0;
@@ -47,15 +51,19 @@ class SnapshotStore {
   // The size of the unfinished file that will replace the present one.
   uint64_t GetPartialBytes() const { return IsIdle() || IsLoading() ? 0 : image_->GetSizeBytes(); }
 
+  // The size in memory of the state that a sender has announced, until it is installed.
+  uint64_t GetIncomingStateBytes() const {
+    return IsIdle() || IsWriting() ? 0 : reception_.state_bytes;
+  }
+
   // Each requires IsIdle.
   void Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor);
   void Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source);
 
   // Accepts a kSnapshotBlock. Rejects a transfer whose index is below `min_index`.
-  void HandleBlock(NodeId sender, const Message& block, LogIndex min_index,
-                   StateMachine& state_machine);
+  void HandleBlock(NodeId sender, const Message& block, LogIndex min_index);
 
-  // Cancels a reception whose sender has gone silent.
+  // Cancels a reception that makes no progress.
   void Tick();
 
   void CancelJob();
@@ -70,6 +78,7 @@ class SnapshotStore {
   struct Reception {
     NodeId sender = kNoNode;
     uint64_t nonce = 0;
+    uint64_t state_bytes = 0;
     uint64_t stored_count = 0;  // Blocks, the header included.
     uint64_t queued_count = 0;  // The following blocks, which wait for the background thread.
     bool has_last_block = false;
@@ -79,11 +88,11 @@ class SnapshotStore {
   void StartJob(Job job, BackgroundExecutor executor, const SnapshotHeader& header,
                 std::unique_ptr<SnapshotLoader> loader);
   std::shared_ptr<SnapshotImage> EndJob();
-  void StartReception(NodeId sender, const Message& block, LogIndex min_index,
-                      StateMachine& state_machine);
+  void StartReception(NodeId sender, const Message& block, LogIndex min_index);
   void StoreBlock(const Message& block);
   void FinishBlock(Status status, bool is_last);
-  void SendReply(NodeId peer, uint64_t nonce, uint64_t sequence, bool is_accepted);
+  void SendAcknowledgement(uint64_t probe_number = 0);
+  void SendRejection(NodeId peer, uint64_t nonce, uint64_t sequence);
 
   EventLoop& loop_;
   FileSystem& file_system_;

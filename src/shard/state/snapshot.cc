@@ -81,25 +81,33 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     if (!metadata_.has_space()) {
       return Status(ErrorCode::kCorruption, "the shard snapshot has no metadata block");
     }
-    state_.name_space = Namespace(state_.shard(), state_.name_space.hash_seed(), metadata_.space(),
-                                  tree_loader_.Finish());
-    state_.retries = std::move(retries_);
-    state_.intents = IntentTable();
-    for (const pb::Intent& intent : metadata_.intents()) state_.intents.Add(intent);
-    state_.transactions.clear();
-    for (const pb::Transaction& record : metadata_.transactions()) {
-      state_.transactions[record.id().number()] = record;
-    }
-    state_.fences = FenceTable();
-    for (const pb::Fence& fence : metadata_.fences()) state_.fences.Add(fence);
-    state_.last_intent_id = metadata_.last_intent_id();
-    state_.last_transaction_number = metadata_.last_transaction_number();
-    state_.counters = metadata_.counters();
-    on_installed_();
+    ReplaceState(metadata_, tree_loader_.Finish(), std::move(retries_));
     return {};
   }
 
+  // Unlike the initial state of the first shard, this one owns no partition. So a read that was
+  // confirmed earlier and is still queued gets a redirect, and never not_found.
+  void DropLiveState() override { ReplaceState({}, {}, {}); }
+
  private:
+  void ReplaceState(const pb::ShardMetadata& metadata, const EntryTree& tree, RetryTable retries) {
+    state_.name_space =
+        Namespace(state_.shard(), state_.name_space.hash_seed(), metadata.space(), tree);
+    state_.retries = std::move(retries);
+    state_.intents = IntentTable();
+    for (const pb::Intent& intent : metadata.intents()) state_.intents.Add(intent);
+    state_.transactions.clear();
+    for (const pb::Transaction& record : metadata.transactions()) {
+      state_.transactions[record.id().number()] = record;
+    }
+    state_.fences = FenceTable();
+    for (const pb::Fence& fence : metadata.fences()) state_.fences.Add(fence);
+    state_.last_intent_id = metadata.last_intent_id();
+    state_.last_transaction_number = metadata.last_transaction_number();
+    state_.counters = metadata.counters();
+    on_installed_();
+  }
+
   ShardState& state_;
   const ShardId shard_;  // AddBlock runs on another thread, so it must not read `state_`.
   std::function<void()> on_installed_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/log/entry_collector.h"
 #include "storage/log/reader.h"
 
 namespace ridgeway::wal {
@@ -12,8 +13,8 @@ namespace {
 
 class Recovery {
  public:
-  Recovery(FileSystem& file_system, RecoveredLog& recovered)
-      : file_system_(file_system), recovered_(recovered) {}
+  Recovery(FileSystem& file_system, const SharedLogOptions& options, RecoveredLog& recovered)
+      : file_system_(file_system), recovered_(recovered), entries_(options.omitted_entry_type) {}
 
   Result<LogState> Run(const Manifest& new_manifest) {
     recovered_ = {};
@@ -152,9 +153,11 @@ class Recovery {
           fmt::format("position is {}, expected {}", batch.header.position, expected_position));
     }
     state_.position = batch.header.position;
-    replayed_records_.emplace_back(batch.records);
-    if (state_.index.ApplyBatch(batch.location, batch.records)) return {};
-    return MakeCorruptionError(batch.location, "malformed record");
+    if (!state_.index.ApplyBatch(batch.location, batch.records)) {
+      return MakeCorruptionError(batch.location, "malformed record");
+    }
+    entries_.AddBatch(batch.records, state_.index);
+    return {};
   }
 
   Status ReplaySegment(Segment& segment) {
@@ -181,7 +184,6 @@ class Recovery {
     return header->value_or(BatchHeader()).position == state_.position + 1 ? Status() : error;
   }
 
-  // A second pass, because only the whole log tells which entries are live.
   Status LoadGroups() {
     recovered_.node_metadata = state_.index.GetNodeMetadata();
     for (const auto& [id, group] : state_.index.GetGroups()) {
@@ -193,21 +195,10 @@ class Recovery {
             group.extents.front().location,
             fmt::format("entry {} of group {} is missing", group.base_index + 1, id));
       }
-      output.entries.resize(group.GetLastIndex() - group.base_index);
-    }
-    for (; !replayed_records_.empty(); replayed_records_.pop_front()) {
-      CopyEntries(replayed_records_.front(),
-                  [&](const Record& record) { return FindEntry(record); });
+      entries_.MoveEntries(id, output);
+      RIDGEWAY_CHECK(group.base_index + output.entries.size() == group.GetLastIndex());
     }
     return {};
-  }
-
-  LogEntry* FindEntry(const Record& record) {
-    const auto found = recovered_.groups.find(record.group);
-    if (found == recovered_.groups.end()) return nullptr;
-    RecoveredGroup& group = found->second;
-    const uint64_t entry_offset = record.index - group.base_index - 1;
-    return entry_offset < group.entries.size() ? &group.entries[entry_offset] : nullptr;
   }
 
   // Overwrites the header of a torn batch, if there is one, so that batch can never reappear.
@@ -243,15 +234,15 @@ class Recovery {
   FileSystem& file_system_;
   RecoveredLog& recovered_;
   LogState state_;
-  std::deque<std::string> replayed_records_;  // Of each batch.
+  EntryCollector entries_;
   std::deque<Segment>& segments_ = state_.files.in_use;
 };
 
 }  // namespace
 
-Result<LogState> RecoverLog(FileSystem& file_system, const Manifest& new_manifest,
-                            RecoveredLog& recovered) {
-  return Recovery(file_system, recovered).Run(new_manifest);
+Result<LogState> RecoverLog(FileSystem& file_system, const SharedLogOptions& options,
+                            const Manifest& new_manifest, RecoveredLog& recovered) {
+  return Recovery(file_system, options, recovered).Run(new_manifest);
 }
 
 }  // namespace ridgeway::wal

@@ -14,7 +14,7 @@ struct LogState {
 };
 
 // Implements the blocking part of SharedLog::Open. `new_manifest` is for a directory with no log.
-Result<LogState> RecoverLog(FileSystem& file_system, const Manifest& new_manifest,
-                            RecoveredLog& recovered);
+Result<LogState> RecoverLog(FileSystem& file_system, const SharedLogOptions& options,
+                            const Manifest& new_manifest, RecoveredLog& recovered);
 
 }  // namespace ridgeway::wal

@@ -44,6 +44,10 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
     }
     if (random.GenerateBool(conditions_.peer_datagram_loss_probability)) return delays;
   }
+  if (message.kind == MessageKind::kBulkPeer && connection_time != nullptr) {
+    *connection_time = std::max(*connection_time, scheduler_.Now()) +
+                       conditions_.bulk_byte_time * std::ssize(message.bytes);
+  }
   delays.push_back(GenerateDelay(connection_time));
   if (random.GenerateBool(conditions_.duplication_probability))
     delays.push_back(GenerateDelay(nullptr));

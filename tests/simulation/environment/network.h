@@ -23,6 +23,7 @@ struct NetworkConditions {
   double reorder_probability = 0;     // Held for up to 10 x max_latency, while later ones pass.
   double long_delay_probability = 0;  // Held for up to max_long_delay, while later ones pass.
   Duration max_long_delay = 5s;
+  Duration bulk_byte_time{};  // Limits the bandwidth of each bulk connection.
 
   // For datagrams between nodes, in addition. A replay arrives up to max_long_delay later.
   double peer_datagram_loss_probability = 0;

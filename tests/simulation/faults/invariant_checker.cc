@@ -61,6 +61,7 @@ void InvariantChecker::CheckReplicas() {
     }
     const LogIndex index = group.GetAppliedIndex();
     if (std::exchange(audited_indexes_[{shard, node_index}], index) == index) return;
+    if (index == 0) return;  // The replica may have dropped its state to load a snapshot.
     const pb::ShardAudit audit = AuditShard(ShardImage(replica.state()));
     violations_.insert(violations_.end(), audit.problems().begin(), audit.problems().end());
     if (digests_.try_emplace({shard, index}, audit.digest()).first->second != audit.digest()) {

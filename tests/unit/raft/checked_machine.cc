@@ -38,13 +38,19 @@ class CheckedMachine::Loader final : public SnapshotLoader {
     return Status();
   }
 
+  void DropLiveState() override {
+    machine_.Check(!machine_.is_leading_, "a leader dropped its state");
+    dropped_index_ = std::exchange(machine_.state_, {}).last_index;
+  }
+
   Status Install() override {
     machine_.Check(fields_.size() == kSnapshotBlockCount, "a snapshot has the wrong block count");
     for (size_t index = 2; index < fields_.size(); ++index) {
       machine_.Check(fields_[index] == index, "a snapshot block is out of order");
     }
     const State state{fields_.at(0), fields_.at(1)};
-    machine_.Check(state.last_index >= machine_.state_.last_index, "a snapshot went back");
+    machine_.Check(state.last_index >= std::max(machine_.state_.last_index, dropped_index_),
+                   "a snapshot went back");
     machine_.Check(!machine_.is_leading_, "a leader installed a snapshot");
     machine_.state_ = state;
     return Status();
@@ -53,6 +59,7 @@ class CheckedMachine::Loader final : public SnapshotLoader {
  private:
   CheckedMachine& machine_;
   std::vector<uint64_t> fields_;
+  LogIndex dropped_index_ = 0;
 };
 
 bool CheckedMachine::Propose(const std::string& command, ProposalPriority priority) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "storage/log/entry_collector.h"
 #include "unit/storage/log_harness.h"
 
 namespace ridgeway {
@@ -152,6 +153,37 @@ TEST_F(SharedLogTest, CommitOnFullDiskResumesWhenSpaceReturns) {
   EXPECT_TRUE(failure.ok());
   disk.GetConditions().capacity_bytes = 1 << 20;
   EXPECT_TRUE(WaitUntilDurable(1, sequence));
+}
+
+TEST(LogRecoveryTest, OmitsOnlyTheDataOfCommittedEntriesOfTheGivenType) {
+  LogHarness harness;
+  harness.options.omitted_entry_type = 0;
+  ASSERT_TRUE(harness.Restart().ok());
+  harness.log->Append(1, 1, 1, 0, "committed");
+  harness.log->Append(1, 2, 1, 2, "other type");
+  harness.log->Append(1, 3, 1, 0, "uncommitted");
+  ASSERT_TRUE(harness.WaitUntilDurable(1, harness.log->SetHardState(1, {.commit_index = 2})));
+  ASSERT_TRUE(harness.Restart().ok());
+  const std::vector<LogEntry> expected = {
+      {1, 1, 0, ""}, {2, 1, 2, "other type"}, {3, 1, 0, "uncommitted"}};
+  EXPECT_EQ(harness.recovered.groups[1].entries, expected);
+  EXPECT_EQ(harness.recovered.groups[1].last_omitted_index, 2);
+  EXPECT_EQ(harness.ReadEntries(1, 1, 1)->front().data, "committed");
+}
+
+TEST(LogRecoveryTest, FreesEntriesWithTheBatchThatDiscardsThem) {
+  wal::Index index;
+  wal::EntryCollector collector(std::nullopt);
+  for (LogIndex entry_index = 1; entry_index <= 100; ++entry_index) {
+    std::string records;
+    AppendRecord(wal::Record{wal::RecordKind::kEntry, 1, entry_index, 1, 0, "data"}, records);
+    AppendRecord(wal::Record{wal::RecordKind::kCompact, 1, entry_index - 1, 1}, records);
+    ASSERT_TRUE(index.ApplyBatch({1, entry_index}, records));
+    collector.AddBatch(records, index);
+  }
+  RecoveredGroup group;
+  collector.MoveEntries(1, group);
+  EXPECT_EQ(group.entries, (std::vector<LogEntry>{{100, 1, 0, "data"}}));
 }
 
 TEST(BulkLoadTest, RateLimitDelaysOnlyTheLoadingGroup) {

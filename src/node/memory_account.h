@@ -3,24 +3,29 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/memory_budget.h"
+
 namespace ridgeway {
 
-// Decides when a node is too close to its memory limit to let its shards grow.
+// The one account of a node's memory. It measures the resident size, so it counts entries, garbage,
+// staged imports, snapshots, retry records and buffers alike.
 //
 // An allocator seldom returns freed memory to the system, so the resident size alone would keep the
-// node refusing after deletes. The guard remembers how large the shards' state was when the
+// node refusing after deletes. The account remembers how large the shards' state was when the
 // resident size reached the soft limit, and lets the state grow back to that size. Near the limit
 // itself, each further growth of the resident size lowers that maximum to the current state.
 // A node that grows so fast that it would pass the limit before its peers react refuses earlier.
-class SpaceGuard {
+class MemoryAccount {
  public:
   // A `limit_bytes` of 0 means no limit.
-  explicit SpaceGuard(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  explicit MemoryAccount(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  // Call this at a fixed interval.
-  void Update(uint64_t resident_bytes, uint64_t state_bytes);
+  // Call this at a fixed interval. While a replica `is_loading` its state, fast growth is no sign
+  // of writes.
+  void Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading = false);
 
-  bool IsExhausted() const { return is_state_full_ || is_growing_too_fast_; }
+  const MemoryBudget& GetBudget() const { return budget_; }
+  bool IsExhausted() const { return budget_.growth_bytes == 0; }
 
  private:
   const uint64_t limit_bytes_;
@@ -28,7 +33,7 @@ class SpaceGuard {
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   std::optional<double> previous_fraction_;
   bool is_state_full_ = false;
-  bool is_growing_too_fast_ = false;
+  MemoryBudget budget_;
 };
 
 }  // namespace ridgeway

@@ -1,4 +1,4 @@
-#include "node/space_guard.h"
+#include "node/memory_account.h"
 
 #include <algorithm>
 
@@ -8,6 +8,7 @@ namespace {
 // Fractions of the limit. The space above the soft limit is for pinned snapshots and buffers.
 constexpr double kResumeFraction = 0.80;
 constexpr double kSoftLimitFraction = 0.85;
+constexpr double kRenameReserveFraction = 0.03;
 constexpr double kHardLimitFraction = 0.95;
 constexpr double kGrowthFraction = 0.02;
 
@@ -19,7 +20,7 @@ constexpr double kResumeStateFraction = 0.95;
 
 }  // namespace
 
-void SpaceGuard::Update(uint64_t resident_bytes, uint64_t state_bytes) {
+void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading) {
   if (limit_bytes_ == 0) return;
   const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
   if (fraction < kResumeFraction) {
@@ -31,8 +32,17 @@ void SpaceGuard::Update(uint64_t resident_bytes, uint64_t state_bytes) {
   is_state_full_ = max_state_bytes_ &&
                    state_bytes >= *max_state_bytes_ * (is_state_full_ ? kResumeStateFraction : 1);
   const double growth = fraction - previous_fraction_.value_or(fraction);
-  is_growing_too_fast_ = growth >= kGrowthFraction && fraction + kReactionUpdateCount * growth >= 1;
+  const bool is_growing_too_fast =
+      !is_loading && growth >= kGrowthFraction && fraction + kReactionUpdateCount * growth >= 1;
   previous_fraction_ = fraction;
+
+  // Negative while renames use their reserve.
+  const double free_bytes = max_state_bytes_ ? static_cast<double>(*max_state_bytes_) - state_bytes
+                                             : (kSoftLimitFraction - fraction) * limit_bytes_;
+  budget_.rename_bytes =
+      static_cast<uint64_t>(std::max(free_bytes + kRenameReserveFraction * limit_bytes_, 0.0));
+  budget_.growth_bytes =
+      is_state_full_ || is_growing_too_fast ? 0 : static_cast<uint64_t>(free_bytes);
 }
 
 }  // namespace ridgeway

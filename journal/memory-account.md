@@ -1,0 +1,45 @@
+# One memory account
+
+## Problem
+
+Only creates and the start of a copy checked the memory limit. Nodes reached up to twice that limit in four ways: the garbage of
+renames, renames into a full shard, a restart that loaded its whole log, and a follower that received snapshots beside its old states.
+
+## What the account counts
+
+| Option | Result |
+| --- | --- |
+| A ledger, with a charge and a release in each subsystem | Not built. It misses the allocator's free space, pinned pages and whatever is added later, and one forgotten release refuses writes for ever |
+| **The resident size, and a budget derived from it every 125 ms** | A leader deducts each reservation from that budget. The next measurement replaces the deductions, so nothing is ever released |
+
+The price is that a migration's stated size is held only until the next measurement. So each of its chunks reserves again, and two large
+imports into one node can both start and one of them fail.
+
+A leader used to learn of a full follower through the controller's map, as one bit. Followers now send their budget in bytes to their
+leaders in the Raft packets.
+
+## Renames into a full shard
+
+Refusing every rename at 85% would stop them in a full cluster of three nodes, where a rename adds no memory at all. So small renames
+have a reserve of 3%. Beyond it, a directory keeps its boundary, and a file's rename fails with `no_space`.
+
+A refused directory prepares a second time in the same transaction, now as a boundary. A delayed duplicate of its first prepare may
+succeed in between, and the participant would have returned that intent, with the copied entries, for the second prepare. Intents
+therefore also differ by whether they have hints.
+
+## Received snapshots
+
+| Option | Result |
+| --- | --- |
+| Load beside the old state, one replica at a time | Still needs a whole state of spare memory |
+| Drop the old state when the transfer starts | A transfer that fails leaves a replica that has to reload its own snapshot and log |
+| **Store the file, drop the state, load the file** | The replica is then exactly as after a restart, so no new state exists. It costs one read of the file |
+
+A replica without a state still loads the blocks as they arrive.
+
+## Recovery
+
+Recovery kept every record of every segment for a second pass. It now collects entries in one pass and frees them with the batch that
+discards them. That alone leaves the live log, which may be half the size of the state, in memory twice. So committed commands are not
+kept either: the replica reads them back in steps of 1 MiB after its snapshot has loaded. Each group reads the shared segments again,
+and a replica campaigns only after its replay.

@@ -1,0 +1,42 @@
+#include "raft/hosting/memory_reports.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// A node that is down limits no shard.
+constexpr Duration kReportLifetime = 1s;
+
+}  // namespace
+
+void MemoryReports::PublishMemoryBudget(const MemoryBudget& budget) {
+  local_budget_ = budget;
+  std::vector<NodeId> leaders;
+  for (const auto& [id, replica] : directory_.GetReplicas())
+    InsertNode(leaders, replica.GetLeader());
+  for (const NodeId leader : leaders) {
+    if (leader == kNoNode || leader == host_.node) continue;
+    host_.outbox.Add(leader, {.type = MessageType::kMemoryReport,
+                              .index = budget.growth_bytes,
+                              .sequence = budget.rename_bytes});
+  }
+  absl::erase_if(reports_, [now = host_.loop.Now()](const auto& entry) {
+    return entry.second.expiry_time <= now;
+  });
+}
+
+MemoryBudget MemoryReports::GetMemoryBudget(GroupId id) const {
+  MemoryBudget budget = local_budget_;
+  const HostedReplica* replica = directory_.FindReplica(id);
+  if (replica == nullptr) return budget;
+  for (const NodeId voter : replica->GetState().GetVoters()) {
+    const auto report = reports_.find(voter);
+    if (report != reports_.end()) budget.LimitTo(report->second.budget);
+  }
+  return budget;
+}
+
+void MemoryReports::HandleReport(NodeId sender, const Message& report) {
+  reports_[sender] = {{report.index, report.sequence}, host_.loop.Now() + kReportLifetime};
+}
+
+}  // namespace ridgeway::raft

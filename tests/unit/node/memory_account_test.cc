@@ -1,0 +1,67 @@
+#include "node/memory_account.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeway {
+namespace {
+
+TEST(MemoryAccountTest, LetsTheStateReuseFreedMemory) {
+  MemoryAccount account(1000);
+  account.Update(840, 700);
+  EXPECT_FALSE(account.IsExhausted());
+  account.Update(860, 720);
+  EXPECT_TRUE(account.IsExhausted());
+  account.Update(860, 710);
+  EXPECT_TRUE(account.IsExhausted());
+  account.Update(860, 600);  // Deletes freed memory that the allocator keeps.
+  EXPECT_FALSE(account.IsExhausted());
+  account.Update(860, 710);
+  EXPECT_FALSE(account.IsExhausted());
+  account.Update(860, 720);
+  EXPECT_TRUE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, GrowthNearTheLimitStopsEvenASmallerState) {
+  MemoryAccount account(1000);
+  account.Update(860, 720);
+  account.Update(960, 100);
+  EXPECT_TRUE(account.IsExhausted());
+  account.Update(960, 50);  // The resident size may never fall, and deletes must still help.
+  EXPECT_FALSE(account.IsExhausted());
+  account.Update(990, 60);
+  EXPECT_TRUE(account.IsExhausted());
+  account.Update(500, 400);
+  EXPECT_FALSE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, FastGrowthIsStoppedBelowTheSoftLimit) {
+  MemoryAccount account(1000);
+  account.Update(500, 300);
+  account.Update(600, 400);
+  EXPECT_FALSE(account.IsExhausted());
+  account.Update(720, 500);
+  EXPECT_TRUE(account.IsExhausted());
+  account.Update(730, 500);
+  EXPECT_FALSE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, LoadingASnapshotIsNoReasonToRefuseCreates) {
+  MemoryAccount account(1000);
+  account.Update(500, 300);
+  account.Update(720, 300, /*is_loading=*/true);
+  EXPECT_FALSE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, RenamesHaveABoundedReserveAboveTheSoftLimit) {
+  MemoryAccount account(1000);
+  account.Update(860, 720);
+  MemoryBudget budget = account.GetBudget();
+  EXPECT_FALSE(budget.TryReserveGrowth(1));
+  EXPECT_TRUE(budget.TryReserveForRename(20));
+  EXPECT_FALSE(budget.TryReserveForRename(20));
+  account.Update(890, 750);
+  EXPECT_EQ(account.GetBudget().rename_bytes, 0);
+}
+
+}  // namespace
+}  // namespace ridgeway
