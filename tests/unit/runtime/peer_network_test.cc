@@ -30,6 +30,21 @@ TEST_F(PeerNetworkTest, MessagesArriveInOrderAndRepliesShareTheConnection) {
   EXPECT_EQ(first.endpoint->GetStatistics().handshake_count, 1U);
 }
 
+TEST_F(PeerNetworkTest, PeerDoesNotWaitBehindClientHandshakes) {
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.max_handshake_count = 1;
+  TestNode& busy = StartNode(options);
+  std::vector<Descriptor> idle_clients;
+  const SocketAddress name = SocketAddress::FromAddress(busy.address, AF_INET);
+  // Each occupies the only slot for 5 s, and all together for longer than kTestTimeout.
+  for (int index = 0; index < 16; ++index) {
+    idle_clients.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    ASSERT_EQ(connect(idle_clients.back().get(), &name.generic, name.GetSize()), 0);
+  }
+  SendMessage(StartNode(), busy, "hello");
+  EXPECT_TRUE(WaitUntil([&] { return !busy.messages.empty(); }));
+}
+
 TEST_F(PeerNetworkTest, LocalMessagesNeedNoConnection) {
   TestNode& node = StartNode();
   SendMessage(node, node, "self");

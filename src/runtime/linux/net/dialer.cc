@@ -7,6 +7,14 @@
 #include "runtime/linux/net/socket.h"
 
 namespace ridgeway {
+namespace {
+
+void SetTrafficClass(const Descriptor& socket, const Address& peer, int traffic_class) {
+  SetSocketOption(socket, peer.IsIpv4() ? IPPROTO_IP : IPPROTO_IPV6,
+                  peer.IsIpv4() ? IP_TOS : IPV6_TCLASS, traffic_class);
+}
+
+}  // namespace
 
 ConnectionError ConnectionError::FromErrno(int error_number) {
   const bool is_reset =
@@ -48,6 +56,9 @@ int Dialer::Attempt::Connect() {
   const SocketAddress name = SocketAddress::FromAddress(address, GetFamily(address));
   // Lets a node listen on a port that an outgoing connection happens to have as its source.
   SetSocketOption(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (const int traffic_class = dialer_.options_.syn_traffic_class; traffic_class != 0) {
+    SetTrafficClass(socket_, address, traffic_class);
+  }
   if (connect(socket_.get(), &name.generic, name.GetSize()) != 0 && errno != EINPROGRESS) {
     return errno;
   }
@@ -62,6 +73,7 @@ void Dialer::Attempt::OnReady(uint32_t /*events*/) {
   if (error_number == 0 && GetLocalAddress(socket_) == dialer_.address_) {
     error_number = ECONNREFUSED;
   }
+  if (dialer_.options_.syn_traffic_class != 0) SetTrafficClass(socket_, dialer_.address_, 0);
   dialer_.loop_.Unwatch(socket_.get());
   dialer_.Finish(error_number == 0 ? std::move(socket_) : Descriptor(), error_number);
 }

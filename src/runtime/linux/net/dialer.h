@@ -31,6 +31,8 @@ struct DialOptions {
   // If not zero, another attempt starts this often while the earlier ones go on, and the first to
   // connect wins. TCP itself waits a second before it repeats a SYN.
   Duration attempt_interval = 0s;
+
+  int syn_traffic_class = 0;  // The established connection has the default class.
 };
 
 // Makes one TCP connection. Destroying it cancels the callback.

@@ -56,13 +56,14 @@ void HandshakeThread::DialPeer(const Address& peer, DialOptions options, Callbac
 
 void HandshakeThread::OnReady(uint32_t /*events*/) {
   for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
-    if (handshakes_.size() >= max_handshake_count_) return PauseAccepting();
+    if (accepted_count_ >= max_handshake_count_) return PauseAccepting();
     Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.IsOpen()) {
       if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.
       return;
     }
     if (IsAbandoned(socket)) continue;
+    ++accepted_count_;
     AddHandshake(context_.CreateServerSession(), nullptr).Accept(std::move(socket));
   }
 }
@@ -70,7 +71,10 @@ void HandshakeThread::OnReady(uint32_t /*events*/) {
 void HandshakeThread::OnEstablished(TlsConnection& connection) {
   ++success_count_;
   Handshake handshake = std::move(handshakes_.extract(&connection).mapped());
-  if (!handshake.callback) handshake.callback = on_accepted_;
+  if (!handshake.callback) {
+    --accepted_count_;
+    handshake.callback = on_accepted_;
+  }
   connection.Detach();
   node_loop_.Post(guard_.Wrap([handshake = std::move(handshake)]() mutable {
     handshake.callback(std::move(handshake.connection), {});
@@ -82,7 +86,10 @@ void HandshakeThread::OnClosed(TlsConnection& connection, const ConnectionError&
   Callback callback = std::move(handshakes_.extract(&connection).mapped().callback);
   if ((!callback && !is_probe) || error.kind == ConnectionError::Kind::kAuthentication)
     ++failure_count_;
-  if (!callback) return;
+  if (!callback) {
+    --accepted_count_;
+    return;
+  }
   node_loop_.Post(
       guard_.Wrap([callback = std::move(callback), error] { callback(nullptr, error); }));
 }

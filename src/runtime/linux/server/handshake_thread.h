@@ -51,6 +51,8 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   const TlsContext context_;
   const Descriptor listener_;
   const size_t max_handshake_count_;
+  // The limit excludes dials: two nodes that dial many peers must still accept each other.
+  size_t accepted_count_ = 0;
   Callback on_accepted_;
   absl::flat_hash_map<TlsConnection*, Handshake> handshakes_;
   Timer resume_timer_;

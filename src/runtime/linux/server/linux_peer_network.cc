@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coding.h"
+#include "runtime/linux/server/listeners.h"
 
 namespace ridgeway {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 constexpr size_t kMaxQueuedBytes = 32 << 20;
 
 // Overlapping attempts find a healed network within one interval, whatever the round trip.
-constexpr DialOptions kDialOptions{.timeout = 1s, .attempt_interval = 100ms};
+constexpr DialOptions kDialOptions{
+    .timeout = 1s, .attempt_interval = 100ms, .syn_traffic_class = kPeerSynTrafficClass};
 constexpr Duration kRedialDelay = 50ms;
 constexpr Duration kRedialDelayAfterRejection = 1s;
 constexpr Duration kWarningInterval = 60s;

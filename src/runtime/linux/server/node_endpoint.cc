@@ -5,15 +5,15 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "runtime/linux/server/datagram_server.h"
 #include "runtime/linux/server/handshake_thread.h"
 #include "runtime/linux/server/linux_peer_network.h"
+#include "runtime/linux/server/listeners.h"
 #include "runtime/linux/server/stream_server.h"
 
 namespace ridgeway {
 namespace {
-
-constexpr int kListenBacklog = 65535;  // The kernel caps it at net.core.somaxconn.
 
 // A free TCP port may be taken for UDP, so port 0 needs more than one attempt.
 constexpr int kMaxFreePortAttempts = 32;
@@ -21,15 +21,20 @@ constexpr int kMaxFreePortAttempts = 32;
 // An OpenSSL session with its record buffers.
 constexpr uint64_t kTlsSessionBytes = 64 << 10;
 
-// Without SO_REUSEPORT, so a second node on the same port fails here.
-Result<Descriptor> OpenListener(const Address& address) {
-  Result<Descriptor> socket = OpenSocket(GetFamily(address), SOCK_STREAM);
-  if (!socket.ok()) return socket;
-  SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  RIDGEWAY_RETURN_IF_ERROR(BindSocket(*socket, address));
-  const std::string text = address.ToString();
-  if (listen(socket->get(), kListenBacklog) != 0) return MakeSystemError("listen on", text);
-  return socket;
+constexpr size_t kMaxPeerHandshakeCount = 64;
+
+// One for each of the Listeners.
+using HandshakeThreads = std::array<std::unique_ptr<HandshakeThread>, 2>;
+constexpr size_t kPeerThreadIndex = 1;
+
+Result<std::unique_ptr<HandshakeThread>> CreateHandshakeThread(LinuxEventLoop& loop,
+                                                               const Credentials& credentials,
+                                                               Descriptor listener,
+                                                               size_t max_handshake_count) {
+  RIDGEWAY_ASSIGN_OR_RETURN(context, TlsContext::Create(credentials));
+  RIDGEWAY_ASSIGN_OR_RETURN(thread_loop, LinuxEventLoop::Create());
+  return std::make_unique<HandshakeThread>(loop, std::move(thread_loop), std::move(context),
+                                           std::move(listener), max_handshake_count);
 }
 
 class LinuxNodeEndpoint final : public NodeEndpoint,
@@ -38,7 +43,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
  public:
   LinuxNodeEndpoint(LinuxEventLoop& loop, const NodeEndpointOptions& options,
                     const TicketKey& ticket_key, const Address& address,
-                    std::unique_ptr<HandshakeThread> handshakes)
+                    HandshakeThreads handshakes)
       : address_(address),
         sweep_interval_(options.idle_timeout / 2),
         serial_(options.credentials.identity.serial),
@@ -48,7 +53,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
         handshakes_(std::move(handshakes)),
         datagrams_(loop, access_control_, *this, statistics_),
         streams_(loop, access_control_, *this, options, statistics_),
-        peers_(loop, *handshakes_, access_control_, address, on_revoked_),
+        peers_(loop, *handshakes_[kPeerThreadIndex], access_control_, address, on_revoked_),
         sweep_timer_(loop) {
     access_control_.SetWallTime(loop.Now(), Duration(loop.GetWallTimeNs()));
   }
@@ -56,9 +61,11 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   Status Start(const Address& bound_address) {
     RIDGEWAY_RETURN_IF_ERROR(datagrams_.Bind(bound_address));
     RIDGEWAY_RETURN_IF_ERROR(peers_.Start(datagrams_.GetQueues()));
-    handshakes_->Start([this](std::unique_ptr<TlsConnection> connection, const ConnectionError&) {
-      AdoptConnection(std::move(connection));
-    });
+    for (const auto& thread : handshakes_) {
+      thread->Start([this](std::unique_ptr<TlsConnection> connection, const ConnectionError&) {
+        AdoptConnection(std::move(connection));
+      });
+    }
     CloseIdleConnections();
     return {};
   }
@@ -76,7 +83,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   void SetRevokedSerials(const std::vector<SerialNumber>& serials,
                          const std::vector<SerialNumber>& node_serials) override {
     access_control_.SetRevokedSerials(serials);
-    handshakes_->GetVerifier().AddRevokedSerials(serials);
+    for (const auto& thread : handshakes_) thread->GetVerifier().AddRevokedSerials(serials);
     peers_.CloseRevokedConnections();
     streams_.SetRevokedNodes(node_serials);
     if (access_control_.IsRevoked(serial_)) on_revoked_();
@@ -85,13 +92,15 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   void SetWallTime(Duration wall_time) override {
     const TimePoint now = loop_.Now();
     access_control_.SetWallTime(now, wall_time);
-    handshakes_->GetVerifier().SetWallTime(now, wall_time);
+    for (const auto& thread : handshakes_) thread->GetVerifier().SetWallTime(now, wall_time);
   }
 
   NodeEndpointStatistics GetStatistics() const override {
     NodeEndpointStatistics statistics = statistics_;
-    statistics.handshake_count = handshakes_->GetSuccessCount();
-    statistics.failed_handshake_count = handshakes_->GetFailureCount();
+    for (const auto& thread : handshakes_) {
+      statistics.handshake_count += thread->GetSuccessCount();
+      statistics.failed_handshake_count += thread->GetFailureCount();
+    }
     statistics.received_peer_datagram_count = peers_.GetReceivedDatagramCount();
     statistics.dropped_peer_message_count = peers_.GetDroppedMessageCount();
     statistics.client_connection_count = streams_.GetConnectionCount();
@@ -147,7 +156,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   ClientPort::Handler* handler_ = nullptr;
   NodeEndpointStatistics statistics_;
   AccessControl access_control_;
-  const std::unique_ptr<HandshakeThread> handshakes_;
+  const HandshakeThreads handshakes_;
   DatagramServer datagrams_;
   StreamServer streams_;
   LinuxPeerNetwork peers_;
@@ -160,14 +169,9 @@ Result<std::unique_ptr<NodeEndpoint>> OpenOnce(LinuxEventLoop& loop,
   if (credentials.identity.principal.role != Role::kNode || !credentials.ticket_key) {
     return Status(ErrorCode::kPermissionDenied, "a node needs credentials with the node role");
   }
-  Result<TlsContext> context = TlsContext::Create(credentials);
-  if (!context.ok()) return context.status();
-  auto thread_loop = LinuxEventLoop::Create();
-  if (!thread_loop.ok()) return thread_loop.status();
-  Result<Descriptor> listener = OpenListener(options.listen_address);
-  if (!listener.ok()) return listener.status();
+  RIDGEWAY_ASSIGN_OR_RETURN(listeners, OpenListeners(options.listen_address));
 
-  const Address bound_address = GetLocalAddress(*listener);
+  const Address bound_address = GetLocalAddress(listeners.clients);
   Address address = options.advertised_address.value_or(bound_address);
   if (address.port == 0) address.port = bound_address.port;
   if (IsWildcard(address)) {
@@ -175,10 +179,15 @@ Result<std::unique_ptr<NodeEndpoint>> OpenOnce(LinuxEventLoop& loop,
                   fmt::format("cannot advertise the wildcard address {}; set an advertised address",
                               address.ToString()));
   }
+  RIDGEWAY_ASSIGN_OR_RETURN(client_thread,
+                            CreateHandshakeThread(loop, credentials, std::move(listeners.clients),
+                                                  options.max_handshake_count));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      peer_thread,
+      CreateHandshakeThread(loop, credentials, std::move(listeners.peers), kMaxPeerHandshakeCount));
   auto endpoint = std::make_unique<LinuxNodeEndpoint>(
       loop, options, *credentials.ticket_key, address,
-      std::make_unique<HandshakeThread>(loop, *std::move(thread_loop), *std::move(context),
-                                        *std::move(listener), options.max_handshake_count));
+      HandshakeThreads{std::move(client_thread), std::move(peer_thread)});
   RIDGEWAY_RETURN_IF_ERROR(endpoint->Start(bound_address));
   return std::unique_ptr<NodeEndpoint>(std::move(endpoint));
 }
