@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/backoff.h"
 #include "base/coverage.h"
 #include "base/path.h"
 #include "controller/call_reply.h"
@@ -120,7 +121,7 @@ class PartitionExecutor::Change {
             [this, first_hash = fragment.first_hash(), destination](const auto& reply) {
               result_.set_max_write_pause_ms(
                   std::max(result_.max_write_pause_ms(), reply.write_pause_ms()));
-              retry_delay_ = kMinRetryDelay;
+              first_failure_time_.reset();
               fragments_.erase(first_hash);
               ListFragments(destination, [this] { FinishMigration(Status()); });
             });
@@ -189,12 +190,14 @@ class PartitionExecutor::Change {
 
   void Fail(const Status& error) {
     if (pending_migration_count_ > 0) return FinishMigration(error);
-    if (error.code() != ErrorCode::kUnavailable || loop_.Now() + retry_delay_ >= deadline_) {
+    if (!first_failure_time_) first_failure_time_ = loop_.Now();
+    const Duration delay = GetBackoffDelay(loop_.Now() - *first_failure_time_, kMinRetryDelay,
+                                           kMaxRetryDelay, loop_.GenerateRandom(), /*divisor=*/1);
+    if (error.code() != ErrorCode::kUnavailable || loop_.Now() + delay >= deadline_) {
       return Finish(Status(error.code(), fmt::format("{}: {}", QuoteText(path_), error.message())));
     }
     RIDGEWAY_COVER("executor.attempt_retried");
-    timer_.Start(retry_delay_, [this] { StartAttempt(); });
-    retry_delay_ = std::min(retry_delay_ * 2, kMaxRetryDelay);
+    timer_.Start(delay, [this] { StartAttempt(); });
   }
 
   // `done_` destroys this object.
@@ -214,7 +217,7 @@ class PartitionExecutor::Change {
   size_t pending_migration_count_ = 0;
   Status round_status_;
   pb::PartitionChangeReply result_;
-  Duration retry_delay_ = kMinRetryDelay;
+  std::optional<TimePoint> first_failure_time_;
   Timer timer_;
   CallbackGuard guard_;
 };

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "controller/placement_input.h"
 
 namespace ridgeway {
@@ -94,12 +95,15 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
     return;
   }
   const TimePoint now = context_.loop.Now();
-  TransferBackoff& backoff = backoffs_[group.id()];
+  TransferBackoff& backoff =
+      backoffs_.try_emplace(group.id(), TransferBackoff{now, now}).first->second;
   if (now < backoff.next_attempt) return;
-  if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.delay = {};
-  backoff.delay = std::clamp(backoff.delay * 3 / 2, kMinTransferDelay, kMaxTransferDelay);
-  backoff.next_attempt = now + backoff.delay;
-  context_.transfer_leadership(group.id(), leader, target, backoff.delay >= kDirectTransferDelay);
+  if (now > backoff.next_attempt + kTransferBackoffLifetime) backoff.first_attempt = now;
+  const Duration delay =
+      GetBackoffDelay(now - backoff.first_attempt, kMinTransferDelay, kMaxTransferDelay,
+                      context_.loop.GenerateRandom(), /*divisor=*/1);
+  backoff.next_attempt = now + delay;
+  context_.transfer_leadership(group.id(), leader, target, delay >= kDirectTransferDelay);
 }
 
 }  // namespace ridgeway

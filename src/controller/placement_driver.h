@@ -19,8 +19,8 @@ class PlacementDriver {
 
  private:
   struct TransferBackoff {
+    TimePoint first_attempt;
     TimePoint next_attempt;
-    Duration delay{};
   };
 
   PlacementInput BuildInput() const;

@@ -52,7 +52,7 @@ void Joiner::SendRequests() {
         "credentials, and that the cluster was bootstrapped and its controller has a majority]");
   }
   retry_timer_.Start(GetBackoffDelay(now - start_time_, kMinRetryDelay, kMaxRetryDelay,
-                                     runtime_.loop.GenerateRandom()),
+                                     runtime_.loop.GenerateRandom(), /*divisor=*/4),
                      [this] { SendRequests(); });
 }
 

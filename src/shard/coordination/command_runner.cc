@@ -2,13 +2,14 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "shard/coordination/preparation.h"
 #include "shard/state/log_entry.h"
 
 namespace ridgeway {
 namespace {
 
 // Below the coordinator's prepare timeout, so that it learns of the conflict.
-constexpr Duration kMaxWaitTime = 150ms;
+Duration GetMaxWaitTime(const ShardContext& context) { return GetPrepareTimeout(context) * 3 / 4; }
 
 bool MustDie(const Conflict& conflict) {
   const auto* lock = std::get_if<LockConflict>(&conflict);
@@ -46,8 +47,8 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
   std::string entry;
   AppendFixed(LogEntryKind::kCommand, entry);
   command.AppendToString(&entry);
-  Propose(entry, {entry.size(), GetPriority(command), context_.loop.Now() + kMaxWaitTime,
-                  std::move(done)});
+  Propose(entry, {entry.size(), GetPriority(command),
+                  context_.loop.Now() + GetMaxWaitTime(context_), std::move(done)});
 }
 
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {

@@ -4,13 +4,13 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/coordination/preparation.h"
 
 namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxWaiterCount = 32768;
 constexpr size_t kMaxBarrierCount = 64;
-constexpr Duration kMaxBarrierTime = 100ms;
 constexpr Duration kPollInterval = 10ms;
 // A poll visits every waiter, so one for each released lock would be quadratic in a burst. Above
 // this length, a poll is followed by a pause of several times its cost.
@@ -34,7 +34,8 @@ void ConflictQueue::Wait(Conflict conflict, TimePoint deadline, Callback resume)
   const auto* lock = std::get_if<LockConflict>(&*waiter->conflict);
   if (lock != nullptr && lock->scope == LockScope::kSubtree &&
       barriers_.size() < kMaxBarrierCount) {
-    barriers_.push_back({waiter, lock->path, context_.loop.Now() + kMaxBarrierTime});
+    barriers_.push_back(
+        {waiter, lock->path, context_.loop.Now() + GetPrepareTimeout(context_) / 2});
   }
 }
 

@@ -1,4 +1,3 @@
-#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "base/coding.h"
@@ -146,6 +145,22 @@ TEST_F(RenameFlowControlTest, LongRoundTripAbortsNoRename) {
   EXPECT_EQ(test_.Wait(test_.StartRename("/a/directory", "/b/directory")), kOk);
   EXPECT_EQ(GetAbortCount(), 0);
   SetNetwork(1ms);
+}
+
+TEST_F(RenameFlowControlTest, ReadOfAnInDoubtPathTakesAFewRoundTrips) {
+  constexpr Duration kRoundTrip = 15ms;
+  SetNetwork(kRoundTrip);
+  MeasureCallsPerRename(200, 1ms);
+  ASSERT_EQ(test_.Lookup("/b/0"), kOk);
+  const uint64_t intent_count = GetHitCount("shard.read_meets_intent");
+  for (int age_ms = 1; age_ms < 80; age_ms += 4) {
+    const std::string path = fmt::format("/b/{}", next_index_);
+    StartRenames(age_ms, 1ms);
+    const Future lookup = test_.StartLookup(path);
+    test_.simulator().RunFor(5 * kRoundTrip);
+    EXPECT_TRUE(*lookup == kOk || *lookup == kNotFound) << age_ms;
+  }
+  EXPECT_GT(GetHitCount("shard.read_meets_intent"), intent_count + 5);
 }
 
 TEST_F(RenameFlowControlTest, MigrationOfTheDestinationAbortsNoRename) {
