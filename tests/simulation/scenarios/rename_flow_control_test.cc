@@ -163,6 +163,25 @@ TEST_F(RenameFlowControlTest, ReadOfAnInDoubtPathTakesAFewRoundTrips) {
   EXPECT_GT(GetHitCount("shard.read_meets_intent"), intent_count + 5);
 }
 
+TEST_F(RenameFlowControlTest, OneRedirectCorrectsAStaleRoute) {
+  test_.simulator().RunFor(3s);
+  // Node messages carry the cluster map, and with it the routes.
+  test_.simulator().GetNetwork().SetFilter(
+      [source = test_.GetLeaderMachine(kSourceShard).GetAddress()](const Message& message) {
+        std::string_view body = message.bytes;
+        if (message.destination != source || message.kind != MessageKind::kUrgentPeer) return true;
+        const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+        pb::NodeMessage decoded;
+        return !envelope || envelope->channel != PeerChannel::kNode ||
+               !decoded.ParseFromString(std::string(body)) || !decoded.has_map_update();
+      });
+  ASSERT_EQ(test_.Wait(test_.StartMigrate("/b", kFirstShard)), kOk);
+  const uint64_t redirect_count = GetHitCount("shard.call_redirected");
+  for (const Future& rename : StartRenames(100, 5ms)) EXPECT_EQ(test_.Wait(rename), kOk);
+  EXPECT_EQ(GetHitCount("shard.call_redirected") - redirect_count, 1);
+  test_.UnblockCalls();
+}
+
 TEST_F(RenameFlowControlTest, MigrationOfTheDestinationAbortsNoRename) {
   SetNetwork(15ms);
   MeasureCallsPerRename(200, 1ms);
