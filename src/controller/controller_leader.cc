@@ -217,9 +217,7 @@ void ControllerLeader::HandleReports(const pb::ReportBatch& batch, pb::ReportRep
   for (const pb::NodeReport& report : batch.reports()) {
     if (tracker_.AcceptReport(report)) ScheduleReconciliation();
     const ReportTable::NodeEntry* entry = tracker_.reports().FindNode(report.node());
-    if (entry != nullptr && entry->report.sequence() == report.sequence()) {
-      balancer_.HandleReport(report);
-    } else {
+    if (entry == nullptr || entry->report.sequence() != report.sequence()) {
       reply.add_unknown_nodes(report.node());
     }
   }

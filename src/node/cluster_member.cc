@@ -87,19 +87,21 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
   return {.options = options_,
           .map = copy_.map(),
           .controller_context = controller_context_,
-          .replica_context = {.loop = runtime_.loop,
-                              .client_port = runtime_.client_port,
-                              .caller = caller_,
-                              .cluster = copy_,
-                              .time = clock_,
-                              .id = identity_.node(),
-                              .hash_seed = identity_.cluster().hash_seed(),
-                              .on_routes_changed =
-                                  [this](ShardId shard) {
-                                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
-                                  },
-                              .on_fatal_error = options_.on_fatal_error,
-                              .request_report = [this] { reporter_.ReportSoon(); }},
+          .replica_context = {
+              .loop = runtime_.loop,
+              .client_port = runtime_.client_port,
+              .caller = caller_,
+              .cluster = copy_,
+              .time = clock_,
+              .id = identity_.node(),
+              .hash_seed = identity_.cluster().hash_seed(),
+              .on_routes_changed =
+                  [this](ShardId shard) {
+                    if (replicas_.FindLeader(shard) == id()) reporter_.ReportSoon();
+                  },
+              .on_fatal_error = options_.on_fatal_error,
+              .request_report = [this] { reporter_.ReportSoon(); },
+              .announce_routes = std::bind_front(&RouteAnnouncer::Publish, &announcer_)},
           .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
 }
 
@@ -184,6 +186,8 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     relay_.HandleFetch(sender, message.map_fetch());
   } else if (message.has_map_snapshot_part()) {
     relay_.HandleSnapshotPart(sender, message.map_snapshot_part());
+  } else if (message.has_route_announcement()) {
+    announcer_.HandleAnnouncement(message.route_announcement());
   } else if (message.has_report_query()) {
     pb::NodeMessage answer;
     answer.mutable_report_answer()->set_query_id(message.report_query().query_id());

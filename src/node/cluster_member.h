@@ -4,6 +4,7 @@
 #include "node/cluster_map/map_copy.h"
 #include "node/cluster_map/map_relay.h"
 #include "node/cluster_map/map_writer.h"
+#include "node/cluster_map/route_announcer.h"
 #include "node/control/cluster_snapshot.h"
 #include "node/control/control_service.h"
 #include "node/control/route_service.h"
@@ -72,6 +73,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   MapCopy copy_;
   MapWriter writer_;
   MapRelay relay_;
+  RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;
   CallClient caller_;
   PartitionExecutor executor_;

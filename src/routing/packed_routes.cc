@@ -51,6 +51,17 @@ CompactRoute ToCompactRoute(const pb::Route& route) {
           .shard = route.shard()};
 }
 
+pb::Route ToRoute(std::string_view prefix, const CompactRoute& fragment) {
+  pb::Route route;
+  route.set_prefix(prefix.data(), prefix.size());
+  route.set_directory_id(fragment.directory_id);
+  route.set_first_hash(fragment.range.first);
+  route.set_last_hash(fragment.range.last);
+  route.set_shard(fragment.shard);
+  route.set_version(fragment.version);
+  return route;
+}
+
 bool IsValidRoute(const CompactRoute& route) {
   return route.range.first <= route.range.last && route.shard >= kFirstShard &&
          route.shard <= kMaxShard;

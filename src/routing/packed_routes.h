@@ -48,6 +48,7 @@ struct CompactRoute {
 };
 
 CompactRoute ToCompactRoute(const pb::Route& route);
+pb::Route ToRoute(std::string_view prefix, const CompactRoute& fragment);
 
 // Checks the range and the shard.
 bool IsValidRoute(const CompactRoute& route);

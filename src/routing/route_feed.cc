@@ -7,13 +7,19 @@
 #include "base/path.h"
 
 namespace ridgeway {
+namespace {
+
+// Of a directory's first route. Each further fragment takes about a quarter.
+constexpr size_t kMaxPackedRouteBytes = 32;
+
+}  // namespace
 
 // A version owns kMaxRouteCount positions. Its further routes are left to redirects.
 void RouteFeed::StartVersion(uint64_t map_version) {
   next_position_ = map_version * kMaxRouteCount + 1;
   version_end_position_ = next_position_ + kMaxRouteCount;
   // A snapshot of an earlier version was installed.
-  if (HasChanges(next_position_)) changes_.clear();
+  if (HasNumberedChanges(next_position_)) changes_.clear();
 }
 
 void RouteFeed::AddRoute(const pb::Route& route) {
@@ -22,6 +28,7 @@ void RouteFeed::AddRoute(const pb::Route& route) {
       !IsValidRoute(compact)) {
     return;
   }
+  announced_routes_.RemoveSuperseded(compact);
   std::erase_if(changes_, [&](const Change& change) {
     return change.route.directory_id == compact.directory_id &&
            change.route.range == compact.range && change.route.version < compact.version;
@@ -32,8 +39,12 @@ void RouteFeed::AddRoute(const pb::Route& route) {
 
 uint64_t RouteFeed::AppendChanges(uint64_t position, const Principal& principal,
                                   std::string& output) const {
+  const size_t max_output_bytes = output.size() + kMaxRoutesPerReply * kMaxPackedRouteBytes;
+  announced_routes_.AppendRoutes(principal, max_output_bytes, output);
   auto change = std::ranges::lower_bound(changes_, position, {}, &Change::position);
-  const auto end = change + std::min<ptrdiff_t>(changes_.end() - change, kMaxRoutesPerReply);
+  const auto end =
+      change + std::min<ptrdiff_t>(changes_.end() - change,
+                                   (max_output_bytes - output.size()) / kMaxPackedRouteBytes);
   while (change != end) {
     const Change& first = *change;
     absl::InlinedVector<CompactRoute, kMaxRoutesPerReply> fragments;

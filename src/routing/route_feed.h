@@ -4,6 +4,7 @@
 #include <deque>
 #include <string>
 
+#include "routing/announced_routes.h"
 #include "routing/packed_routes.h"
 #include "runtime/principal.h"
 
@@ -30,12 +31,16 @@ class RouteFeed {
 
   // True if there is a change at or after `position`. A position of 0 asks for none.
   bool HasChanges(uint64_t position) const {
-    return position != 0 && !changes_.empty() && position <= changes_.back().position;
+    return position != 0 && (HasNumberedChanges(position) || !announced_routes_.empty());
   }
 
   // Appends, as packed routes, the oldest changes from `position` on that `principal` may read.
   // Returns the position after them. Changes that the feed has dropped are skipped.
   uint64_t AppendChanges(uint64_t position, const Principal& principal, std::string& output) const;
+
+  // They count as changes at every position.
+  AnnouncedRoutes& announced_routes() { return announced_routes_; }
+  const AnnouncedRoutes& announced_routes() const { return announced_routes_; }
 
  private:
   struct Change {
@@ -45,6 +50,11 @@ class RouteFeed {
     CompactRoute route;
   };
 
+  bool HasNumberedChanges(uint64_t position) const {
+    return !changes_.empty() && position <= changes_.back().position;
+  }
+
+  AnnouncedRoutes announced_routes_;
   std::deque<Change> changes_;  // By position.
   uint64_t next_position_ = 1;
   uint64_t version_end_position_ = 1;

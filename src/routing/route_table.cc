@@ -20,17 +20,6 @@ void InsertByPrecedence(const CompactRoute& route, FragmentList& fragments) {
   });
 }
 
-pb::Route ToRoute(std::string_view prefix, const CompactRoute& fragment) {
-  pb::Route route;
-  route.set_prefix(prefix.data(), prefix.size());
-  route.set_directory_id(fragment.directory_id);
-  route.set_first_hash(fragment.range.first);
-  route.set_last_hash(fragment.range.last);
-  route.set_shard(fragment.shard);
-  route.set_version(fragment.version);
-  return route;
-}
-
 // Returns the shortest prefix of `path` that is longer than `prefix`.
 std::string_view ExtendPrefix(std::string_view path, std::string_view prefix) {
   return path.substr(0, path.find('/', prefix.size() + 1));

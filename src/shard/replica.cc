@@ -8,6 +8,7 @@
 #include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
 #include "shard/maintenance.h"
+#include "shard/migration/hot_directory_splitter.h"
 #include "shard/serving/read_service.h"
 #include "shard/state/log_compression.h"
 #include "shard/state/snapshot.h"
@@ -20,13 +21,15 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, const WatermarkClock& watermark_clock)
+         StatusResolver& resolver, const WatermarkClock& watermark_clock,
+         const pb::BalancerHints& hints)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
+        splitter({context, commands, coordinator, writes}, hints),
         calls(context, read_barrier, commands, conflicts, coordinator, renames, writes),
         maintenance(context, commands, resolver, watermark_clock) {}
 
@@ -36,6 +39,7 @@ struct Leader {
   WriteService writes;
   Coordinator coordinator;
   BoundaryMerger boundary_merger;
+  HotDirectorySplitter splitter;
   CallService calls;
   Maintenance maintenance;
 };
@@ -94,10 +98,6 @@ struct Replica::Components {
       leader->coordinator.CompleteCommitted(destination.transaction,
                                             leader->renames.open_count() > 0);
     leader->writes.OnWriteApplied(request, encoded, applied);
-    if (request.operation == Operation::kMkdir && applied.partition != nullptr && applied.result &&
-        applied.result->error == ErrorCode::kOk) {
-      load.ObserveNewDirectory(request.path);
-    }
     if (applied.began_transaction) leader->coordinator.StartWrite(applied.transaction, request);
   }
 
@@ -175,6 +175,7 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   } else if (!IsWrite(operation)) {
     reads.Enqueue(origin, frame, arrival);
   } else if (components.leader) {
+    components.leader->splitter.ObserveFrame(origin, frame, arrival);
     components.leader->writes.Enqueue(origin, frame, arrival, delay);
   } else {
     components.responder.RedirectWrites(origin, frame);
@@ -206,6 +207,9 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
   summary.set_can_import(state.CanImport());
+  if (components_->leader) {
+    summary.set_unrelieved_overload(components_->leader->splitter.DescribeUnrelievedOverload());
+  }
   return summary;
 }
 
@@ -218,7 +222,16 @@ std::vector<pb::Route> Replica::GetRoutes() const {
   return routes;
 }
 
-pb::ShardLoad Replica::CreateLoadReport() { return components_->load.CreateReport(); }
+pb::ShardLoad Replica::CreateLoadReport() {
+  pb::ShardLoad report = components_->load.CreateReport();
+  if (components_->leader) components_->leader->splitter.AddRecentSplits(report);
+  return report;
+}
+
+void Replica::SplitHotDirectory(const std::string& path, const FragmentPlan& plan) {
+  if (!components_->leader) return;
+  components_->leader->splitter.SplitDirectory(path, plan, /*writes_per_second=*/0);
+}
 
 void Replica::SetBalancerHints(const pb::BalancerHints& hints) {
   components_->load.SetHints(hints);
@@ -266,9 +279,9 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
 
 void Replica::OnLeadershipStarted() {
   Components& components = *components_;
-  components.leader =
-      std::make_unique<Leader>(components.context, components.responder, components.read_barrier,
-                               components.resolver, components.watermark_clock);
+  components.leader = std::make_unique<Leader>(components.context, components.responder,
+                                               components.read_barrier, components.resolver,
+                                               components.watermark_clock, components.load.hints());
   components.state.name_space.SetEffectSink(
       std::bind_front(&Coordinator::GetEffectBuffer, &components.leader->coordinator));
 }
@@ -287,6 +300,13 @@ void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
   components_->lookups.OnReadsConfirmed(ticket);
   components_->scans.OnReadsConfirmed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/true);
+}
+
+void Replica::OnLogConfirmed(raft::ReadTicket ticket,
+                             std::span<const std::string_view> unapplied_commands) {
+  const UnappliedChanges changes(components_->state, unapplied_commands);
+  components_->lookups.OnLogConfirmed(ticket, changes);
+  components_->scans.OnLogConfirmed(ticket, changes);
 }
 
 void Replica::OnReadsFailed(raft::ReadTicket ticket) {

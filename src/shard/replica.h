@@ -15,6 +15,7 @@
 
 namespace ridgeway {
 
+struct FragmentPlan;
 struct ShardState;
 
 using CutCallback = absl::AnyInvocable<void(Result<pb::CutReply>)>;
@@ -47,6 +48,10 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   pb::ShardLoad CreateLoadReport();
   void SetBalancerHints(const pb::BalancerHints& hints);
 
+  // Starts the handover that the leader otherwise starts when `path` gets write-hot, with `plan` in
+  // place of its own. Does nothing on a follower.
+  void SplitHotDirectory(const std::string& path, const FragmentPlan& plan);
+
   const ReplicaMetrics& metrics() const;
 
   // For inspection and invariant checks.
@@ -60,6 +65,8 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   void OnLeadershipEnded() override;
   void OnProposalsDue() override;
   void OnReadsConfirmed(raft::ReadTicket ticket) override;
+  void OnLogConfirmed(raft::ReadTicket ticket,
+                      std::span<const std::string_view> unapplied_commands) override;
   void OnReadsFailed(raft::ReadTicket ticket) override;
 
  private:

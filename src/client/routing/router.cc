@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "base/prefetch.h"
+#include "routing/announced_routes.h"
 #include "routing/route_table.h"
 
 namespace ridgeway {
@@ -71,8 +72,24 @@ ShardChannel* Router::ResolveCall(Call& call) {
   const bool needs_scope = !cache_.IsFullyCovered() && !progress.has_queried_route &&
                            progress.redirect_count < kGuidedRedirectCount;
   if (needs_scope && !cache_.IsCovered(hash_seed_, GetKey(call))) return nullptr;
-  if (call.GetRequestClass() == RequestClass::kWrite && !CheckClock()) return nullptr;
+  if (call.GetRequestClass() == RequestClass::kWrite && (!CheckClock() || IsHeld(call))) {
+    return nullptr;
+  }
   return FindChannel(progress.route.route.shard);
+}
+
+bool Router::IsHeld(const Call& call) const {
+  return !write_holds_.empty() && call.GetRequestClass() == RequestClass::kWrite &&
+         write_holds_.Contains(HashPrefix(GetKey(call).directory), call.progress.route.route.shard);
+}
+
+void Router::ScheduleHoldExpiry() {
+  if (write_holds_.empty() || hold_timer_.IsRunning()) return;
+  hold_timer_.Start(write_holds_.GetNextExpiry() - loop_.Now(), [this] {
+    write_holds_.RemoveExpired(loop_.Now());
+    ScheduleHoldExpiry();
+    release_task_.Schedule();
+  });
 }
 
 // Returns whether the clock is usable. A client that keeps writing never waits for its refresh.
@@ -93,6 +110,10 @@ pb::RouteQuery Router::MakeQuery(const Call& call) const {
 }
 
 void Router::QueryRoute(Call& call) {
+  if (IsHeld(call)) {
+    RIDGEWAY_COVER("client.write_held");
+    return;
+  }
   if (is_querying_) return;
   pb::RouteQuery query = MakeQuery(call);
   query.set_omit_scope(cache_.IsCovered(hash_seed_, GetKey(call)));
@@ -208,9 +229,12 @@ void Router::ApplyRoutes(const pb::RouteUpdate& update, PrefixHash forwarded_pre
   for (const pb::Route& route : update.table_routes()) {
     if (IsUsableRoute(route)) InsertTableRoute(HashPrefix(route.prefix()), ToCompactRoute(route));
   }
+  const bool is_forwarded =
+      !update.shard_routes().empty() && update.shard_routes(0).prefix().empty();
   DecodePackedRoutes(update.packed_fragments(),
                      [&](PrefixHash prefix_hash, const CompactRoute& route) {
-                       cache_.InsertRoute(prefix_hash, route, RouteCache::Source::kShard);
+                       cache_.InsertRoute(is_forwarded ? forwarded_prefix_hash : prefix_hash, route,
+                                          RouteCache::Source::kShard);
                      });
   for (const pb::Route& route : update.shard_routes()) {
     if (!IsUsableRoute(route)) continue;
@@ -220,12 +244,18 @@ void Router::ApplyRoutes(const pb::RouteUpdate& update, PrefixHash forwarded_pre
 }
 
 void Router::ApplyFeed(const Reply& reply) {
-  if (reply.feed_position <= feed_position_) return;
+  // Announced routes come without a new position.
+  if (reply.feed_position == 0 || reply.feed_position < feed_position_) return;
   feed_position_ = reply.feed_position;
   cache_.ClearIfFull();
   DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
-    InsertTableRoute(prefix_hash, route);
+    if (route.directory_id == kWriteHoldId) {
+      write_holds_.Renew(prefix_hash, route.shard, loop_.Now());
+    } else if (InsertTableRoute(prefix_hash, route) && !write_holds_.empty()) {
+      release_task_.Schedule();
+    }
   });
+  ScheduleHoldExpiry();
 }
 
 bool Router::ApplyReply(Call& call, const Reply& reply) {

@@ -6,6 +6,7 @@
 #include "client/calls/control_caller.h"
 #include "client/calls/shard_channel.h"
 #include "client/cluster_clock.h"
+#include "client/routing/write_holds.h"
 #include "routing/route_cache.h"
 
 namespace ridgeway {
@@ -15,7 +16,7 @@ namespace ridgeway {
 // answer covers many prefixes.
 class Router {
  public:
-  // `on_query_done` runs after each query, whatever its result.
+  // `on_query_done` runs after each query, whatever its result, and when a held write may be sent.
   Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done);
 
   const ClusterClock& clock() const { return clock_; }
@@ -56,6 +57,8 @@ class Router {
   };
 
   RouteKey GetKey(const Call& call) const { return GetRouteKey(hash_seed_, call.request); }
+  bool IsHeld(const Call& call) const;
+  void ScheduleHoldExpiry();
   bool CheckClock();
   pb::RouteQuery MakeQuery(const Call& call) const;
   void SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout);
@@ -76,6 +79,7 @@ class Router {
   uint64_t hash_seed_ = 0;
   bool has_hash_seed_ = false;
   uint64_t feed_position_ = 0;
+  WriteHolds write_holds_;
   std::vector<std::unique_ptr<ShardChannel>> channels_;  // By shard id, which is dense.
   RouteCache cache_;
 
@@ -89,6 +93,8 @@ class Router {
 
   bool is_querying_ = false;
   Timer query_pause_;
+  Timer hold_timer_{loop_};
+  DeferredTask release_task_{loop_, [this] { on_query_done_(); }};
   TimePoint next_recheck_at_;
   Duration recheck_interval_{};
 

@@ -34,9 +34,12 @@ struct LeaderAction {
   NodeId leader_override = kNoNode;  // kNoNode leaves the choice to placement.
 };
 
+// A split that a shard has made by itself. It only needs its event.
+struct ReportedSplit {};
+
 struct BalancerAction {
   uint64_t id = 0;
-  std::variant<SplitAction, MigrateAction, MergeAction, LeaderAction> change;
+  std::variant<SplitAction, MigrateAction, MergeAction, LeaderAction, ReportedSplit> change;
   std::string description;  // See pb::Event.
   std::string reason;
 };

@@ -17,7 +17,7 @@ constexpr Duration kMigrationTimeout = 60s;
 constexpr Duration kMergeTimeout = 10s;
 
 // In the order of BalancerAction::change.
-constexpr std::array kEventKinds = {"split", "migrate", "merge", "leader_move"};
+constexpr std::array kEventKinds = {"split", "migrate", "merge", "leader_move", "split"};
 
 Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
   if (!reply.ok()) return reply.status();
@@ -40,13 +40,6 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
 
 void Balancer::AddHints(pb::ReportReply& reply) const {
   if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = policy_.hints();
-}
-
-void Balancer::HandleReport(const pb::NodeReport& report) {
-  if (!editor_.map().settings().balancer_enabled()) return;
-  for (const pb::ShardLoad& load : report.loads()) {
-    if (policy_.IsUrgent(load)) ScheduleRound(/*is_urgent=*/true);
-  }
 }
 
 void Balancer::ScheduleRound(bool is_urgent) {
@@ -90,6 +83,8 @@ void Balancer::StartAction(const ActionPointer& action) {
         guard_.Wrap([this, action](const auto& reply) {
           FinishAction(*action, reply.ok() ? Status() : reply.status());
         }));
+  } else if (std::holds_alternative<ReportedSplit>(action->change)) {
+    FinishAction(*action, {});
   } else {
     const auto& leader = std::get<LeaderAction>(action->change);
     pb::GroupRecord group = *editor_.map().FindGroup(leader.shard);

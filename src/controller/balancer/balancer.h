@@ -12,9 +12,6 @@ class Balancer {
  public:
   Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports);
 
-  // Brings the next round forward if `report` has something urgent.
-  void HandleReport(const pb::NodeReport& report);
-
   void AddHints(pb::ReportReply& reply) const;
 
   void ObserveManualChange(const std::string& path) {

@@ -101,8 +101,9 @@ void ClusterModel::AddNodes() {
     const auto limit_bytes = static_cast<double>(load.memory_limit_bytes());
     const double usable_bytes = std::max(limit_bytes - kOtherMemoryBytes, limit_bytes / 2);
     nodes_[id] = {.id = id,
+                  .utilization = load.cpu_utilization(),
                   .max_entry_count = usable_bytes / bytes_per_entry,
-                  .accepts_entries = !load.space_level() != 0};
+                  .accepts_entries = load.space_level() == 0};
   }
 }
 

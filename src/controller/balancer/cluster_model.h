@@ -26,6 +26,7 @@ class ClusterModel {
  public:
   struct Node {
     NodeId id = kNoNode;
+    double utilization = 0;  // Measured, in cores.
     double cpu = 0;
     double entry_count = 0;
     double max_entry_count = 0;  // That fill the memory limit. 0 if there is none.

@@ -5,7 +5,6 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -78,19 +77,11 @@ struct PlannedMove {
 struct NodeHistory {
   TimePoint settle_start;  // When it was last below the low watermark, or began to shed load.
   std::optional<TimePoint> overloaded_since;
+  TimePoint last_relief;  // When it last shed load, or did not have to.
   // Smoothed: the reads that it serves as a follower, less those that its followers serve for it.
   double follower_read_cpu = 0;
   bool is_shedding_load = false;
   bool is_shedding_memory = false;
-};
-
-// The siblings of a write-hot directory.
-struct WatchedPattern {
-  std::string hot_path;         // The latest sibling that was write-hot.
-  ResourceUsage peak;           // Of that sibling.
-  ResourceUsage previous_peak;  // Of the one before it. Zero if there was none.
-  TimePoint last_hot;
-  int remaining_split_count = 0;  // Until a sibling is write-hot again.
 };
 
 struct BalancerHistory {
@@ -103,10 +94,9 @@ struct BalancerHistory {
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;
   std::map<ShardId, TimePoint> leader_changes;
-  std::map<std::string, WatchedPattern> watched_patterns;
-  std::set<std::string> hot_directories;                         // In the last round.
   std::map<std::string, TimePoint, std::less<>> manual_changes;  // By path.
-  std::map<std::string, TimePoint, std::less<>> wide_splits;     // By path.
+  // By shard and transaction number: when each pb::HotDirectorySplit was last reported.
+  std::map<std::pair<ShardId, uint64_t>, TimePoint> reported_splits;
 };
 
 }  // namespace ridgeway

@@ -21,6 +21,8 @@ constexpr double kMinGainFraction = 0.04;
 // The cost of a move: one redirect for each client of a large cluster, and the copy.
 constexpr double kRedirectCpuSeconds = 0.2;
 constexpr double kCopyCpuSecondsPerEntry = 3e-6;
+constexpr double kSaturatedCpu = 0.8;
+constexpr Duration kUnrelievedDelay = 5s;
 
 // How much the busier of two nodes improves if `cpu` moves from `source` to `destination`.
 double ComputeGain(const Node& source, const Node& destination, double cpu) {
@@ -177,17 +179,20 @@ bool SplitHotPartition(PlanningRound& round, const Node& node, const std::vector
   return true;
 }
 
-void OffloadNode(PlanningRound& round, const Node& node) {
+// Returns false if no action helps `node`, and none is in progress.
+bool OffloadNode(PlanningRound& round, const Node& node) {
   std::vector<Shard*> shards;
   for (Shard& shard : round.model().shards()) {
     if (shard.leader != &node) continue;
-    if (shard.outgoing_count > 0) return;
+    if (shard.outgoing_count > 0) return true;
     shards.push_back(&shard);
   }
-  if (shards.size() > 1 && TransferLeader(round, node, shards)) return;
+  if (shards.size() > 1 && TransferLeader(round, node, shards)) return true;
   const Candidate move = FindBestMove(round, node, shards);
-  if (SplitHotPartition(round, node, shards, move.net_gain) || move.partition == nullptr) return;
+  if (SplitHotPartition(round, node, shards, move.net_gain)) return true;
+  if (move.partition == nullptr) return false;
   round.PlanMove(*move.partition, *move.destination, DescribeOverload(round, node));
+  return true;
 }
 
 // The node's excess load harms the requests that find it busy, so its utilization weighs the
@@ -228,11 +233,28 @@ void BalanceLoad(PlanningRound& round) {
   RestorePreferredLeaders(round);
   std::vector<const Node*> overloaded_nodes;
   for (const auto& [id, node] : round.model().nodes()) {
-    if (UpdateOverload(round, node)) overloaded_nodes.push_back(&node);
+    if (UpdateOverload(round, node)) {
+      overloaded_nodes.push_back(&node);
+    } else {
+      round.history().nodes[id].last_relief = round.now();
+    }
   }
   std::ranges::stable_sort(overloaded_nodes, std::greater(), &Node::cpu);
   overloaded_nodes.resize(std::min(overloaded_nodes.size(), kMaxNodesPerRound));
-  for (const Node* node : overloaded_nodes) OffloadNode(round, *node);
+  for (const Node* node : overloaded_nodes) {
+    if (OffloadNode(round, *node)) round.history().nodes[node->id].last_relief = round.now();
+  }
+}
+
+std::vector<NodeId> FindUnrelievedNodes(PlanningRound& round) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : round.model().nodes()) {
+    if (std::max(node.utilization, node.cpu) >= kSaturatedCpu && ids.size() < kMaxNodesPerRound &&
+        round.now() - round.history().nodes[id].last_relief >= kUnrelievedDelay) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace ridgeway

@@ -134,11 +134,6 @@ void FinishAction(BalancerHistory& history, uint64_t action_id, ErrorCode result
     if (move.action_id != action_id) return false;
     if (move.state == State::kAwaitingSplit) {
       move.state = State::kQueued;
-      if (result == ErrorCode::kUnavailable) {
-        // The fast path tries again at the next report. A renamed directory fails with not_found.
-        history.wide_splits.erase(move.path);
-        history.hot_directories.erase(move.path);
-      }
       return result != ErrorCode::kOk;
     }
     if (result == ErrorCode::kOk) {

@@ -20,14 +20,10 @@ struct BalancerOptions {
   double high_size_watermark = 1.15;
   double low_size_watermark = 0.8;
 
-  double hot_write_frames_per_second = 8'000;
-  // A write-hot directory gets a fragment for each node, up to this count. If an earlier sibling
-  // has shown what to expect, it gets only as many as keep each fragment within the size cap, and
-  // within `fragment_load_fraction` of the mean node's load or `min_fragment_cpu`.
+  // A shard splits a directory whose writes take this much of the measured capacity of one core.
+  double hot_write_cpu = 0.25;
+  // A directory with a fragment for each node, or with this count, needs no further spreading.
   size_t max_fragment_count = 32;
-  double fragment_load_fraction = 0.1;
-  double min_fragment_cpu = 0.04;
-  Duration sibling_memory = 3h;
 
   // A node sheds load once it has been above `min_busy_cpu` and `high_watermark` times the mean for
   // a delay, and until it is below `low_watermark` times the mean. The delay ends when the overload

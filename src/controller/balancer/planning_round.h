@@ -71,13 +71,18 @@ std::string FormatPartition(std::string_view path, HashRange range);
 
 // The rules, in the order in which they run. Each plans a bounded number of actions.
 void TrackPlannedMoves(PlanningRound& round);     // move_queue.cc
-void SplitHotDirectories(PlanningRound& round);   // hot_directory_rule.cc
+void AdoptHotSplits(PlanningRound& round);        // hot_directories.cc
 void SplitLargePartitions(PlanningRound& round);  // size_rules.cc
 void OffloadMemory(PlanningRound& round);
 void BalanceLoad(PlanningRound& round);  // load_rule.cc
 void BalanceSizes(PlanningRound& round);
 void MergeColdPartitions(PlanningRound& round);  // merge_rule.cc
 void StartQueuedMoves(PlanningRound& round);
+
+pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round);
+
+// The saturated nodes for which BalanceLoad has found no action for several seconds.
+std::vector<NodeId> FindUnrelievedNodes(PlanningRound& round);
 
 // Advances the moves and merges that wait for the action `action_id`.
 void FinishAction(BalancerHistory& history, uint64_t action_id, ErrorCode result, TimePoint now);

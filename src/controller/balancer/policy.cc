@@ -1,7 +1,5 @@
 #include "controller/balancer/policy.h"
 
-#include <algorithm>
-
 #include "controller/balancer/planning_round.h"
 
 namespace ridgeway {
@@ -9,7 +7,6 @@ namespace ridgeway {
 BalancerPolicy::BalancerPolicy(const BalancerOptions& options) : options_(options) {
   hints_.set_cost_factor(options.cost_factor);
   hints_.set_max_partition_entry_count(options.max_size_cap);
-  hints_.set_hot_write_frames_per_second(options.hot_write_frames_per_second);
 }
 
 std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& input) {
@@ -19,7 +16,7 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   PlanningRound round(input, options_, history_);
   history_.last_round = input.now;
   TrackPlannedMoves(round);
-  SplitHotDirectories(round);
+  AdoptHotSplits(round);
   SplitLargePartitions(round);
   OffloadMemory(round);
   BalanceLoad(round);
@@ -30,23 +27,14 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   if (!round.model().awaits_shard_sizes()) {
     hints_.set_max_partition_entry_count(round.model().size_cap());
   }
-  hints_.clear_watched_patterns();
-  for (const auto& [pattern, watch] : history_.watched_patterns) {
-    hints_.add_watched_patterns(pattern);
-  }
+  *hints_.mutable_hot_directories() = CreateHotDirectoryHints(round);
+  const std::vector<NodeId> unrelieved_nodes = FindUnrelievedNodes(round);
+  hints_.mutable_unrelieved_nodes()->Assign(unrelieved_nodes.begin(), unrelieved_nodes.end());
   return round.TakeActions();
 }
 
 void BalancerPolicy::FinishAction(uint64_t action_id, ErrorCode result, TimePoint now) {
   ridgeway::FinishAction(history_, action_id, result, now);
-}
-
-bool BalancerPolicy::IsUrgent(const pb::ShardLoad& load) const {
-  return !load.new_directories().empty() ||
-         std::ranges::any_of(load.directories(), [this](const pb::HotKey& directory) {
-           return directory.write_frames_per_second() >= options_.hot_write_frames_per_second &&
-                  !history_.hot_directories.contains(directory.key());
-         });
 }
 
 void BalancerPolicy::ObserveManualChange(const std::string& path, TimePoint now) {

@@ -24,9 +24,6 @@ class BalancerPolicy {
 
   const pb::BalancerHints& hints() const { return hints_; }
 
-  // True if `load` has news for the fast path.
-  bool IsUrgent(const pb::ShardLoad& load) const;
-
   // True while a move is queued or running. The next round should then come soon.
   bool HasPlannedMoves() const { return !history_.moves.empty(); }
 

@@ -37,6 +37,12 @@ void MapCopy::InstallSnapshot(const pb::MapDelta& snapshot) {
   ApplyChanges(snapshot);
 }
 
+std::optional<pb::Route> MapCopy::FindRoute(const RouteKey& key) const {
+  std::optional<pb::Route> route = route_table_.FindRoute(key);
+  route_feed_.announced_routes().ImproveRoute(hash_seed_, key, route);
+  return route;
+}
+
 void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
   AddLocation(shard, update);
   for (const pb::Route& route : update.shard_routes()) AddLocation(route.shard(), update);

@@ -30,13 +30,12 @@ class MapCopy final : public ClusterView {
   const ClusterMap& map() const { return map_; }
   const RouteTable& route_table() const { return route_table_; }
   const RelayTree& relay_tree() const { return relay_tree_; }
+  AnnouncedRoutes& announced_routes() { return route_feed_.announced_routes(); }
 
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(const pb::MapDelta& snapshot);
 
-  std::optional<pb::Route> FindRoute(const RouteKey& key) const override {
-    return route_table_.FindRoute(key);
-  }
+  std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
   void AddRoutes(const RouteKey& key, const Principal& principal,
                  pb::RouteUpdate& update) const override {

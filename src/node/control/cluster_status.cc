@@ -166,6 +166,17 @@ class StatusBuilder {
         fmt::format("nodes whose certificates expire within {} days", kExpiryWarningPeriod.count()),
         expiring_nodes_);
     AddAwaitedDomainWarnings();
+    AddOverloadWarnings();
+  }
+
+  void AddOverloadWarnings() {
+    size_t count = 0;
+    for (const pb::GroupStatus& shard : status_.shards()) {
+      const std::string& cause = shard.summary().unrelieved_overload();
+      if (cause.empty() || ++count > kMaxListedIdCount) continue;
+      status_.add_warnings(
+          fmt::format("the balancer cannot relieve shard {}: {}", shard.id(), cause));
+    }
   }
 
   void AddAwaitedDomainWarnings() {

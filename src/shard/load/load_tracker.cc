@@ -1,11 +1,8 @@
 #include "shard/load/load_tracker.h"
 
-#include <absl/algorithm/container.h>
-
 #include <cmath>
 
 #include "base/path.h"
-#include "shard/load/sibling_pattern.h"
 
 namespace ridgeway {
 namespace {
@@ -36,8 +33,6 @@ constexpr size_t kLoadSplitPieceCount = 4;
 constexpr size_t kMinLoadSplitSampleCount = 48;
 constexpr double kMinLoadSplitCpu = 0.02;
 constexpr double kMinReportedCpu = 1e-5;
-constexpr Duration kMinHotReportInterval = 250ms;
-constexpr Duration kNewDirectoryLifetime = 1s;
 constexpr Duration kMigrationRecordLifetime = 60s;
 constexpr size_t kMaxMigrationRecordCount = 256;
 
@@ -118,12 +113,7 @@ RequestRates LoadTracker::RecordRequest(const Request& request, double request_c
                                         double frame_count) {
   RequestRates rates{GetCostFactor() * (frame_count * kFrameCpuSeconds +
                                         request_count * GetCpuSeconds(request.operation))};
-  if (IsWrite(request.operation)) {
-    rates.writes_per_second = request_count;
-    rates.write_frames_per_second = frame_count;
-  } else {
-    rates.reads_per_second = request_count;
-  }
+  (IsWrite(request.operation) ? rates.writes_per_second : rates.reads_per_second) = request_count;
   rates.Scale(1 / kDecaySeconds);
 
   const Namespace& name_space = context_.state.name_space;
@@ -134,23 +124,12 @@ RequestRates LoadTracker::RecordRequest(const Request& request, double request_c
   partitions_[GetPartitionKey(partition)].Add(rates);
   // A split can only name a directory that exists.
   if (!name_space.Resolve(key).found()) return rates;
-  RecordDirectory(key.directory, rates);
+  directories_.Add(key.directory, rates);
   RecordRecentRequest(partition, key, rates.cpu);
   if (const int growth = GetGrowth(request.operation); growth != 0) {
     sizer_.AddGrowth(partition, growth * request_count);
   }
   return rates;
-}
-
-void LoadTracker::RecordDirectory(std::string_view directory, const RequestRates& rates) {
-  const double previous_rate = directories_.EstimateWriteFrameRate(directory);
-  directories_.Add(directory, rates);
-  const double threshold = hints_.hot_write_frames_per_second();
-  if (previous_rate < threshold && directories_.EstimateWriteFrameRate(directory) >= threshold &&
-      context_.loop.Now() >= next_hot_report_) {
-    next_hot_report_ = context_.loop.Now() + kMinHotReportInterval;
-    context_.node.request_report();
-  }
 }
 
 void LoadTracker::RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu) {
@@ -177,15 +156,6 @@ void LoadTracker::DecayRates() {
   std::erase_if(partitions_, [](const auto& item) { return item.second.cpu < kMinReportedCpu; });
 }
 
-void LoadTracker::ObserveNewDirectory(std::string_view path) {
-  if (hints_.watched_patterns().empty() || new_directories_.size() >= kMaxReportedKeyCount ||
-      !absl::c_linear_search(hints_.watched_patterns(), GetSiblingPattern(path))) {
-    return;
-  }
-  new_directories_.emplace_back(context_.loop.Now(), path);
-  context_.node.request_report();
-}
-
 void LoadTracker::ObserveMigration(const pb::Route& route) {
   if (migration_records_.size() == kMaxMigrationRecordCount) migration_records_.pop_front();
   pb::DepartedPartition departure;
@@ -196,7 +166,10 @@ void LoadTracker::ObserveMigration(const pb::Route& route) {
 }
 
 void LoadTracker::SetHints(const pb::BalancerHints& hints) {
-  hints_ = hints;
+  pb::BalancerHints previous = std::exchange(hints_, hints);
+  if (hints.max_partition_entry_count() != 0 && !hints.has_hot_directories()) {
+    hints_.mutable_hot_directories()->Swap(previous.mutable_hot_directories());
+  }
   sizer_.Update(context_.group.IsLeader() ? hints.max_partition_entry_count() : 0);
 }
 
@@ -209,19 +182,6 @@ pb::ShardLoad LoadTracker::CreateReport() {
   AddMigrationRecords(report);
   clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
   directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
-  for (pb::HotKey& directory : *report.mutable_directories()) {
-    if (directory.writes_per_second() >= 1) {
-      directory.set_sibling_pattern(GetSiblingPattern(directory.key()));
-    }
-  }
-  std::erase_if(new_directories_, [this](const auto& directory) {
-    return context_.loop.Now() - directory.first > kNewDirectoryLifetime;
-  });
-  for (const auto& [time, path] : new_directories_) {
-    pb::HotKey& directory = *report.add_new_directories();
-    directory.set_key(path);
-    directory.set_sibling_pattern(GetSiblingPattern(path));
-  }
   return report;
 }
 

@@ -27,15 +27,13 @@ class LoadTracker {
     }
   }
 
-  // Called on the leader after each successful mkdir.
-  void ObserveNewDirectory(std::string_view path);
-
   // Called on every replica when the partition of `route` has migrated away. The reports repeat it
   // for a minute, so that a new leader of the controller does not send the partition back.
   void ObserveMigration(const pb::Route& route);
 
   // Also starts the next size measurement, so call it periodically.
   void SetHints(const pb::BalancerHints& hints);
+  const pb::BalancerHints& hints() const { return hints_; }
 
   pb::ShardLoad CreateReport();
 
@@ -58,7 +56,6 @@ class LoadTracker {
 
   // `request` stands for `request_count` requests in `frame_count` frames. Returns their rates.
   RequestRates RecordRequest(const Request& request, double request_count, double frame_count);
-  void RecordDirectory(std::string_view directory, const RequestRates& rates);
   void RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu);
   void DecayRates();
   void AddPartitions(pb::ShardLoad& report);
@@ -81,8 +78,6 @@ class LoadTracker {
   uint64_t recent_request_count_ = 0;
 
   pb::BalancerHints hints_;
-  TimePoint next_hot_report_;
-  std::deque<std::pair<TimePoint, std::string>> new_directories_;
   std::deque<std::pair<TimePoint, pb::DepartedPartition>> migration_records_;
   size_t next_partition_index_ = 0;
   PartitionSizer sizer_;

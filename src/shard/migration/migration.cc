@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
+#include "shard/migration/inline_entries.h"
 
 namespace ridgeway {
 namespace {
@@ -11,9 +12,6 @@ constexpr size_t kChunkEntryCount = 256;
 constexpr size_t kChunkBytes = 16 << 10;
 constexpr size_t kMaxEffectChunkCount = 4096;
 constexpr Duration kProgressTimeout = 1s;
-// Covers the drain of the partition's transactions and one commit on the destination, also when the
-// source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
-constexpr Duration kMaxHoldTime = 250ms;
 // By then a busy client has learnt the new route from the route feed.
 constexpr Duration kFenceDuration = 2s;
 
@@ -27,6 +25,19 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
       pacing_timer_(context.loop),
       hold_timer_(context.loop) {
   const Partition& partition = *context.state.FindExportedPartition(id_.number());
+  GetIntentIds(destination_);
+  if (partition.outgoing.held) {
+    is_inline_ = true;
+    StartHoldTimer();
+    return;
+  }
+  // On the lane of the chunks, so that no TLS handshake falls into the write hold.
+  caller_.Call(
+      destination_, MakeImportRequest(partition), kProgressTimeout,
+      [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerPriority::kBulk);
+}
+
+pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const {
   pb::ShardRequest request = MakePrepareRequest();
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_merges_into_parent(partition.created_by_rename);
@@ -34,20 +45,22 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
   root.set_directory_key(partition.directory_key);
   root.set_first_hash(partition.range.first);
   root.set_last_hash(partition.range.last);
-  GetIntentIds(destination_);
-  // On the lane of the chunks, so that no TLS handshake falls into the write hold.
-  caller_.Call(
-      destination_, request, kProgressTimeout,
-      [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerPriority::kBulk);
+  return request;
+}
+
+bool Migration::AcceptImportReply(const pb::ShardReply& reply) {
+  if (reply.outcome() != pb::ShardReply::OK) {
+    const bool is_final = reply.outcome() == pb::ShardReply::FAILED;
+    Fail(is_final ? static_cast<ErrorCode>(reply.error()) : ErrorCode::kUnavailable,
+         reply.message());
+    return false;
+  }
+  GetIntentIds(destination_).push_back(reply.id());
+  return true;
 }
 
 void Migration::OnImportOpened(const pb::ShardReply& reply) {
-  if (reply.outcome() != pb::ShardReply::OK) {
-    const bool is_final = reply.outcome() == pb::ShardReply::FAILED;
-    return Fail(is_final ? static_cast<ErrorCode>(reply.error()) : ErrorCode::kUnavailable,
-                reply.message());
-  }
-  GetIntentIds(destination_).push_back(reply.id());
+  if (!AcceptImportReply(reply)) return;
   sender_ = std::make_unique<ChunkSender>(context_, destination_, reply.id(), kProgressTimeout,
                                           std::bind_front(&Migration::OnChunkProgress, this));
   pb::ShardCommand command;
@@ -80,7 +93,9 @@ void Migration::Advance() {
     RIDGEWAY_COVER("shard.export_cancelled");
     return Fail(ErrorCode::kUnavailable, "a directory operation changed the partition");
   }
-  if (!reader_ || handover_) return;
+  if (handover_) return;
+  if (is_inline_ && !context_.state.HasIntentOn(*partition)) return SendInline(*partition);
+  if (!reader_) return;
   QueueFullEffectChunk();
   if (effect_chunks_.size() > kMaxEffectChunkCount) {
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
@@ -129,16 +144,20 @@ void Migration::RequestHold() {
   pb::ShardCommand command;
   command.set_hold_export(id_.number());
   commands_.Run(command, guard_.Wrap([this](const pb::ShardReply&) {
-    held_at_ = context_.loop.Now();
-    hold_timer_.Start(kMaxHoldTime, [this] {
-      RIDGEWAY_COVER("shard.hold_timed_out");
-      Fail(ErrorCode::kUnavailable, "the destination did not prepare during the write hold");
-    });
+    StartHoldTimer();
     Advance();
   }));
 }
 
-void Migration::SendLastChunk(const Partition& partition) {
+void Migration::StartHoldTimer() {
+  held_at_ = context_.loop.Now();
+  hold_timer_.Start(kMaxHoldTime, [this] {
+    RIDGEWAY_COVER("shard.hold_timed_out");
+    Fail(ErrorCode::kUnavailable, "the destination did not prepare during the write hold");
+  });
+}
+
+void Migration::RecordHandover(const Partition& partition) {
   handover_.emplace();
   handover_->set_partition_version(partition.version);
   // Few clients know the route of a boundary that a rename made, and the fence table is limited.
@@ -147,6 +166,28 @@ void Migration::SendLastChunk(const Partition& partition) {
         context_.node.time.GetIssueTimeUs(context_.loop.Now() + kFenceDuration));
   }
   handover_->set_effect_count(partition.outgoing.effect_count);
+}
+
+void Migration::SendInline(const Partition& partition) {
+  const Namespace& name_space = context_.state.name_space;
+  std::optional<std::string> entries = EncodeInlineEntries(
+      name_space.tree(), {partition.directory_key, partition.range}, kMaxInlineBytes);
+  if (!entries) return Fail(ErrorCode::kUnavailable, "the partition is too large for one message");
+  RecordHandover(partition);
+  pb::ShardRequest request = MakeImportRequest(partition);
+  pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
+  staged.set_inline_entries(*std::move(entries));
+  *staged.mutable_boundary_changes() = DiffBoundaries({}, partition.boundaries);
+  *staged.mutable_prepared() = partition.ToProtoWithoutBoundaries(destination_);
+  staged.set_version_clock(name_space.version_clock());
+  staged.set_id_base(name_space.id_base());
+  caller_.Call(destination_, request, kMaxHoldTime, [this](const pb::ShardReply& reply) {
+    if (AcceptImportReply(reply)) Commit(*handover_);
+  });
+}
+
+void Migration::SendLastChunk(const Partition& partition) {
+  RecordHandover(partition);
   pb::ImportChunk chunk;
   chunk.set_effects(std::move(effects_));
   *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);

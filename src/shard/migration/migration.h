@@ -20,8 +20,14 @@ namespace ridgeway {
 //     writes.
 //  4. A hold bars mutations. Once the partition's intents have drained, the boundaries that
 //     have changed follow, and the last chunk prepares the partition.
+// A migration that begins with its hold is inline: once the intents have drained, one call carries
+// the whole partition and prepares it.
 class Migration final : public Preparation {
  public:
+  // Covers the drain of the partition's transactions and one commit on the destination, also when
+  // the source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
+  static constexpr Duration kMaxHoldTime = 250ms;
+
   Migration(const ShardContext& context, const pb::Transaction& record, CommandRunner& commands,
             DecideCallback decide);
 
@@ -35,18 +41,24 @@ class Migration final : public Preparation {
   std::optional<TimePoint> held_at() const { return held_at_; }
 
  private:
+  pb::ShardRequest MakeImportRequest(const Partition& partition) const;
+  bool AcceptImportReply(const pb::ShardReply& reply);
   void OnImportOpened(const pb::ShardReply& reply);
   void StartCopy();
   void QueueFullEffectChunk();
   void StreamChunks();
   bool HasFullChunks() const;
   void RequestHold();
+  void StartHoldTimer();
+  void RecordHandover(const Partition& partition);
+  void SendInline(const Partition& partition);
   void SendLastChunk(const Partition& partition);
   void OnChunkProgress(const Status& status);
   void Fail(ErrorCode code, std::string_view cause);
 
   CommandRunner& commands_;
   const ShardId destination_;
+  bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
   std::string effects_;
@@ -55,7 +67,7 @@ class Migration final : public Preparation {
   bool are_boundaries_final_ = false;
   bool is_hold_requested_ = false;
   std::optional<TimePoint> held_at_;
-  std::optional<pb::Decide> handover_;  // Set once the last chunk is sent.
+  std::optional<pb::Decide> handover_;  // Set once the whole partition is sent.
   Timer pacing_timer_;
   Timer hold_timer_;
   CallbackGuard guard_;

@@ -65,6 +65,7 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
     case pb::ShardCommand::kStartCopy:
     case pb::ShardCommand::kHoldExport:
     case pb::ShardCommand::kSplit:
+    case pb::ShardCommand::kSplitAndExport:
     case pb::ShardCommand::kMerge:
     case pb::ShardCommand::kUpdateHints:
     case pb::ShardCommand::kDropForwarding:

@@ -67,6 +67,8 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       return ApplyExportStep(state, command.hold_export(), /*hold=*/true);
     case pb::ShardCommand::kSplit:
       return ApplySplit(state, command.split());
+    case pb::ShardCommand::kSplitAndExport:
+      return ApplySplitAndExport(state, command.split_and_export());
     case pb::ShardCommand::kMerge:
       return ApplyMerge(state, command.merge());
     case pb::ShardCommand::kDelegateSource:

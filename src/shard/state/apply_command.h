@@ -37,6 +37,7 @@ WriteResult GetWriteResult(const pb::Decide& decide);
 
 // partition_commands.cc
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
+CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& request);
 CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request);
 CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& request);
 CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id);

@@ -51,7 +51,7 @@ const pb::Intent& IntentTable::Add(pb::Intent intent) {
   added = std::move(intent);
   for (const std::string_view path : GetLockPaths(added)) locks_[{path, added.id()}] = &added;
   by_transaction_[{GetTransactionKey(added.transaction()), added.id()}] = &added;
-  if (added.has_staged()) import_ = &added;
+  if (added.has_staged()) imports_.push_back(&added);
   return added;
 }
 
@@ -68,7 +68,7 @@ pb::Intent IntentTable::Remove(uint64_t id) {
   RIDGEWAY_CHECK(!node.empty());
   for (const std::string_view path : GetLockPaths(node.mapped())) locks_.erase({path, id});
   by_transaction_.erase({GetTransactionKey(node.mapped().transaction()), id});
-  if (import_ == &node.mapped()) import_ = nullptr;
+  std::erase(imports_, &node.mapped());
   return std::move(node.mapped());
 }
 
@@ -116,12 +116,21 @@ const pb::Intent* IntentTable::FindConflict(std::string_view path, LockScope sco
 }
 
 const pb::Intent* IntentTable::FindPreparedImport(uint64_t hash_seed, const RouteKey& key) const {
-  if (import_ == nullptr || !import_->staged().has_prepared()) return nullptr;
-  const pb::Route& route = import_->staged().prepared().route();
-  return HasPathPrefix(key.directory, route.prefix()) &&
-                 GetRange(route).Contains(GetFragmentHash(hash_seed, key, route.prefix()))
-             ? import_
-             : nullptr;
+  for (const pb::Intent* import : imports_) {
+    const pb::Route& route = import->staged().prepared().route();
+    if (import->staged().has_prepared() && HasPathPrefix(key.directory, route.prefix()) &&
+        GetRange(route).Contains(GetFragmentHash(hash_seed, key, route.prefix()))) {
+      return import;
+    }
+  }
+  return nullptr;
+}
+
+const pb::Intent* IntentTable::import() const {
+  for (const pb::Intent* import : imports_) {
+    if (!import->staged().has_inline_entries()) return import;
+  }
+  return nullptr;
 }
 
 }  // namespace ridgeway

@@ -50,8 +50,9 @@ class IntentTable {
   bool has_locks() const { return !locks_.empty(); }
   bool Contains(uint64_t id) const { return intents_.contains(id); }
 
-  // The only import. It holds no lock.
-  const pb::Intent* import() const { return import_; }
+  // Imports hold no lock. At most one of them is not inline, and `import` returns it, or null.
+  const std::vector<const pb::Intent*>& imports() const { return imports_; }
+  const pb::Intent* import() const;
 
   // Returns GetStaging of the intent `id`, for its chunks to modify, or null if it has none.
   pb::ImportIntent* FindStaging(uint64_t id);
@@ -69,7 +70,7 @@ class IntentTable {
   const pb::Intent* FindConflict(std::string_view path, LockScope scope,
                                  const pb::TransactionId& own) const;
 
-  // Returns the import if it is prepared and will serve `key` once it commits.
+  // Returns an import that is prepared and will serve `key` once it commits.
   const pb::Intent* FindPreparedImport(uint64_t hash_seed, const RouteKey& key) const;
 
  private:
@@ -80,7 +81,7 @@ class IntentTable {
   std::map<uint64_t, pb::Intent> intents_;
   Index<std::string_view> locks_;                        // Each path points into its holder.
   Index<std::pair<uint64_t, uint64_t>> by_transaction_;  // By coordinator and number.
-  pb::Intent* import_ = nullptr;
+  std::vector<const pb::Intent*> imports_;               // By id.
 };
 
 }  // namespace ridgeway

@@ -52,7 +52,13 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
   }
   EntrySlot slot;
   state.name_space.FindEntry(destination.path(), slot);
-  if (!slot.parent.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
+  if (!slot.parent.owned()) {
+    const uint64_t hash_seed = state.name_space.hash_seed();
+    const pb::Intent* import = state.intents.FindPreparedImport(
+        hash_seed, GetEntryRouteKey(hash_seed, destination.path()));
+    return import != nullptr ? CommandResult::FromConflict(ImportConflict{import->id()})
+                             : CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
+  }
   // It must not wait: the hold may itself wait for this transaction's source intent.
   if (is_new && slot.parent.partition->outgoing.held) {
     RIDGEWAY_COVER("shard.prepare_meets_hold");
@@ -94,11 +100,12 @@ std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::I
     }
   }
 
-  const pb::Intent* import = state.intents.import();
-  if (import != nullptr && import->staged().has_prepared() &&
-      HasPathPrefix(import->staged().prepared().route().prefix(), subtree.prefix())) {
-    RIDGEWAY_COVER("shard.subtree_meets_prepared_import");
-    return ImportConflict{import->id()};
+  for (const pb::Intent* import : state.intents.imports()) {
+    if (import->staged().has_prepared() &&
+        HasPathPrefix(import->staged().prepared().route().prefix(), subtree.prefix())) {
+      RIDGEWAY_COVER("shard.subtree_meets_prepared_import");
+      return ImportConflict{import->id()};
+    }
   }
   return std::nullopt;
 }
@@ -135,10 +142,25 @@ void CancelHandovers(const Namespace& name_space, std::string_view prefix) {
   }
 }
 
+// A SubtreeIntent must act on the partitions that it reported, and on no others.
+std::optional<Conflict> FindImportConflict(const ShardState& state, const pb::Partition& prepared) {
+  auto conflict = FindLockConflict(state, prepared.route().prefix(), LockScope::kPath);
+  if (conflict) RIDGEWAY_COVER("shard.import_meets_lock");
+  return conflict;
+}
+
 CommandResult CheckImport(const ShardState& state, const pb::Intent& intent, bool is_new) {
-  if (!is_new || state.CanImport(intent.staged().merges_into_parent())) return {};
-  return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
-                                    "the destination is busy with another migration");
+  if (!is_new) return {};
+  if (!state.CanImport(intent.staged().merges_into_parent())) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                      "the destination is busy with another migration");
+  }
+  if (!intent.staged().has_inline_entries()) return {};
+  if (auto conflict = FindImportConflict(state, intent.staged().prepared())) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  if (!state.intents.imports().empty()) RIDGEWAY_COVER("shard.concurrent_imports");
+  return {};
 }
 
 }  // namespace
@@ -193,10 +215,7 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   if (chunk.has_prepare()) {
-    // A SubtreeIntent must act on the partitions that it reported, and on no others.
-    if (auto conflict =
-            FindLockConflict(state, chunk.prepare().route().prefix(), LockScope::kPath)) {
-      RIDGEWAY_COVER("shard.import_meets_lock");
+    if (auto conflict = FindImportConflict(state, chunk.prepare())) {
       return CommandResult::FromConflict(std::move(*conflict));
     }
     *staged.mutable_prepared() = chunk.prepare();

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/path.h"
@@ -72,6 +74,33 @@ CommandResult RemoveBoundary(ShardState& state, Partition& partition) {
   return result;
 }
 
+// Joins the local fragments within the range of `fragment`, and begins their migration.
+CommandResult ExportRange(ShardState& state, EntryId directory_id, const pb::Route& fragment,
+                          bool is_held) {
+  pb::MergeRequest merge;
+  merge.set_directory_id(directory_id);
+  merge.set_first_hash(fragment.first_hash());
+  merge.set_last_hash(fragment.last_hash());
+  CommandResult result = ApplyMerge(state, merge);
+  if (result.reply.outcome() != pb::ShardReply::OK) return result;
+  Partition* partition =
+      state.name_space.partitions().FindByDirectory(directory_id, fragment.first_hash());
+  if (partition != nullptr && partition->outgoing.transaction != 0) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                      "the fragment is migrating already");
+  }
+  pb::MigrateRequest migrate;
+  migrate.set_directory_id(directory_id);
+  migrate.set_first_hash(fragment.first_hash());
+  migrate.set_last_hash(fragment.last_hash());
+  migrate.set_destination(fragment.shard());
+  result = ApplyBeginExport(state, migrate);
+  if (Partition* exported = state.FindExportedPartition(result.reply.id())) {
+    exported->outgoing.held = is_held;
+  }
+  return result;
+}
+
 }  // namespace
 
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
@@ -101,6 +130,29 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
   }
   if (was_cut) state.counters.set_splits(state.counters.splits() + 1);
   return DescribeFragments(state, directory_id);
+}
+
+CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& request) {
+  pb::SplitRequest split_request;
+  split_request.set_path(request.path());
+  split_request.set_keeps_boundary(true);
+  std::set<NameHash> cut_hashes;
+  for (const pb::Route& fragment : request.fragments()) {
+    cut_hashes.insert({fragment.first_hash(), fragment.last_hash() + 1});
+  }
+  split_request.mutable_cut_hashes()->Add(cut_hashes.begin(), cut_hashes.end());
+  CommandResult split = ApplySplit(state, split_request);
+  if (split.reply.outcome() != pb::ShardReply::OK) return split;
+
+  CommandResult result;
+  for (const pb::Route& fragment : request.fragments()) {
+    const pb::ShardReply begun =
+        ExportRange(state, split.reply.routes(0).directory_id(), fragment, request.is_inline())
+            .reply;
+    result.reply.add_transaction_numbers(begun.id());
+    if (begun.id() == 0) result.reply.set_message(begun.message());
+  }
+  return result;
 }
 
 CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request) {

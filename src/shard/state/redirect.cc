@@ -26,11 +26,9 @@ struct NextHop {
 NextHop FindNextHop(const Namespace& name_space, const RouteKey& key, const RouteHint& hint) {
   if (const auto found = name_space.forwardings().find(hint.directory_id);
       found != name_space.forwardings().end()) {
-    if (const Fragment* fragment = found->second.Find(hint.hash)) {
+    if (found->second.Find(hint.hash) != nullptr) {
       RIDGEWAY_COVER("shard.forwarded");
-      NextHop hop{{}, hint.directory_id, hint.hash};
-      hop.fragments.Assign(*fragment);
-      return hop;
+      return {{}, hint.directory_id, hint.hash, found->second};
     }
   }
   const Resolution resolution = name_space.Resolve(key);

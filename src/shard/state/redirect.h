@@ -3,8 +3,9 @@
 #include "namespace/namespace.h"
 #include "protocol/frame.h"
 
-// The next hop for a `key` that `name_space` does not own: the forwarding record of `hint` if there
-// is one, or else the fragments of the delegated directory that the walk reaches, if any.
+// The next hop for a `key` that `name_space` does not own: the forwarding records of the directory
+// of `hint` if one has its hash, or else the fragments of the delegated directory that the walk
+// reaches, if any.
 namespace ridgeway {
 
 // For another shard.

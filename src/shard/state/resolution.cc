@@ -49,6 +49,11 @@ void CommitDestination(Namespace& name_space, const pb::DestinationIntent& desti
 void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
   Namespace& name_space = state.name_space;
   RIDGEWAY_CHECK(staged.has_prepared());
+  if (staged.has_inline_entries()) {
+    RIDGEWAY_COVER("shard.inline_import_committed");
+    name_space.RaiseIdBase(staged.id_base());
+    name_space.store().PutBatch(staged.inline_entries());
+  }
   Partition partition = Partition::FromProto(staged.prepared());
   ApplyBoundaryChanges(staged.boundary_changes(), partition.boundaries);
   partition.outgoing = {};

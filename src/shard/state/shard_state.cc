@@ -5,6 +5,17 @@
 
 namespace ridgeway {
 
+bool ShardState::CanImport(bool merges_into_parent) const {
+  constexpr size_t kMaxImportCount = 64;
+  const size_t import_count = intents.imports().size();
+  const bool may_have_stale_entries =
+      (intents.import() != nullptr || name_space.store().HasMigratedGarbage()) &&
+      !IsBugInjected("import_ignores_stale_entries");
+  return !may_have_stale_entries && import_count < kMaxImportCount &&
+         (merges_into_parent ||
+          name_space.partitions().size() + import_count < kMaxPartitionsPerShard);
+}
+
 pb::Transaction& ShardState::BeginTransaction(int64_t issued_at_us) {
   pb::Transaction& transaction = transactions[++last_transaction_number];
   *transaction.mutable_id() = MakeTransactionId(shard(), last_transaction_number, issued_at_us);

@@ -25,12 +25,10 @@ struct ShardState {
   // The memory of the entries and the retry table.
   uint64_t GetBytes() const { return name_space.tree().GetMemoryBytes() + retries.GetBytes(); }
 
-  // An import must not meet stale entries under the directory keys that it brings. One that
-  // `merges_into_parent` adds no partition, and two full shards may each need it from the other.
-  bool CanImport(bool merges_into_parent = false) const {
-    return intents.import() == nullptr && !name_space.store().HasMigratedGarbage() &&
-           (merges_into_parent || name_space.partitions().size() < kMaxPartitionsPerShard);
-  }
+  // An import must not meet stale entries under the directory keys that it brings. An inline import
+  // has none in the tree, so it bars no other. One that `merges_into_parent` adds no partition, and
+  // two full shards may each need it from the other.
+  bool CanImport(bool merges_into_parent = false) const;
 
   pb::Transaction& BeginTransaction(int64_t issued_at_us);
   const pb::Intent& AddIntent(pb::Intent intent);

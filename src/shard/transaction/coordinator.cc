@@ -68,6 +68,11 @@ void Coordinator::JoinMigration(uint64_t number, AdminCallback done) {
   transaction->second.preparation = std::move(migration);
 }
 
+void Coordinator::StartMigration(uint64_t number, DecisionCallback on_decided) {
+  JoinMigration(number, [](const pb::ShardAdminReply&) {});
+  transactions_.at(number).on_decided = std::move(on_decided);
+}
+
 void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
                            AdminCallback done) {
   Transaction& transaction = transactions_[number];
@@ -106,6 +111,7 @@ void Coordinator::OnDecided(const pb::Decide& decide, bool committed) {
   if (const auto node = migrations_.extract(number)) transaction.held_at = node.mapped()->held_at();
   const std::unique_ptr<Preparation> preparation = std::move(transaction.preparation);
   writes_.OnTransactionDecided(number, GetWriteResult(decide));
+  if (committed && transaction.on_decided) transaction.on_decided(Status());
   if (committed) return ResolveParticipants(number);
 
   Status failure(ErrorCode::kUnavailable,
@@ -116,6 +122,7 @@ void Coordinator::OnDecided(const pb::Decide& decide, bool committed) {
       if (shard != context_.state.shard()) caller_.SendAbort(shard, transaction.id);
     }
   }
+  if (transaction.on_decided) transaction.on_decided(failure);
   transaction.reply.set_error(static_cast<uint32_t>(failure.code()));
   transaction.reply.set_message(failure.message());
   for (AdminCallback& waiter : transaction.waiters) waiter(transaction.reply);

@@ -17,6 +17,7 @@ class Coordinator {
  public:
   // Gets the result of an operator's transaction, once every participant has resolved.
   using AdminCallback = absl::AnyInvocable<void(const pb::ShardAdminReply&)>;
+  using DecisionCallback = absl::AnyInvocable<void(const Status&)>;
 
   // Aborts each undecided transaction of an earlier leader, and completes each committed one.
   Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes);
@@ -25,6 +26,8 @@ class Coordinator {
   void StartWrite(uint64_t number, const Request& request);
 
   void JoinMigration(uint64_t number, AdminCallback done);
+  // `on_decided` runs when the decision is applied, before the destination learns of it.
+  void StartMigration(uint64_t number, DecisionCallback on_decided);
   void StartCut(uint64_t number, const pb::BeginCutRequest& request, AdminCallback done);
 
   // For a record that began as committed. If `expects_more`, the commit waits for FlushCommits.
@@ -42,6 +45,7 @@ class Coordinator {
     std::unique_ptr<Preparation> preparation;
     std::optional<TimePoint> held_at;
     std::vector<AdminCallback> waiters;
+    DecisionCallback on_decided;
     pb::ShardAdminReply reply;
     size_t unresolved_count = 0;
   };

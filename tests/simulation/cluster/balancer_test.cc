@@ -15,7 +15,7 @@ class BalancerTest : public ClusterFixture {
   void SetUp() override {
     StartCluster({.node_count = kNodeCount, .configure_node = [](size_t, NodeOptions& options) {
                     options.balancer.min_size_cap = 3000;
-                    options.balancer.hot_write_frames_per_second = 800;
+                    options.balancer.hot_write_cpu = 0.025;
                     options.balancer.min_busy_cpu = 0.01;
                     options.balancer.max_overload_delay = 3s;
                   }});
@@ -91,22 +91,18 @@ TEST_P(CostFactorTest, LowRateIsMeasuredPreciselyAndScaled) {
   EXPECT_NEAR(load.cpu() / load.reads_per_second(), 10 * 9.5e-6, 1e-6);
 }
 
-TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndItsNextSiblingStartsSplit) {
+TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndMergesOnceEmpty) {
   MakeDirectory("/step-1");
   CreateFiles("/step-1", 2500, 2500);
   EXPECT_EQ(CountShardsOf("/step-1"), kNodeCount);
-  EXPECT_THAT(GetReasons("split"), testing::HasSubstr("writes/s"));
   LookUpFiles("/step-1", 2500, 2500, 10'000);
+  EXPECT_THAT(GetReasons("split"), testing::HasSubstr("writes/s"));
 
-  MakeDirectory("/step-2");
-  MakeDirectory("/logs");
-  simulator_.RunFor(300ms);
-  EXPECT_EQ(CountShardsOf("/step-2"), kNodeCount);
-  EXPECT_EQ(CountShardsOf("/logs"), 1);
-
-  // The predicted burst never comes.
+  SendAtRate(2500, 2500, [&](int index, auto done) {
+    client_->Delete(fmt::format("/step-1/{}", index), done);
+  });
   simulator_.RunFor(65s);
-  EXPECT_EQ(CountShardsOf("/step-2"), 1);
+  EXPECT_EQ(CountShardsOf("/step-1"), 1);
   EXPECT_THAT(GetReasons("merge"), testing::HasSubstr("0 entries in 4 partitions"));
 }
 

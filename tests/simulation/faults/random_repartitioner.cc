@@ -1,6 +1,7 @@
 #include "simulation/faults/random_repartitioner.h"
 
 #include "base/path.h"
+#include "shard/load/fragment_planner.h"
 #include "simulation/faults/invariant_checker.h"
 
 namespace ridgeway::simulation {
@@ -33,6 +34,7 @@ void RandomRepartitioner::Act() {
   ClusterMember& node = *cluster_.FindMember(node_index);
   const uint32_t shard_count = node.map_copy().map().GetShardCount();
   if (shard_count == 0) return;
+  if (random_.GenerateBool(0.15)) return SplitHotDirectory(node_index, *state, shard_count);
   pb::ShardRequest request;
   *request.mutable_admin() = GenerateRequest(*state, shard_count);
   cluster_.GetMachine(node_index)
@@ -41,6 +43,41 @@ void RandomRepartitioner::Act() {
       .StartTimer({}, [&node, shard = state->shard(), bytes = request.SerializeAsString()] {
         node.caller().Call(shard, bytes, PeerPriority::kUrgent, 500ms, [](const auto&) {});
       });
+}
+
+// The ranges may cross fragments and shards, and the destinations may repeat or be the source.
+void RandomRepartitioner::SplitHotDirectory(size_t node_index, const ShardState& state,
+                                            uint32_t shard_count) {
+  const Partition& partition = SelectPartition(state);
+  const std::string path =
+      random_.GenerateBool(0.5) ? partition.prefix : GenerateDirectory(state, partition);
+  const HashRange range =
+      path == partition.prefix && random_.GenerateBool(0.8) ? partition.range : HashRange();
+  const auto generate_shard = [&] {
+    return static_cast<ShardId>(random_.GenerateBetween(kFirstShard, shard_count));
+  };
+  FragmentPlan plan{.fallback_destinations = {generate_shard()}};
+  for (uint64_t first = range.first; first <= range.last;) {
+    const auto last = static_cast<NameHash>(
+        random_.GenerateBool(0.5) ? range.last : random_.GenerateBetween(first, range.last));
+    plan.fragments.push_back({{static_cast<NameHash>(first), last}, generate_shard()});
+    first = uint64_t{last} + 1;
+  }
+  const size_t leader_index = cluster_.FindLeaderIndex(state.shard()).value_or(node_index);
+  cluster_.GetMachine(leader_index)
+      .GetProcess()
+      ->GetLoop()
+      .StartTimer({},
+                  [&node = *cluster_.FindMember(leader_index), shard = state.shard(), path, plan] {
+                    if (Replica* replica = node.replicas().FindReplica(shard)) {
+                      replica->SplitHotDirectory(path, plan);
+                    }
+                  });
+}
+
+const Partition& RandomRepartitioner::SelectPartition(const ShardState& state) {
+  const std::vector<Partition*> partitions = state.name_space.partitions().FindBelow("/");
+  return *partitions[random_.GenerateBelow(partitions.size())];
 }
 
 std::string RandomRepartitioner::GenerateDirectory(const ShardState& state,
@@ -66,8 +103,7 @@ std::string RandomRepartitioner::GenerateDirectory(const ShardState& state,
 
 pb::ShardAdminRequest RandomRepartitioner::GenerateRequest(const ShardState& state,
                                                            uint32_t shard_count) {
-  const std::vector<Partition*> partitions = state.name_space.partitions().FindBelow("/");
-  const Partition& partition = *partitions[random_.GenerateBelow(partitions.size())];
+  const Partition& partition = SelectPartition(state);
   pb::ShardAdminRequest request;
   const uint64_t choice = random_.GenerateBelow(100);
   if (choice < 20) {

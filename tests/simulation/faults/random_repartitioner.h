@@ -18,6 +18,8 @@ class RandomRepartitioner {
   void ScheduleAction();
   void Act();
   pb::ShardAdminRequest GenerateRequest(const ShardState& state, uint32_t shard_count);
+  void SplitHotDirectory(size_t node_index, const ShardState& state, uint32_t shard_count);
+  const Partition& SelectPartition(const ShardState& state);
   std::string GenerateDirectory(const ShardState& state, const Partition& partition);
 
   Simulator& simulator_;

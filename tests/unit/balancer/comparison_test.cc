@@ -1,8 +1,6 @@
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <cstdio>
 
 #include "unit/balancer/trace_cluster.h"
 
@@ -101,79 +99,6 @@ TEST_P(RecordedComparisonTest, PolicyReducesTheSkewWithFewMovesAndNoReturn) {
 // rest.
 TEST_P(RecordedComparisonTest, BusyNodesMakeFewMoves) {
   EXPECT_LE(ReplayRecording(BalancerOptions(), ReadRecording(GetParam()), 0.7).move_count, 30);
-}
-
-TEST_P(RecordedComparisonTest, DISABLED_PrintTable) {
-  const Recording recording = ReadRecording(GetParam());
-  const auto print_row = [&](std::string_view name, const auto& policy) {
-    fmt::print("| {} ", name);
-    for (const double node_cpu : {0.1, 0.3, 0.7}) {
-      const ReplayResult result = ReplayRecording(policy, recording, node_cpu);
-      EXPECT_GE(result.mean_imbalance, 1);
-      fmt::print("| {} / {} / {:.2f} ", result.move_count, result.return_count,
-                 result.mean_imbalance);
-    }
-    fmt::print("|\n");
-  };
-  print_row("no balancing by load", BalancerOptions{.min_busy_cpu = 1000});
-  print_row("single threshold", PlanWithSingleThreshold);
-  print_row("fixed delay of 3 s", BalancerOptions{.settle_time = 1000h, .max_overload_delay = 3s});
-  print_row("default", BalancerOptions());
-}
-
-// Prints what each defence gains. Run it with --gtest_also_run_disabled_tests.
-TEST(AblationTest, DISABLED_PrintTable) {
-  const auto print_row = [](std::string_view name, const auto& policy) {
-    fmt::print("| {} ", name);
-    for (const Duration swap_interval : {2s, 10s, 30s, 600s}) {
-      ReplayResult sum;
-      for (uint64_t seed = 0; seed < 3; ++seed) {
-        const ReplayResult result = ReplayOscillation(policy, swap_interval, 10min, seed);
-        sum.move_count += result.move_count;
-        sum.return_count += result.return_count;
-        sum.mean_imbalance += result.mean_imbalance;
-      }
-      EXPECT_GE(sum.mean_imbalance, 3);
-      fmt::print("| {} / {} / {:.2f} ", sum.move_count / 3, sum.return_count / 3,
-                 sum.mean_imbalance / 3);
-    }
-    fmt::print("|\n");
-    std::fflush(stdout);
-  };
-  const BalancerOptions all;
-  const std::vector<std::pair<std::string, void (*)(BalancerOptions&, const BalancerOptions&)>>
-      defences = {
-          {"two watermarks",
-           [](auto& to, auto& from) {
-             to.high_watermark = from.high_watermark;
-             to.settled_watermark = from.settled_watermark;
-           }},
-          {"smoothing", [](auto& to, auto& from) { to.smoothing_time = from.smoothing_time; }},
-          {"overload delay",
-           [](auto& to, auto& from) {
-             to.min_overload_delay = from.min_overload_delay;
-             to.max_overload_delay = from.max_overload_delay;
-           }},
-          {"gain above cost", [](auto& to, auto& from) { to.payback_time = from.payback_time; }},
-          {"cooldown", [](auto& to, auto& from) { to.min_cooldown = from.min_cooldown; }},
-          {"no return", [](auto& to, auto& from) { to.return_delay = from.return_delay; }}};
-  const BalancerOptions none{.high_watermark = all.low_watermark,
-                             .settled_watermark = all.low_watermark,
-                             .min_overload_delay = {},
-                             .max_overload_delay = {},
-                             .smoothing_time = {},
-                             .payback_time = 1000h,
-                             .min_cooldown = {},
-                             .return_delay = {}};
-  print_row("no balancing by load", BalancerOptions{.min_busy_cpu = 1000});
-  print_row("single threshold", PlanWithSingleThreshold);
-  print_row("none of the defences", none);
-  for (const auto& [name, copy_setting] : defences) {
-    BalancerOptions options = none;
-    copy_setting(options, all);
-    print_row("only " + name, options);
-  }
-  print_row("all defences", all);
 }
 
 }  // namespace

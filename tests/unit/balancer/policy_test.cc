@@ -168,6 +168,7 @@ TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
 TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   const std::string path = "/data/3/step-1";
   cluster_.AddCells(MakeDirectoryCells(path));
+  cluster_.SplitHotDirectory(path, 50'000);
   cluster_.Replay(MakeDirectoryTrace(1000, 50'000), 1s);
   const std::vector<double> rates = cluster_.SumByShard(&Cell::write_frames_per_second);
   EXPECT_THAT(rates, testing::Each(testing::DoubleNear(50'000.0 / kNodeCount, 1)));
@@ -179,39 +180,13 @@ TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   EXPECT_EQ(cluster_.CountFragments(path), 0);
 }
 
-TEST_P(PolicyTest, SiblingGetsTheFragmentsThatItsPredecessorNeededAndMoreIfItIsHotter) {
-  cluster_.AddCells(MakeDirectoryCells("/data/3/step-1"));
-  cluster_.Replay(MakeDirectoryTrace(100'000, 10'000), 3s);
-  cluster_.Replay(MakeDirectoryTrace(100'000, 0), 3s);
-  EXPECT_EQ(cluster_.CountFragments("/data/3/step-1"), kNodeCount);
-
-  cluster_.AddCells(MakeDirectoryCells("/data/3/step-2"));
-  cluster_.AnnounceDirectory("/data/3/step-2");
-  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(0, 0), 1s).move_count, 3);
-  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(100'000, 10'000), 5s)), 0);
-  EXPECT_EQ(cluster_.CountFragments("/data/3/step-2"), 4);
-
-  cluster_.Replay(MakeDirectoryTrace(100'000, 100'000), 2s);
-  EXPECT_EQ(cluster_.CountFragments("/data/3/step-2"), kNodeCount);
-}
-
-TEST_P(PolicyTest, WriteHotDirectoryKeepsAManualLayoutUntilTheCooldownEnds) {
-  const std::string path = "/data/3/step-1";
-  cluster_.AddCells(MakeDirectoryCells(path));
-  cluster_.SplitManually(path);
-  const Trace writes = MakeDirectoryTrace(1000, 10'000);
-  cluster_.Replay(writes, BalancerOptions().manual_change_cooldown - 1s);
-  EXPECT_EQ(cluster_.CountFragments(path), 1);
-  cluster_.Replay(writes, 2s);
-  EXPECT_EQ(cluster_.CountFragments(path), kNodeCount);
-}
-
-// A split fails if its parent has just migrated.
-TEST_P(PolicyTest, FailedSplitOfAWriteHotDirectoryIsRetriedAtOnce) {
-  cluster_.AddCells(MakeDirectoryCells("/data/3/step-1"));
-  cluster_.FailNextSplit();
-  cluster_.Replay(MakeDirectoryTrace(1000, 50'000), 500ms);
-  EXPECT_EQ(cluster_.CountFragments("/data/3/step-1"), kNodeCount);
+TEST_P(PolicyTest, MemoryWatermarkLeavesHotDirectoriesTheirDestinations) {
+  const double node_entry_count = 3 * 10e6 / kNodeCount;
+  for (NodeId node = 1; node <= kNodeCount; ++node) {
+    cluster_.SetMemoryLimit(node, 2 * node_entry_count / 0.8 * TraceCluster::kBytesPerEntry);
+  }
+  cluster_.Replay(KeepUnchanged, 1s);
+  EXPECT_EQ(cluster_.hints().hot_directories().destinations_size(), kNodeCount);
 }
 
 TEST(PolicyOnSmallNamespaceTest, PartitionThatIsTheHotSpotIsSplit) {
@@ -231,6 +206,8 @@ TEST(PolicyOnSmallNamespaceTest, PartitionThatIsTheHotSpotIsSplit) {
 TEST(PolicyOnSmallNamespaceTest, SingleHotFileIsNotChased) {
   TraceCluster cluster(kNodeCount, {{"/hot", 1, 0, 1, 2.0}, {"/cold", 1, 0, 1, 0.01}});
   EXPECT_EQ(CountActions(cluster.Replay(KeepUnchanged, 2min)), 0);
+  EXPECT_THAT(cluster.hints().unrelieved_nodes(), testing::ElementsAre(1));
+  EXPECT_THAT(cluster.hints().hot_directories().destinations(), testing::Not(testing::Contains(1)));
 }
 
 TEST(PolicyOnSmallNamespaceTest, ManualBoundaryStays) {

@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/path.h"
 #include "protocol/frame.h"
-#include "shard/load/sibling_pattern.h"
+#include "shard/load/fragment_planner.h"
 #include "shard/load/split_planner.h"
 
 namespace ridgeway::balancer_test {
@@ -15,9 +15,8 @@ namespace {
 
 constexpr uint64_t kHashSeed = 7;
 constexpr Duration kCopyTimePerEntry = 2us;
+constexpr double kFollowerCpuPerWrite = 3e-6;
 constexpr double kCpuPerSample = 32 * 9.5e-6;  // The most that the replicas' sampler has.
-
-HashRange GetRange(const pb::Route& route) { return {route.first_hash(), route.last_hash()}; }
 
 pb::ShardLoad ScaleLoad(pb::ShardLoad load, double factor) {
   for (pb::PartitionLoad& partition : *load.mutable_partitions()) {
@@ -63,7 +62,22 @@ void TraceCluster::Restart(Duration election_interval, Duration measurement_inte
   }
 }
 
-void TraceCluster::AnnounceDirectory(const std::string& path) { new_directory_ = path; }
+void TraceCluster::SplitHotDirectory(const std::string& path, double writes_per_second) {
+  const ShardId source = FindOwner(path, 0).route.shard();
+  const FragmentPlan plan =
+      PlanFragments({{HashRange()}, {source}, writes_per_second, writes_per_second, random_()},
+                    hints().hot_directories());
+  pb::SplitRequest request;
+  request.set_path(path);
+  for (const Fragment& fragment : plan.fragments) request.add_cut_hashes(fragment.range.first);
+  Split(source, request);
+  for (const Fragment& fragment : plan.fragments) {
+    PutPartition(path, fragment.range, fragment.shard).departures[source] = now_;
+  }
+  pb::HotDirectorySplit& split = *unreported_loads_[source].add_hot_splits();
+  split.set_path(path);
+  split.set_transaction_number(version_);
+}
 
 void TraceCluster::AddCells(const std::vector<Cell>& cells) {
   for (const Cell& cell : cells) {
@@ -232,13 +246,12 @@ void TraceCluster::ApplyAction(const BalancerAction& action) {
     return StartMigration(action.id, *migrate);
   }
   if (const auto* split = std::get_if<SplitAction>(&action.change)) {
-    if (std::exchange(fails_next_split_, false)) return FinishAction(action.id, false);
     ++result_.split_count;
     for (const pb::SplitRequest& request : split->requests) Split(split->shard, request);
   } else if (const auto* merge = std::get_if<MergeAction>(&action.change)) {
     ++result_.merge_count;
     Merge(*merge);
-  } else {
+  } else if (std::holds_alternative<LeaderAction>(action.change)) {
     ++result_.leader_change_count;
     const auto [shard, leader] = std::get<LeaderAction>(action.change);
     leaders_[shard] = leader == kNoNode ? shard : leader;
@@ -254,20 +267,11 @@ void TraceCluster::FinishAction(uint64_t action_id, bool has_succeeded) {
 
 void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& report) {
   ResourceUsage usage;
-  std::map<std::string_view, double> write_rates;
   for (const size_t index : partition.cell_indexes) {
     const Cell& cell = cells_[index];
     usage.entry_count += cell.entry_count;
     usage.cpu += cell.cpu;
-    if (cell.write_frames_per_second > 0)
-      write_rates[cell.directory] += cell.write_frames_per_second;
-  }
-  for (const auto& [directory, rate] : write_rates) {
-    pb::HotKey& key = *report.add_directories();
-    key.set_key(std::string(directory));
-    key.set_write_frames_per_second(rate);
-    key.set_cpu(rate * kCpuPerWrite);
-    key.set_sibling_pattern(GetSiblingPattern(directory));
+    usage.follower_cpu += cell.write_frames_per_second * kFollowerCpuPerWrite;
   }
   const pb::Route& route = partition.route;
   pb::PartitionLoad& load = *report.add_partitions();
@@ -276,6 +280,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   load.set_version(route.version());
   if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(usage.entry_count));
   const double noise = std::normal_distribution()(random_) * std::sqrt(usage.cpu * kCpuPerSample);
+  load.set_follower_cpu(usage.follower_cpu);
   load.set_cpu(std::max(usage.cpu + noise, 0.0));
 
   const auto plan_split = [&](double Cell::*weight, size_t piece_count, auto& output) {
@@ -309,17 +314,11 @@ void TraceCluster::DescribeMigrations(const Partition& partition,
 
 void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
   std::map<ShardId, pb::MapChange> routes;
-  std::map<ShardId, pb::ShardLoad> loads;
+  std::map<ShardId, pb::ShardLoad> loads = std::exchange(unreported_loads_, {});
   for (const auto& [key, partition] : partitions_) {
     *routes[partition.route.shard()].mutable_routes()->add_added() = partition.route;
     DescribePartition(partition, loads[partition.route.shard()]);
     DescribeMigrations(partition, loads);
-  }
-  if (!new_directory_.empty()) {
-    pb::HotKey& directory =
-        *loads[FindOwner(new_directory_, 0).route.shard()].add_new_directories();
-    directory.set_sibling_pattern(GetSiblingPattern(new_directory_));
-    directory.set_key(std::exchange(new_directory_, {}));
   }
   const std::vector<double> entry_counts = SumByShard(&Cell::entry_count);
   std::map<NodeId, pb::NodeReport> node_reports;
@@ -347,6 +346,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     pb::ShardSummary& summary = *group.mutable_summary();
     summary.set_can_import(std::ranges::count(migrations_, shard, &Migration::destination) == 0);
     summary.set_entry_count(std::llround(entry_counts[shard - kFirstShard]));
+    summary.set_partition_count(routes[shard].routes().added_size());
     summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
     loads[shard].set_shard(shard);
     if (const auto share = follower_shares_.find(shard); share != follower_shares_.end()) {

@@ -52,15 +52,16 @@ class TraceCluster {
   void Restart(Duration election_interval, Duration measurement_interval);
 
   void AddCells(const std::vector<Cell>& cells);
-  void AnnounceDirectory(const std::string& path);  // The next report has it as new.
+  // Does what the leader of its shard does with a write-hot directory that is no boundary.
+  void SplitHotDirectory(const std::string& path, double writes_per_second);
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
   // The node after the shard's own serves `share` of its load.
   void SetFollowerShare(ShardId shard, double share) { follower_shares_[shard] = share; }
-  void FailNextSplit() { fails_next_split_ = true; }
   void SplitManually(const std::string& path);
 
+  const pb::BalancerHints& hints() const { return policy_->hints(); }
   const Partitions& partitions() const { return partitions_; }
   size_t CountFragments(const std::string& path) const;
 
@@ -107,8 +108,7 @@ class TraceCluster {
   std::unique_ptr<BalancerPolicy> policy_;
   PlanFunction plan_;  // Replaces `policy_` if set.
   std::mt19937_64 random_{1};
-  bool fails_next_split_ = false;
-  std::string new_directory_;
+  std::map<ShardId, pb::ShardLoad> unreported_loads_;
   uint64_t version_ = 0;
   TimePoint now_ = TimePoint(1h);
   TimePoint replay_start_;

@@ -35,19 +35,5 @@ TEST(HeavyHittersTest, ForgetsKeysThatHaveDecayed) {
   EXPECT_TRUE(GetTop(sketch, 1).directories().empty());
 }
 
-TEST(HeavyHittersTest, EstimatesTheWriteRateOfANewKeyEarly) {
-  HeavyHitters sketch;
-  const auto run_steps = [&sketch](int step_count) {
-    for (int step = 0; step < step_count; ++step) {
-      sketch.Add("key", {.cpu = 1, .write_frames_per_second = 20});
-      sketch.Scale(0.98);  // The sum converges to 980.
-    }
-    return sketch.EstimateWriteFrameRate("key");
-  };
-  EXPECT_LT(run_steps(5), 100);
-  EXPECT_NEAR(run_steps(10), 980, 1);
-  EXPECT_NEAR(run_steps(500), 980, 1);
-}
-
 }  // namespace
 }  // namespace ridgeway

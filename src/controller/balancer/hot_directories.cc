@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/path.h"
+#include "controller/balancer/planning_round.h"
+
+// The shards split their write-hot directories themselves. The controller tells them beforehand
+// when to do so and which shards to use, and afterwards adopts the fragments.
+namespace ridgeway {
+namespace {
+
+using Node = ClusterModel::Node;
+using Shard = ClusterModel::Shard;
+
+// The fixed cost of a frame with one write; see shard/load/load_tracker.cc.
+constexpr double kWriteCpuSeconds = 15e-6;
+// Ratios of measured CPU time to the fixed costs. The maximum keeps snapshots and copies, which the
+// fixed costs omit, from making every directory look hot.
+constexpr double kDefaultCostRatio = 2;
+constexpr double kMaxCostRatio = 4;
+// A node with less load spends most of its CPU time on wakeups and timers.
+constexpr double kMinMeasuredUtilization = 0.25;
+constexpr double kMinMeasuredCpu = 0.05;
+// A busy node batches more, so it takes further requests at less than the mean cost.
+constexpr double kMinSpareFraction = 0.1;
+constexpr size_t kMaxDestinationCount = 128;
+
+// The single writes a second that take one core of the median busy node.
+double EstimateWriteCapacity(PlanningRound& round) {
+  std::vector<double> ratios;
+  for (const auto& [id, node] : round.model().nodes()) {
+    double cpu = 0;
+    for (const pb::ShardLoad& load : round.input().reports.FindNode(id)->report.loads()) {
+      cpu += load.total().cpu();
+    }
+    if (node.utilization >= kMinMeasuredUtilization && cpu >= kMinMeasuredCpu) {
+      ratios.push_back(std::min(node.utilization / cpu, kMaxCostRatio));
+    }
+  }
+  std::ranges::sort(ratios);
+  const double cost_factor = round.options().cost_factor;
+  const double ratio = ratios.empty() ? std::max(kDefaultCostRatio, cost_factor)
+                                      : std::max(ratios[ratios.size() / 2] * cost_factor, 1.0);
+  return 1 / (ratio * kWriteCpuSeconds);
+}
+
+// One shard for each of the least loaded nodes. Unlike other moves, the split of a hot directory
+// may pass the memory watermark and the balancer's limit of partitions.
+std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
+  const double max_cpu = round.options().high_watermark * round.model().mean_node_cpu() +
+                         round.options().hot_write_cpu;
+  std::vector<std::pair<bool, const Shard*>> candidates;
+  for (const Shard& shard : round.model().shards()) {
+    if (shard.has_all_replicas && shard.leader->cpu <= max_cpu &&
+        std::ranges::all_of(shard.replicas, &Node::accepts_entries)) {
+      candidates.emplace_back(!round.CanAccept(shard, {}), &shard);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [](const auto& candidate) {
+    return std::pair(candidate.first, candidate.second->leader->cpu);
+  });
+  std::vector<const Shard*> shards;
+  std::set<NodeId> leaders;
+  for (const auto& [is_above_watermark, shard] : candidates) {
+    if (shards.size() < kMaxDestinationCount && leaders.insert(shard->leader->id).second) {
+      shards.push_back(shard);
+    }
+  }
+  std::ranges::sort(shards, {}, &Shard::id);
+  return shards;
+}
+
+void AdoptSplit(PlanningRound& round, const Shard& shard, const pb::HotDirectorySplit& split) {
+  for (ClusterModel::Partition& fragment : round.model().FindFragments(split.path())) {
+    fragment.history->origin = PartitionOrigin::kLoadSplit;
+  }
+  const std::pair key(shard.id, split.transaction_number());
+  if (!round.history().reported_splits.insert_or_assign(key, round.now()).second) return;
+  round.history().manual_changes.erase(split.path());
+  round.AddAction({.change = ReportedSplit(),
+                   .description = fmt::format("{} on shard {}, which moved {} fragments in {} ms",
+                                              QuoteText(split.path()), shard.id,
+                                              split.moved_fragment_count(), split.duration_ms()),
+                   .reason = fmt::format("it took {:.0f} writes/s", split.writes_per_second())});
+}
+
+}  // namespace
+
+void AdoptHotSplits(PlanningRound& round) {
+  std::erase_if(round.history().reported_splits,
+                [&](const auto& item) { return round.now() - item.second > 1min; });
+  for (const Shard& shard : round.model().shards()) {
+    if (shard.report == nullptr) continue;
+    for (const auto& split : shard.report->hot_splits()) AdoptSplit(round, shard, split);
+  }
+}
+
+pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round) {
+  const double capacity = EstimateWriteCapacity(round);
+  const std::vector<const Shard*> shards = FindSpareShards(round);
+  pb::HotDirectoryHints hints;
+  double spare_fraction = 0;
+  for (const Shard* shard : shards) {
+    hints.add_destinations(shard->id);
+    spare_fraction += std::max(1 - shard->leader->utilization, kMinSpareFraction) / shards.size();
+  }
+  hints.set_hot_writes_per_second(round.options().hot_write_cpu * capacity);
+  hints.set_spare_writes_per_second(spare_fraction * capacity);
+  return hints;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,150 @@
+#include "shard/migration/hot_directory_splitter.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/path.h"
+#include "routing/packed_routes.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kMaxHandoverCount = 32;
+constexpr Duration kReplanDelay = 100ms;
+// Several reports and status requests fall into this time.
+constexpr Duration kReportLifetime = 4s;
+// A directory that cannot be split is reported from this multiple of the hot rate on.
+constexpr double kOverloadRateFactor = 3;
+constexpr uint64_t kRouteGapStep = uint64_t{1} << 26;
+
+}  // namespace
+
+void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_view frame,
+                                       TimePoint arrival) {
+  frames_until_sample_ =
+      1 + context_.loop.GenerateRandom() % (2 * WriteBurstDetector::kSamplePeriod - 1);
+  const double hot_rate = hints_.hot_directories().hot_writes_per_second();
+  ByteReader reader(frame);
+  if (hot_rate <= 0 || !DecodeRequest(reader, request_) || request_.path.size() > kMaxPathBytes ||
+      !IsCanonicalPath(request_.path) || IsRootPath(request_.path) ||
+      !origin.principal->Permits(request_.path, Access::kWrite)) {
+    return;
+  }
+  const Namespace& name_space = context_.state.name_space;
+  const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), request_.path);
+  if (!name_space.Resolve(key).found()) return;
+  const auto estimate = detector_.AddSample(key.directory, key.hash, arrival, hot_rate);
+  if (estimate.writes_per_second > 0 && CanStartHandover(key.directory)) {
+    EvaluateDirectory(key.directory, estimate);
+  }
+}
+
+bool HotDirectorySplitter::CanStartHandover(std::string_view path) const {
+  return handovers_.size() < kMaxHandoverCount && !handovers_.contains(path);
+}
+
+void HotDirectorySplitter::EvaluateDirectory(std::string_view path,
+                                             WriteBurstDetector::Estimate estimate) {
+  const std::optional<HotDirectory> dominant =
+      dependencies_.writes.FindDominantDirectory(context_.loop.Now());
+  const bool is_dominant = dominant && dominant->path == path;
+  if (!estimate.is_hot && !is_dominant) return;
+  const double rate =
+      std::max(estimate.writes_per_second, is_dominant ? dominant->offered_rate : 0);
+  const pb::HotDirectoryHints& hints = hints_.hot_directories();
+  if (estimate.has_many_names) {
+    FragmentPlan plan =
+        PlanFragments({FindLocalRanges(path), FindOwners(path), rate,
+                       std::max(rate, estimate.total_writes_per_second), HashPrefix(path)},
+                      hints);
+    if (!plan.fragments.empty()) return SplitDirectory(std::string(path), std::move(plan), rate);
+  }
+  if (is_dominant || rate >= kOverloadRateFactor * hints.hot_writes_per_second()) {
+    ReportOverload(path, estimate.has_many_names ? "no other shard has spare capacity for them"
+                                                 : "they go to only a few names");
+  }
+  handovers_[std::string(path)] = nullptr;
+  AllowNextHandover(std::string(path), kReplanDelay);
+}
+
+std::vector<HashRange> HotDirectorySplitter::FindLocalRanges(std::string_view path) const {
+  std::vector<HashRange> ranges;
+  for (const Partition* partition : context_.state.name_space.partitions().FindBelow(path)) {
+    if (partition->prefix != path) continue;
+    if (!ranges.empty() && ranges.back().last + 1 == partition->range.first) {
+      ranges.back().last = partition->range.last;
+    } else {
+      ranges.push_back(partition->range);
+    }
+  }
+  if (ranges.empty()) ranges.emplace_back();  // The directory is no boundary.
+  return ranges;
+}
+
+std::set<ShardId> HotDirectorySplitter::FindOwners(std::string_view path) const {
+  std::set<ShardId> owners{context_.state.shard()};
+  for (uint64_t hash = 0; hash <= kMaxNameHash;) {
+    const auto route = context_.node.cluster.FindRoute({path, static_cast<NameHash>(hash)});
+    const bool is_fragment = route && route->prefix() == path;
+    if (is_fragment) owners.insert(route->shard());
+    hash = is_fragment ? uint64_t{route->last_hash()} + 1 : hash + kRouteGapStep;
+  }
+  return owners;
+}
+
+void HotDirectorySplitter::SplitDirectory(const std::string& path, FragmentPlan plan,
+                                          double writes_per_second) {
+  if (plan.fragments.empty() || !CanStartHandover(path)) return;
+  handovers_[path] = std::make_unique<FragmentHandover>(
+      dependencies_, path, std::move(plan),
+      std::bind_front(&HotDirectorySplitter::OnHandoverDone, this, path, writes_per_second));
+}
+
+void HotDirectorySplitter::OnHandoverDone(const std::string& path, double writes_per_second,
+                                          const FragmentHandover::Outcome& outcome) {
+  spdlog::info(
+      "event=hot_directory_split shard={} path={} writes_per_second={:.0f} moved_fragment_count={} "
+      "duration_ms={} error=[{}]",
+      context_.state.shard(), QuoteText(path), writes_per_second, outcome.moved_count,
+      outcome.duration / 1ms, outcome.error);
+  detector_.RecordSplit(path, context_.loop.Now());
+  // Attempts that keep failing hold the writes for a third of the time at most.
+  AllowNextHandover(path, outcome.error.empty() ? kReplanDelay : 2 * outcome.duration);
+  if (outcome.moved_count == 0) return ReportOverload(path, outcome.error);
+
+  if (recent_splits_.size() == kMaxHandoverCount) recent_splits_.pop_front();
+  pb::HotDirectorySplit& split =
+      recent_splits_.emplace_back(context_.loop.Now(), pb::HotDirectorySplit()).second;
+  split.set_path(path);
+  split.set_transaction_number(outcome.first_transaction_number);
+  split.set_moved_fragment_count(outcome.moved_count);
+  split.set_writes_per_second(writes_per_second);
+  split.set_duration_ms(outcome.duration / 1ms);
+  context_.node.request_report();
+}
+
+void HotDirectorySplitter::AllowNextHandover(const std::string& path, Duration delay) {
+  context_.loop.StartTimer(delay, guard_.Wrap([this, path] { handovers_.erase(path); }));
+}
+
+void HotDirectorySplitter::AddRecentSplits(pb::ShardLoad& report) {
+  std::erase_if(recent_splits_, [this](const auto& item) {
+    return context_.loop.Now() - item.first > kReportLifetime;
+  });
+  for (const auto& [time, split] : recent_splits_) *report.add_hot_splits() = split;
+}
+
+void HotDirectorySplitter::ReportOverload(std::string_view path, std::string_view cause) {
+  overload_ = fmt::format("the writes to {} cannot be spread: {}", QuoteText(path), cause);
+  overload_time_ = context_.loop.Now();
+}
+
+std::string HotDirectorySplitter::DescribeUnrelievedOverload() const {
+  if (!overload_.empty() && context_.loop.Now() - overload_time_ <= kReportLifetime) {
+    return overload_;
+  }
+  if (std::ranges::count(hints_.unrelieved_nodes(), context_.node.id) == 0) return {};
+  return "no split or move of its partitions would help; see `ridgeway top`";
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "shard/load/write_burst_detector.h"
+#include "shard/migration/fragment_handover.h"
+
+namespace ridgeway {
+
+// Decides on a shard's leader when to split a write-hot directory, and where its fragments go. It
+// uses only the balancer's last hints, so it works while the controller is down.
+class HotDirectorySplitter {
+ public:
+  // `hints` outlives this object, and is empty while the balancer is off.
+  HotDirectorySplitter(const FragmentHandover::Dependencies& dependencies,
+                       const pb::BalancerHints& hints)
+      : dependencies_(dependencies), context_(dependencies.context), hints_(hints) {}
+
+  // `frame` starts with a write, and may be malformed. A batch counts as its first write.
+  void ObserveFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
+    if (--frames_until_sample_ == 0) [[unlikely]] {
+      SampleFrame(origin, frame, arrival);
+    }
+  }
+
+  // Does nothing if `plan` has no fragment, or while an earlier split of `path` is in progress.
+  void SplitDirectory(const std::string& path, FragmentPlan plan, double writes_per_second);
+
+  void AddRecentSplits(pb::ShardLoad& report);
+
+  // Why neither a split nor the controller relieves this shard. Empty if it needs no relief.
+  std::string DescribeUnrelievedOverload() const;
+
+ private:
+  void SampleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+  bool CanStartHandover(std::string_view path) const;
+  void EvaluateDirectory(std::string_view path, WriteBurstDetector::Estimate estimate);
+  std::vector<HashRange> FindLocalRanges(std::string_view path) const;
+  std::set<ShardId> FindOwners(std::string_view path) const;
+  void OnHandoverDone(const std::string& path, double writes_per_second,
+                      const FragmentHandover::Outcome& outcome);
+  void AllowNextHandover(const std::string& path, Duration delay);
+  void ReportOverload(std::string_view path, std::string_view cause);
+
+  const FragmentHandover::Dependencies dependencies_;
+  const ShardContext& context_;
+  const pb::BalancerHints& hints_;
+  uint64_t frames_until_sample_ = 1;
+  Request request_;
+  WriteBurstDetector detector_;
+  // By path. An entry stays for a while after a failure, and is null if there was no plan.
+  std::map<std::string, std::unique_ptr<FragmentHandover>, std::less<>> handovers_;
+  std::deque<std::pair<TimePoint, pb::HotDirectorySplit>> recent_splits_;
+  std::string overload_;
+  TimePoint overload_time_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
