@@ -74,4 +74,7 @@ the node, which is 4 GB for a million siblings at a depth of 4 KB.
 ## What remains
 
 The whole map has no bound below 17 MiB for each shard, and each node keeps it in memory more than once. The reply to
-`list_routes`, which only the benchmark uses, is not divided.
+`list_routes` and the dashboard read the route table in pages of 128 KiB.
+
+The cache of client identities holds 32 MiB. A pending request points to its identity for an unbounded time, so eviction by age would
+be unsafe. Each `ClientOrigin` holds a reference count instead.

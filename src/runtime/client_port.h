@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string_view>
 
 #include "base/address.h"
@@ -11,12 +12,13 @@
 
 namespace ridgeway {
 
-// All that a node needs to answer a frame, at any later time. Trivially copyable.
+// All that a node needs to answer a frame, at any later time.
 struct ClientOrigin {
   Address address;
-  uint64_t connection_id = 0;            // 0 for a datagram.
-  const Principal* principal = nullptr;  // Lives as long as the ClientPort.
-  std::array<uint8_t, 64> session{};     // Private to the ClientPort.
+  uint64_t connection_id = 0;                   // 0 for a datagram.
+  const Principal* principal = nullptr;         // Lives as long as this origin.
+  std::array<uint8_t, 64> session{};            // Private to the ClientPort.
+  std::shared_ptr<const void> principal_owner;  // Null if the ClientPort never frees `principal`.
 
   bool operator==(const ClientOrigin&) const = default;
 };

@@ -12,6 +12,14 @@ namespace {
 // A ticket of a retired key gets a prompt rejection. One of an unknown key gets no reply.
 constexpr size_t kMaxRetiredKeyCount = 16;
 
+size_t EstimateCachedBytes(const Identity& identity) {
+  constexpr size_t kIndexBytes = 96;
+  size_t bytes =
+      kIndexBytes + sizeof(AccessControl::KnownCredential) + identity.principal.name.size();
+  for (const Grant& grant : identity.principal.grants) bytes += sizeof(grant) + grant.prefix.size();
+  return bytes;
+}
+
 }  // namespace
 
 void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
@@ -28,7 +36,7 @@ void AccessControl::SetTicketKeys(const std::vector<TicketKey>& keys) {
       keys_.push_back({previous.id, previous.key, /*is_retired=*/true});
     }
   }
-  for (auto& [id, credential] : credentials_) credential.cached_key_id.reset();
+  for (auto& [id, credential] : credentials_) credential->cached_key_id.reset();
 }
 
 AddressToken AccessControl::ComputeAddressToken(const Address& client) const {
@@ -38,15 +46,36 @@ AddressToken AccessControl::ComputeAddressToken(const Address& client) const {
 void AccessControl::SetRevokedSerials(const std::vector<SerialNumber>& serials) {
   revoked_serials_ = {serials.begin(), serials.end()};
   for (auto& [id, credential] : credentials_) {
-    credential.is_revoked = IsRevoked(credential.identity.serial);
+    credential->is_revoked = IsRevoked(credential->identity.serial);
   }
 }
 
 const AccessControl::KnownCredential& AccessControl::AddCredential(const Identity& identity) {
   const KeyLabel id = HashToLabel(EncodeIdentity(identity));
-  const auto [position, is_new] = credentials_.try_emplace(id);
-  if (is_new) position->second = {id, identity, IsRevoked(identity.serial)};
-  return position->second;
+  if (const auto known = credentials_.find(id); known != credentials_.end()) return *known->second;
+  cache_bytes_ += EstimateCachedBytes(identity);
+  EvictCredentials();
+  KnownCredential& credential = *eviction_queue_.emplace_back(std::make_shared<KnownCredential>());
+  credential.id = id;
+  credential.identity = identity;
+  credential.is_revoked = IsRevoked(identity.serial);
+  credentials_[id] = &credential;
+  return credential;
+}
+
+// Keeps the credentials of connections and pending requests, which a revocation must still reach.
+void AccessControl::EvictCredentials() {
+  for (size_t count = eviction_queue_.size(); count > 0 && cache_bytes_ > max_cache_bytes_;
+       --count) {
+    std::shared_ptr<KnownCredential> oldest = std::move(eviction_queue_.front());
+    eviction_queue_.pop_front();
+    if (oldest.use_count() > 1) {
+      eviction_queue_.push_back(std::move(oldest));
+    } else {
+      cache_bytes_ -= EstimateCachedBytes(oldest->identity);
+      credentials_.erase(oldest->id);
+    }
+  }
 }
 
 const AccessControl::KnownCredential* AccessControl::AddPresentedCredential(
@@ -80,7 +109,7 @@ std::optional<AccessControl::ResolvedTicket> AccessControl::ResolveTicket(const 
     return ResolvedTicket{DeriveKey(DeriveKey(key->key, ticket.credential_id), session_label),
                           nullptr, key->is_retired};
   }
-  KnownCredential& credential = position->second;
+  KnownCredential& credential = *position->second;
   if (credential.cached_key_id != key->id) {
     credential.cached_key_id = key->id;
     credential.cached_credential_key = DeriveKey(key->key, credential.id);

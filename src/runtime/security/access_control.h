@@ -1,13 +1,16 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
+#include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
+#include "runtime/client_port.h"
 #include "runtime/security/credentials.h"
 #include "runtime/security/envelope.h"
 
@@ -21,8 +24,16 @@ namespace ridgeway {
 // so any node derives the session key from the ticket, and a changed ticket gives a useless key.
 class AccessControl {
  public:
-  // Lives as long as the AccessControl. There is one for each certificate that was used.
-  struct KnownCredential {
+  static constexpr size_t kDefaultMaxCacheBytes = 32 << 20;  // About 80,000 typical certificates.
+
+  // The cached contents of one certificate. The next AddCredential may free it, unless a
+  // ClientOrigin has it. Its holder is then asked for its identity again.
+  struct KnownCredential : std::enable_shared_from_this<KnownCredential> {
+    void AttachTo(ClientOrigin& origin) const {
+      origin.principal = &identity.principal;
+      origin.principal_owner = shared_from_this();
+    }
+
     KeyLabel id{};
     Identity identity;
     bool is_revoked = false;
@@ -36,7 +47,11 @@ class AccessControl {
     bool is_key_retired = false;  // If so, `session_key` may only seal the rejection.
   };
 
-  explicit AccessControl(const TicketKey& initial_key) { SetTicketKeys({initial_key}); }
+  explicit AccessControl(const TicketKey& initial_key,
+                         size_t max_cache_bytes = kDefaultMaxCacheBytes)
+      : max_cache_bytes_(max_cache_bytes) {
+    SetTicketKeys({initial_key});
+  }
 
   // See NodeEndpoint.
   void SetTicketKeys(const std::vector<TicketKey>& keys);
@@ -76,11 +91,16 @@ class AccessControl {
     bool is_retired = false;
   };
 
+  void EvictCredentials();
+
+  const size_t max_cache_bytes_;
   std::vector<IdentifiedKey> keys_;  // The issuing key first, and the retired keys last.
   KeyLabel address_token_key_{};
   Duration wall_offset_{};
   absl::flat_hash_set<SerialNumber> revoked_serials_;
-  absl::node_hash_map<KeyLabel, KnownCredential> credentials_;
+  absl::flat_hash_map<KeyLabel, KnownCredential*> credentials_;
+  std::deque<std::shared_ptr<KnownCredential>> eviction_queue_;  // Owns `credentials_`.
+  size_t cache_bytes_ = 0;
 };
 
 }  // namespace ridgeway

@@ -44,6 +44,29 @@ TEST(AccessControlTest, TicketAdmitsOnlyTheIdentityThatItWasIssuedFor) {
   EXPECT_EQ(other_node.AddPresentedCredential(ticket, EncodeIdentity(identity)), nullptr);
 }
 
+TEST(AccessControlTest, EvictsOnlyCredentialsThatNoOriginHas) {
+  AccessControl node(GenerateTicketKey(), /*max_cache_bytes=*/10'000);
+  ClientOrigin origin;
+  std::vector<IssuedTicket> tickets;
+  for (SerialNumber serial = 0; serial < 1000; ++serial) {
+    const AccessControl::KnownCredential& credential = node.AddCredential({.serial = serial});
+    if (serial == 0) credential.AttachTo(origin);
+    tickets.push_back(node.IssueTicket(credential, 0, 8h));
+  }
+  const auto find_credential = [&](const IssuedTicket& issued) {
+    const auto resolved =
+        node.ResolveTicket(issued.ticket).value_or(AccessControl::ResolvedTicket());
+    EXPECT_EQ(resolved.session_key, issued.session_key);
+    return resolved.credential;
+  };
+  EXPECT_GT(std::ranges::count(tickets, nullptr, find_credential), 950);
+  node.SetRevokedSerials({0, 1});
+  ASSERT_NE(find_credential(tickets[0]), nullptr);
+  EXPECT_TRUE(find_credential(tickets[0])->is_revoked);
+  EXPECT_EQ(find_credential(tickets[1]), nullptr);
+  EXPECT_TRUE(node.AddCredential({.serial = 1}).is_revoked);
+}
+
 TEST(ReassemblerTest, JoinsReorderedFragmentsAndEvictsTheOldestReply) {
   Reassembler assembler;
   const std::string full(kFragmentBytes, 'a');

@@ -86,7 +86,7 @@ bool DatagramServer::ProcessDatagram(size_t index) {
         EnqueueFrame({header->ticket.credential_id, header->destination, origin,
                       std::string(*payload), GetArrivalTime(index)});
       } else {
-        origin.principal = &credential->identity.principal;
+        credential->AttachTo(origin);
         handler_.OnClientFrame(header->destination, origin, *payload, GetArrivalTime(index));
       }
       return true;
@@ -130,7 +130,7 @@ void DatagramServer::ReleaseWaitingFrames(const AccessControl::KnownCredential& 
   std::erase_if(waiting_frames_, [&](const WaitingFrame& parked) {
     if (parked.credential_id != credential.id) return false;
     ClientOrigin origin = parked.origin;
-    origin.principal = &credential.identity.principal;
+    credential.AttachTo(origin);
     if (!credential.is_revoked) {
       handler_.OnClientFrame(parked.destination, origin, parked.frame, parked.arrival);
     }
