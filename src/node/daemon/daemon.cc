@@ -15,6 +15,7 @@
 #include "base/errors.h"
 #include "base/host_resources.h"
 #include "node/daemon/metrics_text.h"
+#include "node/daemon/snapshot_sleep_policy.h"
 #include "node/dashboard/dashboard.h"
 #include "node/http/http_server.h"
 #include "node/node.h"
@@ -104,6 +105,7 @@ class Daemon {
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
     loop_->SetMonitor(&slice_monitor_);
+    loop_->SetRealTimeSleepPolicy(SnapshotSleepPolicy(*loop_, slice_monitor_));
     loop_->EnableBatching(config_.batching_interval_us * 1us);
     RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());

@@ -16,6 +16,7 @@
 #include "base/prefetch.h"
 #include "runtime/linux/loop/background_thread.h"
 #include "runtime/linux/loop/batch_pacer.h"
+#include "runtime/linux/loop/core_throttle.h"
 #include "runtime/linux/loop/slice_monitor.h"
 #include "runtime/linux/loop/thread_scheduling.h"
 #include "runtime/linux/loop/timer_queue.h"
@@ -27,14 +28,6 @@ constexpr size_t kMaxEventsPerIteration = 256;
 constexpr size_t kMaxPostponedIterationCount = 64;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinBatchingSleep = 30us;
-// A real-time thread that never sleeps starves its core's kernel workers, on which the disk syncs
-// of all processes depend.
-constexpr Duration kMaxRealTimeBusyPeriod = 4ms;
-constexpr Duration kRealTimeSleep = 50us;
-// It also starves the snapshots that free its log, so it sleeps longer while a bulk job is late,
-// unless it has answered a lookup in that time.
-constexpr Duration kMaxBulkJobDuration = 20ms;
-constexpr Duration kRealTimeSleepForBulkJob = 1200us;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -109,6 +102,13 @@ class EpollEventLoop final : public LinuxEventLoop {
     if (!thread) thread = std::make_unique<BackgroundThread>(*this, GetOrderingExecutor(executor));
     thread->Submit(executor == BackgroundExecutor::kRecovery, std::move(work), std::move(done));
   }
+
+  TimePoint GetWorkStartTime(BackgroundExecutor executor) const override {
+    const auto& thread = background_threads_[static_cast<size_t>(GetOrderingExecutor(executor))];
+    return thread ? thread->GetJobStartTime() : TimePoint::max();
+  }
+
+  void SetRealTimeSleepPolicy(SleepPolicy policy) override { sleep_policy_ = std::move(policy); }
 
   void StopBackgroundThreads() override {
     for (std::unique_ptr<BackgroundThread>& thread : background_threads_) {
@@ -266,7 +266,6 @@ class EpollEventLoop final : public LinuxEventLoop {
     const TimePoint end_time = Now() + kSliceLength;
     do {
       scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
-        if (work_class == WorkClass::kLookup) last_lookup_time_ = busy_since_;
         RunDeferredTasks([](Task& task) { task(); });
         FlushOutput();
         const Duration length = FinishTask();
@@ -295,9 +294,10 @@ class EpollEventLoop final : public LinuxEventLoop {
 
   // The batching sleep is outside epoll, so that no sender has to wake this thread.
   int PollEvents(Duration max_wait, bool waits_for_event) {
-    const TimePoint start_time = is_real_time_ ? SleepIfMonopolizingCore() : TimePoint();
+    const TimePoint start_time = is_real_time_ ? ShareCore() : TimePoint();
     Duration timeout = GetSleepTime(max_wait);
-    if (GetBatchingInterval() > 0ns && timeout > 0ns && !has_backlog_) {
+    const bool may_sleep = timeout > 0ns;
+    if (GetBatchingInterval() > 0ns && may_sleep && !has_backlog_) {
       const Duration delay = pacer_.GetNextPollTime() - Now();
       if (delay >= kMinBatchingSleep) {
         std::this_thread::sleep_for(delay);
@@ -309,20 +309,23 @@ class EpollEventLoop final : public LinuxEventLoop {
     const TimePoint now = Now();
     pacer_.RecordPoll(now);
     task_time_ = task_start_time_ = now;
-    if (now - start_time >= kMinBatchingSleep) busy_since_ = now;
+    if (may_sleep && now - start_time >= kMinBatchingSleep) throttle_.OnIdleEnded(now);
     return event_count;
   }
 
-  // Returns the time before the sleep.
-  TimePoint SleepIfMonopolizingCore() {
-    const TimePoint now = Now();
-    if (now - busy_since_ >= kMaxRealTimeBusyPeriod) {
-      const auto& thread = background_threads_[static_cast<size_t>(BackgroundExecutor::kBulk)];
-      const bool should_yield = last_lookup_time_ < now - kMaxBulkJobDuration && thread &&
-                                thread->GetJobStartTime() < now - kMaxBulkJobDuration;
-      std::this_thread::sleep_for(should_yield ? kRealTimeSleepForBulkJob : kRealTimeSleep);
+  // Returns the time at which the thread continues.
+  TimePoint ShareCore() {
+    TimePoint now = Now();
+    if (throttle_.IsYieldDue(now)) {
+      const TimePoint yield_start = now;
+      std::this_thread::yield();
+      now = Now();
+      throttle_.OnYielded(yield_start, now);
     }
-    return now;
+    const Duration sleep_time = is_real_time_ ? throttle_.TakeSleepTime(now) : 0ns;
+    if (sleep_time == 0ns) return now;
+    std::this_thread::sleep_for(std::max(sleep_time, sleep_policy_ ? sleep_policy_(now) : 0ns));
+    return Now();
   }
 
   int WaitForEvents(Duration timeout) {
@@ -363,8 +366,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   Descriptor wakeup_;
   Descriptor signals_;
   const bool is_real_time_ = IsRealTimeThread();
-  TimePoint busy_since_;
-  TimePoint last_lookup_time_;  // The start of the last busy period that answered a lookup.
+  CoreThrottle throttle_;
+  SleepPolicy sleep_policy_;
   bool has_precise_wait_ = true;
   size_t postponed_iteration_count_ = 0;
   std::array<epoll_event, kMaxEventsPerIteration> events_{};

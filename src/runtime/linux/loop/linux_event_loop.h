@@ -62,6 +62,14 @@ class LinuxEventLoop : public EventLoop {
   // Reports each task and slice to `monitor`, which outlives the loop's runs.
   virtual void SetMonitor(SliceMonitor* monitor) = 0;
 
+  // A busy loop on a real-time thread sleeps briefly every few milliseconds; see CoreThrottle.
+  // `policy` runs before each such sleep, and returns its minimum length.
+  using SleepPolicy = absl::AnyInvocable<Duration(TimePoint now)>;
+  virtual void SetRealTimeSleepPolicy(SleepPolicy policy) = 0;
+
+  // When `executor` started the work that it is running, or TimePoint::max().
+  virtual TimePoint GetWorkStartTime(BackgroundExecutor executor) const = 0;
+
   // Makes the current or the next Run return. Thread-safe.
   void Stop();
 

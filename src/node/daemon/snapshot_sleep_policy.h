@@ -1,0 +1,36 @@
+#pragma once
+
+#include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/linux/loop/slice_monitor.h"
+
+namespace ridgeway {
+
+// For LinuxEventLoop::SetRealTimeSleepPolicy. A real-time loop that a bulk import saturates starves
+// the snapshots that free its log. So it sleeps longer while a step of a snapshot is late, unless
+// it also serves lookups, whose latency would suffer.
+class SnapshotSleepPolicy {
+ public:
+  SnapshotSleepPolicy(const LinuxEventLoop& loop, const SliceMonitor& monitor)
+      : loop_(loop),
+        lookup_slices_(monitor.histograms()[static_cast<size_t>(WorkClass::kLookup)]) {}
+
+  Duration operator()(TimePoint now) {
+    if (std::exchange(lookup_cpu_time_, lookup_slices_.sum()) != lookup_slices_.sum()) {
+      last_lookup_time_ = now;
+    }
+    const TimePoint limit = now - kMaxStepDuration;
+    const bool is_late = loop_.GetWorkStartTime(BackgroundExecutor::kBulk) < limit;
+    return is_late && last_lookup_time_ < limit ? kLongSleep : Duration::zero();
+  }
+
+ private:
+  static constexpr Duration kMaxStepDuration = 20ms;
+  static constexpr Duration kLongSleep = 1200us;
+
+  const LinuxEventLoop& loop_;
+  const LatencyHistogram& lookup_slices_;
+  Duration lookup_cpu_time_{};
+  TimePoint last_lookup_time_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,48 @@
+#include "runtime/linux/loop/core_throttle.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeway {
+namespace {
+
+// Returns the share of one second for which a loop sleeps, if it runs out of work after each
+// `busy_time` and a yield takes `yield_time`.
+double MeasureSleepShare(Duration busy_time, Duration yield_time) {
+  CoreThrottle throttle;
+  Duration total_sleep_time{};
+  TimePoint idle_time;
+  for (TimePoint now; now < TimePoint() + 1s; now += 50us) {
+    if (throttle.IsYieldDue(now)) {
+      throttle.OnYielded(now, now + yield_time);
+      now += yield_time;
+    }
+    const Duration sleep_time = throttle.TakeSleepTime(now);
+    total_sleep_time += sleep_time;
+    now += sleep_time;
+    if (now >= idle_time) {
+      throttle.OnIdleEnded(now);
+      idle_time = now + busy_time;
+    }
+  }
+  return ToSeconds(total_sleep_time);
+}
+
+TEST(CoreThrottleTest, LoopWithIdleTimeAndItsOwnCoreNeverSleeps) {
+  EXPECT_EQ(MeasureSleepShare(1ms, 1us), 0);
+}
+
+TEST(CoreThrottleTest, SaturatedCoreStaysBelowTheKernelsRealTimeLimit) {
+  EXPECT_NEAR(MeasureSleepShare(1s, 1us), 0.07, 0.015);
+  EXPECT_NEAR(MeasureSleepShare(1ms, 200us), 0.07, 0.015);
+}
+
+TEST(CoreThrottleTest, YieldIsDueAfterAShortRun) {
+  CoreThrottle throttle;
+  const TimePoint start = TimePoint() + 1s;
+  throttle.OnIdleEnded(start);
+  EXPECT_FALSE(throttle.IsYieldDue(start + 50us));
+  EXPECT_TRUE(throttle.IsYieldDue(start + 150us));
+}
+
+}  // namespace
+}  // namespace ridgeway
