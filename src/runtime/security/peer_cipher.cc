@@ -21,9 +21,21 @@ PeerSessionId DeriveSessionId(const SecretKey& secret) {
 
 }  // namespace
 
+PeerCipher::KeySequence::KeySequence(const SecretKey& secret)
+    : secret_(secret), key_(DeriveIndexedKey(secret, key_index_)) {}
+
+const SecretKey& PeerCipher::KeySequence::GetKey(uint64_t sequence) {
+  const uint64_t key_index = sequence / kDatagramsPerKey;
+  if (key_index != key_index_) {
+    key_index_ = key_index;
+    key_ = DeriveIndexedKey(secret_, key_index);
+  }
+  return key_;
+}
+
 PeerCipher::PeerCipher(const SecretKey& send_secret, const SecretKey& receive_secret)
-    : send_secret_(send_secret),
-      receive_secret_(receive_secret),
+    : send_keys_(send_secret),
+      receive_keys_(receive_secret),
       send_id_(DeriveSessionId(send_secret)),
       receive_id_(DeriveSessionId(receive_secret)) {}
 
@@ -31,16 +43,14 @@ std::string_view PeerCipher::Seal(PeerDatagramType type, std::string_view payloa
   PeerHeader header{.type = type, .session_id = send_id_};
   const uint64_t sequence = ++sent_sequence_;
   std::memcpy(header.nonce.data(), &sequence, sizeof(sequence));
-  return SealDatagram(DeriveIndexedKey(send_secret_, sequence / kDatagramsPerKey), header, payload,
-                      output);
+  return SealDatagram(send_keys_.GetKey(sequence), header, payload, output);
 }
 
 std::optional<std::string_view> PeerCipher::Open(const PeerHeader& header,
                                                  std::string_view datagram, PayloadBuffer& buffer) {
   uint64_t sequence = 0;
   std::memcpy(&sequence, header.nonce.data(), sizeof(sequence));
-  const auto payload = OpenDatagram(DeriveIndexedKey(receive_secret_, sequence / kDatagramsPerKey),
-                                    header, datagram, buffer);
+  const auto payload = OpenDatagram(receive_keys_.GetKey(sequence), header, datagram, buffer);
   if (!payload) return std::nullopt;
   if (sequence > received_sequence_) {
     is_received_ <<= sequence - received_sequence_;

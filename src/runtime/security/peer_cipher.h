@@ -46,8 +46,20 @@ class PeerCipher {
   static constexpr size_t kReplayWindowSize = 64;
 
  private:
-  const SecretKey send_secret_;
-  const SecretKey receive_secret_;
+  // The keys of one direction. It caches the one that was used last.
+  class KeySequence {
+   public:
+    explicit KeySequence(const SecretKey& secret);
+    const SecretKey& GetKey(uint64_t sequence);
+
+   private:
+    const SecretKey secret_;
+    uint64_t key_index_ = 0;
+    SecretKey key_;
+  };
+
+  KeySequence send_keys_;
+  KeySequence receive_keys_;
   const PeerSessionId send_id_;
   const PeerSessionId receive_id_;
   uint64_t sent_sequence_ = 0;
