@@ -81,10 +81,10 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   DeferredTask flush_task_{loop, [this] { FlushReplicas(dirty_groups_, &HostedReplica::Flush); }};
 
   DeferredTask send_task_{loop, [this] { outbox.Flush(); }};
-  GroupPacer read_pacer_{loop, WorkClass::kReceive, options.batching_intervals_per_read_round,
+  GroupPacer read_pacer_{loop, WorkClass::kEvent, options.batching_intervals_per_read_round,
                          [this](auto& groups) { StartReads(groups); }};
   GroupPacer append_pacer_{
-      loop, WorkClass::kWrite, options.batching_intervals_per_append,
+      loop, WorkClass::kEvent, options.batching_intervals_per_append,
       [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
 
   Timer tick_timer_{loop};

@@ -10,7 +10,10 @@ namespace {
 // as receiving it. With equal shares, a loop would accept more than it answers, and spend its time
 // on refusals. With these, the excess stays in the kernel's queue, where dropping it is cheap.
 int GetCostFactor(WorkClass work_class) {
-  if (work_class == WorkClass::kLookup || work_class == WorkClass::kApply) return 1;
+  if (work_class == WorkClass::kEvent || work_class == WorkClass::kLookup ||
+      work_class == WorkClass::kApply) {
+    return 1;
+  }
   return work_class == WorkClass::kScan ? 4 : 8;
 }
 
@@ -38,11 +41,15 @@ void JobScheduler::RunSlice(FinishCallback finish) {
   const bool has_more = job.run_slice_();
   const Duration cpu_time = finish(job.work_class_, job.group_);
   if (std::exchange(running_job_, nullptr) == nullptr) return;  // `finish` destroyed the job.
-  // The limit keeps a pause of the whole process from counting against the job that it hit.
-  job.virtual_time_ += std::min(cpu_time, 10 * kSliceLength) * GetCostFactor(job.work_class_);
+  // `cpu_time` includes the time in which the thread was preempted or paused. The limit keeps that
+  // from counting against the job. It is low for a job without a backlog, whose next request would
+  // otherwise wait until the busy jobs had run for as long.
+  const Duration max_charge = has_more ? 10 * kSliceLength : kSliceLength;
+  job.virtual_time_ += std::min(cpu_time, max_charge) * GetCostFactor(job.work_class_);
   max_virtual_time_ = std::max(max_virtual_time_, job.virtual_time_);
   if (has_more) job.Wake();
-  if (ready_jobs_.empty()) virtual_time_ = max_virtual_time_;  // An idle loop cancels all debts.
+  // After an idle period, all jobs start from the same virtual time.
+  if (ready_jobs_.empty()) virtual_time_ = max_virtual_time_;
 }
 
 }  // namespace ridgeway

@@ -14,7 +14,7 @@
 namespace ridgeway {
 
 enum class WorkClass : uint8_t {
-  kEvent,       // Peer messages, timers and completions. They run between slices, and have no Job.
+  kEvent,       // Peer messages, timers and completions. Only Raft's batched sends have a Job.
   kReceive,     // Authenticating and queueing reads and control requests.
   kWrite,       // Authenticating and proposing writes.
   kLookup,      // Answering confirmed lookups.

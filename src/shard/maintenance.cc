@@ -5,9 +5,6 @@
 namespace ridgeway {
 namespace {
 
-// About 100 us on each replica, with one step in flight.
-constexpr uint32_t kReclaimEntryCount = 2048;
-constexpr Duration kReclaimDelay = 200us;
 constexpr Duration kTickInterval = 20ms;
 
 }  // namespace
@@ -19,7 +16,7 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
       resolver_(resolver),
       watermark_clock_(watermark_clock),
       hint_updater_(context, commands),
-      reclaim_timer_(context.loop),
+      reclaimer_(context, commands),
       tick_timer_(context.loop),
       watermark_timer_(context.loop) {
   Schedule();
@@ -28,18 +25,10 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
 
 void Maintenance::Schedule() {
   const ShardState& state = context_.state;
-  if (state.name_space.store().HasGarbage() && !std::exchange(is_reclaiming_, true)) {
-    reclaim_timer_.Start(kReclaimDelay, [this] { Reclaim(); });
-  }
+  reclaimer_.ScheduleSteps();
   if (!tick_timer_.IsRunning() && (!state.intents.intents().empty() || hint_updater_.HasWork())) {
     tick_timer_.Start(kTickInterval, [this] { Tick(); });
   }
-}
-
-void Maintenance::Reclaim() {
-  pb::ShardCommand command;
-  command.set_reclaim_entry_count(kReclaimEntryCount);
-  commands_.Run(command, [this](const pb::ShardReply&) { is_reclaiming_ = false; });
 }
 
 // An intent normally lives for three round trips. A query before that would only add calls.

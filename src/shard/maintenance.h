@@ -2,6 +2,7 @@
 
 #include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
+#include "shard/reclaimer.h"
 #include "shard/watermark_clock.h"
 
 namespace ridgeway {
@@ -17,7 +18,6 @@ class Maintenance {
   void Schedule();
 
  private:
-  void Reclaim();
   void QueryOldIntents();
   void Tick();
   void AdvanceWatermark();
@@ -27,10 +27,9 @@ class Maintenance {
   StatusResolver& resolver_;
   const WatermarkClock& watermark_clock_;
   HintUpdater hint_updater_;
-  bool is_reclaiming_ = false;
+  Reclaimer reclaimer_;
   uint64_t last_intent_id_at_tick_ = 0;
   TimePoint next_query_time_;
-  Timer reclaim_timer_;
   Timer tick_timer_;
   Timer watermark_timer_;
 };

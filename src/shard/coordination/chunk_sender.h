@@ -1,12 +1,13 @@
 #pragma once
 
 #include "shard/coordination/shard_caller.h"
+#include "shard/step_pacer.h"
 
 namespace ridgeway {
 
-// Applying a chunk of entries takes each destination replica up to 200 us. This pause between two
-// of them leaves more than half of its time to clients.
-inline constexpr Duration kChunkInterval = 400us;
+// What applying a chunk of entries costs each destination replica. Senders pass it to a StepPacer.
+inline constexpr Duration kChunkApplyTime = 200us;
+inline constexpr Duration kChunkInterval = 2 * kChunkApplyTime;
 
 // Delivers chunks, in order, to an intent that stages entries on another shard.
 class ChunkSender {

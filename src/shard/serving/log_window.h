@@ -9,7 +9,7 @@ namespace ridgeway {
 // Limits the bytes of client writes that are proposed and not yet applied. A log is first-in,
 // first-out, so this limit is what keeps the commands of transactions and migrations fast.
 //
-// The limit is twice the commit rate times the base latency, which is the mean latency of the
+// The limit is twice the commit rate times the base latency, which is the recent latency of
 // writes that had no queue before them in the log. The minimum latency would starve a log whose
 // round trips vary. See journal/write-admission.md.
 class LogWindow {
@@ -19,12 +19,12 @@ class LogWindow {
 
   explicit LogWindow(const EventLoop& loop) : loop_(loop) {}
 
-  bool IsFull() const { return GetUnappliedBytes() >= limit_bytes_; }
-  uint64_t limit_bytes() const { return limit_bytes_; }
+  bool IsFull() const { return GetUnappliedBytes() >= current_limit_bytes_; }
 
   void OnProposed(uint64_t bytes) {
     if (sample_end_offset_ == kNoSample) StartSample(bytes);
     proposed_bytes_ += bytes;
+    was_full_ |= IsFull();
   }
 
   // Writes are applied in proposal order.
@@ -45,6 +45,9 @@ class LogWindow {
 
   const EventLoop& loop_;
   uint64_t limit_bytes_ = kMinBytes;
+  uint64_t current_limit_bytes_ = kMinBytes;  // Lower than `limit_bytes_` before a probe.
+  bool was_full_ = false;                     // Since the last sample ended.
+  int full_sample_count_ = 0;  // Consecutive samples with `was_full_` that were no base samples.
   uint64_t proposed_bytes_ = 0;
   uint64_t applied_bytes_ = 0;
 
@@ -57,7 +60,7 @@ class LogWindow {
   uint64_t last_applied_bytes_ = 0;  // `applied_bytes_` at `last_sample_end_`.
   Duration last_latency_{};
   Duration base_latency_{};
-  double bytes_per_second_ = 0;  // A decaying maximum.
+  double bytes_per_second_ = 0;
 };
 
 }  // namespace ridgeway

@@ -10,7 +10,8 @@ DirectoryStream::DirectoryStream(const ShardContext& context, DirectoryKey child
       children_key_(children_key),
       reader_(context.state.name_space.tree(), {children_key}),
       directory_indexes_{{children_key, 0}},
-      timer_(context.loop) {}
+      measure_pacer_(context.loop, context.state.shard(), Duration::zero()),
+      send_pacer_(context.loop, context.state.shard(), kChunkApplyTime) {}
 
 void DirectoryStream::MeasureDirectory(DoneCallback done) {
   ReadCarriedChunk(reader_, [this](const EntryKey&, const StoredEntry& entry) {
@@ -21,7 +22,9 @@ void DirectoryStream::MeasureDirectory(DoneCallback done) {
   size_.set_chunk_count(size_.chunk_count() + 1);
   size_.set_directory_count(directory_indexes_.size());
   if (reader_.done() || size_.chunk_count() == kMaxStreamChunkCount) return done(reader_.done());
-  timer_.Start({}, [this, done = std::move(done)]() mutable { MeasureDirectory(std::move(done)); });
+  measure_pacer_.Start(StepPacer::Priority::kForeground, [this, done = std::move(done)]() mutable {
+    MeasureDirectory(std::move(done));
+  });
 }
 
 void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, DoneCallback done) {
@@ -38,8 +41,8 @@ void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, Done
 }
 
 void DirectoryStream::SendNextChunk() {
-  if (reader_.done() || timer_.IsRunning() || sender_->IsWindowFull()) return;
-  timer_.Start(kChunkInterval, [this] { SendNextChunk(); });
+  if (reader_.done() || send_pacer_.IsRunning() || sender_->IsWindowFull()) return;
+  send_pacer_.Start(StepPacer::Priority::kForeground, [this] { SendNextChunk(); });
   EntryBatchBuilder batch;
   ReadCarriedChunk(reader_, [&](const EntryKey& old_key, const StoredEntry& entry) {
     const EntryKey key{GetNewKey(old_key.directory), old_key.hash, old_key.name};

@@ -37,7 +37,8 @@ class DirectoryStream {
   absl::flat_hash_map<DirectoryKey, uint32_t> directory_indexes_;
   DirectoryKey first_new_key_ = 0;
   std::unique_ptr<ChunkSender> sender_;
-  Timer timer_;
+  StepPacer measure_pacer_;
+  StepPacer send_pacer_;
 };
 
 }  // namespace ridgeway

@@ -63,6 +63,18 @@ TEST_F(JobSchedulerTest, LightJobWaitsForAtMostOneSliceOfABusyOne) {
   }
 }
 
+TEST_F(JobSchedulerTest, PreemptionOfALightJobHardlyDelaysItsNextSlice) {
+  Job light_job(scheduler_, WorkClass::kReceive, 2, ReportNoWork);
+  slice_lengths_[2] = 3ms;
+  light_job.Wake();
+  busy_job_.Wake();
+  ASSERT_EQ(RunSlice(), 2);
+  light_job.Wake();
+  while (RunSlice() != 2) {
+  }
+  EXPECT_LE(cpu_times_[1], 500us);
+}
+
 TEST_F(JobSchedulerTest, JobMayBeDestroyedWhileReadyOrWhileItsSliceFinishes) {
   std::optional<Job> job;
   job.emplace(scheduler_, WorkClass::kApply, 2, ReportMoreWork).Wake();

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+constexpr ShardId kShard = 2;
+
+// Sends creates to the leader of kShard at a fixed interval, and ignores its flow control.
+class OpenLoopWriter final : private ClientTransport::Handler {
+ public:
+  struct Options {
+    std::string directory;
+    Duration interval{};
+    size_t write_count = 0;
+    size_t attempt_count = 1;  // Copies of each write, sent together.
+  };
+
+  OpenLoopWriter(Scenario& test, Options options)
+      : options_(std::move(options)),
+        process_(test.simulator().AddMachine().Start()),
+        transport_(process_.CreateClientTransport()),
+        timer_(process_.GetLoop()),
+        node_(test.GetLeaderMachine(kShard).GetAddress()),
+        client_id_(process_.GetLoop().GenerateRandom()) {
+    transport_->SetHandler(this);
+    SendCreate();
+  }
+
+  size_t created_count() const { return created_count_; }
+  size_t refused_count() const { return refused_count_; }
+  Duration max_latency() const { return max_latency_; }
+
+ private:
+  Duration GetTime() { return process_.GetLoop().Now().time_since_epoch(); }
+
+  // Each write has a client of its own.
+  void SendCreate() {
+    const std::string path = fmt::format("{}/{}", options_.directory, ++sent_count_);
+    std::string frame;
+    AppendRequest({.operation = Operation::kCreate,
+                   .request_id = static_cast<uint64_t>(GetTime().count()),
+                   .timeout_ms = 10'000,
+                   .path = path,
+                   .write_id = {.client = {client_id_, sent_count_},
+                                .issued_at_us = process_.GetLoop().GetWallTimeNs() / 1000}},
+                  frame);
+    for (size_t attempt = 0; attempt < options_.attempt_count; ++attempt) {
+      transport_->Send(node_, kShard, frame, ClientTransport::Delivery::kDatagram);
+    }
+    if (sent_count_ < options_.write_count)
+      timer_.Start(options_.interval, [this] { SendCreate(); });
+  }
+
+  void OnFrame(const Address& /*node*/, std::string_view frame) override {
+    Reply reply;
+    for (ByteReader reader(frame); !reader.empty() && DecodeReply(reader, reply);) {
+      if (reply.disposition == Disposition::kOverloaded) ++refused_count_;
+      if (!reply.entry.empty()) ++created_count_;
+      max_latency_ = std::max(max_latency_, GetTime() - Duration(reply.request_id));
+    }
+  }
+
+  void OnUnreachable(const Address& /*node*/) override {}
+  void OnAuthenticationFailure(const Address& /*node*/, const Status& /*error*/) override {}
+
+  const Options options_;
+  Process& process_;
+  const std::unique_ptr<ClientTransport> transport_;
+  Timer timer_;
+  const Address node_;
+  const uint64_t client_id_;
+  size_t sent_count_ = 0;
+  size_t created_count_ = 0;
+  size_t refused_count_ = 0;
+  Duration max_latency_{};
+};
+
+void SetDiskLatency(Scenario& test, Duration latency) {
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    DiskConditions& conditions = test.cluster().GetMachine(index).GetDisk().GetConditions();
+    conditions.min_latency = conditions.max_latency = latency;
+  }
+}
+
+// Long paths and a slow disk make the log the limit, and not the CPU: 36 MB/s are offered.
+TEST(AdmissionScenarioTest, DirectoryThatSaturatesTheLogDelaysOnlyItself) {
+  Scenario test;
+  test.MkdirOnShard("/cold", kShard);
+  std::string hot_directory = "/cold";
+  for (int depth = 0; depth < 4; ++depth) test.Mkdir(hot_directory += "/" + std::string(210, 'h'));
+  SetDiskLatency(test, 40ms);
+
+  const OpenLoopWriter hot_writer(test, {hot_directory, 25us, 40'000});
+  const OpenLoopWriter cold_writer(test, {"/cold", 5ms, 200});
+  test.simulator().RunFor(1500ms);
+
+  EXPECT_EQ(cold_writer.created_count(), 200);
+  EXPECT_LT(ToMilliseconds(cold_writer.max_latency()), 200);
+  EXPECT_GT(hot_writer.created_count(), 8000);
+  EXPECT_GT(hot_writer.refused_count(), 0);
+  EXPECT_EQ(hot_writer.created_count() + hot_writer.refused_count(), 40'000);
+  EXPECT_LT(ToMilliseconds(hot_writer.max_latency()), 500);
+  SetDiskLatency(test, 1ms);
+}
+
+TEST(AdmissionScenarioTest, RetransmissionsOfAnUnansweredWriteAreNotLogged) {
+  Scenario test;
+  test.MkdirOnShard("/data", kShard);
+  const auto count_applied_writes = [&] {
+    const size_t leader_index = test.GetLeaderIndex(kShard);
+    return test.cluster().FindMember(leader_index)->GetMetrics().requests.applied_write_count;
+  };
+  SetDiskLatency(test, 2ms);
+  const uint64_t initial_count = count_applied_writes();
+  const OpenLoopWriter writer(test, {"/data", 1ms, 100, /*attempt_count=*/3});
+  test.simulator().RunFor(200ms);
+  EXPECT_EQ(writer.created_count(), 100);
+  EXPECT_EQ(count_applied_writes() - initial_count, 100);
+}
+
+// Each rename leaves its old copy as garbage. Many share a commit, which once reclaimed only a
+// fixed number of entries.
+TEST(AdmissionScenarioTest, ReclamationKeepsUpWithDirectoryRenames) {
+  constexpr size_t kDirectoryCount = 128;
+  constexpr size_t kFileCount = 200;
+  const std::array<std::string, 2> parents = {"/a", "/b"};
+  Scenario test;
+  test.MkdirOnShard(parents[0], kShard);
+  test.MkdirOnShard(parents[1], kShard + 1);
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    test.Mkdir(fmt::format("/a/{}", index));
+    test.CreateFiles(fmt::format("/a/{}", index), kFileCount);
+  }
+  SetDiskLatency(test, 5ms);
+
+  for (size_t round = 0; round < 20; ++round) {
+    std::vector<Future> renames;
+    renames.reserve(kDirectoryCount);
+    for (size_t index = 0; index < kDirectoryCount; ++index) {
+      renames.push_back(test.StartRename(fmt::format("{}/{}", parents[round % 2], index),
+                                         fmt::format("{}/{}", parents[1 - round % 2], index)));
+    }
+    for (const Future& rename : renames) ASSERT_EQ(test.Wait(rename), ErrorCode::kOk);
+    ASSERT_LT(test.FindLeaderState(kShard)->name_space.tree().entry_count(),
+              3 * kDirectoryCount * kFileCount);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
