@@ -7,7 +7,6 @@ namespace ridgeway {
 
 // What applying a chunk of entries costs each destination replica. Senders pass it to a StepPacer.
 inline constexpr Duration kChunkApplyTime = 200us;
-inline constexpr Duration kChunkInterval = 2 * kChunkApplyTime;
 
 // Delivers chunks, in order, to an intent that stages entries on another shard.
 class ChunkSender {

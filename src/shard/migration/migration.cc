@@ -22,7 +22,7 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
     : Preparation(context, record.id(), std::move(decide)),
       commands_(commands),
       destination_(record.migration().shard()),
-      pacing_timer_(context.loop),
+      pacer_(context.loop, context.state.shard(), kChunkApplyTime),
       hold_timer_(context.loop) {
   const Partition& partition = *context.state.FindExportedPartition(id_.number());
   GetIntentIds(destination_);
@@ -119,8 +119,11 @@ void Migration::StreamChunks() {
   while (HasFullChunks() && !sender_->IsWindowFull()) {
     pb::ImportChunk chunk;
     if (!reader_->done()) {
-      if (pacing_timer_.IsRunning()) return;
-      pacing_timer_.Start(kChunkInterval, [this] { Advance(); });
+      if (pacer_.IsRunning()) return;
+      // Effects show that the partition gets many writes, whose load the migration is to move.
+      pacer_.Start(effect_chunks_.empty() ? StepPacer::Priority::kBackground
+                                          : StepPacer::Priority::kForeground,
+                   [this] { Advance(); });
       EntryBatchBuilder batch;
       size_t entry_count = 0;
       reader_->Read([&](const EntryKey& key, const StoredEntry& entry) {

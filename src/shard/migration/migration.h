@@ -68,7 +68,7 @@ class Migration final : public Preparation {
   bool is_hold_requested_ = false;
   std::optional<TimePoint> held_at_;
   std::optional<pb::Decide> handover_;  // Set once the whole partition is sent.
-  Timer pacing_timer_;
+  StepPacer pacer_;
   Timer hold_timer_;
   CallbackGuard guard_;
 };

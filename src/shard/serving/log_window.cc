@@ -30,8 +30,7 @@ Duration LogWindow::GetLatency(TimePoint now) const {
 void LogWindow::StartSample(uint64_t bytes) {
   sample_end_offset_ = proposed_bytes_ + bytes;
   sample_start_ = loop_.Now();
-  // Half of the limit is what the log holds without a queue.
-  is_base_sample_ = GetUnappliedBytes() <= std::max(kMinBytes, limit_bytes_ / 2);
+  is_base_sample_ = GetUnappliedBytes() <= ClampLimit(GetPipelineBytes());
   current_limit_bytes_ = limit_bytes_;
 }
 
@@ -47,8 +46,7 @@ void LogWindow::FinishSample() {
   last_sample_end_ = now;
   last_applied_bytes_ = applied_bytes_;
   UpdateEstimate(bytes_per_second_, rate);
-  const double pipeline_bytes = bytes_per_second_ * ToSeconds(base_latency_);
-  limit_bytes_ = ClampLimit(2 * pipeline_bytes);
+  limit_bytes_ = ClampLimit(2 * GetPipelineBytes());
 
   // A window that stays full yields no base sample, so a latency that has risen would look like a
   // queue. A probe lets the log drain before the next sample.
@@ -56,7 +54,7 @@ void LogWindow::FinishSample() {
   full_sample_count_ = lacks_base_sample ? full_sample_count_ + 1 : 0;
   current_limit_bytes_ = full_sample_count_ < kSamplesPerProbe
                              ? limit_bytes_
-                             : ClampLimit(kProbeGain * pipeline_bytes);
+                             : ClampLimit(kProbeGain * GetPipelineBytes());
 }
 
 }  // namespace ridgeway

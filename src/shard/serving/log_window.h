@@ -40,6 +40,8 @@ class LogWindow {
   static constexpr uint64_t kNoSample = UINT64_MAX;
 
   uint64_t GetUnappliedBytes() const { return proposed_bytes_ - applied_bytes_; }
+  // What the log holds without a queue.
+  double GetPipelineBytes() const { return bytes_per_second_ * ToSeconds(base_latency_); }
   void StartSample(uint64_t bytes);
   void FinishSample();
 

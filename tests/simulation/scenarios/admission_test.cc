@@ -99,7 +99,9 @@ TEST(AdmissionScenarioTest, DirectoryThatSaturatesTheLogDelaysOnlyItself) {
   test.simulator().RunFor(1500ms);
 
   EXPECT_EQ(cold_writer.created_count(), 200);
-  EXPECT_LT(ToMilliseconds(cold_writer.max_latency()), 200);
+  // A commit takes up to three syncs here. A write waits for one to free the window, then for its
+  // own.
+  EXPECT_LT(ToMilliseconds(cold_writer.max_latency()), 250);
   EXPECT_GT(hot_writer.created_count(), 8000);
   EXPECT_GT(hot_writer.refused_count(), 0);
   EXPECT_EQ(hot_writer.created_count() + hot_writer.refused_count(), 40'000);
