@@ -23,7 +23,7 @@ void AnnouncedRoutes::Add(const pb::RouteAnnouncement& announcement, TimePoint e
         directories_.end(),
         {announcement.path(), HashPrefix(announcement.path()), announcement.source()});
   }
-  directory->holds_writes = announcement.holds_writes();
+  directory->client_hold_ms = announcement.client_hold_ms();
   directory->expiry = expiry;
   for (const pb::Route& fragment : announcement.fragments()) {
     const CompactRoute route = ToCompactRoute(fragment);
@@ -45,7 +45,7 @@ void AnnouncedRoutes::RemoveSuperseded(const CompactRoute& route) {
 
 void AnnouncedRoutes::RemoveEmptyDirectories() {
   std::erase_if(directories_, [](const Directory& directory) {
-    return !directory.holds_writes && directory.fragments.items().empty();
+    return directory.client_hold_ms == 0 && directory.fragments.items().empty();
   });
 }
 
@@ -77,8 +77,10 @@ void AnnouncedRoutes::AppendRoutes(const Principal& principal, size_t max_bytes,
     const Directory& directory = directories_[(first_index + offset) % directories_.size()];
     if (!principal.Permits(directory.path, Access::kRead)) continue;
     const size_t previous_bytes = output.size();
-    if (directory.holds_writes) {
-      const CompactRoute hold{.directory_id = kWriteHoldId, .shard = directory.source};
+    if (directory.client_hold_ms > 0) {
+      const CompactRoute hold{.directory_id = kWriteHoldId,
+                              .version = directory.client_hold_ms,
+                              .shard = directory.source};
       AppendPackedRoutes(directory.prefix_hash, {&hold, 1}, output);
     }
     if (!directory.fragments.items().empty()) {

@@ -13,6 +13,7 @@ namespace ridgeway {
 
 // A route of the feed with this directory id is no route. It says that its shard is splitting the
 // directory, so a write to the directory that is sent there now would only wait for a redirect.
+// Its version is RouteAnnouncement.client_hold_ms.
 inline constexpr EntryId kWriteHoldId = 0;
 
 // The routes that shards have announced to this node, until its cluster map has them too. They have
@@ -42,7 +43,7 @@ class AnnouncedRoutes {
     std::string path;
     PrefixHash prefix_hash = 0;
     ShardId source = 0;
-    bool holds_writes = false;
+    uint32_t client_hold_ms = 0;
     FragmentList fragments;
     TimePoint expiry;
   };

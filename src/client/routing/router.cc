@@ -250,7 +250,7 @@ void Router::ApplyFeed(const Reply& reply) {
   cache_.ClearIfFull();
   DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
     if (route.directory_id == kWriteHoldId) {
-      write_holds_.Renew(prefix_hash, route.shard, loop_.Now());
+      write_holds_.Renew(prefix_hash, route.shard, loop_.Now(), route.version);
     } else if (InsertTableRoute(prefix_hash, route) && !write_holds_.empty()) {
       release_task_.Schedule();
     }

@@ -12,15 +12,15 @@ namespace ridgeway {
 // the new routes, because the shard would need longer to redirect them than to split.
 class WriteHolds {
  public:
-  // Each reply renews a hold that still lasts. A client that gets no further reply cannot learn the
-  // new routes either, so it soon sends its write.
-  static constexpr Duration kLifetime = 40ms;
-
   bool empty() const { return holds_.empty(); }
 
-  void Renew(PrefixHash directory, ShardId shard, TimePoint now) {
+  // Each reply renews a hold that still lasts. A client that gets no further reply cannot learn the
+  // new routes either, so it sends its write after `duration_ms`.
+  void Renew(PrefixHash directory, ShardId shard, TimePoint now, uint64_t duration_ms) {
     std::erase_if(holds_, [&](const Hold& hold) { return hold.Matches(directory, shard); });
-    if (holds_.size() < kMaxCount) holds_.push_back({directory, shard, now + kLifetime});
+    if (holds_.size() == kMaxCount) return;
+    holds_.push_back(
+        {directory, shard, now + 1ms * static_cast<int>(std::min(duration_ms, kMaxDurationMs))});
   }
 
   void RemoveExpired(TimePoint now) {
@@ -28,7 +28,7 @@ class WriteHolds {
   }
 
   // Requires that there is a hold.
-  TimePoint GetNextExpiry() const { return holds_.front().expiry; }
+  TimePoint GetNextExpiry() const { return std::ranges::min(holds_, {}, &Hold::expiry).expiry; }
 
   bool Contains(PrefixHash directory, ShardId shard) const {
     return std::ranges::any_of(holds_,
@@ -37,6 +37,7 @@ class WriteHolds {
 
  private:
   static constexpr size_t kMaxCount = 64;
+  static constexpr uint64_t kMaxDurationMs = 200;
 
   struct Hold {
     PrefixHash directory = 0;
@@ -48,7 +49,7 @@ class WriteHolds {
     }
   };
 
-  std::vector<Hold> holds_;  // By expiry.
+  std::vector<Hold> holds_;
 };
 
 }  // namespace ridgeway

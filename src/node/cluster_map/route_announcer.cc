@@ -40,7 +40,8 @@ void RouteAnnouncer::HandleAnnouncement(pb::RouteAnnouncement announcement) {
   auto& fragments = *announcement.mutable_fragments();
   fragments.erase(std::remove_if(fragments.begin(), fragments.end(), is_in_map), fragments.end());
   copy_.announced_routes().Add(
-      announcement, loop_.Now() + (announcement.holds_writes() ? kHoldLifetime : kRouteLifetime));
+      announcement,
+      loop_.Now() + (announcement.client_hold_ms() > 0 ? kHoldLifetime : kRouteLifetime));
   RemoveExpired();
 }
 

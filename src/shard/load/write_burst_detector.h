@@ -15,7 +15,7 @@ namespace ridgeway {
 class WriteBurstDetector {
  public:
   // Each sample stands for this number of writes.
-  static constexpr uint64_t kSamplePeriod = 8;
+  static constexpr uint64_t kSamplePeriod = 4;
 
   struct Estimate {
     double writes_per_second = 0;        // 0 until the directory has had enough writes.
@@ -27,7 +27,7 @@ class WriteBurstDetector {
   // Records a write to the child of `directory` with `hash`. A directory is hot from
   // `hot_writes_per_second` on, or from an eighth of that if all bursts together have twice as
   // much.
-  Estimate AddSample(std::string_view directory, NameHash hash, TimePoint arrival,
+  Estimate AddSample(std::string_view directory, NameHash hash, TimePoint arrival, TimePoint now,
                      double hot_writes_per_second);
 
   // Forgets the writes of `directory`. Each recent split raises the number of writes that the next
@@ -39,13 +39,15 @@ class WriteBurstDetector {
   struct Burst {
     std::string directory;
     TimePoint start;
-    TimePoint midpoint;  // Set once the window is half full.
+    TimePoint midpoint;
     TimePoint last_arrival;
-    double sample_count = 0;  // After `start`.
-    uint64_t hash_mask = 0;   // One bit for each hash modulo 64.
-    uint64_t previous_hash_mask = 0;
+    double sample_count = 0;
+    double older_sample_count = 0;  // Up to `midpoint`.
+    uint64_t hash_mask = 0;         // One bit for each hash modulo 64, after `midpoint`.
+    uint64_t older_hash_mask = 0;
 
     double GetWritesPerSecond() const;
+    void DropOlderHalf();
   };
 
   Burst& AcquireBurst(std::string_view directory, TimePoint arrival, Duration max_gap);

@@ -6,6 +6,14 @@
 #include "shard/migration/inline_entries.h"
 
 namespace ridgeway {
+namespace {
+
+// About as long as the handover takes, so that one reply is enough for a client to hold its writes.
+Duration GetClientHoldTime(const ShardContext& context) {
+  return std::clamp<Duration>(8 * context.node.caller.GetRoundTrip(), 10ms, 150ms);
+}
+
+}  // namespace
 
 FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string path,
                                    FragmentPlan plan, absl::AnyInvocable<void(const Outcome&)> done)
@@ -24,7 +32,7 @@ FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string
     dependencies_.writes.FreezeDirectory(path_, start_ + Migration::kMaxHoldTime);
     dependencies_.writes.FlushBatch();
     hold_timer_.Start(Migration::kMaxHoldTime, [this] { EndHold(); });
-    announcement_.set_holds_writes(true);
+    announcement_.set_client_hold_ms(GetClientHoldTime(dependencies.context) / 1ms);
     Announce();
   } else {
     RIDGEWAY_COVER("migration.large_directory_split");
@@ -98,8 +106,8 @@ void FragmentHandover::FinishFragment(std::string_view error) {
 
 void FragmentHandover::EndHold() {
   hold_timer_.Cancel();
-  if (!announcement_.holds_writes()) return;
-  announcement_.set_holds_writes(false);
+  if (announcement_.client_hold_ms() == 0) return;
+  announcement_.clear_client_hold_ms();
   announce_task_.Schedule();
   dependencies_.writes.ResumeDirectory(path_);
 }

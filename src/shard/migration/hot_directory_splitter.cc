@@ -33,7 +33,8 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), request_.path);
   if (!name_space.Resolve(key).found()) return;
-  const auto estimate = detector_.AddSample(key.directory, key.hash, arrival, hot_rate);
+  const auto estimate =
+      detector_.AddSample(key.directory, key.hash, arrival, context_.loop.Now(), hot_rate);
   if (estimate.writes_per_second > 0 && CanStartHandover(key.directory)) {
     EvaluateDirectory(key.directory, estimate);
   }

@@ -20,7 +20,7 @@ void ExpectBurstIsAbsorbed(const BurstOptions& options, BurstClass burst_class) 
             2 * result.Summarize(BurstClass::kLookup, -500ms, 0s).p99 / 1ms);
 }
 
-TEST(CollapseTest, DISABLED_CheckpointIsAbsorbed) {
+TEST(CollapseTest, CheckpointIsAbsorbed) {
   ExpectBurstIsAbsorbed({.checkpoint_load = 4, .burst_s = 1, .recovery_s = 0.25},
                         BurstClass::kCheckpoint);
 }
