@@ -7,9 +7,12 @@ from __future__ import annotations
 
 import datetime
 import errno
+import itertools
+import operator
+import os
 import posixpath
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
 import fsspec
@@ -33,7 +36,18 @@ def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
             "id": entry.id, "version": entry.version, "locations": entry.locations}
 
 
-class RidgewayFileSystem(fsspec.AbstractFileSystem):
+class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
+    """Makes `config` absolute before fsspec records it, for its instance cache and for pickles."""
+
+    def __call__(cls, config: str | os.PathLike[str] | None = None, timeout: float | None = None,
+                 **options: Any) -> Any:
+        if config is None:
+            config = os.environ.get("RIDGEWAY_CONFIG")
+        return super().__call__(config=config and os.path.abspath(config), timeout=timeout,
+                                **options)
+
+
+class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     """Names and attributes under ridgeway:// URLs. The service stores no file data to open."""
 
     protocol = "ridgeway"
@@ -105,36 +119,89 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem):
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
+    def sizes(self, paths: Iterable[str]) -> list[int]:
+        """Looks up all `paths` in one batch."""
+        # _strip_protocol takes longer than a lookup, and does not change a plain absolute path.
+        names = [path if isinstance(path, str) and path[:1] == "/" != path[-1]
+                 else self._strip_protocol(path) for path in paths]
+        # The second lookup of a missing path raises its error.
+        return [(self.client.lookup(name) if entry is None else entry).size
+                for name, entry in zip(names, self.client.lookup_many(names))]
+
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
+        prefix = posixpath.join(path, "")
         try:
-            items = [_describe_entry(posixpath.join(path, entry.name), entry)
-                     for entry in self.client.list(path)]
+            if not detail:
+                return sorted(f"{prefix}{entry.name}" for entry in self.client.list(path))
+            return sorted((_describe_entry(f"{prefix}{entry.name}", entry)
+                           for entry in self.client.list(path)), key=operator.itemgetter("name"))
         except NotADirectoryError:
-            items = [self.info(path)]
-        items.sort(key=lambda item: item["name"])
-        return items if detail else [item["name"] for item in items]
+            item = self.info(path)
+            return [item if detail else item["name"]]
+
+    def _scan_tree(self, path: str, maxdepth: int | None) -> Iterator[tuple[str, Entry]]:
+        """Yields the paths and entries below the directory `path`, in no order."""
+        prefix = posixpath.join(path, "")
+        if maxdepth is None:
+            root_depth = _count_components(path)
+            for canonical_path, entry in self.client.walk(path):
+                yield prefix + canonical_path.split("/", root_depth + 1)[-1], entry
+            return
+        try:
+            for entry in self.client.list(path):
+                name = f"{prefix}{entry.name}"
+                yield name, entry
+                if maxdepth > 1 and entry.type == "directory":
+                    yield from self._scan_tree(name, maxdepth - 1)
+        except OSError as error:
+            if error.errno not in _MISSING_PATH_ERRNOS:
+                raise
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False,
-             detail: bool = False, **options: Any) -> Any:
-        """Without `maxdepth`, walks on the shards in parallel instead of listing each directory."""
+             detail: bool = False, _names_only: bool = False, **options: Any) -> Any:
+        """Without `maxdepth`, walks on the shards in parallel instead of listing each directory.
+
+        The legacy glob sets `_names_only` if it needs only the keys of the result.
+        """
         path = self._strip_protocol(path)
         root = self._find_info(path)
-        if maxdepth is not None or root.get("type") != "directory":
+        if root.get("type") != "directory" or (maxdepth is not None and (maxdepth < 1 or options)):
             return super().find(path, maxdepth=maxdepth, withdirs=withdirs, detail=detail,
                                 **options)
         items = {path: root} if withdirs and not _IS_LEGACY_FSSPEC else {}
-        root_depth = _count_components(path)
-        for canonical_path, entry in self.client.walk(path):
+        for name, entry in self._scan_tree(path, maxdepth):
             if withdirs or entry.type == "file":
-                name = posixpath.join(path, canonical_path.split("/", root_depth + 1)[-1])
-                items[name] = _describe_entry(name, entry) if detail else {}
-        return dict(sorted(items.items())) if detail else sorted(items)
+                items[name] = _describe_entry(name, entry) if detail and not _names_only else {}
+        if _names_only:
+            return items
+        return {name: items[name] for name in sorted(items)} if detail else sorted(items)
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
         if _IS_LEGACY_FSSPEC:  # Its base class, unlike its LocalFileSystem, reads "a/" as "a/*".
-            path = self._strip_protocol(path)
-        return super().glob(path, *arguments, **options)
+            return super().glob(self._strip_protocol(path), *arguments,
+                                _names_only=not options.get("detail"), **options)
+        pattern = self._strip_protocol(path)
+        wildcard = re.search(r"[*?[]", pattern)
+        if not wildcard or arguments or any(
+                key != "detail" and value is not None for key, value in options.items()):
+            return super().glob(path, *arguments, **options)
+        # The base class would describe and sort every entry before it matches the names.
+        root_end = pattern.rindex("/", 0, wildcard.start())
+        root = self._strip_protocol(pattern[:root_end + 1])
+        if not self.isdir(root):
+            return super().glob(path, **options)
+        entries = itertools.chain(
+            [(root, self.client.lookup(root))],
+            self._scan_tree(root, None if "**" in pattern else pattern.count("/", root_end)))
+        match = re.compile(fsspec.utils.glob_translate(pattern + "/" * path.endswith("/"))).match
+        adds_slash = path.endswith("/") or pattern.endswith("/**")
+        matches = ((name, entry) for name, entry in entries
+                   if match(f"{name}/" if adds_slash and entry.type == "directory" else name))
+        if options.get("detail"):
+            return {name: _describe_entry(name, entry)
+                    for name, entry in sorted(matches, key=operator.itemgetter(0))}
+        return sorted(name for name, _ in matches)
 
     def du(self, path: str, total: bool = True, maxdepth: int | None = None,
            withdirs: bool = False, **options: Any) -> Any:

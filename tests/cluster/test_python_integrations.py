@@ -5,6 +5,7 @@ import os
 import pickle
 import subprocess
 import sys
+from unittest import mock
 
 import fsspec
 import pytest
@@ -73,6 +74,41 @@ def test_fsspec_du_sends_no_request_for_each_file(file_system, directory, option
     initial_count = client.get_statistics().request_count
     file_system.du(directory, **options)
     assert client.get_statistics().request_count - initial_count < 100
+
+
+def test_fsspec_sizes_uses_one_batch(file_system, directory):
+    client = file_system.client
+    paths = [f"{directory}/{index}" for index in range(2000)]
+    client.create_many((path, index) for index, path in enumerate(paths))
+    with mock.patch.object(client, "lookup", wraps=client.lookup) as lookup:
+        assert file_system.sizes([*paths, f"ridgeway://{paths[7]}/"]) == [*range(2000), 7]
+    lookup.assert_not_called()
+    with pytest.raises(FileNotFoundError):
+        file_system.sizes([paths[0], f"{directory}/missing"])
+
+
+def test_fsspec_converts_no_attributes_for_a_list_of_names(file_system, directory):
+    with mock.patch("ridgeway.fsspec._describe_entry",
+                    wraps=ridgeway.fsspec._describe_entry) as describe_entry:
+        assert len(file_system.ls(f"{directory}/train", detail=False)) == 3
+        assert len(file_system.glob(f"{directory}/*/*.tar")) == 2
+        assert len(file_system.find(directory, maxdepth=2)) == 3
+    assert {call.args[0] for call in describe_entry.call_args_list} <= {directory}
+
+
+@pytest.mark.parametrize("uses_environment", [False, True])
+def test_pickles_work_in_another_working_directory(cluster, monkeypatch, tmp_path,
+                                                   uses_environment):
+    monkeypatch.chdir(cluster.directory)
+    monkeypatch.setenv("RIDGEWAY_CONFIG", "client.toml")
+    config = None if uses_environment else "client.toml"
+    pickled = pickle.dumps((fsspec.filesystem("ridgeway", config=config), ridgeway.Client(config)))
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(FileNotFoundError):  # Not the cached instance of the other directory.
+        fsspec.filesystem("ridgeway", config=config)
+    ridgeway.fsspec.RidgewayFileSystem.clear_instance_cache()
+    file_system, client = pickle.loads(pickled)
+    assert file_system.info("/")["id"] == client.lookup("/").id
 
 
 def test_fsspec_does_not_take_an_unavailable_shard_for_an_empty_directory(create_cluster):
