@@ -6,13 +6,15 @@ import contextlib
 import json
 import random
 import stat
+import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ridgeway
-from local_cluster import LocalCluster, run_program
+from local_cluster import LocalCluster, get_program_path, run_program
 
 ClusterFactory = Callable[..., LocalCluster]
 
@@ -186,3 +188,23 @@ def test_restore_creates_paths_that_a_rename_made_too_long(create_cluster: Clust
     client = ridgeway.Client(destination.config_path)
     assert {path: entry.size for path, entry in client.walk("/")} == expected_sizes
     assert "name_too_long" in destination.run("mkdir", longest_path + "2", expected_status=1).stderr
+
+
+def test_killed_backups_block_no_later_one(create_cluster: ClusterFactory, tmp_path: Path) -> None:
+    cluster = create_cluster()
+    import_records(cluster, [{"path": f"/{index % 100}/{random.getrandbits(128):x}"}
+                             for index in range(600_000)])
+
+    def count_written_bytes(pid: int) -> int:
+        return int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0])
+
+    for _ in range(5):
+        with subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
+                               "backup", tmp_path / "backup"]) as process:
+            while process.poll() is None and count_written_bytes(process.pid) < 500_000:
+                time.sleep(0.002)
+            process.kill()
+        assert process.returncode <= 0
+    assert cluster.run_json("backup", tmp_path / "backup")["file_count"] == 600_000
+    assert cluster.run_json("admin", "check")["unchecked_replicas"] == []
+    assert [path.name for path in tmp_path.iterdir()] == ["backup"]

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <random>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -19,6 +20,14 @@ constexpr size_t kTargetBlockBytes = 256 << 10;
 // Digests and object ids make up most of the input, and a higher level gains little on them.
 constexpr int kCompressionLevel = 1;
 constexpr int kCompressionThreadCount = 2;
+
+std::string GetDescriptorPath(const Descriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
+std::string GenerateTemporaryPath(const std::string& path) {
+  return fmt::format("{}.tmp.{:08x}", path, std::random_device()());
+}
 
 }  // namespace
 
@@ -50,10 +59,15 @@ Status BackupWriter::Open() {
       std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
     return MakeArgumentError("{} exists and is not a regular file", QuoteText(path_));
   }
-  std::string temporary_path = path_ + ".tmp.XXXXXX";
-  file_ = Descriptor(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file_.IsOpen()) return MakeFileError("create", path_, errno);
-  temporary_path_ = std::move(temporary_path);
+  // A file without a name disappears if the process is killed. NFS does not support it.
+  const std::filesystem::path directory = std::filesystem::absolute(path_).parent_path();
+  file_ = Descriptor(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file_.IsOpen() || !std::filesystem::exists(GetDescriptorPath(file_))) {
+    std::string temporary_path = GenerateTemporaryPath(path_);
+    file_ = Descriptor(open(temporary_path.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600));
+    if (!file_.IsOpen()) return MakeFileError("create", path_, errno);
+    temporary_path_ = std::move(temporary_path);
+  }
   std::string header(kBackupMagic);
   AppendFixed(kBackupFormatVersion, header);
   return WriteBytes(header);
@@ -91,7 +105,15 @@ Status BackupWriter::Publish() {
   if (!block_.empty()) RIDGEWAY_RETURN_IF_ERROR(WriteBlock());
   RIDGEWAY_RETURN_IF_ERROR(WriteBlock());  // The empty block.
   RIDGEWAY_RETURN_IF_ERROR(Compress({}, ZSTD_e_end));
-  if (fsync(file_.get()) != 0) return MakeFileError("sync", temporary_path_, errno);
+  if (fsync(file_.get()) != 0) return MakeFileError("sync", path_, errno);
+  if (temporary_path_.empty()) {
+    std::string temporary_path = GenerateTemporaryPath(path_);
+    if (linkat(AT_FDCWD, GetDescriptorPath(file_).c_str(), AT_FDCWD, temporary_path.c_str(),
+               AT_SYMLINK_FOLLOW) != 0) {
+      return MakeFileError("create", temporary_path, errno);
+    }
+    temporary_path_ = std::move(temporary_path);
+  }
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return MakeFileError("replace", path_, errno);
   }
@@ -127,7 +149,7 @@ Status BackupWriter::Compress(std::string_view bytes, ZSTD_EndDirective directiv
 
 Status BackupWriter::WriteBytes(std::string_view bytes) {
   const uint64_t offset = std::exchange(size_bytes_, size_bytes_ + bytes.size());
-  return WriteFully(file_.get(), offset, bytes, temporary_path_);
+  return WriteFully(file_.get(), offset, bytes, path_);
 }
 
 }  // namespace ridgeway

@@ -43,7 +43,7 @@ class BackupWriter {
   Status WriteBytes(std::string_view bytes);
 
   const std::string path_;
-  std::string temporary_path_;  // Empty unless the file exists.
+  std::string temporary_path_;  // Empty while the file has no name.
   Descriptor file_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_;
   std::string parent_path_;

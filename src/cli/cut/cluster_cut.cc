@@ -18,6 +18,8 @@ constexpr Duration kMaxBeginInterval = 2s;
 // In a large cluster a coordinator's first attempts time out while it connects to every shard.
 constexpr size_t kAttemptsPerCoordinator = 6;
 constexpr Duration kKeepAliveInterval = 1s;
+// A replica holds few cuts, and replaces those of killed commands after three missed keep-alives.
+constexpr int kMaxPinCount = 6;
 constexpr Duration kReleaseTimeout = 1s;
 // An audit may take minutes. It is the keep-alive requests that detect a failed replica.
 constexpr Duration kRequestTimeout = 1h;
@@ -66,6 +68,25 @@ Result<PinnedCut> PinCut(Session& session) {
 }  // namespace
 
 Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session));
+    if (!cut->IsMissingOnAnyReplica() || attempt_count == kMaxPinCount) {
+      RIDGEWAY_RETURN_IF_ERROR(cut->CheckShardsAreReadable());
+      return std::move(cut);
+    }
+    cut.reset();
+    std::this_thread::sleep_for(kKeepAliveInterval);
+  }
+}
+
+bool ClusterCut::IsMissingOnAnyReplica() const {
+  const auto get_code = [](const Replica& replica) { return replica.failure.code(); };
+  return std::ranges::any_of(shards_, [&](const Shard& shard) {
+    return std::ranges::count(shard.replicas, ErrorCode::kNotFound, get_code) > 0;
+  });
+}
+
+Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
   RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session));
@@ -74,7 +95,7 @@ Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session) {
   for (int index = 0; index < pinned.status.shards_size(); ++index) {
     cut->AddShard(pinned.status, pinned.status.shards(index), pinned.cut_ids[index], config);
   }
-  RIDGEWAY_RETURN_IF_ERROR(cut->DescribeShards());
+  cut->DescribeShards();
   return cut;
 }
 
@@ -112,7 +133,7 @@ Status ClusterCut::Connect(const pb::StatusReply& status, NodeId node_id, Client
   return Status();
 }
 
-Status ClusterCut::DescribeShards() {
+void ClusterCut::DescribeShards() {
   pb::CutRequest request;
   request.set_describe(true);
   for (Shard& shard : shards_) {
@@ -127,6 +148,9 @@ Status ClusterCut::DescribeShards() {
     }
   }
   WaitForReplies();
+}
+
+Status ClusterCut::CheckShardsAreReadable() const {
   for (const Shard& shard : shards_) {
     const auto is_readable = [](const Replica& replica) { return replica.failure.ok(); };
     if (std::ranges::none_of(shard.replicas, is_readable)) return MakeUnreadableError(shard);

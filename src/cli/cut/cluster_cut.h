@@ -69,10 +69,14 @@ class ClusterCut {
   ClusterCut(std::unique_ptr<ClientContext> context, Duration timeout)
       : context_(std::move(context)), timeout_(timeout) {}
 
+  static Result<std::unique_ptr<ClusterCut>> PinAndDescribe(Session& session);
+
   void AddShard(const pb::StatusReply& status, const pb::GroupStatus& group, uint64_t cut_id,
                 const ClientConfig& config);
   Status Connect(const pb::StatusReply& status, NodeId node_id, ClientConfig config);
-  Status DescribeShards();
+  void DescribeShards();
+  bool IsMissingOnAnyReplica() const;
+  Status CheckShardsAreReadable() const;
   void RequestAuditPart(Replica& replica, std::string received, AuditCallback done);
   void SendWithTimeout(Replica& replica, pb::CutRequest request, Duration timeout,
                        ReplyCallback done);

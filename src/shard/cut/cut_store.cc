@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxCutCount = 4;
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;
+// A running backup or check sends a keep-alive request every second.
+constexpr Duration kAbandonedCutAge = 3s;
 
 Result<pb::CutReply> Walk(const Namespace& name_space, std::string_view encoded) {
   ByteReader reader(encoded);
@@ -57,10 +59,11 @@ CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   if (cuts_.size() >= kMaxCutCount) {
-    // Aborted attempts leave unused cuts behind. They must not evict the cut of a running backup.
-    const auto unused = std::ranges::find_if(cuts_, [](auto& cut) { return !cut.second.is_used; });
-    if (unused == cuts_.end()) return;
-    cuts_.erase(unused);
+    // Aborted attempts and killed backups leave cuts behind. The cut of a running backup stays.
+    const auto oldest = std::ranges::min_element(
+        cuts_, {}, [](const auto& item) { return item.second.last_request_time; });
+    if (oldest->second.last_request_time > loop_.Now() - kAbandonedCutAge) return;
+    cuts_.erase(oldest);
   }
   cuts_.try_emplace(cut_id, loop_, state);
   SetExpiry(cut_id, kUnusedTimeout);
@@ -92,7 +95,7 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
                            is_pending ? "has not applied" : "does not hold", request.cut_id())));
   }
   Cut& cut = found->second;
-  cut.is_used = true;
+  cut.last_request_time = loop_.Now();
   SetExpiry(request.cut_id(), kIdleTimeout);
   if (request.has_keep_alive()) return respond(pb::CutReply());
   if (request.has_walk()) return respond(Walk(cut.name_space, request.walk()));

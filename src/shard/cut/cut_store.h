@@ -32,7 +32,7 @@ class CutStore {
     std::shared_ptr<std::string> audit = std::make_shared<std::string>();
     Timer expiry_timer;
     int64_t initial_overhead_bytes;
-    bool is_used = false;
+    TimePoint last_request_time = TimePoint::min();
   };
 
   void SetExpiry(uint64_t cut_id, Duration delay);
