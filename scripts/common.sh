@@ -3,11 +3,23 @@
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit 1
 
+# Prints the paths of the memory limit files of this process's cgroups and their ancestors.
+list_memory_limit_files() {
+  local controllers cgroup
+  while IFS=: read -r _ controllers cgroup; do
+    cgroup+=/
+    while [[ $cgroup == */* ]]; do
+      cgroup=${cgroup%/*}
+      printf '%s\n' "/sys/fs/cgroup/$controllers$cgroup"/memory.{max,limit_in_bytes}
+    done
+  done </proc/self/cgroup
+}
+
 # Prints the memory that this process may use, in MiB, honouring a cgroup limit.
 get_memory_limit_mib() {
   local limit_mib limit_file limit_bytes
   limit_mib=$(awk '/^MemAvailable:/ { print int($2 / 1024) }' /proc/meminfo)
-  for limit_file in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
+  for limit_file in $(list_memory_limit_files); do
     [[ -r $limit_file ]] || continue
     limit_bytes=$(<"$limit_file")
     if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes / 1048576 < limit_mib)); then

@@ -7,39 +7,30 @@
 
 #include <algorithm>
 #include <ctime>
-#include <filesystem>
 #include <fstream>
 #include <string>
 
+#include "base/cgroup.h"
+
 namespace ridgeway {
-namespace {
-
-// A missing file, or the value "max", is no limit.
-uint64_t ReadLimit(const std::filesystem::path& file_path) {
-  uint64_t limit_bytes = 0;
-  return std::ifstream(file_path) >> limit_bytes ? limit_bytes : UINT64_MAX;
-}
-
-}  // namespace
 
 uint64_t GetAvailableMemoryBytes() {
-  uint64_t limit_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  limit_bytes = std::min(limit_bytes, ReadLimit("/sys/fs/cgroup/memory/memory.limit_in_bytes"));
-  std::ifstream cgroups("/proc/self/cgroup");
-  for (std::string line; std::getline(cgroups, line);) {
-    if (!line.starts_with("0::")) continue;  // The version 2 hierarchy.
-    std::filesystem::path directory = "/sys/fs/cgroup";
-    for (const auto& component : std::filesystem::path(line.substr(3))) {
-      directory /= component.relative_path();
-      limit_bytes = std::min(limit_bytes, ReadLimit(directory / "memory.max"));
-    }
-  }
-  return limit_bytes;
+  const uint64_t host_bytes =
+      static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return std::min(host_bytes, ReadCgroupLimits().memory_bytes);
 }
 
 uint32_t CountCores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint32_t CountCoresWithinQuota() { return std::min(CountCores(), ReadCgroupLimits().core_count); }
+
+std::string ReadBootId() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
 }
 
 uint64_t RaiseFileLimit() {

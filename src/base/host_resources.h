@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "base/time.h"
 
@@ -13,6 +14,12 @@ namespace ridgeway {
 
 // The number of cores that the calling thread may run on.
 uint32_t CountCores();
+
+// The smaller of CountCores() and the CPU quotas of this process's cgroup and its ancestors.
+uint32_t CountCoresWithinQuota();
+
+// Identifies the running kernel, which the containers of a machine share. Empty if it is unknown.
+std::string ReadBootId();
 
 // The smaller of the host's memory and the limits of this process's cgroup and its ancestors.
 uint64_t GetAvailableMemoryBytes();

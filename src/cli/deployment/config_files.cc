@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/config_file.h"
 #include "base/errors.h"
 #include "base/path.h"
 
@@ -24,8 +25,11 @@ std::string FormatToml(const toml::table& table) {
 }
 
 Result<toml::table> ParseTomlFile(const std::filesystem::path& file_path) {
+  const Result<std::string> text = ReadConfigFile(file_path);
+  if (!text.ok())
+    return MakeArgumentError("{}: {}", QuoteText(file_path.native()), text.status().message());
   try {
-    return toml::parse_file(file_path.native());
+    return toml::parse(*text);
   } catch (const toml::parse_error& error) {
     return MakeArgumentError("{}, line {}: {}", QuoteText(file_path.native()),
                              error.source().begin.line, error.description());

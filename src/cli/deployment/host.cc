@@ -138,7 +138,8 @@ Result<NodeSet> ConfigureHost(const HostOptions& options) {
   if (existing_count > 0 && !options.credentials_file.empty()) {
     PrintMessage(fmt::format("{} existing nodes keep their node.toml", existing_count));
   }
-  const uint32_t node_count = options.node_count.value_or(existing_count == 0 ? CountCores() : 0);
+  const uint32_t node_count =
+      options.node_count.value_or(existing_count == 0 ? CountCoresWithinQuota() : 0);
   if (options.bootstrap && !nodes.IsBootstrapped()) {
     RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(options.seeds));
     RIDGEWAY_RETURN_IF_ERROR(
