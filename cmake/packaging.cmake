@@ -32,7 +32,7 @@ install(FILES ${PROJECT_BINARY_DIR}/RidgewayConfigVersion.cmake
   DESTINATION ${cmake_package_directory})
 install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${packaging_directory}/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/ridgeway)
-install(FILES ${packaging_directory}/60-ridgeway.conf DESTINATION lib/sysctl.d)
+install(PROGRAMS ${packaging_directory}/raise-socket-buffer-limits DESTINATION libexec/ridgeway)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/ridgeway RENAME copyright)
 

@@ -70,6 +70,15 @@ def test_systemd_units_are_valid(prefix):
     assert (result.returncode, result.stderr) == (0, b"")
 
 
+def test_package_raises_but_never_lowers_socket_buffer_limits(prefix, tmp_path):
+    (tmp_path / "rmem_max").write_text("268435456\n")
+    (tmp_path / "wmem_max").write_text("212992\n")
+    run_command(prefix / "libexec" / "ridgeway" / "raise-socket-buffer-limits", tmp_path)
+    assert (tmp_path / "rmem_max").read_text() == "268435456\n"
+    assert (tmp_path / "wmem_max").read_text() == "4194304\n"
+    assert list(prefix.glob("**/sysctl.d")) == []
+
+
 def test_library_exports_only_the_public_api(prefix):
     library_path, = prefix.glob("lib/**/libridgeway.so")
     symbols = run_command("nm", "--dynamic", "--defined-only", "--demangle", "-j", library_path)
