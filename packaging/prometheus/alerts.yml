@@ -17,6 +17,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No replica of {{ $value }} shards answers scrapes, so sums over shards are partial."
+      - alert: RidgewayNoNodeAnswers
+        expr: absent(ridgeway_shards)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers scrapes, so the whole cluster may be down."
       - alert: RidgewayControllerUnreachable
         expr: max(ridgeway_controller_reachable) == 0
         for: 2m

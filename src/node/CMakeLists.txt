@@ -1,16 +1,15 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-find_library(CIVETWEB_LIBRARY civetweb REQUIRED)
 find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)
 
 ridgeway_add_library(node ridgeway_controller ridgeway_shard)
 target_link_libraries(ridgeway_node PRIVATE
-  tomlplusplus::tomlplusplus ${CIVETWEB_LIBRARY} ${PROMETHEUS_LIBRARY}
+  tomlplusplus::tomlplusplus ${PROMETHEUS_LIBRARY}
   nlohmann_json::nlohmann_json)
 
 # Compiles the dashboard's files into the program.
-foreach(asset index.html dashboard.css dashboard.js treemap.js)
+foreach(asset index.html dashboard.css dashboard.js dom.js treemap.js)
   file(READ dashboard/page/${asset} ${asset})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/page/${asset})
 endforeach()

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/control/cluster_status.h"
+#include "node/control/event_history.h"
 #include "node/control/frame_replies.h"
 #include "node/rpc/controller_call.h"
 
@@ -345,7 +346,7 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
           });
         });
   };
-  CallController(caller_, call, kEventsTimeout, std::move(collect_reports));
+  FetchEvents(caller_, call, kEventsTimeout, std::move(collect_reports));
 }
 
 }  // namespace ridgeway

@@ -88,12 +88,13 @@ Status ChangePartitions(Session& session, const AdminArguments& arguments,
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request, kPartitionChangeTimeout));
   const std::string shards = FormatShards(reply.partition_change().routes());
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
-  WaitForSeedRoutes(config, path, !request.has_merge() || IsRootPath(path), shards);
+  const bool is_boundary = !request.has_merge() || IsRootPath(path);
+  WaitForSeedRoutes(config, path, is_boundary, shards);
   const double pause_ms = reply.partition_change().max_write_pause_ms();
   return session.PrintResult(
       fmt::format(R"({{"fragment_shards": {}, "max_write_pause_ms": {}}})", shards, pause_ms),
-      fmt::format("{} is on shards {}; longest write pause {:.1f} ms\n", FormatName(path), shards,
-                  pause_ms));
+      fmt::format("{} is {}; longest write pause {:.1f} ms\n", FormatName(path),
+                  is_boundary ? "on shards " + shards : "in its parent's partition", pause_ms));
 }
 
 Status RunMigrate(Session& session, const AdminArguments& arguments) {

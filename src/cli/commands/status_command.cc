@@ -195,6 +195,29 @@ Status AddCredentialsWarning(Session& session, pb::StatusReply& status) {
   return Status();
 }
 
+std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
+  constexpr size_t kMaxListedNodeCount = 10;
+  if (!status.ok()) return status.status().message();
+  std::vector<std::string> causes;
+  size_t down_count = 0;
+  for (const pb::NodeStatus& node : status->nodes()) {
+    if (node.state() != pb::NODE_STATE_DOWN || ++down_count > kMaxListedNodeCount) continue;
+    causes.push_back(
+        fmt::format("node {} at {} is down", node.id(), QuoteIfNeeded(node.address())));
+  }
+  if (down_count > kMaxListedNodeCount) {
+    causes.push_back(fmt::format("{} more nodes are down", down_count - kMaxListedNodeCount));
+  }
+  if (down_count > 0) {
+    causes.emplace_back("start each, or pass it to `ridgeway admin remove` if it will not return");
+  } else {
+    for (const std::string& warning : status->warnings()) causes.push_back(QuoteIfNeeded(warning));
+    if (status->serving())
+      causes.emplace_back("replicas or leaders are not yet on their final nodes");
+  }
+  return fmt::to_string(fmt::join(causes, "; "));
+}
+
 struct StatusArguments {
   bool wait = false;
 };
@@ -203,10 +226,23 @@ Status RunStatus(Session& session, const StatusArguments& arguments) {
   constexpr Duration kSettlingTimeout = 10min;
   RIDGEWAY_RETURN_IF_ERROR(session.GetClient().status());
   Result<pb::StatusReply> status = Status(ErrorCode::kUnavailable, "no status was requested");
+  constexpr Duration kMinMessageInterval = 2s;
+  TimePoint message_time = std::chrono::steady_clock::now();
+  std::string printed_cause;
   const auto is_final = [&] {
     status = session.GetClusterStatus();
-    return !arguments.wait ||
-           (status.ok() ? status->settled() : status.code() != ErrorCode::kUnavailable);
+    if (!arguments.wait ||
+        (status.ok() ? status->settled() : status.code() != ErrorCode::kUnavailable)) {
+      return true;
+    }
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (std::string cause = DescribeUnsettledCluster(status);
+        cause != printed_cause && now >= message_time + kMinMessageInterval) {
+      PrintMessage("waiting: " + cause);
+      printed_cause = std::move(cause);
+      message_time = now;
+    }
+    return false;
   };
   const bool is_in_time = WaitUntil(is_final, session.GetTimeout(kSettlingTimeout), 500ms);
   RIDGEWAY_RETURN_IF_ERROR(status.status());
@@ -214,7 +250,8 @@ Status RunStatus(Session& session, const StatusArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(
       session.PrintResult(FormatStatusJson(*status), FormatStatusText(*status)));
   if (is_in_time) return Status();
-  return Status(ErrorCode::kUnavailable, "the cluster has not settled within the timeout");
+  return Status(ErrorCode::kUnavailable, "the cluster has not settled within the timeout: " +
+                                             DescribeUnsettledCluster(status));
 }
 
 }  // namespace

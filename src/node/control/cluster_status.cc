@@ -98,12 +98,28 @@ class StatusBuilder {
       has_shared_domain_ |= !domains.insert(node->failure_domain()).second;
       is_moving_ |= node->lifecycle() != pb::NodeRecord::ACTIVE;
     }
+    FindColocatedContainers(group);
     if (!is_shard) return;
     is_moving_ |= group.leader() != GetDesiredLeader(record);
     if (!has_leader) return leaderless_shards_.push_back(record.id());
     ++roles_[group.leader()].leader_count;
     *group.mutable_summary() = report->second->summary();
     AddCounters(group.summary().counters(), *status_.mutable_counters());
+  }
+
+  // Nodes with one host name and different failure domains were configured so on purpose, as in a
+  // local cluster. Containers have different host names, which hides that they share a machine.
+  void FindColocatedContainers(const pb::GroupStatus& group) {
+    std::map<std::string_view, const pb::NodeReport*> reports_by_boot_id;
+    for (const NodeId id : group.replicas()) {
+      const pb::NodeReport* report = FindReport(node_reports_, id);
+      if (report == nullptr || report->process().boot_id().empty()) continue;
+      const pb::NodeReport* first =
+          reports_by_boot_id.emplace(report->process().boot_id(), report).first->second;
+      if (first->process().host_name() != report->process().host_name()) {
+        colocated_nodes_.insert({first->node(), id});
+      }
+    }
   }
 
   void AddNode(const pb::NodeRecord& record) {
@@ -150,6 +166,10 @@ class StatusBuilder {
     if (has_shared_domain_) {
       status_.add_warnings("some groups have more than one replica in a failure domain");
     }
+    AddListWarning(
+        "nodes in containers that share a machine with another replica of their group "
+        "(set failure_domain to the machine's name)",
+        {colocated_nodes_.begin(), colocated_nodes_.end()});
     AddListWarning("shards without a leader", leaderless_shards_);
     if (status_.partial_counters()) {
       status_.add_warnings(
@@ -221,6 +241,7 @@ class StatusBuilder {
   std::vector<NodeId> skewed_nodes_;
   std::vector<NodeId> expired_nodes_;
   std::vector<NodeId> expiring_nodes_;
+  std::set<NodeId> colocated_nodes_;
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;

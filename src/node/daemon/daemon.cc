@@ -178,6 +178,8 @@ class Daemon {
   }
 
   Status StartHttpServer() {
+    dashboard_ = std::make_unique<Dashboard>(std::bind_front(&Daemon::FetchSnapshot, this),
+                                             credentials_.private_key_pem);
     Address address;
     RIDGEWAY_RETURN_IF_ERROR(
         TakeValue("metrics_address", ResolveFirstAddress(config_.metrics_address), address));
@@ -215,11 +217,13 @@ class Daemon {
     Address metrics_address = http_server_->address();
     if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
     options.process.set_pid(getpid());
+    options.process.set_host_name(GetHostName());
+    options.process.set_boot_id(ReadBootId());
     options.process.set_certificate_serial(credentials_.identity.serial);
     options.process.set_certificate_expires_at_s(credentials_.identity.expires_at_s);
     options.process.set_data_directory(config_.data_directory);
     options.process.set_metrics_url(fmt::format("http://{}/metrics", metrics_address.ToString()));
-    options.process.set_dashboard_url(dashboard_.GetUrl(http_server_->address()));
+    options.process.set_dashboard_url(dashboard_->GetUrl(http_server_->address()));
     return options;
   }
 
@@ -247,7 +251,7 @@ class Daemon {
 
   // Runs on a thread of the HTTP server. The loop only copies the counters.
   HttpResponse ServePage(const HttpRequest& request) {
-    if (std::optional<HttpResponse> response = dashboard_.Serve(request))
+    if (std::optional<HttpResponse> response = dashboard_->Serve(request))
       return *std::move(response);
     const std::string_view path = request.path;
     if (path != "/metrics" && path != "/health") return {404, "try /, /metrics or /health\n"};
@@ -298,7 +302,7 @@ class Daemon {
   std::unique_ptr<LinuxEventLoop> loop_;
   std::unique_ptr<NodeEndpoint> endpoint_;
   std::unique_ptr<Node> node_;
-  Dashboard dashboard_{std::bind_front(&Daemon::FetchSnapshot, this)};
+  std::unique_ptr<Dashboard> dashboard_;
   std::unique_ptr<HttpServer> http_server_;
   bool has_ticket_keys_ = false;
   bool may_be_expired_ = false;  // Every estimate of the time was past the certificate's expiry.

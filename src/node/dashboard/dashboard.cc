@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
+#include "controller/controller_state.h"
 #include "node/dashboard/assets.h"
 #include "runtime/security/aead.h"
 
@@ -14,8 +16,7 @@ namespace ridgeway {
 namespace {
 
 // However many pages are open, the cluster is asked at most this often.
-constexpr Duration kMinRefreshInterval = 1s;
-constexpr size_t kMaxEventCount = 1000;
+constexpr Duration kMinRefreshInterval = 500ms;
 constexpr std::string_view kDataPath = "/dashboard.json";
 
 struct Asset {
@@ -24,10 +25,11 @@ struct Asset {
   std::string_view body;
 };
 
-constexpr std::array<Asset, 4> kAssets = {{
+constexpr std::array<Asset, 5> kAssets = {{
     {"/", "text/html; charset=utf-8", kIndexHtml},
     {"/dashboard.css", "text/css; charset=utf-8", kDashboardCss},
     {"/dashboard.js", "text/javascript; charset=utf-8", kDashboardJs},
+    {"/dom.js", "text/javascript; charset=utf-8", kDomJs},
     {"/treemap.js", "text/javascript; charset=utf-8", kTreemapJs},
 }};
 
@@ -39,10 +41,19 @@ bool IsLoopbackHost(std::string_view host_header) {
   return host == "localhost" || (address.ok() && address->IsLoopback());
 }
 
-std::string GenerateToken() {
-  std::array<uint8_t, 16> bytes{};
-  FillRandom(bytes.data(), bytes.size());
-  return fmt::format("{:02x}", fmt::join(bytes, ""));
+std::string DeriveToken(std::string_view secret) {
+  const KeyLabel hash = HashToLabel(std::string("dashboard token").append(secret));
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+// Returns N of the query "after=N", and otherwise 0.
+uint64_t ParseAfterSequence(std::string_view query) {
+  constexpr std::string_view kPrefix = "after=";
+  uint64_t sequence = 0;
+  if (query.starts_with(kPrefix)) {
+    std::from_chars(query.data() + kPrefix.size(), query.data() + query.size(), sequence);
+  }
+  return sequence;
 }
 
 }  // namespace
@@ -51,7 +62,8 @@ bool IsLocalRequest(const HttpRequest& request) {
   return request.client.IsLoopback() && IsLoopbackHost(request.host);
 }
 
-Dashboard::Dashboard(SnapshotSource source) : source_(std::move(source)), token_(GenerateToken()) {}
+Dashboard::Dashboard(SnapshotSource source, std::string_view secret)
+    : source_(std::move(source)), token_(DeriveToken(secret)) {}
 
 std::string Dashboard::GetUrl(const Address& address) const {
   const std::string host =
@@ -76,36 +88,39 @@ std::optional<HttpResponse> Dashboard::Serve(const HttpRequest& request) {
   if (asset != kAssets.end()) {
     return HttpResponse{200, std::string(asset->body), std::string(asset->content_type)};
   }
-  if (HasToken(request)) return ServeData();
+  if (HasToken(request)) return ServeData(ParseAfterSequence(request.query));
   return HttpResponse{403,
                       "the access token is missing or out of date; open this node's dashboard_url "
                       "from `ridgeway status --json`\n"};
 }
 
 // Only one thread waits for the cluster, so the others stay free for /health and /metrics.
-HttpResponse Dashboard::ServeData() {
+HttpResponse Dashboard::ServeData(uint64_t after_sequence) {
   std::unique_lock lock(mutex_);
   if (!is_refreshing_ && std::chrono::steady_clock::now() >= refresh_time_ + kMinRefreshInterval) {
-    is_refreshing_ = true;
-    lock.unlock();
-    std::optional<std::string> json = FetchJson();
-    lock.lock();
-    json_ = std::move(json);
-    refresh_time_ = std::chrono::steady_clock::now();
-    is_refreshing_ = false;
+    RefreshSnapshot(lock);
   }
-  if (!json_) return {503, "the node has not joined the cluster, or its event loop is stalled\n"};
-  return {200, *json_, "application/json"};
+  if (!is_current_)
+    return {503, "the node has not joined the cluster, or its event loop is stalled\n"};
+  return {200, FormatSnapshotJson(snapshot_, after_sequence), "application/json"};
 }
 
-std::optional<std::string> Dashboard::FetchJson() {
-  std::optional<ClusterSnapshot> snapshot =
-      source_(events_.empty() ? 0 : events_.back().sequence());
-  if (!snapshot) return std::nullopt;
-  std::ranges::move(snapshot->events, std::back_inserter(events_));
-  while (events_.size() > kMaxEventCount) events_.pop_front();
-  snapshot->events = events_;
-  return FormatSnapshotJson(*snapshot);
+// Releases `lock` while it waits for `source_`.
+void Dashboard::RefreshSnapshot(std::unique_lock<std::mutex>& lock) {
+  const uint64_t last_sequence = snapshot_.events.empty() ? 0 : snapshot_.events.back().sequence();
+  is_refreshing_ = true;
+  lock.unlock();
+  std::optional<ClusterSnapshot> snapshot = source_(last_sequence);
+  lock.lock();
+  is_refreshing_ = false;
+  refresh_time_ = std::chrono::steady_clock::now();
+  is_current_ = snapshot.has_value();
+  if (!snapshot) return;
+  std::deque<pb::Event> events = std::move(snapshot_.events);
+  std::ranges::move(snapshot->events, std::back_inserter(events));
+  while (events.size() > kMaxEventCount) events.pop_front();
+  snapshot_ = *std::move(snapshot);
+  snapshot_.events = std::move(events);
 }
 
 }  // namespace ridgeway

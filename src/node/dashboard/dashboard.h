@@ -16,7 +16,7 @@ namespace ridgeway {
 // second condition stops a web page whose own host name was rebound to a loopback address.
 bool IsLocalRequest(const HttpRequest& request);
 
-// Serves the read-only web page and its data, to local requests only. The data needs a random
+// Serves the read-only web page and its data, to local requests only. The data needs an access
 // token, since the host may have other users. Thread-safe.
 class Dashboard {
  public:
@@ -24,7 +24,8 @@ class Dashboard {
   // cannot answer.
   using SnapshotSource = std::function<std::optional<ClusterSnapshot>(uint64_t after_sequence)>;
 
-  explicit Dashboard(SnapshotSource source);
+  // The token is a hash of `secret`, so an open page still works after the node has restarted.
+  Dashboard(SnapshotSource source, std::string_view secret);
 
   // Returns the page's URL, with the token as its fragment, for a server on `address`.
   std::string GetUrl(const Address& address) const;
@@ -34,17 +35,17 @@ class Dashboard {
 
  private:
   bool HasToken(const HttpRequest& request) const;
-  HttpResponse ServeData();
-  std::optional<std::string> FetchJson();
+  HttpResponse ServeData(uint64_t after_sequence);
+  void RefreshSnapshot(std::unique_lock<std::mutex>& lock);
 
   const SnapshotSource source_;
   const std::string token_;
-  std::deque<pb::Event> events_;  // Belongs to the thread that set `is_refreshing_`.
 
   std::mutex mutex_;
   bool is_refreshing_ = false;
   TimePoint refresh_time_;
-  std::optional<std::string> json_;
+  bool is_current_ = false;   // The last refresh succeeded.
+  ClusterSnapshot snapshot_;  // Keeps the events of earlier snapshots too.
 };
 
 }  // namespace ridgeway

@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 
 #include "base/name_hash.h"
 #include "base/path.h"
@@ -109,9 +110,36 @@ Json ListShards(const pb::StatusReply& status) {
   for (const pb::GroupStatus& shard : status.shards()) {
     list.push_back({{"id", shard.id()},
                     {"leader", shard.leader()},
+                    {"replicas", shard.replicas()},
                     {"entry_count", ConvertEntryCount(shard, shard.summary().entry_count())}});
   }
   return list;
+}
+
+struct DirectoryServers {
+  std::set<ShardId> shards;
+  std::set<NodeId> nodes;
+};
+
+// Returns the replicas that report load on `path`, and the leaders of its other fragments.
+DirectoryServers FindDirectoryServers(const ClusterSnapshot& snapshot, const std::string& path) {
+  DirectoryServers servers;
+  for (const pb::NodeReport& report : snapshot.reports) {
+    for (const pb::ShardLoad& load : report.loads()) {
+      if (std::ranges::count(load.directories(), path, &pb::HotKey::key) == 0) continue;
+      servers.shards.insert(load.shard());
+      servers.nodes.insert(report.node());
+    }
+  }
+  for (const pb::Route& route : snapshot.routes) {
+    if (route.prefix() == path) servers.shards.insert(route.shard());
+  }
+  for (const pb::GroupStatus& shard : snapshot.status.shards()) {
+    if (servers.shards.contains(shard.id()) && shard.leader() != kNoNode) {
+      servers.nodes.insert(shard.leader());
+    }
+  }
+  return servers;
 }
 
 Json ListHotDirectories(const ClusterSnapshot& snapshot) {
@@ -119,17 +147,22 @@ Json ListHotDirectories(const ClusterSnapshot& snapshot) {
   Json list = Json::array();
   for (const pb::HotKey& directory : top.directories()) {
     if (list.size() == kMaxHotDirectoryCount) break;
+    const DirectoryServers servers = FindDirectoryServers(snapshot, directory.key());
     list.push_back({{"path", EscapePath(directory.key())},
+                    {"shards", servers.shards},
+                    {"nodes", servers.nodes},
                     {"reads_per_second", directory.reads_per_second()},
                     {"writes_per_second", directory.writes_per_second()}});
   }
   return list;
 }
 
-Json ListEvents(const std::deque<pb::Event>& events) {
+Json ListEvents(const std::deque<pb::Event>& events, uint64_t after_sequence) {
   Json list = Json::array();
   for (const pb::Event& event : events) {
-    list.push_back({{"wall_time_us", event.wall_time_us()},
+    if (event.sequence() <= after_sequence) continue;
+    list.push_back({{"sequence", event.sequence()},
+                    {"wall_time_us", event.wall_time_us()},
                     {"kind", event.kind()},
                     {"description", event.description()},
                     {"reason", event.reason()}});
@@ -139,7 +172,7 @@ Json ListEvents(const std::deque<pb::Event>& events) {
 
 }  // namespace
 
-std::string FormatSnapshotJson(const ClusterSnapshot& snapshot) {
+std::string FormatSnapshotJson(const ClusterSnapshot& snapshot, uint64_t after_sequence) {
   const pb::StatusReply& status = snapshot.status;
   const Json document = {
       {"node", snapshot.node},
@@ -156,7 +189,7 @@ std::string FormatSnapshotJson(const ClusterSnapshot& snapshot) {
       {"shards", ListShards(status)},
       {"partitions", ListPartitions(snapshot)},
       {"hot_directories", ListHotDirectories(snapshot)},
-      {"events", ListEvents(snapshot.events)}};
+      {"events", ListEvents(snapshot.events, after_sequence)}};
   return document.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 

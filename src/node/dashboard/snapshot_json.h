@@ -8,6 +8,7 @@ namespace ridgeway {
 
 // The document that dashboard.js reads. Control characters and invalid UTF-8 in paths are escaped
 // as QuoteText does.
-std::string FormatSnapshotJson(const ClusterSnapshot& snapshot);
+// Omits the events up to `after_sequence`.
+std::string FormatSnapshotJson(const ClusterSnapshot& snapshot, uint64_t after_sequence = 0);
 
 }  // namespace ridgeway

@@ -8,15 +8,13 @@
 #include "base/address.h"
 #include "ridgeway/status.h"
 
-struct mg_connection;
-struct mg_context;
-
 namespace ridgeway {
 
 struct HttpRequest {
   std::string_view path;
-  std::string_view host;           // The Host header. Empty if there is none.
-  Address client;                  // The unspecified address if it cannot be parsed.
+  std::string_view query;  // Without the "?".
+  std::string_view host;   // The Host header. Empty if there is none.
+  Address client;
   std::string_view authorization;  // The Authorization header. Empty if there is none.
 };
 
@@ -35,20 +33,18 @@ class HttpServer {
   // Port 0 picks a free port.
   static Result<std::unique_ptr<HttpServer>> Start(const Address& address, Handler handler);
 
-  // Waits for the requests in progress.
+  // Waits for the handler calls in progress.
   ~HttpServer();
 
   const Address& address() const { return address_; }
 
  private:
-  HttpServer(const Address& address, Handler handler)
-      : address_(address), handler_(std::move(handler)) {}
+  class Listener;
 
-  static int ServeRequest(mg_connection* connection);
+  HttpServer(const Address& address, Handler handler);
 
+  std::unique_ptr<Listener> listener_;
   Address address_;
-  const Handler handler_;
-  mg_context* context_ = nullptr;
 };
 
 }  // namespace ridgeway

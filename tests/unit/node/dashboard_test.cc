@@ -24,14 +24,14 @@ TEST(DashboardTest, AcceptsOnlyLoopbackHostHeaders) {
 TEST(DashboardTest, RefusesRemoteClientsWithoutCollectingData) {
   testing::MockFunction<std::optional<ClusterSnapshot>(uint64_t)> source;
   EXPECT_CALL(source, Call).Times(0);
-  Dashboard dashboard(source.AsStdFunction());
+  Dashboard dashboard(source.AsStdFunction(), "secret");
   const auto response = dashboard.Serve(MakeRequest("192.0.2.1:5000", "localhost"));
   EXPECT_THAT(response, testing::Optional(testing::Field(&HttpResponse::status_code, 403)));
 }
 
 TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
   const auto source = [](uint64_t /*after_sequence*/) { return ClusterSnapshot(); };
-  Dashboard dashboard(source);
+  Dashboard dashboard(source, "secret");
   const auto get_status_code = [&](const std::string& authorization) {
     HttpRequest request = MakeRequest("127.0.0.1:5000", "localhost");
     request.authorization = authorization;
@@ -42,7 +42,8 @@ TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
     return url.substr(url.find('#') + 1);
   };
   EXPECT_EQ(get_status_code("Bearer " + get_token(dashboard)), 200);
-  EXPECT_EQ(get_status_code("Bearer " + get_token(Dashboard(source))), 403);
+  EXPECT_EQ(get_status_code("Bearer " + get_token(Dashboard(source, "other"))), 403);
+  EXPECT_EQ(get_status_code("Bearer " + get_token(Dashboard(source, "secret"))), 200);
   EXPECT_EQ(get_status_code("Bearer "), 403);
   EXPECT_EQ(get_status_code(""), 403);
 }

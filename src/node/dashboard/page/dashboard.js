@@ -1,11 +1,14 @@
 // Polls dashboard.json and renders it. Strings enter the document only as text nodes.
-import {buildTree, joinPath, layOutTree} from "./treemap.js";
+import {createElement, patchChildren, setData} from "./dom.js";
+import {buildTree, joinPath, layOutTree, splitPath} from "./treemap.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+const REFRESH_INTERVAL_MS = 1000;
+const STALE_AGE_MS = 2500;
 const REQUEST_TIMEOUT_MS = 10000;
 const HASH_COUNT = 2 ** 32;
 const MAX_LEGEND_SHARD_COUNT = 16;
-const MAX_LISTED_EVENT_COUNT = 100;
+const MAX_EVENT_COUNT = 4096;  // As many as the controller keeps.
+const EVENTS_PER_PAGE = 100;
 const MIN_TIMELINE_SPAN_US = 60e6;
 const TIMELINE_UNIT_US = 10e6;
 const MIN_HEAT_SCALE_CORES = 0.01;
@@ -20,9 +23,13 @@ const LANES = [
 
 const compactFormat =
   new Intl.NumberFormat("en", {notation: "compact", maximumSignificantDigits: 3});
-const tooltips = new WeakMap();
 let snapshot = null;
+let events = [];  // Oldest first.
 let zoomNames = [];
+let selectedRow = null;  // The id of its table, and its key.
+let newestListedSequence = Infinity;
+let staleTimer = null;
+let refreshError = "";
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count === null ? "–" : compactFormat.format(Math.round(count));
@@ -31,13 +38,12 @@ const formatPercent = (fraction) => `${(100 * fraction).toFixed(fraction < 0.1 ?
 const formatMilliseconds = (ms) => `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
 const formatLatency = (ms) => ms > 0 ? formatMilliseconds(ms) : "–";
 const formatTime = (us) => new Date(us / 1000).toLocaleTimeString([], {hourCycle: "h23"});
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
+const formatDate = (us) => new Date(us / 1000).toLocaleDateString("sv");  // As in ISO 8601.
+const formatDateTime = (us) => `${formatDate(us)} ${formatTime(us)}`;
+const formatGibibytes = (bytes) => bytes === null ? "–" : `${(bytes / 2 ** 30).toFixed(2)} GiB`;
+const renderChildren = (id, children) => patchChildren(getElement(id), children);
+const findShard = (id) => snapshot.shards[id - 1];
+const getLane = (event) => LANES.find((lane) => lane.pattern.test(event.kind)) ?? LANES.at(-1);
 
 function createSwatch(color) {
   const swatch = createElement("i", "swatch");
@@ -66,20 +72,38 @@ function getHeatColor(heat) {
   return `rgb(${HEAT_COLORS[index].map(mix).join(" ")})`;
 }
 
-// `columns` holds [title, class name, function from a row to the cell's content].
-function renderTable(id, columns, rows) {
+// `columns` holds [title, class name, function from a row to the cell's content]. The property
+// `keyName` identifies a row. With `relatedKeys`, rows can be selected, and those are highlighted.
+function renderTable(id, columns, rows, keyName, relatedKeys) {
   const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => {
     const cell = createElement(tag, column[1], ...[getContent(column)].flat());
-    if (tag === "td" && column[1] === "long") tooltips.set(cell, cell.textContent);
+    if (tag === "td" && /long|ids/.test(column[1])) cell.dataset.tooltip = cell.textContent;
     return cell;
   }));
-  getElement(id).replaceChildren(
-    createRow("th", ([title]) => title),
-    ...rows.map((row) => createRow("td", ([, , getCell]) => getCell(row))));
+  renderChildren(id, [createRow("th", ([title]) => title), ...rows.map((row) => {
+    const key = row[keyName];
+    const element = setData(createRow("td", ([, , getCell]) => getCell(row)), {key});
+    if (!relatedKeys) return element;
+    element.tabIndex = 0;
+    element.classList.toggle("related", relatedKeys.includes(key));
+    element.classList.toggle("selected", selectedRow?.id === id && selectedRow.key === `${key}`);
+    return element;
+  })]);
+}
+
+// Returns the ids of the shards and nodes that belong to the selected row.
+function getSelectedIds() {
+  const {id, key} = selectedRow ?? {};
+  if (id === "shards") return {shards: [Number(key)], nodes: [findShard(key)?.leader]};
+  if (id === "nodes") {
+    const ledShards = snapshot.shards.filter(({leader}) => leader === Number(key));
+    return {shards: ledShards.map((shard) => shard.id), nodes: []};
+  }
+  return snapshot.hot_directories.find(({path}) => path === key) ?? {shards: [], nodes: []};
 }
 
 function renderState(text, isGood) {
-  getElement("state").textContent = text;
+  renderChildren("state", [new Text(text)]);
   getElement("state").className = `badge ${isGood ? "good" : "bad"}`;
 }
 
@@ -94,11 +118,10 @@ function renderSummary() {
   renderState(snapshot.serving ? "serving" : "not serving all shards", snapshot.serving);
   getElement("source").textContent = `balancer ${snapshot.balancer_enabled ? "on" : "off"} · ` +
     `from node ${snapshot.node} at ${formatTime(snapshot.wall_time_us)}`;
-  getElement("warnings").replaceChildren(
-    ...snapshot.warnings.map((warning) => createElement("li", "", warning)));
+  renderChildren("warnings", snapshot.warnings.map((warning) => createElement("li", "", warning)));
   const upCount = nodes.filter((node) => node.state !== "NODE_STATE_DOWN").length;
   const markCounter = (text) => markPartial(text, snapshot.partial_counters);
-  getElement("totals").replaceChildren(...Object.entries({
+  renderChildren("totals", Object.entries({
     "Lookups/s": formatSum(nodes, "lookups_per_second"),
     "Writes/s": formatSum(nodes, "writes_per_second"),
     "Entries": formatSum(shards, "entry_count"),
@@ -118,7 +141,9 @@ function describeTreeNode({names, partition, entryCount, cpu, partitionCount, le
   if (partition) {
     const share = (partition.last_hash - partition.first_hash + 1) / HASH_COUNT;
     const fragment = share < 1 ? `, a fragment with ${formatPercent(share)} of the names` : "";
-    lines.push(`shard ${partition.shard}${fragment}`);
+    const {leader} = findShard(partition.shard);
+    lines.push(`shard ${partition.shard}${fragment}`,
+               leader ? `leader: node ${leader}` : "no leader");
   } else {
     lines.push(`${partitionCount} partitions`);
   }
@@ -139,35 +164,32 @@ function zoomTo(names) {
 function renderTreemap(id, tree, paintTile) {
   const container = getElement(id);
   const bounds = {x: 0, y: 0, width: container.clientWidth, height: container.clientHeight};
-  const elements = document.createDocumentFragment();
+  const selectedShards = getSelectedIds().shards;
   const tiles = tree ? layOutTree({node: tree, ...bounds}) : [];
-  for (const {node, x, y, width, height, isFrame} of tiles) {
+  patchChildren(container, Array.from(tiles, ({node, x, y, width, height, isFrame}) => {
     const label = width >= 40 && height >= 15 ? node.label : "";
     const element = createElement("div", isFrame ? "directory" : "partition", label);
     Object.assign(element.style,
                   {left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px`});
     if (width < 24 || height < 32) element.classList.add("small");
     if (!isFrame) paintTile(element, node);
-    element.addEventListener("click", () => zoomTo(node.names));
-    tooltips.set(element, describeTreeNode(node));
-    elements.append(element);
-  }
-  container.replaceChildren(elements);
+    if (!isFrame && selectedShards.length > 0 && !selectedShards.includes(node.partition?.shard)) {
+      element.classList.add("dimmed");
+    }
+    return setData(element, {zoom: joinPath(node.names), tooltip: describeTreeNode(node)});
+  }));
 }
 
 function renderLegend(id, items) {
-  getElement(id).replaceChildren(
-    ...items.map(([color, label]) => createElement("span", "", createSwatch(color), label)));
+  renderChildren(
+    id, items.map(([color, label]) => createElement("span", "", createSwatch(color), label)));
 }
 
 function renderNamespace() {
   const tree = buildTree(snapshot.partitions, zoomNames);
   if (!tree && zoomNames.length > 0) return zoomTo(zoomNames.slice(0, -1));
-  getElement("breadcrumbs").replaceChildren(...["", ...zoomNames].map((name, depth) => {
-    const button = createElement("button", "", `${name}/`);
-    button.addEventListener("click", () => zoomTo(zoomNames.slice(0, depth)));
-    return button;
-  }));
+  renderChildren("breadcrumbs", ["", ...zoomNames].map((name, depth) =>
+    setData(createElement("button", "", `${name}/`), {zoom: joinPath(zoomNames.slice(0, depth))})));
 
   renderTreemap("shard-map", tree, (element, node) => {
     while (!node.partition) node = node.children[0];
@@ -190,6 +212,9 @@ function renderNamespace() {
 }
 
 function renderLoad() {
+  const selectedIds = getSelectedIds();
+  const isPartial = snapshot.nodes.some(({cpu}) => cpu === null);
+  const formatRate = (rate) => markPartial(formatCount(rate), isPartial);
   const createState = ({state}) =>
     createElement("span", state === "NODE_STATE_DOWN" ? "bad" : "good",
                   state.replace("NODE_STATE_", "").toLowerCase());
@@ -204,72 +229,158 @@ function renderLoad() {
     ["p99", "", (node) => formatLatency(node.lookup_p99_ms)],
     ["Writes/s", "", (node) => formatCount(node.writes_per_second)],
     ["p99", "", (node) => formatLatency(node.write_p99_ms)],
-    ["Memory", "", (node) => `${(node.resident_bytes / 2 ** 30).toFixed(2)} GiB`],
+    ["Memory", "", (node) => formatGibibytes(node.resident_bytes)],
     ["Leads", "", (node) => `${node.leader_count} of ${node.replica_count}`],
-  ], snapshot.nodes);
+  ], snapshot.nodes, "id", selectedIds.nodes);
+  renderTable("shards", [
+    ["Shard", "text", (shard) => [createSwatch(getShardColor(shard.id)), shard.id]],
+    ["Leader", "text",
+     ({leader}) => leader ? `node ${leader}` : createElement("span", "bad", "none")],
+    ["Replicas", "text", (shard) => shard.replicas.join(", ")],
+    ["Entries", "", (shard) => formatCount(shard.entry_count)],
+  ], snapshot.shards, "id", selectedIds.shards);
   renderTable("directories", [
     ["Directory", "long", (directory) => createPath(directory.path)],
-    ["Reads/s", "", (directory) => formatCount(directory.reads_per_second)],
-    ["Writes/s", "", (directory) => formatCount(directory.writes_per_second)],
-  ], snapshot.hot_directories);
+    ["Shards", "ids", (directory) => directory.shards.join(", ")],
+    ["Nodes", "ids", (directory) => directory.nodes.join(", ")],
+    ["Reads/s", "", (directory) => formatRate(directory.reads_per_second)],
+    ["Writes/s", "", (directory) => formatRate(directory.writes_per_second)],
+  ], snapshot.hot_directories, "path", []);
 }
 
-function renderTimeline() {
-  const {events, wall_time_us: endUs} = snapshot;
+// Returns the events of the chosen kind that contain every word of the filter, newest first.
+function filterEvents() {
+  const kind = getElement("event-kind").value;
+  const words = getElement("event-filter").value.toLowerCase().split(" ").filter(Boolean);
+  return events.filter((event) => (!kind || event.kind === kind) &&
+                                  words.every((word) => event.searchText.includes(word))).reverse();
+}
+
+function renderEvents() {
+  const kinds = [...new Set(events.map(({kind}) => kind))].sort();
+  renderChildren("event-kind", ["", ...kinds].map(
+    (kind) => setData(new Option(kind || "All kinds", kind), {key: kind})));
+  const matches = filterEvents();
+  const first = Math.max(matches.findIndex(({sequence}) => sequence <= newestListedSequence), 0);
+  const end = Math.min(first + EVENTS_PER_PAGE, matches.length);
+  getElement("event-range").textContent = `${Math.min(first + 1, end)}–${end} of ${matches.length}`;
+  // A button's value is the next `newestListedSequence`, so new events do not shift an older page.
+  Object.assign(getElement("newer-events"), {
+    disabled: first === 0,
+    value: first > EVENTS_PER_PAGE ? matches[first - EVENTS_PER_PAGE].sequence : Infinity});
+  Object.assign(getElement("older-events"),
+                {disabled: end === matches.length, value: matches[end]?.sequence});
+  renderTable("events", [
+    ["Time", "text", (event) => event.dateTime],
+    ["Kind", "text", (event) => [createSwatch(getLane(event).color), event.kind]],
+    ["Action", "long", (event) => event.description],
+    ["Reason", "long", (event) => event.reason],
+  ], matches.slice(first, end), "sequence");
+  renderTimeline(matches);
+}
+
+function renderTimeline(matches) {
+  const endUs = snapshot.wall_time_us;
   const spanUs = Math.max(endUs - (events[0]?.wall_time_us ?? endUs), MIN_TIMELINE_SPAN_US);
   // Age is on a logarithmic scale, so that a recent burst is not reduced to one mark.
   const axisLength = Math.log1p(spanUs / TIMELINE_UNIT_US);
-  const getLane = (event) => LANES.find((lane) => lane.pattern.test(event.kind)) ?? LANES.at(-1);
   const createMark = (event) => {
     const mark = createSwatch(getLane(event).color);
     const ageUs = Math.max(endUs - event.wall_time_us, 0);
     mark.style.right = `${100 * Math.log1p(ageUs / TIMELINE_UNIT_US) / axisLength}%`;
-    tooltips.set(mark, `${formatTime(event.wall_time_us)} ${event.kind}\n` +
-                       `${event.description}\n${event.reason}`);
-    return mark;
+    const tooltip = `${event.dateTime} ${event.kind}\n${event.description}\n${event.reason}`;
+    return setData(mark, {key: event.sequence, tooltip});
   };
   const createLane = (label, className, children) =>
     createElement("div", "lane", createElement("span", "", label),
                   createElement("div", className, ...children));
-  getElement("timeline").replaceChildren(
+  const formatTick = (us) => formatDate(us) === formatDate(endUs) ? formatTime(us) : formatDate(us);
+  renderChildren("timeline", [
     ...LANES.map((lane) => createLane(
-      lane.label, "track", events.filter((event) => getLane(event) === lane).map(createMark))),
+      lane.label, "track", matches.filter((event) => getLane(event) === lane).map(createMark))),
     createLane("", "axis", [1, 0.75, 0.5, 0.25, 0].map((position) => createElement(
-      "span", "", formatTime(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength))))));
-  renderTable("events", [
-    ["Time", "text", (event) => formatTime(event.wall_time_us)],
-    ["Kind", "text", (event) => [createSwatch(getLane(event).color), event.kind]],
-    ["Action", "long", (event) => event.description],
-    ["Reason", "long", (event) => event.reason],
-  ], events.slice(-MAX_LISTED_EVENT_COUNT).reverse());
+      "span", "", formatTick(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength)))))]);
 }
 
 function showTooltip({target, clientX, clientY}) {
   const tooltip = getElement("tooltip");
-  tooltip.hidden = !tooltips.has(target);
+  const text = target.closest?.("[data-tooltip]")?.dataset.tooltip;
+  tooltip.hidden = !text;
   if (tooltip.hidden) return;
-  tooltip.textContent = tooltips.get(target);
+  tooltip.textContent = text;
   tooltip.style.left = "0";
   tooltip.style.top = `${Math.min(clientY + 14, innerHeight - tooltip.offsetHeight - 4)}px`;
   tooltip.style.left = `${Math.min(clientX + 14, innerWidth - tooltip.offsetWidth - 20)}px`;
 }
 
-async function refreshPage() {
-  try {
-    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const headers = {Authorization: `Bearer ${location.hash.slice(1)}`};
-    const response = await fetch("dashboard.json", {signal, headers});
-    if (!response.ok) throw new Error(await response.text());
-    snapshot = await response.json();
-    for (const render of [renderSummary, renderLoad, renderTimeline, renderNamespace]) render();
-    document.body.classList.remove("stale");
-  } catch (error) {
-    renderState(`no data: ${error.message}`, false);
-    document.body.classList.add("stale");
+function handleClick({target}) {
+  const row = target.closest("tr[tabindex]");
+  if (target.dataset.zoom) {
+    zoomTo(splitPath(target.dataset.zoom));
+  } else if (target.matches("#newer-events, #older-events")) {
+    newestListedSequence = Number(target.value);
+    renderEvents();
+  } else if (row && getSelection().isCollapsed) {
+    selectedRow = row.matches(".selected") ? null : {id: row.parentNode.id, key: row.dataset.key};
+    renderLoad();
+    renderNamespace();
   }
+}
+
+function markStale() {
+  const subject = snapshot ? `stale since ${formatDateTime(snapshot.wall_time_us)}` : "no data";
+  renderState(`${subject}: ${refreshError || "the node does not answer"}`, false);
+  document.body.classList.add("stale");
+}
+
+// Returns null after a failure, and sets `refreshError` if the node has stated the cause.
+async function fetchSnapshot() {
+  try {
+    const response = await fetch(`dashboard.json?after=${events.at(-1)?.sequence ?? 0}`, {
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      headers: {Authorization: `Bearer ${location.hash.slice(1)}`}});
+    refreshError = response.ok ? "" : await response.text();
+    return response.ok ? await response.json() : null;
+  } catch {
+    refreshError = "";
+    return null;
+  }
+}
+
+function renderSnapshot() {
+  for (const event of snapshot.events) {
+    event.dateTime = formatDateTime(event.wall_time_us);
+    event.searchText =
+      [event.dateTime, event.kind, event.description, event.reason].join(" ").toLowerCase();
+  }
+  events = events.concat(snapshot.events).slice(-MAX_EVENT_COUNT);
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(markStale, STALE_AGE_MS);
+  document.body.classList.remove("stale");
+  for (const render of [renderSummary, renderLoad, renderEvents, renderNamespace]) render();
+}
+
+async function refreshPage() {
+  const nextSnapshot = await fetchSnapshot();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  if (!nextSnapshot) return markStale();
+  // While one request waits for a stalled event loop, the node repeats its last snapshot to others.
+  if (nextSnapshot.wall_time_us === snapshot?.wall_time_us) return;
+  snapshot = nextSnapshot;
+  renderSnapshot();
 }
 
 addEventListener("pointermove", showTooltip);
+addEventListener("click", handleClick);
+addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && event.target.matches("tr")) handleClick(event);
+});
+for (const [id, type] of [["event-filter", "input"], ["event-kind", "change"]]) {
+  getElement(id).addEventListener(type, () => {
+    newestListedSequence = Infinity;
+    if (snapshot) renderEvents();
+  });
+}
 addEventListener("resize", () => snapshot && renderNamespace());
+staleTimer = setTimeout(markStale, STALE_AGE_MS);
 refreshPage();

@@ -1,0 +1,21 @@
+# For `promtool test rules`. Node a has shard 1 and stops after 2 minutes. Node b has shard 2 and
+# stops after 10 minutes.
+rule_files: [../../packaging/prometheus/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'ridgeway_raft_is_leader{instance="a",shard="1"}', values: 1x8 stale}
+      - {series: 'ridgeway_shards{instance="a"}', values: 2x8 stale}
+      - {series: 'ridgeway_raft_is_leader{instance="b",shard="2"}', values: 1x40 stale}
+      - {series: 'ridgeway_shards{instance="b"}', values: 2x40 stale}
+    promql_expr_test:
+      - expr: &critical count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: *critical
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="RidgewayShardHasNoReplica"}', value: 1}]
+      - expr: *critical
+        eval_time: 2h
+        exp_samples: [{labels: '{alertname="RidgewayNoNodeAnswers"}', value: 1}]
