@@ -142,18 +142,23 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
 
     def _scan_tree(self, path: str, maxdepth: int | None) -> Iterator[tuple[str, Entry]]:
         """Yields the paths and entries below the directory `path`, in no order."""
+        if maxdepth is not None:
+            return self._list_levels(path, maxdepth)
+        root_depth = _count_components(path)
+        if root_depth == path.count("/") or path == "/":  # `path` is canonical.
+            return self.client.walk(path)
         prefix = posixpath.join(path, "")
-        if maxdepth is None:
-            root_depth = _count_components(path)
-            for canonical_path, entry in self.client.walk(path):
-                yield prefix + canonical_path.split("/", root_depth + 1)[-1], entry
-            return
+        return ((prefix + canonical_path.split("/", root_depth + 1)[-1], entry)
+                for canonical_path, entry in self.client.walk(path))
+
+    def _list_levels(self, path: str, maxdepth: int) -> Iterator[tuple[str, Entry]]:
+        prefix = posixpath.join(path, "")
         try:
             for entry in self.client.list(path):
                 name = f"{prefix}{entry.name}"
                 yield name, entry
                 if maxdepth > 1 and entry.type == "directory":
-                    yield from self._scan_tree(name, maxdepth - 1)
+                    yield from self._list_levels(name, maxdepth - 1)
         except OSError as error:
             if error.errno not in _MISSING_PATH_ERRNOS:
                 raise
