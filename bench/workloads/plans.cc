@@ -31,7 +31,7 @@ void AddBlipPhases(Duration duration, Plan& plan) {
 }  // namespace
 
 std::vector<std::string> GetWorkloadNames() {
-  return {"peak",    "checkpoint", "release",      "oscillate", "blip",   "isolation",
+  return {"peak",    "checkpoint", "release",      "oscillate", "blip",   "isolation", "hot-read",
           "publish", "lookup",     "lookup-batch", "create",    "rename", "list"};
 }
 
@@ -51,6 +51,10 @@ Plan MakePlan(const RunOptions& options) {
       plan.AddPhase(fmt::format("swap_{}s", interval / 1s), duration / 4);
     }
     plan.AddPhase("steady", duration - plan.duration());
+  } else if (options.workload == "hot-read") {
+    plan.AddPhase("file_start", std::min<Duration>(duration / 6, 2s));
+    plan.AddPhase("file", duration / 3 - plan.duration());
+    plan.AddPhase("subtree", duration - plan.duration());
   } else if (options.workload == "blip") {
     AddBlipPhases(duration, plan);
   } else if (options.workload == "isolation") {

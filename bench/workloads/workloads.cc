@@ -8,6 +8,7 @@
 #include "bench/workloads/checkpoint_coordinator.h"
 #include "bench/workloads/checkpoint_writer.h"
 #include "bench/workloads/final_pass.h"
+#include "bench/workloads/hot_read.h"
 #include "bench/workloads/isolation.h"
 #include "bench/workloads/mixed_traffic.h"
 #include "bench/workloads/plans.h"
@@ -231,6 +232,7 @@ class StandardWorkload : public Workload {
 std::unique_ptr<Workload> CreateWorkload(Generator& generator, const NamespaceModel& model) {
   if (generator.options().workload == "isolation") return CreateIsolationWorkload(generator, model);
   if (generator.options().workload == "publish") return CreatePublishWorkload(generator, model);
+  if (generator.options().workload == "hot-read") return CreateHotReadWorkload(generator, model);
   return std::make_unique<StandardWorkload>(generator, model);
 }
 

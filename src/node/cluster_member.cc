@@ -90,7 +90,7 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
           .controller_context = controller_context_,
           .replica_context = {
               .loop = runtime_.loop,
-              .client_port = runtime_.client_port,
+              .client_port = reply_port_,
               .caller = caller_,
               .cluster = copy_,
               .time = clock_,
@@ -151,9 +151,11 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
                        "this node has no cluster map yet");
   }
   if (Replica* replica = replicas_.FindReplica(destination)) {
+    hot_reads_.ObserveFrame(destination, frame);
     return replica->HandleFrame(origin, frame, arrival);
   }
   if (destination == kNodeService) return control_service_.HandleFrame(origin, frame);
+  if (hot_reads_.RelayFrame(destination, origin, frame, arrival)) return;
   ++misdirected_frame_count_;
   pb::RouteUpdate update;
   copy_.AddLocations(destination, update);
@@ -167,6 +169,8 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
   switch (channel) {
     case PeerChannel::kRaft:
       return replicas_.host().HandleMessage(sender, body);
+    case PeerChannel::kHotReads:
+      return hot_reads_.HandleMessage(sender, sender_address, body);
     case PeerChannel::kCallRequest:
       return call_server_.HandleRequest(sender, body);
     case PeerChannel::kCallReply:
@@ -314,7 +318,8 @@ NodeMetrics ClusterMember::GetMetrics() const {
                       .retained_log_bytes = log.GetRetainedBytes(),
                       .unsynced_log_age = log.GetUnsyncedAge(),
                       .log_commit_latency = log.GetCommitLatency(),
-                      .requests = replicas_.GetTotalMetrics()};
+                      .requests = replicas_.GetTotalMetrics(),
+                      .hot_reads = hot_reads_.GetMetrics()};
   for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
     NodeMetrics::Group& group = metrics.groups.emplace_back(NodeMetrics::Group{status});
     if (const Replica* replica = replicas_.FindReplica(status.group)) {

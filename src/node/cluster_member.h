@@ -9,6 +9,7 @@
 #include "node/control/control_service.h"
 #include "node/control/route_service.h"
 #include "node/local_replicas.h"
+#include "node/read_relay/hot_reads.h"
 #include "node/reporting/load_monitor.h"
 #include "node/reporting/node_metrics.h"
 #include "node/reporting/report_collector.h"
@@ -69,6 +70,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   const NodeOptions& options_;
   const pb::NodeIdentity identity_;
   PeerMessenger messenger_;
+  BatchReplyPort reply_port_{runtime_.client_port, messenger_};
   ClockSynchronizer clock_;
   MapCopy copy_;
   MapWriter writer_;
@@ -86,6 +88,13 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReportCollector collector_;
   ControlService control_service_;
   RouteCollector route_collector_{runtime_.loop, copy_};
+  HotReads hot_reads_{runtime_.loop,
+                      reply_port_,
+                      messenger_,
+                      copy_,
+                      replicas_,
+                      identity_.cluster().hash_seed(),
+                      options_.hot_read_rate};
   uint64_t misdirected_frame_count_ = 0;
   bool is_stopping_ = false;
   ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map(),

@@ -4,6 +4,7 @@
 
 #include "protocol/frame.h"
 #include "protocol/route.pb.h"
+#include "routing/hot_shard_table.h"
 #include "routing/route_feed.h"
 #include "runtime/principal.h"
 
@@ -17,6 +18,7 @@ class ClusterView {
 
   virtual std::optional<pb::Route> FindRoute(const RouteKey& key) const = 0;
   virtual const RouteFeed& GetRouteFeed() const = 0;
+  virtual const HotShardTable& GetHotShards() const = 0;
 
   // Adds to `update.table_routes` what a client needs for `key`, as far as `principal` may see it.
   virtual void AddRoutes(const RouteKey& key, const Principal& principal,

@@ -94,11 +94,11 @@ void HotShardTable::Rebuild(TimePoint now) {
   }
 }
 
-void HotShardTable::AppendMissingPlans(const HotShardDigest& other, ShardId first_shard,
+void HotShardTable::AppendMissingPlans(const HotShardDigest& other, uint64_t rotation,
                                        TimePoint now, std::string& output) const {
   if (other == digest_) return;
   for (size_t step = 0; step < kBucketCount; ++step) {
-    const size_t bucket = (first_shard + step) % kBucketCount;
+    const size_t bucket = (rotation + step) % kBucketCount;
     if (digest_[bucket] == 0 || digest_[bucket] == other[bucket]) continue;
     for (const ReadPlan& plan : plans_) {
       if (GetBucket(plan) == bucket) AppendReadPlan(plan, now, output);

@@ -55,9 +55,9 @@ class HotShardTable {
     if (now >= next_expiry_) Rebuild(now);
   }
 
-  // Appends the plans of the buckets in which `other` differs, that of `first_shard` first, until
+  // Appends the plans of the buckets in which `other` differs, from bucket `rotation` on, until
   // `output` fills half a datagram.
-  void AppendMissingPlans(const HotShardDigest& other, ShardId first_shard, TimePoint now,
+  void AppendMissingPlans(const HotShardDigest& other, uint64_t rotation, TimePoint now,
                           std::string& output) const;
 
  private:

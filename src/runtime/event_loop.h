@@ -72,6 +72,10 @@ class EventLoop {
   // high fixed cost may then wait for a few intervals to form larger batches.
   virtual Duration GetBatchingInterval() const = 0;
 
+  // The total length of the tasks and slices so far, without those of WorkClass::kBackground. Only
+  // a node's loop measures it.
+  virtual Duration GetBusyTime() const = 0;
+
   // Returns a uniform duration in [0, limit].
   Duration GenerateDuration(Duration limit) {
     return Duration(GenerateRandom() % (limit.count() + 1));

@@ -182,6 +182,12 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   }
 }
 
+void Replica::HandleReadBatch(const ClientOrigin& origin, std::string_view frame, bool is_scan) {
+  components_->load.ObserveFrame(origin, frame, 1);
+  (is_scan ? components_->scans : components_->lookups)
+      .Enqueue(origin, frame, components_->context.loop.Now());
+}
+
 void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
   if (!components_->leader) return respond(Status(ErrorCode::kUnavailable, "not the leader"));
   components_->leader->calls.HandleCall(request, std::move(respond));

@@ -31,6 +31,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Accepts any bytes. A follower serves reads, and answers writes with kNotLeader.
   void HandleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
 
+  // Serves a relay's batch. It came through no receive queue, so it says nothing about their delay.
+  void HandleReadBatch(const ClientOrigin& origin, std::string_view frame, bool is_scan);
+
   void HandleCall(std::string_view request, raft::CallCallback respond) override;
 
   // Leaders and followers answer it.

@@ -91,6 +91,13 @@ def test_scenario_reports_its_figure(cluster: LocalCluster, arguments: list[str]
     assert report["figures"][figure] > 0
 
 
+def test_hot_read_reads_a_file_and_then_subtrees(cluster: LocalCluster) -> None:
+    report = run_bench(cluster, "run", "hot-read", "--entries", ENTRY_COUNT, "--clients", 20,
+                       "--rate", 300, "--duration", 2)
+    assert [phase["name"] for phase in report["phases"]] == ["file_start", "file", "subtree"]
+    assert report["lookup"]["count"] > 400
+
+
 @pytest.mark.parametrize(("fault", "target"), [
     ("overload", "shard"), ("overload", "controller"), ("pause-leader", "root")])
 def test_isolation_reports_the_other_shards(create_cluster: Callable[..., LocalCluster],

@@ -7,7 +7,7 @@ namespace ridgeway {
 namespace {
 
 constexpr uint32_t kHotReadsPerPrediction = 16;
-constexpr uint32_t kMaxHotReadCredit = 2 * kHotReadsPerPrediction;
+constexpr uint32_t kMaxHotReadCredit = 4 * kHotReadsPerPrediction;
 
 std::optional<Address> ChooseUniformly(std::span<const Address> targets, EventLoop& loop,
                                        const Address* excluded = nullptr) {

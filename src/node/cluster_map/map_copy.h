@@ -32,11 +32,14 @@ class MapCopy final : public ClusterView {
   const RelayTree& relay_tree() const { return relay_tree_; }
   AnnouncedRoutes& announced_routes() { return route_feed_.announced_routes(); }
 
+  HotShardTable& hot_shards() { return hot_shards_; }
+
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(const pb::MapDelta& snapshot);
 
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
+  const HotShardTable& GetHotShards() const override { return hot_shards_; }
   void AddRoutes(const RouteKey& key, const Principal& principal,
                  pb::RouteUpdate& update) const override {
     route_table_.AddRoutes(key, principal, update);
@@ -54,6 +57,7 @@ class MapCopy final : public ClusterView {
   ClusterMap map_;
   RouteTable route_table_;
   RelayTree relay_tree_;
+  HotShardTable hot_shards_;  // From the shards' leaders, and not from the controller.
   RouteFeed route_feed_;
 };
 

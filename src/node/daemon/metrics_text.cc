@@ -96,6 +96,17 @@ void AddNodeMetrics(const NodeMetrics& node, MetricList& list) {
            "Peer messages for another node id, cluster or format version.");
 }
 
+void AddHotReadMetrics(const HotReadMetrics& reads, MetricList& list) {
+  list.Add("hot_shards", reads.hot_shard_count, "Shards of the cluster whose reads are spread.");
+  list.Add("read_plans_total", reads.published_plan_count, "Read plans published as a leader.");
+  list.Add("relayed_reads_total", reads.relayed_read_count, "Reads answered as a relay.");
+  list.Add("relay_batches_total", reads.batch_count, "Batches sent as a relay.");
+  list.Add("relay_batched_requests_total", reads.batched_request_count,
+           "Distinct requests in those batches.");
+  list.Add("relay_dropped_reads_total", reads.dropped_read_count,
+           "Reads refused as an overloaded relay, or whose batch timed out.");
+}
+
 void AddEndpointMetrics(const NodeEndpointStatistics& endpoint, MetricList& list) {
   list.Add("received_datagrams_total", endpoint.received_datagram_count, "Datagrams received.");
   list.Add("sent_datagrams_total", endpoint.sent_datagram_count, "Datagrams sent.");
@@ -164,6 +175,7 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
 std::string FormatMetrics(const DaemonMetrics& metrics) {
   MetricList list;
   AddNodeMetrics(metrics.node, list);
+  AddHotReadMetrics(metrics.node.hot_reads, list);
   AddEndpointMetrics(metrics.endpoint, list);
   for (size_t index = 0; index < kWorkClassNames.size(); ++index) {
     list.SelectClass(kWorkClassNames[index]);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "node/read_relay/hot_read_metrics.h"
 #include "protocol/control.pb.h"
 #include "raft/host.h"
 #include "shard/replica_context.h"
@@ -33,6 +34,7 @@ struct NodeMetrics {
   Duration unsynced_log_age{};
   LatencyHistogram log_commit_latency;
   ReplicaMetrics requests;  // Summed over all replicas, removed ones included.
+  HotReadMetrics hot_reads;
   std::vector<Group> groups;
 };
 

@@ -13,7 +13,8 @@ enum class PeerChannel : uint8_t {
   kRaft = 1,
   kCallRequest = 2,
   kCallReply = 3,
-  kNode = 4,  // A pb::NodeMessage.
+  kNode = 4,      // A pb::NodeMessage.
+  kHotReads = 8,  // See HotReadMessage.
 };
 
 // Precedes every message between nodes. A joining node, which has no identity yet, uses 0 for all

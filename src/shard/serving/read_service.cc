@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxFrameCount = 16384;
 constexpr size_t kMaxQueuedBytes = 8 << 20;
-constexpr size_t kMaxSpareBufferCount = 512;
 // The reply to a frame is a datagram, which costs about 5 us to send.
 constexpr size_t kMaxFramesPerSlice = 16;
 
@@ -27,24 +26,21 @@ ReadService::ReadService(const ShardContext& context, Responder& responder,
       in_doubt_reads_(
           context, resolver, responder,
           [this](const ClientOrigin& origin, std::string_view bytes, TimePoint arrival) {
-            frames_.push_front(MakeFrame(origin, bytes, arrival));
-            frames_.front().confirmed_at = context_.loop.Now();
+            FillFrame(origin, bytes, arrival, frames_.PushFront());
+            frames_[0].confirmed_at = context_.loop.Now();
             ++confirmed_count_;
             job_.Wake();
           }),
       job_(context.loop.GetScheduler(), work_class, context.state.shard(),
            [this] { return RunSlice(); }) {}
 
-ReadService::Frame ReadService::MakeFrame(const ClientOrigin& origin, std::string_view bytes,
-                                          TimePoint arrival) {
-  Frame frame{.origin = origin, .arrival = arrival};
-  if (!spare_buffers_.empty()) {
-    frame.bytes = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
-  }
+void ReadService::FillFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival,
+                            Frame& frame) {
+  frame.origin = origin;
+  frame.arrival = arrival;
   frame.bytes.assign(bytes);
+  frame.offset = 0;
   queued_bytes_ += bytes.size();
-  return frame;
 }
 
 void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
@@ -52,12 +48,13 @@ void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, Ti
       queued_bytes_ >= kMaxQueuedBytes) {
     return responder_.RejectFrame(origin, frame, Disposition::kOverloaded);
   }
-  frames_.push_back(MakeFrame(origin, frame, arrival));
-  frames_.back().ticket = context_.group.RequestRead();
+  Frame& queued = frames_.PushBack();
+  FillFrame(origin, frame, arrival, queued);
+  queued.ticket = context_.group.RequestRead();
 }
 
 Duration ReadService::GetBacklogDelay(TimePoint now) const {
-  return confirmed_count_ == 0 ? Duration() : now - frames_.front().confirmed_at;
+  return confirmed_count_ == 0 ? Duration() : now - frames_[0].confirmed_at;
 }
 
 void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
@@ -71,28 +68,30 @@ void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
 // A frame that `changes` may affect is checked once, and then waits for a leader.
 void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges& changes) {
   const raft::ReadTicket checked_ticket = std::exchange(log_confirmed_ticket_, ticket);
-  const auto first = frames_.begin() + static_cast<ptrdiff_t>(confirmed_count_);
-  const auto is_confirmed = [&](const Frame& frame) {
-    return frame.ticket > checked_ticket && frame.ticket <= ticket &&
-           !changes.MayAffectFrame(frame.bytes);
-  };
-  if (std::none_of(first, frames_.end(), is_confirmed)) return;
-  const auto last = std::stable_partition(first, frames_.end(), is_confirmed);
-  for (auto frame = first; frame != last; ++frame) {
-    frame->confirmed_at = context_.loop.Now();
+  std::vector<Frame> waiting_frames;
+  for (size_t index = confirmed_count_; index < frames_.size() && frames_[index].ticket <= ticket;
+       ++index) {
+    Frame& frame = frames_[index];
+    if (frame.ticket <= checked_ticket || changes.MayAffectFrame(frame.bytes)) {
+      waiting_frames.push_back(std::move(frame));
+      continue;
+    }
+    frame.confirmed_at = context_.loop.Now();
+    if (index != confirmed_count_) frames_[confirmed_count_] = std::move(frame);
     ++confirmed_count_;
     ++context_.metrics.leaderless_read_count;
   }
+  size_t index = confirmed_count_;
+  for (Frame& frame : waiting_frames) frames_[index++] = std::move(frame);
   if (HasWork()) job_.Wake();
 }
 
 void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
-  const auto first = frames_.begin() + static_cast<ptrdiff_t>(confirmed_count_);
-  auto last = first;
-  for (; last != frames_.end() && last->ticket <= ticket; ++last) {
-    failed_frames_.push_back(std::move(*last));
+  size_t end = confirmed_count_;
+  for (; end < frames_.size() && frames_[end].ticket <= ticket; ++end) {
+    failed_frames_.push_back(std::move(frames_[end]));
   }
-  frames_.erase(first, last);
+  frames_.Erase(confirmed_count_, end - confirmed_count_);
   if (HasWork()) job_.Wake();
 }
 
@@ -100,7 +99,7 @@ void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
 // would stall the node's other shards.
 void ReadService::RejectFailedFrames() {
   for (size_t count = 0; count < kMaxFramesPerSlice && !failed_frames_.empty(); ++count) {
-    const Frame& frame = failed_frames_.front();
+    const Frame& frame = failed_frames_[0];
     responder_.RejectFrame(frame.origin, frame.bytes, Disposition::kNotLeader);
     queued_bytes_ -= frame.bytes.size();
     failed_frames_.pop_front();
@@ -216,14 +215,11 @@ void ReadService::Answer(const Read& read, const Resolution& resolution, Reply r
 }
 
 void ReadService::ReleaseServedFrames() {
-  while (confirmed_count_ > 0 && frames_.front().offset == frames_.front().bytes.size()) {
-    std::string& bytes = frames_.front().bytes;
+  while (confirmed_count_ > 0 && frames_[0].offset == frames_[0].bytes.size()) {
+    std::string& bytes = frames_[0].bytes;
     queued_bytes_ -= bytes.size();
-    if (spare_buffers_.size() < kMaxSpareBufferCount &&
-        bytes.capacity() <= 2 * kMaxDatagramFrameBytes) {
-      spare_buffers_.push_back(std::move(bytes));
-    }
-    frames_.pop_front();
+    if (bytes.capacity() > 2 * kMaxDatagramFrameBytes) std::string().swap(bytes);
+    frames_.PopFront();
     --confirmed_count_;
   }
 }

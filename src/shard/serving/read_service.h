@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "shard/serving/in_doubt_reads.h"
 #include "shard/serving/unapplied_changes.h"
 
@@ -47,7 +48,8 @@ class ReadService {
     EntrySlot slot;
   };
 
-  Frame MakeFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
+  void FillFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival,
+                 Frame& frame);
   bool HasWork() const { return confirmed_count_ > 0 || !failed_frames_.empty(); }
   bool RunSlice();
   void RejectFailedFrames();
@@ -64,12 +66,11 @@ class ReadService {
   Responder& responder_;
   InDoubtReads in_doubt_reads_;
 
-  std::deque<Frame> frames_;  // The confirmed ones come first.
+  RingQueue<Frame> frames_;  // The confirmed ones come first.
   std::deque<Frame> failed_frames_;
   size_t confirmed_count_ = 0;
   raft::ReadTicket log_confirmed_ticket_ = 0;
   size_t queued_bytes_ = 0;
-  std::vector<std::string> spare_buffers_;
 
   std::array<Read, kBatchSize> batch_;
   std::string payload_;

@@ -4,64 +4,10 @@
 
 #include "base/coverage.h"
 #include "base/errors.h"
-#include "base/path.h"
+#include "shard/serving/request_check.h"
 #include "shard/state/redirect.h"
 
 namespace ridgeway {
-namespace {
-
-// A frame ends before the reply that would pass this size. A route correction may come on top.
-constexpr size_t kTargetFrameBytes = 16 << 10;
-
-Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
-                 Access access) {
-  if (path.size() > max_bytes) return MakePathLengthError(path, max_bytes);
-  if (!IsCanonicalPath(path)) {
-    const Result<std::string> normalized = NormalizePath(path);
-    if (!normalized.ok()) return normalized.status();
-    return Status(ErrorCode::kInvalidArgument,
-                  fmt::format("path {} is not in canonical form", QuoteText(path)));
-  }
-  if (principal.Permits(path, access)) return {};
-  return Status(ErrorCode::kPermissionDenied,
-                fmt::format("credential {} has no {} access to this path",
-                            QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
-}
-
-size_t GetMaxPathBytes(Role role, Operation operation) {
-  const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
-  const bool may_be_restore =
-      role == Role::kAdmin && (operation == Operation::kCreate || operation == Operation::kMkdir ||
-                               operation == Operation::kLookup);
-  return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
-}
-
-Status CheckRequest(const Principal& principal, const Request& request) {
-  const Access access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
-  Status status = CheckPath(principal, request.path,
-                            GetMaxPathBytes(principal.role, request.operation), access);
-  if (!status.ok() || request.operation != Operation::kRename) return status;
-  return CheckPath(principal, request.destination, kMaxPathBytes, access);
-}
-
-}  // namespace
-
-// After a split, thousands of clients need a redirect from a busy shard. So the routes of the
-// node's table, with the locations of all their shards, are added only if they lead further.
-void Responder::AddCorrection(const Principal& principal, const Request& request,
-                              pb::RouteUpdate& update) const {
-  const Namespace& name_space = context_.state.name_space;
-  const RouteKey key = GetRouteKey(name_space.hash_seed(), request);
-  AddPackedRedirect(name_space, key, request.route, update);
-  const std::optional<pb::Route> table_route = context_.node.cluster.FindRoute(key);
-  if (!table_route) return;
-  const bool is_redundant = std::ranges::any_of(update.shard_routes(), [&](const pb::Route& route) {
-    return route.directory_id() == table_route->directory_id() &&
-           route.version() >= table_route->version() &&
-           (route.prefix().empty() || route.prefix() == table_route->prefix());
-  });
-  if (!is_redundant) context_.node.cluster.AddRoutes(key, principal, update);
-}
 
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
                                     Disposition disposition, const Partition* partition) {
@@ -71,7 +17,9 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
     *update.add_shard_routes() = partition->GetRoute(name_space.shard());
   } else if (disposition == Disposition::kNotOwner) {
     ++context_.metrics.redirect_count;
-    AddCorrection(*origin.principal, request, update);
+    const RouteKey key = GetRouteKey(name_space.hash_seed(), request);
+    AddPackedRedirect(name_space, key, request.route, update);
+    AddTableRoutes(context_.node.cluster, key, *origin.principal, update);
   }
   context_.node.cluster.AddLocations(name_space.shard(), update);
   return update.SerializeAsString();
@@ -79,7 +27,6 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
                             const Partition* partition, std::string& output) {
-  reply.request_id = request.request_id;
   reply.busy = admission_.IsBusy();
   admission_.SetSendInterval(request.operation, reply);
   if (reply.disposition == Disposition::kOverloaded) {
@@ -98,26 +45,17 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
     routes = EncodeRoutes(origin, request, reply.disposition, partition);
     reply.routes = routes;
   }
-  // Once in each frame.
-  const RouteFeed& feed = context_.node.cluster.GetRouteFeed();
-  if (output.empty() && feed.HasChanges(request.feed_position)) {
-    feed_routes_.clear();
-    reply.feed_position =
-        feed.AppendChanges(request.feed_position, *origin.principal, feed_routes_);
-    reply.feed_routes = feed_routes_;
-  }
-  AppendReply(reply, output);
+  sender_.EncodeReply(origin, request, reply, output);
 }
 
 void Responder::Send(const ClientOrigin& origin, const Request& request, const Reply& reply,
                      const Partition* partition) {
-  StartReply(origin, reply.entry.size() + reply.payload.size());
-  EncodeReply(origin, request, reply, partition, frame_);
+  EncodeReply(origin, request, reply, partition,
+              sender_.GetFrame(origin, reply.entry.size() + reply.payload.size()));
 }
 
 void Responder::SendEncoded(const ClientOrigin& origin, std::string_view reply) {
-  StartReply(origin, reply.size());
-  frame_.append(reply);
+  sender_.GetFrame(origin, reply.size()).append(reply);
 }
 
 void Responder::SendError(const ClientOrigin& origin, const Request& request, const Status& error) {
@@ -145,17 +83,12 @@ void Responder::RedirectWrites(const ClientOrigin& origin, std::string_view fram
 
 bool Responder::AcceptRequest(const ClientOrigin& origin, bool is_write, ByteReader& reader,
                               Request& request) {
-  if (!DecodeRequest(reader, request) || IsWrite(request.operation) != is_write ||
-      request.operation == Operation::kControl) {
+  Status status = DecodeShardRequest(reader, is_write, request);
+  if (status.ok()) {
+    status = CheckRequest(*origin.principal, request);
+  } else {
     ++context_.metrics.malformed_count;
-    reader.Fail();
-    SendError(origin, request,
-              Status(ErrorCode::kInvalidArgument,
-                     "the frame has a truncated request, an unknown operation, or both reads and "
-                     "writes"));
-    return false;
   }
-  const Status status = CheckRequest(*origin.principal, request);
   if (!status.ok()) SendError(origin, request, status);
   return status.ok();
 }
@@ -177,17 +110,6 @@ bool Responder::AcceptLongPathFrame(const ClientOrigin& origin, std::string_view
                    fmt::format("a request of more than {} bytes needs the admin role",
                                kMaxRequestFrameBytes)));
   return false;
-}
-
-void Responder::StartReply(const ClientOrigin& origin, size_t reply_bytes) {
-  if (frame_.size() + reply_bytes > kTargetFrameBytes || !(origin == origin_)) Flush();
-  origin_ = origin;
-  flush_task_.Schedule();
-}
-
-void Responder::Flush() {
-  if (!frame_.empty()) context_.node.client_port.Send(origin_, frame_);
-  frame_.clear();
 }
 
 }  // namespace ridgeway

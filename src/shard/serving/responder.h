@@ -4,12 +4,12 @@
 #include <string_view>
 
 #include "shard/serving/admission.h"
+#include "shard/serving/reply_sender.h"
 #include "shard/shard_context.h"
 
 namespace ridgeway {
 
-// Builds a replica's replies, with their route corrections. Consecutive replies to one origin share
-// a frame, which leaves when the task or the slice ends.
+// Builds a replica's replies, with their route corrections.
 class Responder {
  public:
   Responder(const ShardContext& context, Admission& admission)
@@ -42,17 +42,10 @@ class Responder {
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,
                            Disposition disposition, const Partition* partition);
-  void AddCorrection(const Principal& principal, const Request& request,
-                     pb::RouteUpdate& update) const;
-  void StartReply(const ClientOrigin& origin, size_t reply_bytes);
-  void Flush();
 
   const ShardContext& context_;
   Admission& admission_;
-  ClientOrigin origin_;
-  std::string frame_;
-  std::string feed_routes_;
-  DeferredTask flush_task_{context_.loop, [this] { Flush(); }};
+  ReplySender sender_{context_.loop, context_.node.client_port, context_.node.cluster};
 };
 
 }  // namespace ridgeway

@@ -30,6 +30,7 @@ class SimulatedLoop final : public EventLoop {
   void Yield(Task task) override;
   JobScheduler& GetScheduler() override { return job_scheduler_; }
   bool HasSliceTimeLeft() override;
+  Duration GetBusyTime() const override { return total_cpu_time(); }
   void RunInBackground(BackgroundExecutor executor, Task work, Task done) override;
 
   // Unless it was set, it alternates every 500 ms, in a random phase for each loop. So each run

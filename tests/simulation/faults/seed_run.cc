@@ -32,12 +32,15 @@ ClusterOptions GenerateClusterOptions(Random& random) {
   const uint64_t max_retry_bytes = random.GenerateBool(0.3) ? 6 << 10 : 1 << 20;
   const bool has_small_reserve = random.GenerateBool(0.3);  // A full disk then soon stops the log.
   const uint32_t replica_count = node_count >= 5 && random.GenerateBool(0.2) ? 5 : 3;
+  const double hot_read_rate =
+      random.GenerateBool(0.4) ? static_cast<double>(random.GenerateBetween(5, 100)) : 0;
   return {.node_count = node_count,
           .replica_count = replica_count,
           .domain_count = random.GenerateBool(0.5) ? replica_count : node_count,
           .configure_node = [=](size_t, NodeOptions& options) {
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
+            options.hot_read_rate = hot_read_rate;
             options.max_retry_bytes = max_retry_bytes;
             options.raft.min_snapshot_log_bytes = snapshot_bytes;
             options.raft.max_cached_bytes = snapshot_bytes / 2;

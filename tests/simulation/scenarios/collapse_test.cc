@@ -25,7 +25,7 @@ TEST(CollapseTest, CheckpointIsAbsorbed) {
                         BurstClass::kCheckpoint);
 }
 
-TEST(CollapseTest, DISABLED_HotReadsAreAbsorbed) {
+TEST(CollapseTest, HotReadsAreAbsorbed) {
   ExpectBurstIsAbsorbed({.hot_read_load = 4, .burst_s = 1, .recovery_s = 0.25},
                         BurstClass::kHotRead);
 }

@@ -122,6 +122,10 @@ class EpollEventLoop final : public LinuxEventLoop {
   void ReportBacklog() override { has_backlog_ = true; }
   Duration GetBatchingInterval() const override { return pacer_.GetActiveInterval(); }
 
+  Duration GetBusyTime() const override {
+    return monitor_ != nullptr ? monitor_->GetBusyTime() : 0ns;
+  }
+
   void RunOnce(Duration max_wait) override {
     const int event_count = PollEvents(max_wait, /*waits_for_event=*/!RunQueuedWork());
 

@@ -34,4 +34,10 @@ bool SliceMonitor::Record(WorkClass work_class, Duration length, TimePoint now) 
   return true;
 }
 
+Duration SliceMonitor::GetBusyTime() const {
+  Duration total{};
+  for (const LatencyHistogram& histogram : histograms_) total += histogram.sum();
+  return total - histograms_[static_cast<size_t>(WorkClass::kBackground)].sum();
+}
+
 }  // namespace ridgeway

@@ -22,6 +22,9 @@ class SliceMonitor {
 
   const SliceHistograms& histograms() const { return histograms_; }
 
+  // See EventLoop::GetBusyTime.
+  Duration GetBusyTime() const;
+
  private:
   // Returns true if the slice should be logged.
   bool Record(WorkClass work_class, Duration length, TimePoint now);

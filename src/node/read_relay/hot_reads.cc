@@ -1,0 +1,44 @@
+#include "node/read_relay/hot_reads.h"
+
+#include "node/control/frame_replies.h"
+
+namespace ridgeway {
+
+bool HotReads::RelayFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
+                          TimePoint arrival) {
+  if (!relay_.HandleFrame(shard, origin, frame, arrival)) return false;
+  monitor_.ObserveFrame(shard, frame);
+  return true;
+}
+
+void HotReads::HandleMessage(NodeId sender, const Address& sender_address,
+                             std::string_view message) {
+  ByteReader reader(message);
+  const auto type = reader.ReadFixed<HotReadMessage>();
+  if (type != HotReadMessage::kBatch && type != HotReadMessage::kBatchReply) {
+    return monitor_.HandleMessage(sender, type, reader);
+  }
+  const auto shard = static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard));
+  const uint64_t batch_id = reader.ReadVarint();
+  const uint64_t is_scan = reader.ReadBoundedVarint(1);
+  const std::string_view frame = reader.remaining();
+  if (frame.empty()) return;
+  if (type == HotReadMessage::kBatchReply) {
+    return relay_.HandleBatchReply(sender, shard, batch_id, is_scan != 0, frame);
+  }
+  const ClientOrigin origin =
+      port_.CreateOrigin({sender, shard, batch_id, is_scan}, sender_address);
+  if (Replica* replica = replicas_.FindReplica(shard))
+    return replica->HandleReadBatch(origin, frame, is_scan != 0);
+  ReplyToEachRequest(port_, origin, frame, {.disposition = Disposition::kNotLeader});
+}
+
+HotReadMetrics HotReads::GetMetrics() const {
+  HotReadMetrics metrics = metrics_;
+  metrics.published_plan_count = monitor_.GetPublishedPlanCount();
+  metrics.hot_shard_count = std::ranges::count_if(
+      cluster_.GetHotShards().plans(), [](const ReadPlan& plan) { return !plan.targets.empty(); });
+  return metrics;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "node/cluster_map/map_copy.h"
+#include "node/read_relay/read_division.h"
+#include "node/rpc/peer_messenger.h"
+
+namespace ridgeway {
+
+// Chooses the targets of the hot shards that this node leads, and sends their plans to all nodes.
+class PlanPublisher {
+ public:
+  PlanPublisher(EventLoop& loop, PeerMessenger& messenger, MapCopy& cluster);
+
+  // Sets the node counts of `demand` itself. Returns the targets that get reads.
+  std::vector<NodeId> PublishPlan(ShardId shard, ReadDemand demand,
+                                  const absl::btree_set<NodeId>& excluded_nodes);
+
+  void WithdrawPlan(ShardId shard) { Broadcast({.shard = shard}); }
+
+  uint64_t published_count() const { return published_count_; }
+
+ private:
+  struct PendingBroadcast {
+    std::string plan;
+    std::vector<NodeId> remaining_peers;
+  };
+
+  Address GetAddress(NodeId node) const;
+  void SortRelayCandidates(ShardId shard, std::vector<NodeId>& candidates) const;
+  void Broadcast(ReadPlan plan);
+  bool SendSlice();
+
+  EventLoop& loop_;
+  PeerMessenger& messenger_;
+  MapCopy& cluster_;
+  absl::btree_map<ShardId, PendingBroadcast> broadcasts_;
+  uint64_t published_count_ = 0;
+  Job job_;
+};
+
+}  // namespace ridgeway

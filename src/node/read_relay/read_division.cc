@@ -1,0 +1,35 @@
+#include "node/read_relay/read_division.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ridgeway {
+namespace {
+
+// What a replica pays for a read in a batch, relative to one in its own datagram.
+constexpr double kBatchedReadCost = 0.15;
+
+}  // namespace
+
+// With the added load x, each of the n relays takes x. The r replicas share the cost of the
+// batches, so together they take r x - kBatchedReadCost n x, and the leader its headroom too.
+ReadDivision DivideReads(const ReadDemand& demand) {
+  const double excess = demand.read_rate - demand.leader_headroom;
+  if (excess <= 0) return {};
+  const auto follower_count = static_cast<double>(demand.follower_count);
+  const double replica_count = follower_count + 1;
+  const double moved_rate = std::min(excess, demand.read_rate + demand.rate_per_node);
+  const double relay_count = std::clamp(
+      std::ceil((moved_rate / demand.rate_per_node - replica_count) / (1 - kBatchedReadCost)), 0.0,
+      static_cast<double>(demand.max_relay_count));
+  const double added_load = excess / ((1 - kBatchedReadCost) * relay_count + replica_count);
+  const double relay_rate = relay_count * added_load;
+  const double rate_per_replica = added_load - kBatchedReadCost * relay_rate / replica_count;
+  const double leader_rate = std::max(demand.leader_headroom + rate_per_replica, 0.0);
+  const double follower_rate = follower_count * std::max(rate_per_replica, 0.0);
+  const double total_rate = leader_rate + follower_rate + relay_rate;
+  if (total_rate <= 0) return {};
+  return {static_cast<size_t>(relay_count), leader_rate / total_rate, follower_rate / total_rate};
+}
+
+}  // namespace ridgeway

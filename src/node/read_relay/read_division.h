@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+
+namespace ridgeway {
+
+// Rates are client frames a second.
+struct ReadDemand {
+  double read_rate = 0;  // Of the hot shard, on all nodes together.
+  double leader_headroom =
+      0;                     // The reads with which the leader has a normal load. May be negative.
+  double rate_per_node = 0;  // The further load that one node should take.
+  size_t follower_count = 0;
+  size_t max_relay_count = 0;
+};
+
+struct ReadDivision {
+  size_t relay_count = 0;
+  double leader_fraction = 1;
+  double follower_fraction = 0;  // Of all followers together. The relays have the rest.
+};
+
+// Adds the same load to the replicas and to as few relays as `demand.rate_per_node` allows. Fewer
+// relays make larger batches.
+ReadDivision DivideReads(const ReadDemand& demand);
+
+}  // namespace ridgeway

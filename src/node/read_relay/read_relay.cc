@@ -1,0 +1,67 @@
+#include "node/read_relay/read_relay.h"
+
+#include "base/coverage.h"
+#include "shard/serving/request_check.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+
+}  // namespace
+
+bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
+                            TimePoint arrival) {
+  if (frame.size() > kMaxRequestFrameBytes || shard < kFirstShard ||
+      shard > context_.cluster.map().GetShardCount() ||
+      (origin.connection_id != 0 && port_.IsCongested(origin))) {
+    return false;
+  }
+  ByteReader reader(frame);
+  Request request;
+  Status status = DecodeShardRequest(reader, /*is_write=*/false, request);
+  if (!status.ok() || !request.allows_relay) return false;
+  const TimePoint now = context_.loop.Now();
+  RelayQueue& queue = GetQueue(shard, request.operation != Operation::kLookup);
+  const Duration delay = now - arrival + queue.GetBacklogDelay(now);
+  admission_.ObserveFrame(frame, now, delay);
+  const bool is_shed = admission_.ShouldShed(frame, delay);
+  while (true) {
+    if (status.ok()) status = CheckRequest(*origin.principal, request);
+    if (!status.ok()) {
+      replies_.Send(origin, request, {.error = status.code(), .payload = status.message()});
+    } else if (is_shed || queue.IsFull()) {
+      RIDGEWAY_COVER("relay.read_refused");
+      ++context_.metrics.dropped_read_count;
+      replies_.Send(origin, request,
+                    {.disposition = Disposition::kOverloaded,
+                     .retry_after_us = admission_.GenerateRetryAfterUs()});
+    } else {
+      queue.AddRequest(origin, request);
+    }
+    if (reader.empty()) return true;
+    status = DecodeShardRequest(reader, /*is_write=*/false, request);
+  }
+}
+
+void ReadRelay::HandleBatchReply(NodeId replica, ShardId shard, uint64_t batch_id, bool is_scan,
+                                 std::string_view frame) {
+  const auto queue = queues_.find({shard, is_scan});
+  if (queue != queues_.end()) queue->second.HandleReply(replica, batch_id, frame);
+}
+
+RelayQueue& ReadRelay::GetQueue(ShardId shard, bool is_scan) {
+  if (!sweep_timer_.IsRunning()) ScheduleSweep();
+  return queues_.try_emplace({shard, is_scan}, context_, shard, is_scan).first->second;
+}
+
+void ReadRelay::ScheduleSweep() {
+  sweep_timer_.Start(kSweepInterval, [this] {
+    for (auto queue = queues_.begin(); queue != queues_.end();) {
+      queue = queue->second.Sweep() ? std::next(queue) : queues_.erase(queue);
+    }
+    if (!queues_.empty()) ScheduleSweep();
+  });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,54 @@
+#include "shard/serving/request_check.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "base/path.h"
+
+namespace ridgeway {
+namespace {
+
+Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
+                 Access access) {
+  if (path.size() > max_bytes) return MakePathLengthError(path, max_bytes);
+  if (!IsCanonicalPath(path)) {
+    const Result<std::string> normalized = NormalizePath(path);
+    if (!normalized.ok()) return normalized.status();
+    return Status(ErrorCode::kInvalidArgument,
+                  fmt::format("path {} is not in canonical form", QuoteText(path)));
+  }
+  if (principal.Permits(path, access)) return {};
+  return Status(ErrorCode::kPermissionDenied,
+                fmt::format("credential {} has no {} access to this path",
+                            QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
+}
+
+size_t GetMaxPathBytes(Role role, Operation operation) {
+  const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
+  const bool may_be_restore =
+      role == Role::kAdmin && (operation == Operation::kCreate || operation == Operation::kMkdir ||
+                               operation == Operation::kLookup);
+  return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
+}
+
+}  // namespace
+
+Status DecodeShardRequest(ByteReader& reader, bool is_write, Request& request) {
+  if (DecodeRequest(reader, request) &&
+      (is_write ? IsWrite(request.operation) : IsRead(request.operation)))
+    return {};
+  reader.Fail();
+  return Status(
+      ErrorCode::kInvalidArgument,
+      "the frame has a truncated request, an unknown operation, or both reads and writes");
+}
+
+Status CheckRequest(const Principal& principal, const Request& request) {
+  const Access access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
+  Status status = CheckPath(principal, request.path,
+                            GetMaxPathBytes(principal.role, request.operation), access);
+  if (!status.ok() || request.operation != Operation::kRename) return status;
+  return CheckPath(principal, request.destination, kMaxPathBytes, access);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,42 @@
+#include "node/read_relay/read_division.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeway {
+namespace {
+
+ReadDivision DivideRate(double read_rate, size_t max_relay_count, double leader_headroom = 20'000) {
+  return DivideReads({read_rate, leader_headroom, 4000, 2, max_relay_count});
+}
+
+TEST(ReadDivisionTest, SmallExcessNeedsOnlyFollowers) {
+  EXPECT_EQ(DivideRate(20'000, 100).leader_fraction, 1);
+  const ReadDivision division = DivideRate(32'000, 100);
+  EXPECT_EQ(division.relay_count, 0U);
+  EXPECT_DOUBLE_EQ(division.leader_fraction, 0.75);
+  EXPECT_DOUBLE_EQ(division.follower_fraction, 0.25);
+}
+
+TEST(ReadDivisionTest, RelayCountFollowsTheRate) {
+  for (const double read_rate : {60e3, 120e3, 300e3}) {
+    const ReadDivision division = DivideRate(read_rate, 100);
+    const double relayed_rate =
+        read_rate * (1 - division.leader_fraction - division.follower_fraction);
+    EXPECT_NEAR(relayed_rate / static_cast<double>(division.relay_count), 3750, 250);
+  }
+}
+
+TEST(ReadDivisionTest, ReplicasShareAllReadsWithoutRelays) {
+  const ReadDivision division = DivideRate(600'000, 0);
+  EXPECT_NEAR(division.leader_fraction, 0.35, 0.02);
+  EXPECT_DOUBLE_EQ(division.leader_fraction + division.follower_fraction, 1);
+}
+
+TEST(ReadDivisionTest, LeaderThatIsFloodedWithWritesKeepsNoReads) {
+  const ReadDivision division = DivideRate(20'000, 100, -100'000);
+  EXPECT_EQ(division.leader_fraction, 0);
+  EXPECT_LE(division.relay_count, 5U);
+}
+
+}  // namespace
+}  // namespace ridgeway
