@@ -21,7 +21,8 @@ set_target_properties(ridgeway_shared_client PROPERTIES
   LINK_DEPENDS ${packaging_directory}/libridgeway.map)
 
 set(cmake_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Ridgeway)
-write_basic_package_version_file(RidgewayConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# Source code for an earlier release still compiles. The SONAME guards the ABI.
+write_basic_package_version_file(RidgewayConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS ridgewayd ridgeway_command ridgeway-bench)
 install(TARGETS ridgeway_shared_client EXPORT Ridgeway)
