@@ -98,7 +98,7 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   const TimePoint send_time = TimePoint() + request.send_time_ns * 1ns;
   if (request.is_bulk == 0 && request.path == CallPath::kDirect &&
       sender != messenger_.local_node()) {
-    RecordRoundTrip(loop_.Now() - send_time);
+    RecordRoundTrip(send_time);
   }
   if (header.outcome == CallOutcome::kNotLeader) return HandleRefusal(destination, sender, header);
 
@@ -147,10 +147,18 @@ void CallClient::ResendLostCalls(Destination& destination, NodeId leader, TimePo
   }
 }
 
-void CallClient::RecordRoundTrip(Duration sample) {
-  // The upper bound limits the effect of a peer that was paused.
-  sample = std::clamp<Duration>(sample, 0ns, kMaxProbeDelay);
-  round_trip_ += round_trip_ == 0ns ? sample : (sample - round_trip_) / 8;
+// Takes one bounded sample in each round trip, so that the late replies of a peer that was paused
+// do not lengthen the timers for all others.
+void CallClient::RecordRoundTrip(TimePoint send_time) {
+  if (send_time < last_sample_time_) return;
+  last_sample_time_ = loop_.Now();
+  const Duration sample = std::clamp<Duration>(loop_.Now() - send_time, 0ns, kMaxProbeDelay);
+  round_trip_ +=
+      round_trip_ == 0ns ? sample : (std::min(sample, GetFirstProbeDelay()) - round_trip_) / 8;
+}
+
+Duration CallClient::GetFirstProbeDelay() const {
+  return kMinProbeDelay + kRoundTripsPerProbe * round_trip_;
 }
 
 void CallClient::HandlePeerDisconnected(NodeId peer) {
@@ -191,8 +199,7 @@ void CallClient::StartLeaderSearch(Destination& destination) {
 }
 
 Duration CallClient::GenerateProbeDelay(Duration elapsed) {
-  return GetBackoffDelay(elapsed, kMinProbeDelay + kRoundTripsPerProbe * round_trip_,
-                         kMaxProbeDelay, loop_.GenerateRandom());
+  return GetBackoffDelay(elapsed, GetFirstProbeDelay(), kMaxProbeDelay, loop_.GenerateRandom());
 }
 
 // While probes are unanswered, only their backoff schedules the next.

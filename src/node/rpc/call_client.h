@@ -94,7 +94,8 @@ class CallClient final : public raft::GroupCaller {
   void HandleRefusal(Destination& destination, NodeId sender, const CallReplyHeader& header);
   void ResendLostCalls(Destination& destination, NodeId leader, TimePoint probe_time,
                        std::string_view call_ids);
-  void RecordRoundTrip(Duration sample);
+  void RecordRoundTrip(TimePoint send_time);
+  Duration GetFirstProbeDelay() const;
 
   std::vector<NodeId> GetReplicas(GroupId group) const;
   NodeId GetPresumedLeader(GroupId group);
@@ -116,6 +117,7 @@ class CallClient final : public raft::GroupCaller {
   std::map<std::pair<GroupId, bool>, Destination> destinations_;  // By group and `is_relayed`.
   absl::flat_hash_map<GroupId, NodeId> leaders_;                  // kNoNode during a search.
   Duration round_trip_{};
+  TimePoint last_sample_time_;
 };
 
 }  // namespace ridgeway

@@ -156,8 +156,10 @@ void OptimisticRenames::SendPrepare(Rename& rename) {
     const TimePoint now = context_.loop.Now();
     // An idle destination needs one round trip for the call and one for its commit.
     const Duration queue_delay = now - send_time - 2 * context_.node.caller.GetRoundTrip();
+    using enum PrepareWindow::Signal;
+    const PrepareWindow::Signal timeliness = queue_delay > kMaxPrepareTimeout / 4 ? kLate : kTimely;
     destination.window.RecordReply(send_time, now,
-                                   reply.is_overloaded() || queue_delay > kMaxPrepareTimeout / 4);
+                                   reply.is_overloaded() ? kOverloaded : timeliness);
     OnPrepareReply(rename, prepared, reply);
     DrainQueue(destination);
   };

@@ -189,6 +189,18 @@ TEST_F(CallClientTest, MeasuresTheRoundTripEvenIfTheCallTimesOut) {
   EXPECT_NEAR(ToMilliseconds(nodes_[4]->client.GetRoundTrip()), 100, 1);
 }
 
+TEST_F(CallClientTest, PausedPeerDoesNotInflateTheRoundTrip) {
+  SetLeader(1);
+  ASSERT_EQ(Call(1s), "1");
+  GetMachine(1).Pause();
+  StartCalls(100, 5s);
+  simulator_.RunFor(2s);
+  GetMachine(1).Resume();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(nodes_[4]->client.GetPendingCallCount(), 0);
+  EXPECT_LT(nodes_[4]->client.GetRoundTrip(), 3ms);
+}
+
 TEST_F(CallClientTest, NodeThatReusesAnAddressIgnoresItsPredecessorsMessages) {
   SetLeader(1);
   for (const auto& [cluster_id, id] : {std::pair(kClusterId, 9), std::pair(kClusterId + 1, 1)}) {
