@@ -69,7 +69,8 @@ void CallClient::CompleteCall(Destination& destination, uint64_t id,
 void CallClient::SendCall(Destination& destination, uint64_t id, PendingCall& call, NodeId node) {
   call.target = node;
   call.send_time = loop_.Now();
-  call.probe_time = call.send_time + GenerateProbeDelay(call.send_time - call.start_time);
+  call.probe_time =
+      call.send_time + GenerateProbeDelay(destination, call.send_time - call.start_time);
   ++call.transmission_count;
   Transmit(destination, node, id, call.priority, call.request);
   ScheduleProbe(destination, call.probe_time);
@@ -105,6 +106,7 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   destination.unanswered_since.reset();
   if (const auto call = destination.calls.find(request.call_id); call != destination.calls.end()) {
     call->second.target = sender;
+    destination.reply_latency = loop_.Now() - call->second.send_time;
   } else if (request.call_id != kProbeCallId) {
     return;
   }
@@ -154,10 +156,10 @@ void CallClient::RecordRoundTrip(TimePoint send_time) {
   last_sample_time_ = loop_.Now();
   const Duration sample = std::clamp<Duration>(loop_.Now() - send_time, 0ns, kMaxProbeDelay);
   round_trip_ +=
-      round_trip_ == 0ns ? sample : (std::min(sample, GetFirstProbeDelay()) - round_trip_) / 8;
+      round_trip_ == 0ns ? sample : (std::min(sample, GetMinProbeDelay()) - round_trip_) / 8;
 }
 
-Duration CallClient::GetFirstProbeDelay() const {
+Duration CallClient::GetMinProbeDelay() const {
   return kMinProbeDelay + kRoundTripsPerProbe * round_trip_;
 }
 
@@ -198,8 +200,9 @@ void CallClient::StartLeaderSearch(Destination& destination) {
   ScheduleProbe(destination, std::max(loop_.Now(), destination.last_probe_time + kMinProbeDelay));
 }
 
-Duration CallClient::GenerateProbeDelay(Duration elapsed) {
-  return GetBackoffDelay(elapsed, GetFirstProbeDelay(), kMaxProbeDelay, loop_.GenerateRandom());
+Duration CallClient::GenerateProbeDelay(const Destination& destination, Duration elapsed) {
+  return GetBackoffDelay(elapsed, std::max(GetMinProbeDelay(), 2 * destination.reply_latency),
+                         kMaxProbeDelay, loop_.GenerateRandom());
 }
 
 // While probes are unanswered, only their backoff schedules the next.
@@ -235,7 +238,7 @@ void CallClient::SendProbes(Destination& destination) {
   if (is_searching || has_probed_leader) {
     destination.unanswered_since = unanswered_since;
     destination.last_probe_time = now;
-    destination.next_probe_time = now + GenerateProbeDelay(now - unanswered_since);
+    destination.next_probe_time = now + GenerateProbeDelay(destination, now - unanswered_since);
     return;
   }
   destination.next_probe_time = TimePoint::max();
@@ -256,7 +259,7 @@ bool CallClient::ProbeOverdueCalls(Destination& destination, PeerPriority priori
   for (auto& [id, call] : destination.calls) {
     RIDGEWAY_CHECK(call.target == leader);
     if (call.priority != priority) continue;
-    call.probe_time = now + GenerateProbeDelay(now - call.start_time);
+    call.probe_time = now + GenerateProbeDelay(destination, now - call.start_time);
     if (call_ids.size() < kMaxProbeBytes) AppendFixed(id, call_ids);
   }
   Transmit(destination, leader, kProbeCallId, priority, call_ids);

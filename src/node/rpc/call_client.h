@@ -79,6 +79,7 @@ class CallClient final : public raft::GroupCaller {
     std::set<std::pair<TimePoint, uint64_t>> deadlines;
     NodeId hinted_leader = kNoNode;             // Named by a replica. The map may not list it yet.
     std::optional<TimePoint> unanswered_since;  // The first probe since a leader's last reply.
+    Duration reply_latency{};                   // Of the last answered call.
     TimePoint last_probe_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::max();
     TimePoint timer_expiry;
@@ -95,12 +96,12 @@ class CallClient final : public raft::GroupCaller {
   void ResendLostCalls(Destination& destination, NodeId leader, TimePoint probe_time,
                        std::string_view call_ids);
   void RecordRoundTrip(TimePoint send_time);
-  Duration GetFirstProbeDelay() const;
+  Duration GetMinProbeDelay() const;
 
   std::vector<NodeId> GetReplicas(GroupId group) const;
   NodeId GetPresumedLeader(GroupId group);
   void StartLeaderSearch(Destination& destination);
-  Duration GenerateProbeDelay(Duration elapsed);
+  Duration GenerateProbeDelay(const Destination& destination, Duration elapsed);
   void ScheduleProbe(Destination& destination, TimePoint time);
   void SendProbes(Destination& destination);
   bool ProbeOverdueCalls(Destination& destination, PeerPriority priority);

@@ -56,7 +56,7 @@ void OptimisticRenames::Start(const Request& request, std::string_view encoded, 
                          [this] { RefuseOverdueRenames(); });
   }
   if (!is_new) {
-    RIDGEWAY_COVER("shard.rename_retry_joins_prepare");
+    RIDGEWAY_COVER("call.rename_retry_joins_prepare");
     return;
   }
   rename.key = key;
@@ -106,7 +106,7 @@ void OptimisticRenames::Dispatch(Rename& rename) {
   if (!destination.window.IsFull()) return SendPrepare(rename);
   // A queue may take as much as remains free, so that one destination leaves room for the others.
   if (queued_bytes_ + destination.queued_bytes >= kMaxQueuedBytes) return Refuse(rename);
-  RIDGEWAY_COVER("shard.rename_waits_for_window");
+  RIDGEWAY_COVER("call.rename_waits_for_window");
   rename.queue_position = destination.queue.insert(destination.queue.end(), &rename);
   destination.queued_bytes += rename.memory_bytes;
   queued_bytes_ += rename.memory_bytes;

@@ -4,7 +4,7 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kResolveTimeout = 1s;
-constexpr Duration kMinQueueTime = 1ms;
+constexpr Duration kMaxQueueTime = 1ms;
 
 // Bounds the time in which a participant applies one entry.
 constexpr int kMaxBatchSize = 64;
@@ -22,8 +22,7 @@ void CommitSender::Add(const pb::Transaction& record) {
     is_full |= batch.resolves_size() == kMaxBatchSize;
   }
   if (is_full) return Flush();
-  if (timer_.IsRunning()) return;
-  timer_.Start(kMinQueueTime + context_.node.caller.GetRoundTrip() / 2, [this] { Flush(); });
+  if (!timer_.IsRunning()) timer_.Start(kMaxQueueTime, [this] { Flush(); });
 }
 
 void CommitSender::FlushShard(ShardId shard) {

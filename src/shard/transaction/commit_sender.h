@@ -15,13 +15,9 @@ class CommitSender {
   using ResolvedCallback = std::function<void(uint64_t number)>;
 
   CommitSender(const ShardContext& context, ResolvedCallback on_resolved)
-      : context_(context),
-        caller_(context),
-        on_resolved_(std::move(on_resolved)),
-        timer_(context.loop) {}
+      : caller_(context), on_resolved_(std::move(on_resolved)), timer_(context.loop) {}
 
-  // Queues the commit for each participant of `record`, until a flush or for at most a millisecond
-  // plus half a round trip.
+  // Queues the commit for each participant of `record`, until a flush or for at most 1 ms.
   void Add(const pb::Transaction& record);
 
   bool HasQueuedCommits() const { return !queued_.empty(); }
@@ -31,7 +27,6 @@ class CommitSender {
  private:
   void Send(ShardId shard, pb::ShardRequest request);
 
-  const ShardContext& context_;
   ShardCaller caller_;
   ResolvedCallback on_resolved_;
   std::map<ShardId, pb::ShardRequest> queued_;

@@ -101,9 +101,9 @@ TEST_F(RenameFlowControlTest, SlowDestinationAddsNoCalls) {
   EXPECT_GE(normal_ratio, 1);
   EXPECT_LT(normal_ratio, 2.1);
   SetDestinationDiskLatency(80ms);
-  const uint64_t wait_count = GetHitCount("shard.rename_waits_for_window");
+  const uint64_t wait_count = GetHitCount("call.rename_waits_for_window");
   EXPECT_LT(MeasureCallsPerRename(1500, 1ms), 1.5 * normal_ratio);
-  EXPECT_GT(GetHitCount("shard.rename_waits_for_window"), wait_count);
+  EXPECT_GT(GetHitCount("call.rename_waits_for_window"), wait_count);
   EXPECT_EQ(GetAbortCount(), 0);
   SetDestinationDiskLatency(1ms);
 }
@@ -121,7 +121,9 @@ TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
   const std::vector<Future> renames = StartRenames(40, 0ms);
   test_.simulator().RunFor(500ms);
   EXPECT_EQ(GetHitCount("shard.rename_refused_without_log_entry") - refusal_count, renames.size());
+  const uint64_t join_count = GetHitCount("call.rename_retry_joins_prepare");
   test_.simulator().RunFor(3s);
+  EXPECT_GT(GetHitCount("call.rename_retry_joins_prepare"), join_count);
   EXPECT_EQ(metrics.applied_write_count, applied_count);
 
   const Future create = test_.StartCreate("/a/second");
