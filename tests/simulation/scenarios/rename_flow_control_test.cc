@@ -159,7 +159,8 @@ TEST_F(RenameFlowControlTest, ReadOfAnInDoubtPathTakesAFewRoundTrips) {
     const std::string path = fmt::format("/b/{}", next_index_);
     StartRenames(age_ms, 1ms);
     const Future lookup = test_.StartLookup(path);
-    test_.simulator().RunFor(5 * kRoundTrip);
+    // Two round trips for any read, and three from the prepare to the resolve, with their jitter.
+    test_.simulator().RunFor(5 * (kRoundTrip * 6 / 5));
     EXPECT_TRUE(*lookup == kOk || *lookup == kNotFound) << age_ms;
   }
   EXPECT_GT(GetHitCount("shard.read_meets_intent"), intent_count + 5);
