@@ -263,8 +263,10 @@ void Dispatcher::ScheduleBacklog(TimePoint now) {
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   if (reply.send_interval_us != 0) outage_.OnOverload(now);
-  // A replica that has passed the call on does not know the load of the one that serves it.
-  if (reply.disposition != Disposition::kNotLeader) sender_.ApplySendInterval(call, reply, now);
+  // A follower knows of its leader's overload only from recent log entries.
+  if (reply.disposition != Disposition::kNotLeader || reply.send_interval_us != 0) {
+    sender_.ApplySendInterval(call, reply, now);
+  }
   router_.ApplyFeed(reply);
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
@@ -295,8 +297,9 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   ShardChannel& channel = *call.binding.channel;
   policy_.OnFinalReply(call, reply, now);
   // A follower too redirects a fenced write.
-  if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner) {
-    channel.replicas.OnWriteAnswered(node);
+  if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner &&
+      channel.replicas.OnWriteAnswered(node)) {
+    ResendWritesToLeader(channel, call);
   }
   if (call.IsInDoubt()) channel.retained_result_bytes += kRetryRecordBytes + reply.entry.size();
   if (call.binding.checks_space) channel.is_out_of_space = reply.error == ErrorCode::kNoSpace;
@@ -313,6 +316,22 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   const bool is_immediate = is_redirect && call.progress.redirect_count <= kImmediateRedirectCount;
   RetryCall(call, is_immediate ? Duration::zero()
                                : policy_.GenerateBackoff(now - call.progress.started_at));
+}
+
+// A new leader has not seen these writes, so they wait for neither their timeouts nor the budget.
+void Dispatcher::ResendWritesToLeader(ShardChannel& channel, const Call& answered_write) {
+  for (Call& write : channel.writes_in_doubt) {
+    if (&write == &answered_write || write.progress.state == State::kIdle ||
+        (write.progress.state == State::kInFlight &&
+         write.binding.node == channel.replicas.GetLeader())) {
+      continue;
+    }
+    RIDGEWAY_COVER("client.resends_to_new_leader");
+    write.binding.needs_token = false;
+    write.binding.target = Call::Target::kLeader;
+    SuspendCall(write);
+    sender_.EnqueueCall(write);
+  }
 }
 
 // A write that has ended frees the space of its result. Resending two waiting writes for it, oldest

@@ -43,6 +43,7 @@ class Dispatcher : private ClientTransport::Handler {
   void StartCall(Call& call);
 
   ControlCaller& control() { return control_; }
+  HotShards& hot_shards() { return policy_.hot_shards(); }
 
   // While a call's completion runs, `*shard` is the shard of its last attempt. It is 0 at other
   // times, and for a call without a route. `shard` must outlive the dispatcher.
@@ -72,6 +73,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
+  void ResendWritesToLeader(ShardChannel& channel, const Call& answered_write);
   void ScheduleBacklog(TimePoint now);
 
   void RetryCall(Call& call, Duration delay);

@@ -1,6 +1,7 @@
 #include "client/calls/frame_sender.h"
 
 #include "base/coverage.h"
+#include "client/flow/backoff.h"
 
 namespace ridgeway {
 namespace {
@@ -12,11 +13,13 @@ using Delivery = ClientTransport::Delivery;
 constexpr size_t kMinStreamCallCount = 96;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 
-// This many calls about fill a datagram, so they would gain nothing from a send interval.
-constexpr size_t kFullFrameCallCount = 12;
+// The minimum rate of retries, for all queues of a client together: one frame of this many calls
+// after at least this interval.
+constexpr size_t kForcedRetryCallCount = 12;
+constexpr Duration kMinForcedRetryInterval = 125ms;
 
-// The minimum rate of retries: a queue without tokens sends one frame after about this long.
-constexpr Duration kForcedRetryInterval = 125ms;
+// See PromoteRecentCalls.
+constexpr Duration kMaxRecentCallAge = 250ms;
 
 // A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
 // drains at twice the rate at which it arrived, for 40% more load.
@@ -30,6 +33,15 @@ bool HasAtLeast(const CallQueue& calls, size_t min_count) {
   auto call = calls.begin();
   for (; min_count > 0 && call != calls.end(); ++call) --min_count;
   return min_count == 0;
+}
+
+// In a long overload the oldest call is always about to expire, and every later one would wait as
+// long. This moves the calls that started at or after `since` to the front. They keep their order,
+// so that a batch stays together.
+void PromoteRecentCalls(CallQueue& calls, TimePoint since) {
+  auto first = calls.end();
+  while (first != calls.begin() && std::prev(first)->progress.started_at >= since) --first;
+  if (first != calls.begin()) calls.splice(calls.begin(), calls, first, calls.end());
 }
 
 }  // namespace
@@ -54,7 +66,7 @@ void FrameSender::EnqueueCall(Call& call) {
   const bool is_retry = binding.attempt_count > 0;
   CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
   const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
-  if (is_retry && calls.empty()) queue.forced_retry_at = GenerateForcedRetryTime();
+  if (is_retry && calls.empty()) queue.forced_retry_at = TimePoint::max();
   calls.insert(goes_first ? calls.begin() : calls.end(), call);
   call.progress.state = Call::State::kQueued;
   scheduler_.timer().ScheduleCall(call, call.progress.started_at + call_timeout_);
@@ -94,6 +106,11 @@ void FrameSender::ApplySendInterval(const Call& call, const Reply& reply, TimePo
                             ? interval
                             : interval * 3 / 4 + loop_.GenerateDuration(interval / 2);
   queue.send_interval_expiry = now + reply.send_interval_lifetime_ms * 1ms;
+  // The shard replies, so retries that wait for tokens must not block first attempts any longer.
+  for (auto retry = queue.retries.rbegin();
+       retry != queue.retries.rend() && retry->binding.holds_window_slot; ++retry) {
+    ReleaseWindowSlot(*retry);
+  }
   if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
 }
 
@@ -104,8 +121,12 @@ void FrameSender::ReleaseWindowSlot(Call& call) {
   if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
 }
 
+void FrameSender::RemoveUnblockedQueues() {
+  blocked_queues_.remove_if([](const SendQueue& queue) { return queue.IsEmpty(); });
+}
+
 void FrameSender::VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit) {
-  blocked_queues_.remove_if([](const SendQueue& queue) { return queue.unsent_calls.empty(); });
+  RemoveUnblockedQueues();
   for (SendQueue& queue : blocked_queues_) visit(queue);
 }
 
@@ -118,7 +139,7 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
       std::min(queue.sent_at + queue.send_interval, queue.send_interval_expiry);
   // A call that follows a hint has already waited for its interval.
   const bool follows_hint = !queue.retries.empty() && !queue.retries.front().binding.needs_token;
-  if (now < send_at && !follows_hint && !HasAtLeast(queue.unsent_calls, kFullFrameCallCount)) {
+  if (now < send_at && !follows_hint) {
     RIDGEWAY_COVER("client.waits_for_send_interval");
     ScheduleFlush(channel, request_class, send_at);
   } else if (!queue.window.IsFull() || !queue.retries.empty()) {
@@ -127,7 +148,7 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
     SendRetries(flush);
     SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
   }
-  if (!queue.unsent_calls.empty() && !queue.blocked_hook.is_linked()) {
+  if (!queue.IsEmpty() && !queue.blocked_hook.is_linked()) {
     blocked_queues_.push_back(queue);
   }
 }
@@ -135,15 +156,13 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
 void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
+  if (flush.now - calls.front().progress.started_at > call_timeout_ / 3) {
+    PromoteRecentCalls(calls, flush.queue.sent_at - kMaxRecentCallAge);
+  }
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
   while (!calls.empty() && !flush.queue.window.IsFull()) {
-    // In a long overload the oldest call is always about to expire, and every later one would wait
-    // as long. So the newest goes first, and the older ones get the capacity that is left.
-    const bool is_last_in_first_out =
-        flush.now - calls.front().progress.started_at > call_timeout_ / 3 &&
-        !calls.front().IsNextPage();
-    Call& call = is_last_in_first_out ? calls.back() : calls.front();
+    Call& call = calls.front();
     const bool uses_stream =
         is_bulk_work || (call.prefers_stream && flush.channel.replicas.GetMask(node) != 0);
     call.binding.cost =
@@ -167,19 +186,16 @@ void FrameSender::SendRetries(Flush& flush) {
     // One call is enough to test a shard that refuses work.
     const bool is_costly = flush.request_class == RequestClass::kScan ||
                            queue.retries.front().binding.timeout_count == 0;
-    forced_call_count = is_costly ? 1 : kFullFrameCallCount;
-    queue.forced_retry_at = GenerateForcedRetryTime();
+    forced_call_count = is_costly ? 1 : kForcedRetryCallCount;
+    queue.forced_retry_at = TimePoint::max();
   }
   const uint64_t random = loop_.GenerateRandom();
-  // The purpose of a send interval is one frame for all waiting calls.
   const std::optional<Address> shared_node =
       scheduler_.frame_buffer().empty() ? std::nullopt : std::optional(flush.frame.node);
-  const bool is_paced = flush.now < queue.send_interval_expiry;
   while (!queue.retries.empty()) {
     Call& call = queue.retries.front();
     Call::Binding& binding = call.binding;
-    const Address node = shared_node && (binding.target == Call::Target::kPreferred ||
-                                         (is_paced && flush.request_class != RequestClass::kWrite))
+    const Address node = shared_node && binding.target == Call::Target::kPreferred
                              ? *shared_node
                              : policy_.ChooseRetryNode(call, random, flush.now);
     const bool has_tokens =
@@ -197,11 +213,22 @@ void FrameSender::SendRetries(Flush& flush) {
   }
   if (queue.retries.empty()) return;
   RIDGEWAY_COVER("client.retry_budget_exhausted");
+  if (queue.forced_retry_at == TimePoint::max())
+    queue.forced_retry_at = GenerateForcedRetryTime(flush);
   ScheduleFlush(flush.channel, flush.request_class, queue.forced_retry_at);
 }
 
-TimePoint FrameSender::GenerateForcedRetryTime() {
-  return loop_.Now() + kForcedRetryInterval / 2 + loop_.GenerateDuration(kForcedRetryInterval);
+TimePoint FrameSender::GenerateForcedRetryTime(const Flush& flush) {
+  RemoveUnblockedQueues();
+  const auto other_queue_count = std::ranges::count_if(
+      blocked_queues_,
+      [&](const SendQueue& queue) { return &queue != &flush.queue && !queue.retries.empty(); });
+  const Duration failure_duration = flush.now - flush.queue.retries.front().binding.first_sent_at;
+  const Duration interval =
+      std::min(std::max(kMinForcedRetryInterval, GetBackoffLimit(failure_duration)) *
+                   (1 + other_queue_count),
+               call_timeout_ / 4);
+  return flush.now + interval / 2 + loop_.GenerateDuration(interval);
 }
 
 float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {

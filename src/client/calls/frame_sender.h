@@ -42,7 +42,7 @@ class FrameSender {
 
   void ReleaseWindowSlot(Call& call);
 
-  // Visits the queues that have been unable to send a first attempt. `visit` may remove and queue
+  // Visits the queues that have been unable to send all their calls. `visit` may remove and queue
   // calls.
   void VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit);
 
@@ -66,9 +66,10 @@ class FrameSender {
   };
 
   void ScheduleFlush(ShardChannel& channel, RequestClass request_class, TimePoint flush_at);
+  void RemoveUnblockedQueues();
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);
-  TimePoint GenerateForcedRetryTime();
+  TimePoint GenerateForcedRetryTime(const Flush& flush);
 
   // Returns the cost of the attempt in tokens.
   float AddAttempt(Flush& flush, Call& call, const Frame& frame);

@@ -12,6 +12,7 @@ namespace ridgeway {
 // The calls of one request class that wait to be sent to one shard, and what they wait for.
 struct alignas(kCacheLineBytes) SendQueue {
   bool IsEmpty() const { return unsent_calls.empty() && retries.empty(); }
+  bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
 
   CongestionWindow window;
   CallQueue unsent_calls;

@@ -31,7 +31,7 @@ class CongestionWindow {
 
   // A window that is mostly unused has not been tested, and does not grow.
   void OnAnswer() {
-    const bool is_slow_start = decreased_at_ == TimePoint::min() || size_ < kSlowStartSize;
+    const bool is_slow_start = decreased_at_ == TimePoint::min();
     if (is_limiting_) size_ = std::min<float>(size_ + (is_slow_start ? 1.0F : 0.125F), max_size_);
   }
 
@@ -44,8 +44,7 @@ class CongestionWindow {
 
  private:
   // Fills a datagram. Also, one request that waits for a lock must not block others.
-  static constexpr float kMinSize = 12;
-  static constexpr float kSlowStartSize = 32;
+  static constexpr float kMinSize = 32;
 
   float size_;
   uint32_t in_flight_count_ = 0;

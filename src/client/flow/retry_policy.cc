@@ -10,6 +10,8 @@ namespace {
 constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 50ms};
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
+// Exceeds the delay at which an overloaded node drops requests.
+constexpr Duration kMaxQueueTimeout = 300ms;
 constexpr Duration kUnmeasuredRoundTrip = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
 
@@ -29,6 +31,12 @@ void RecordFailure(Call& call, bool needs_token) {
   ++binding.failure_count;
   binding.target = Call::Target::kOther;
   binding.needs_token = needs_token;
+}
+
+// The leader is then known to work, and asking a follower would only add a request.
+bool IsLeaderOverloaded(const Call& call, TimePoint now) {
+  return call.GetRequestClass() == RequestClass::kWrite &&
+         call.binding.channel->GetQueue(RequestClass::kWrite).IsOverloaded(now);
 }
 
 bool CanUseRelay(const Call& call) {
@@ -63,7 +71,7 @@ std::optional<Address> RetryPolicy::ChooseOtherHotTarget(const Call& call, const
 
 RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now) {
   const Address preferred = ChoosePreferredNode(call, is_bulk_work, now);
-  if (!breakers_.IsSuspected(preferred, now)) return {preferred};
+  if (!breakers_.IsSuspected(preferred, now) || IsLeaderOverloaded(call, now)) return {preferred};
 
   const std::optional<Address> hot_target =
       is_bulk_work ? std::nullopt : ChooseOtherHotTarget(call, preferred, now);
@@ -83,7 +91,7 @@ Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoin
   const Call::Binding& binding = call.binding;
   const ReplicaSet& replicas = binding.channel->replicas;
   const Address& leader = replicas.GetLeader();
-  if (binding.target == Call::Target::kLeader) return leader;
+  if (binding.target == Call::Target::kLeader || IsLeaderOverloaded(call, now)) return leader;
   if (binding.target == Call::Target::kPreferred) return ChooseReplica(replicas, 0, random, now);
   // A write that the leader has not answered goes to a follower, which knows whether the leader is
   // gone or slow, and whether the write is fenced.
@@ -130,6 +138,9 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
                                              TimePoint now) {
   const Call::Binding& binding = call.binding;
   Duration timeout = GetRetransmissionTimeout(call.GetRequestClass());
+  const SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
+  if (queue.IsOverloaded(now))
+    timeout = std::max(timeout, std::min(2 * queue.send_interval, kMaxQueueTimeout));
   if (call.request.allows_relay) timeout *= 2;  // The relay adds its own round trip.
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
   if (binding.failure_count == 0) return timeout;
@@ -147,7 +158,10 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
   const RequestClass request_class = call.GetRequestClass();
   binding.channel->GetQueue(request_class).window.OnAnswer();
   const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
-  if (is_last_attempt) budget_.OnAttemptAnswered(binding.cost, binding.earns_refund);
+  if (is_last_attempt) {
+    // At an overloaded shard, even a retry that succeeds displaces another request.
+    budget_.OnAttemptAnswered(binding.cost, binding.earns_refund && reply.send_interval_us == 0);
+  }
   if (!is_last_attempt && IsRetryId(reply.request_id)) return;
 
   // One write that waited for a lock must not delay the retransmission of the next ones. A slow
@@ -171,6 +185,11 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
     binding.channel->GetQueue(request_class).window.OnCongestion(binding.sent_at, now);
   }
   binding.channel->replicas.OnFailure(binding.node);
+  // A stated overload explains the loss, and the retry can share the queue's next frame.
+  if (binding.channel->GetQueue(request_class).IsOverloaded(now)) {
+    binding.target = Call::Target::kPreferred;
+    return {};
+  }
   const Duration unresponsive_duration = breakers_.OnFailure(binding.node, now);
   return {.rechecks_route =
               binding.timeout_count > 1 &&
@@ -196,7 +215,8 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
   const bool was_hinted = binding.target == Call::Target::kLeader;
   RecordFailure(call, /*needs_token=*/false);
   const bool has_hint = names_leader && replicas.GetLeader() != binding.node;
-  if (!has_hint) breakers_.OnFailure(binding.node, now);
+  // A relay forwards the reply of a replica.
+  if (!has_hint && !call.request.allows_relay) breakers_.OnFailure(binding.node, now);
 
   Decision decision{.rechecks_route = binding.failure_count > replicas.addresses().size() &&
                                       !(has_hint && follows_timeout)};
@@ -206,6 +226,7 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
     if (reply.retry_after_us != 0 && follows_timeout) {
       RIDGEWAY_COVER("client.waits_for_slow_leader");
       // The attempt that timed out has already spent that long in the leader's queue.
+      binding.needs_token = reply.send_interval_us != 0;
       decision.delay = reply.retry_after_us * 1us - GetRetransmissionTimeout(RequestClass::kWrite);
       return decision;
     }

@@ -35,7 +35,7 @@ class RetryPolicy {
 
   RetryBudget& budget() { return budget_; }
   const CircuitBreakers& breakers() const { return breakers_; }
-  const HotShards& hot_shards() const { return hot_shards_; }
+  HotShards& hot_shards() { return hot_shards_; }
 
   // For the first attempts of `call` and of the calls that are queued behind it.
   Target ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <utility>
 
 namespace ridgeway {
 
@@ -31,14 +32,17 @@ bool ReplicaSet::ApplyLocation(const pb::GroupLocation& location, bool is_redire
   is_leader_confirmed_ = is_leader_confirmed_ && !is_redirect && current_index;
   const bool takes_leader = named_index && !is_leader_confirmed_;
   leader_index_ = takes_leader ? *named_index : current_index.value_or(0);
+  has_leader_changed_ |= leader_index_ != current_index;
   return takes_leader;
 }
 
-void ReplicaSet::OnWriteAnswered(const Address& node) {
-  if (const size_t index = FindIndex(node); index < addresses_.size()) {
-    leader_index_ = index;
-    is_leader_confirmed_ = true;
-  }
+bool ReplicaSet::OnWriteAnswered(const Address& node) {
+  const size_t index = FindIndex(node);
+  if (index == addresses_.size()) return false;
+  has_leader_changed_ |= leader_index_ != index;
+  leader_index_ = index;
+  is_leader_confirmed_ = true;
+  return std::exchange(has_leader_changed_, false);
 }
 
 }  // namespace ridgeway

@@ -31,7 +31,8 @@ class ReplicaSet {
   Mask GetMask(const Address& node) const;
   bool ContainsAll(Mask mask) const { return std::countr_one(mask) >= std::ssize(addresses_); }
 
-  void OnWriteAnswered(const Address& node);
+  // Returns true for the first answer after a change of the leader.
+  bool OnWriteAnswered(const Address& node);
   void OnFailure(const Address& node) { is_leader_confirmed_ &= node != GetLeader(); }
 
  private:
@@ -41,6 +42,7 @@ class ReplicaSet {
   Addresses addresses_;
   uint32_t leader_index_ = 0;
   bool is_leader_confirmed_ = false;
+  bool has_leader_changed_ = false;  // Since the last answered write.
 };
 
 }  // namespace ridgeway

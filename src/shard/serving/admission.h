@@ -24,15 +24,14 @@ class Admission {
     queue.cheap_byte_balance += IsCostly(frame) ? -std::ssize(frame) : std::ssize(frame);
     if (!queue.monitor.ObserveDelay(now, delay)) return;
     const bool is_mostly_cheap = std::exchange(queue.cheap_byte_balance, 0) > 0;
-    queue.controller.Update(now, is_mostly_cheap ? queue.monitor.GetStandingDelay(now) : 0ns);
+    // A few costly frames make a queue that is no overload.
+    queue.controller.Update(now, queue.monitor.GetStandingDelay(now),
+                            is_mostly_cheap ? kTargetDelay : kMaxFirstAttemptDelay / 2);
   }
 
   const QueueMonitor& GetQueue(Operation operation) const {
     return queues_[GetQueueIndex(operation)].monitor;
   }
-
-  // Followers should share the reads.
-  bool IsBusy() const { return GetStandingDelay() > kBusyDelay; }
 
   // For a frame with a few lookups or writes, a refusal costs as much as the answer, so the send
   // interval limits those. Costly frames are refused: retries first, then first attempts, and last
@@ -49,9 +48,15 @@ class Admission {
     return IsRetryId(request.request_id) || delay > kMaxFirstAttemptDelay;
   }
 
-  // The interval stays in force for one more frame if the reply to the next one is lost.
+  // The interval stays in force for one more frame if the reply to the next one is lost. A
+  // follower states its leader's delay, for the clients whose writes the leader has dropped.
   void SetSendInterval(Operation operation, Reply& reply) const {
-    const Duration interval = queues_[GetQueueIndex(operation)].controller.GetInterval();
+    if (reply.disposition == Disposition::kNotOwner) return;  // That load is leaving the shard.
+    Duration interval = queues_[GetQueueIndex(operation)].controller.GetInterval();
+    if (reply.disposition == Disposition::kNotLeader && IsWrite(operation) &&
+        now_ < leader_delay_expiry_) {
+      interval = std::max(interval, leader_delay_);
+    }
     reply.send_interval_us = static_cast<uint32_t>(interval / 1us);
     reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * interval / 1ms);
   }
@@ -84,11 +89,8 @@ class Admission {
         0;  // Of cheap frames minus costly ones, in the monitor's interval.
   };
 
-  // Reads on followers need more messages than on the leader. A lower threshold made a cluster near
-  // its capacity spread all reads, and so exceed it.
-  static constexpr Duration kBusyDelay = 3ms;
-  static constexpr Duration kTargetDelay = SendIntervalController::kTargetDelay;
-  static constexpr Duration kMaxFirstAttemptDelay = 25ms;
+  static constexpr Duration kTargetDelay = 5ms;
+  static constexpr Duration kMaxFirstAttemptDelay = 40ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
   // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
   static constexpr Duration kMaxQueueDelay = 200ms;

@@ -12,7 +12,7 @@ class QueueMonitor {
   // Returns true if an interval has ended, and so the results below have changed.
   bool ObserveDelay(TimePoint now, Duration delay) {
     const bool ends_interval = now >= interval_start_ + kInterval;
-    if (ends_interval) StartInterval(now);
+    if (ends_interval) StartInterval(now, /*arrival=*/now - delay);
     min_delay_ = std::min(min_delay_, delay);
     return ends_interval;
   }
@@ -29,10 +29,11 @@ class QueueMonitor {
   static constexpr Duration kInterval = 12ms;
   static constexpr double kMaxOfferedRatio = 4;
 
-  void StartInterval(TimePoint now) {
+  // `arrival` is that of the first frame. After a gap in the arrivals, the queue has been empty.
+  void StartInterval(TimePoint now, TimePoint arrival) {
     const Duration elapsed = now - interval_start_;
     const Duration previous_delay = standing_delay_;
-    standing_delay_ = elapsed < 2 * kInterval ? min_delay_ : Duration::zero();
+    standing_delay_ = arrival < interval_start_ + 2 * kInterval ? min_delay_ : Duration::zero();
     const double served_share =
         1 - ToSeconds(standing_delay_ - previous_delay) / ToSeconds(elapsed);
     offered_ratio_ = 1 / std::clamp(served_share, 1 / kMaxOfferedRatio, 1.0);

@@ -27,7 +27,6 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
                             const Partition* partition, std::string& output) {
-  reply.busy = admission_.IsBusy();
   admission_.SetSendInterval(request.operation, reply);
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;

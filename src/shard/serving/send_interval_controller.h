@@ -13,15 +13,13 @@ namespace ridgeway {
 // exceeds the capacity, and the delay itself how much is still to be drained.
 class SendIntervalController {
  public:
-  static constexpr Duration kTargetDelay = 5ms;
-
   Duration GetInterval() const { return interval_; }
 
-  // `delay` is the queue's standing delay, or 0 if an interval would not shorten it.
-  void Update(TimePoint now, Duration delay) {
+  // `delay` is the queue's standing delay.
+  void Update(TimePoint now, Duration delay, Duration target_delay) {
     const Duration elapsed = std::min(now - updated_at_, 2 * kMaxInterval);
-    if (delay > kTargetDelay) {
-      const double excess = ToSeconds(delay - kTargetDelay) / ToSeconds(kDrainTime);
+    if (delay > target_delay) {
+      const double excess = ToSeconds(delay - target_delay) / ToSeconds(kDrainTime);
       // An interval that exceeds the age of the overload would outlast a short burst.
       interval_ += std::min(delay - delay_ + FromSeconds(excess * ToSeconds(elapsed)), elapsed);
     } else {
