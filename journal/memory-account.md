@@ -10,10 +10,13 @@ renames, renames into a full shard, a restart that loaded its whole log, and a f
 | Option | Result |
 | --- | --- |
 | A ledger, with a charge and a release in each subsystem | Not built. It misses the allocator's free space, pinned pages and whatever is added later, and one forgotten release refuses writes for ever |
-| **The resident size, and a budget derived from it every 125 ms** | A leader deducts each reservation from that budget. The next measurement replaces the deductions, so nothing is ever released |
+| **The resident size, and a budget derived from it every 125 ms** | A leader deducts each reservation from that budget. The next measurement but one replaces a deduction, so nothing is ever released |
 
-The price is that a migration's stated size is held only until the next measurement. So each of its chunks reserves again, and two large
+The price is that a migration's stated size is held only for 250 ms. So each of its chunks reserves again, and two large
 imports into one node can both start and one of them fail.
+
+A first version forgot its deductions at the next measurement. A follower's report is up to 125 ms old, so the same bytes were spent
+twice, and a simulated migration reached 106% of the limit.
 
 A leader used to learn of a full follower through the controller's map, as one bit. Followers now send their budget in bytes to their
 leaders in the Raft packets.

@@ -15,9 +15,20 @@ struct MemoryBudget {
   }
   bool TryReserveForRename(uint64_t byte_count) {
     if (byte_count > rename_bytes) return false;
-    rename_bytes -= byte_count;
-    growth_bytes -= std::min(growth_bytes, byte_count);
+    Deduct(byte_count);
+    reserved_bytes += byte_count;
     return true;
+  }
+
+  // Starts again from a `measured` budget, which may not reflect the latest reservations yet.
+  void Renew(MemoryBudget measured) {
+    measured.Deduct(reserved_bytes);
+    *this = measured;
+  }
+
+  void Deduct(uint64_t byte_count) {
+    growth_bytes -= std::min(growth_bytes, byte_count);
+    rename_bytes -= std::min(rename_bytes, byte_count);
   }
 
   void LimitTo(const MemoryBudget& other) {
@@ -29,6 +40,8 @@ struct MemoryBudget {
 
   // Includes `growth_bytes` and a reserve, so that small renames go on in a full cluster.
   uint64_t rename_bytes = kUnlimitedBytes;
+
+  uint64_t reserved_bytes = 0;  // Since the last call of Renew.
 };
 
 }  // namespace ridgeway

@@ -170,7 +170,7 @@ void LocalReplicas::UpdateMemoryBudgets(const MemoryBudget& local_budget) {
   host_->PublishMemoryBudget(local_budget);
   for (const auto& [id, member] : members_) {
     std::optional<ReplicaContext>& context = member->context;
-    if (context) context->memory_budget = host_->GetMemoryBudget(id);
+    if (context) context->memory_budget.Renew(host_->GetMemoryBudget(id));
   }
 }
 

@@ -34,13 +34,14 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
   const double growth = fraction - previous_fraction_.value_or(fraction);
   const bool is_growing_too_fast =
       !is_loading && growth >= kGrowthFraction && fraction + kReactionUpdateCount * growth >= 1;
-  previous_fraction_ = fraction;
+  previous_fraction_ = is_loading ? std::nullopt : std::optional(fraction);
 
   // Negative while renames use their reserve.
   const double free_bytes = max_state_bytes_ ? static_cast<double>(*max_state_bytes_) - state_bytes
                                              : (kSoftLimitFraction - fraction) * limit_bytes_;
-  budget_.rename_bytes =
-      static_cast<uint64_t>(std::max(free_bytes + kRenameReserveFraction * limit_bytes_, 0.0));
+  const double reserve_bytes =
+      fraction < kHardLimitFraction ? kRenameReserveFraction * limit_bytes_ : 0;
+  budget_.rename_bytes = static_cast<uint64_t>(std::max(free_bytes + reserve_bytes, 0.0));
   budget_.growth_bytes =
       is_state_full_ || is_growing_too_fast ? 0 : static_cast<uint64_t>(free_bytes);
 }

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/coordination/memory_reservation.h"
 #include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
 #include "shard/state/redirect.h"
@@ -86,6 +87,12 @@ std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::I
   return ImportConflict{import->id()};
 }
 
+pb::ShardReply MakeNoSpaceReply() {
+  RIDGEWAY_COVER("shard.entries_refused_for_space");
+  return CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
+      .reply;
+}
+
 }  // namespace
 
 void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
@@ -125,14 +132,10 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
 
 void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback respond) {
   const pb::ShardCommand& command = request.command();
-  const bool stages_entries =
-      command.prepare().has_staged() || command.prepare().destination().has_stream();
-  if (stages_entries && context_.node.space_level != SpaceLevel::kAllWrites) {
-    return respond(
-        CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
-            .reply);
+  if (GetRoutedPath(command).empty()) {
+    if (!TryReserveMemory(context_, request)) return respond(MakeNoSpaceReply());
+    return commands_.Run(command, std::move(respond));
   }
-  if (GetRoutedPath(command).empty()) return commands_.Run(command, std::move(respond));
   // Any other command belongs to work that already holds locks, or to a migration.
   const bool needs_admission = IsOptimistic(command.prepare());
   RouteCommand(std::make_unique<pb::ShardRequest>(std::move(request)), needs_admission,
@@ -172,6 +175,7 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     };
     return writes_.AdmitCommand(bytes, std::move(resume));
   }
+  if (!TryReserveMemory(context_, *request)) return respond(MakeNoSpaceReply());
   auto on_applied = [this, request = std::move(request),
                      respond = std::move(respond)](const pb::ShardReply& reply) mutable {
     if (reply.outcome() == pb::ShardReply::NOT_OWNER) {

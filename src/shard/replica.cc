@@ -49,7 +49,12 @@ struct Leader {
 struct Replica::Components {
   Components(ShardId shard, const ReplicaContext& node, raft::Group& group)
       : state(shard, node.hash_seed),
-        context{node, node.loop, group, state, metrics},
+        context{node,
+                node.loop,
+                group,
+                state,
+                metrics,
+                [this](const Partition& partition) { return load.sizer().EstimateBytes(partition); }},
         admission(node.loop),
         responder(context, admission),
         read_barrier(group),

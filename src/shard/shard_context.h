@@ -13,6 +13,11 @@ struct ShardContext {
   raft::Group& group;
   const ShardState& state;
   ReplicaMetrics& metrics;
+
+  // See PartitionSizer::EstimateBytes.
+  std::function<uint64_t(const Partition&)> estimate_partition_bytes = [](const Partition&) {
+    return 0;
+  };
 };
 
 }  // namespace ridgeway

@@ -214,6 +214,9 @@ class Daemon {
         .measure_usage = &MeasureProcessUsage,
         .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this),
         .on_time_estimated = std::bind_front(&Daemon::InstallClusterTime, this)};
+    options.raft.max_state_bytes = options.memory_limit_bytes / 10 * 9;
+    options.raft.max_apply_backlog_bytes =
+        std::min<uint64_t>(options.raft.max_apply_backlog_bytes, options.memory_limit_bytes / 32);
     Address metrics_address = http_server_->address();
     if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
     options.process.set_pid(getpid());

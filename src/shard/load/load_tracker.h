@@ -37,6 +37,8 @@ class LoadTracker {
 
   pb::ShardLoad CreateReport();
 
+  const PartitionSizer& sizer() const { return sizer_; }
+
  private:
   struct RecentRequest {
     PartitionKey partition;

@@ -44,6 +44,14 @@ void PartitionSizer::AddGrowth(const Partition& partition, double entry_count) {
   if (found != measurements_.end()) found->second.growth += entry_count;
 }
 
+uint64_t PartitionSizer::EstimateBytes(const Partition& partition) const {
+  const Measurement* measurement = FindMeasurement(partition);
+  const EntryTree& tree = context_.state.name_space.tree();
+  if (measurement == nullptr || tree.entry_count() == 0) return 0;
+  const double fraction = std::min(measurement->EstimateEntryCount() / tree.entry_count(), 1.0);
+  return std::llround(fraction * tree.GetMemoryBytes());
+}
+
 void PartitionSizer::DescribePartition(const Partition& partition, pb::PartitionLoad& load) const {
   const Measurement* measurement = FindMeasurement(partition);
   if (measurement == nullptr) return;

@@ -27,6 +27,9 @@ class PartitionSizer {
 
   void AddGrowth(const Partition& partition, double entry_count);
 
+  // The memory of `partition` if its entries have the shard's mean size, or 0 if it is unknown.
+  uint64_t EstimateBytes(const Partition& partition) const;
+
   // Sets the size and the size split of `load`, if they are known.
   void DescribePartition(const Partition& partition, pb::PartitionLoad& load) const;
 

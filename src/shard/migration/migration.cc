@@ -39,6 +39,7 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
 
 pb::ShardRequest Migration::MakeImportRequest(const Partition& partition) const {
   pb::ShardRequest request = MakePrepareRequest();
+  request.set_entry_bytes(context_.estimate_partition_bytes(partition));
   pb::ImportIntent& staged = *request.mutable_command()->mutable_prepare()->mutable_staged();
   staged.set_merges_into_parent(partition.created_by_rename);
   pb::GarbageRange& root = *staged.mutable_root();

@@ -14,12 +14,14 @@ namespace {
 // Of all open streams to one shard. They then finish well within a migration's hold.
 constexpr uint32_t kMaxIncomingChunkCount = 4 * kMaxStreamChunkCount;
 
-// A transaction whose stream was declined prepares again, and a duplicate of its first prepare may
-// have succeeded in between.
+// A transaction whose entries were declined prepares again, and a duplicate of its first prepare
+// may have succeeded in between.
 const pb::Intent* FindSameIntent(const ShardState& state, const pb::Intent& intent) {
   for (const pb::Intent* existing : state.intents.FindByTransaction(intent.transaction())) {
     if (existing->kind_case() == intent.kind_case() &&
         existing->destination().has_stream() == intent.destination().has_stream() &&
+        (existing->destination().hints().empty() == intent.destination().hints().empty() ||
+         IsBugInjected("boundary_prepare_matches_carried_intent")) &&
         existing->subtree().action() == intent.subtree().action()) {
       return existing;
     }

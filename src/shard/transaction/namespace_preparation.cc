@@ -11,6 +11,9 @@ namespace {
 // then cannot keep the others' writes waiting.
 constexpr size_t kMaxUnprobedShardCount = 2;
 
+// A chunk of a stream has 256 entries or 4,096 locations.
+constexpr uint64_t kTypicalChunkBytes = 24 << 10;
+
 using DelegationRequirement = SourceDelegator::DelegationRequirement;
 
 pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::string_view prefix,
@@ -79,8 +82,12 @@ void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
   });
 }
 
-void NamespacePreparation::DelegateSource(DelegationRequirement requirement) {
-  auto on_reply = [this](const pb::ShardReply& reply) {
+void NamespacePreparation::DelegateSource(DelegationRequirement requirement,
+                                          ErrorCode error_at_limit) {
+  auto on_reply = [this, error_at_limit](pb::ShardReply reply) {
+    if (reply.outcome() == pb::ShardReply::CONFLICT && error_at_limit != ErrorCode::kOk) {
+      reply = CommandResult::FromError(error_at_limit).reply;
+    }
     if (!AcceptVote(reply)) return;
     EntrySlot source;
     context_.state.name_space.FindEntry(source_subtree_.prefix(), source);
@@ -107,16 +114,21 @@ void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
 void NamespacePreparation::PrepareDestination() {
   pb::ShardRequest prepare = MakePrepareRequest();
   *prepare.mutable_command()->mutable_prepare()->mutable_destination() = destination_;
+  prepare.set_entry_bytes(destination_.stream().chunk_count() * kTypicalChunkBytes);
   caller_.CallOwner(destination_.path(), std::move(prepare), GetPrepareTimeout(context_),
                     std::bind_front(&NamespacePreparation::OnDestinationReply, this));
 }
 
 void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardReply& reply) {
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
+  const auto error = static_cast<ErrorCode>(reply.error());
   if (destination_.has_stream()) {
-    const auto error = static_cast<ErrorCode>(reply.error());
     if (error == ErrorCode::kUnavailable) return DelegateSource(DelegationRequirement::kOptional);
     if (error == ErrorCode::kNoSpace) return DelegateSource(DelegationRequirement::kRequired);
+  } else if (error == ErrorCode::kNoSpace && destination_.hints().empty() &&
+             GetMovedEntry(destination_.entries()).attributes.is_directory()) {
+    RIDGEWAY_COVER("shard.small_directory_keeps_boundary");
+    return DelegateSource(DelegationRequirement::kOptional, ErrorCode::kNoSpace);
   }
   if (!AcceptVote(reply)) return;
   intent_ids.push_back(reply.id());

@@ -33,7 +33,10 @@ class NamespacePreparation final : public Preparation {
   };
 
   void MeasureStream(DirectoryKey children_key);
-  void DelegateSource(SourceDelegator::DelegationRequirement requirement);
+  // If the shard has no room for the boundary, the write fails with `error_at_limit`, or with kOk
+  // its client retries.
+  void DelegateSource(SourceDelegator::DelegationRequirement requirement,
+                      ErrorCode error_at_limit = ErrorCode::kOk);
   void PrepareParticipants(const EntrySlot& source);
   void PrepareDestination();
   void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);

@@ -23,8 +23,10 @@ constexpr size_t kMaxOperationCount = 1200;
 constexpr Duration kFaultPhase = 3s;
 constexpr Duration kProgressTimeout = 120s;
 
-// Small limits, so that a run has snapshots, log truncation and segment recycling.
-ClusterOptions GenerateClusterOptions(Random& random) {
+// Small limits, so that a run has snapshots, log truncation and segment recycling. If
+// `is_first_node_full` is not null, that node has a memory limit, and reports a usage that follows
+// it.
+ClusterOptions GenerateClusterOptions(Random& random, const bool* is_first_node_full) {
   const size_t node_count = random.GenerateBetween(3, 6);
   const uint64_t snapshot_bytes = random.GenerateBool(0.6) ? 8 << 10 : 1 << 20;
   const Duration replacement_delay = random.GenerateBool(0.3) ? 500ms : 20s;
@@ -37,7 +39,13 @@ ClusterOptions GenerateClusterOptions(Random& random) {
   return {.node_count = node_count,
           .replica_count = replica_count,
           .domain_count = random.GenerateBool(0.5) ? replica_count : node_count,
-          .configure_node = [=](size_t, NodeOptions& options) {
+          .configure_node = [=](size_t index, NodeOptions& options) {
+            if (index == 0 && is_first_node_full != nullptr) {
+              options.memory_limit_bytes = 1'000'000'000;
+              options.measure_usage = [=] {
+                return ProcessUsage{*is_first_node_full ? 960'000'000U : 0U};
+              };
+            }
             options.replacement_delay = replacement_delay;
             options.relay_fan_out = relay_fan_out;
             options.hot_read_rate = hot_read_rate;
@@ -54,7 +62,8 @@ class SeedRun {
   explicit SeedRun(uint64_t seed)
       : simulator_(seed),
         random_(simulator_.GetRandom()),
-        cluster_(simulator_, GenerateClusterOptions(random_)),
+        cluster_(simulator_,
+                 GenerateClusterOptions(random_, seed % 8 == 0 ? &is_first_node_full_ : nullptr)),
         checker_(simulator_, cluster_),
 
         workload_({.seed = seed,
@@ -129,9 +138,11 @@ class SeedRun {
     simulator_.RunUntil(
         [&] {
           injector.OnEvent();
+          is_first_node_full_ = simulator_.Now() > operations_end_ - kFaultPhase / 2;
           return operation_count_ == kMaxOperationCount && running_count_ == 0;
         },
         kFaultPhase);
+    is_first_node_full_ = false;
     injector.Heal();
   }
 
@@ -160,6 +171,7 @@ class SeedRun {
     }
   }
 
+  bool is_first_node_full_ = false;
   Simulator simulator_;
   Random& random_;
   SimulatedCluster cluster_;

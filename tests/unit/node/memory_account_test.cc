@@ -50,6 +50,8 @@ TEST(MemoryAccountTest, LoadingASnapshotIsNoReasonToRefuseCreates) {
   account.Update(500, 300);
   account.Update(720, 300, /*is_loading=*/true);
   EXPECT_FALSE(account.IsExhausted());
+  account.Update(820, 620);  // The load ended during this interval.
+  EXPECT_FALSE(account.IsExhausted());
 }
 
 TEST(MemoryAccountTest, RenamesHaveABoundedReserveAboveTheSoftLimit) {

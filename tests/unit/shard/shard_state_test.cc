@@ -102,6 +102,13 @@ TEST_F(ShardStateTest, PrepareWithoutAStreamDoesNotReuseTheIntentOfAStream) {
   EXPECT_EQ(ApplyPrepare(state_, streamed).reply.id(), streamed_id);
 }
 
+TEST_F(ShardStateTest, PrepareOfABoundaryDoesNotReuseTheIntentOfCarriedEntries) {
+  pb::Intent intent = MakeDestinationIntent("/d");
+  const uint64_t carried_id = ApplyPrepare(state_, intent).reply.id();
+  intent.mutable_destination()->add_hints()->set_last_hash(kMaxNameHash);
+  EXPECT_GT(ApplyPrepare(state_, intent).reply.id(), carried_id);
+}
+
 TEST_F(ShardStateTest, ShardAtThePartitionLimitImportsOnlyForAMerge) {
   for (EntryId id = 2; state_.name_space.partitions().size() < kMaxPartitionsPerShard; ++id) {
     state_.name_space.InsertPartition({.prefix = "/" + std::to_string(id), .directory_id = id});
