@@ -72,10 +72,7 @@ std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
   return shards;
 }
 
-void AdoptSplit(PlanningRound& round, const Shard& shard, const pb::HotDirectorySplit& split) {
-  for (ClusterModel::Partition& fragment : round.model().FindFragments(split.path())) {
-    fragment.history->origin = PartitionOrigin::kLoadSplit;
-  }
+void RecordSplit(PlanningRound& round, const Shard& shard, const pb::HotDirectorySplit& split) {
   const std::pair key(shard.id, split.transaction_number());
   if (!round.history().reported_splits.insert_or_assign(key, round.now()).second) return;
   round.history().manual_changes.erase(split.path());
@@ -91,9 +88,18 @@ void AdoptSplit(PlanningRound& round, const Shard& shard, const pb::HotDirectory
 void AdoptHotSplits(PlanningRound& round) {
   std::erase_if(round.history().reported_splits,
                 [&](const auto& item) { return round.now() - item.second > 1min; });
+  std::set<EntryId> directory_ids;
   for (const Shard& shard : round.model().shards()) {
     if (shard.report == nullptr) continue;
-    for (const auto& split : shard.report->hot_splits()) AdoptSplit(round, shard, split);
+    for (const pb::HotDirectorySplit& split : shard.report->hot_splits()) {
+      directory_ids.insert(split.directory_id());
+      RecordSplit(round, shard, split);
+    }
+  }
+  for (const ClusterModel::Partition& partition : round.model().partitions()) {
+    if (directory_ids.contains(partition.route->directory_id())) {
+      partition.history->origin = PartitionOrigin::kLoadSplit;
+    }
   }
 }
 

@@ -32,6 +32,20 @@ double ComputeGain(const Node& source, const Node& destination, double cpu) {
 // Less than half would mostly move the problem.
 bool IsEfficient(double gain, double cpu) { return gain >= cpu / 2; }
 
+bool CanShed(PlanningRound& round, const Node& node, const Partition& partition) {
+  return round.IsMovable(partition, /*is_urgent=*/node.cpu >= round.options().manual_override_cpu);
+}
+
+// Followers and relays serve a read hot spot meanwhile, and it is expected to last as long again as
+// it has. So a copy for reads must be one that `gain` would have repaid by now.
+bool IsCopyAmortized(PlanningRound& round, const Node& node, const ResourceUsage& usage,
+                     double gain) {
+  const Duration overload_duration =
+      round.now() - round.history().nodes[node.id].overloaded_since.value_or(round.now());
+  return !round.IsReadMostly(usage) ||
+         gain * ToSeconds(overload_duration) >= kCopyCpuSecondsPerEntry * usage.entry_count;
+}
+
 std::string DescribeOverload(PlanningRound& round, const Node& node) {
   return fmt::format("node {} was offered {:.3f} cores, and the mean was {:.3f}", node.id, node.cpu,
                      round.model().mean_node_cpu());
@@ -119,7 +133,7 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
         std::min(kMinGainFraction * round.model().mean_node_cpu(),
                  0.8 * source->usage.cpu / std::max<size_t>(source->partitions.size(), 1));
     for (Partition* partition : source->partitions) {
-      if (!round.IsMovable(*partition)) continue;
+      if (!CanShed(round, node, *partition)) continue;
       const ResourceUsage& usage = partition->usage();
       // A load that has ended since it entered the average is no reason to move.
       const double cpu = std::min<double>(usage.cpu, 2 * partition->report->cpu());
@@ -128,7 +142,7 @@ Candidate FindBestMove(PlanningRound& round, const Node& node, const std::vector
       for (Shard* destination : destinations) {
         const double gain = std::min(cpu, ComputeGain(node, *destination->leader, usage.cpu));
         if (gain >= min_gain && gain - cost > best.net_gain && IsEfficient(gain, usage.cpu) &&
-            round.CanAccept(*destination, usage) &&
+            IsCopyAmortized(round, node, usage, gain) && round.CanAccept(*destination, usage) &&
             !round.HasRecentlyLeft(*partition, partition->range(), *destination)) {
           best = {partition, destination, gain - cost};
         }
@@ -147,7 +161,8 @@ Shard& PlaceHotPiece(PlanningRound& round, const Partition& source, const Resour
     }
   }
   const double gain = ComputeGain(*source.shard->leader, *best->leader, usage.cpu);
-  const bool is_beneficial = usage.cpu > round.options().cold_cpu && IsEfficient(gain, usage.cpu);
+  const bool is_beneficial = usage.cpu > round.options().cold_cpu && IsEfficient(gain, usage.cpu) &&
+                             IsCopyAmortized(round, *source.shard->leader, usage, gain);
   return is_beneficial ? *best : *source.shard;
 }
 
@@ -158,7 +173,7 @@ bool SplitHotPartition(PlanningRound& round, const Node& node, const std::vector
   Partition* hottest = nullptr;
   for (const Shard* source : sources) {
     for (Partition* partition : source->partitions) {
-      if (!partition->report->load_split().empty() && round.IsMovable(*partition) &&
+      if (!partition->report->load_split().empty() && CanShed(round, node, *partition) &&
           (hottest == nullptr || partition->usage().cpu > hottest->usage().cpu)) {
         hottest = partition;
       }

@@ -12,7 +12,12 @@ namespace {
 using Partition = ClusterModel::Partition;
 using Shard = ClusterModel::Shard;
 
-constexpr size_t kMaxRunningMergeCount = 2;
+constexpr size_t kMinRunningMergeCount = 2;
+// The destination copies them one after another.
+constexpr size_t kMaxJoinedCount = 32;
+// The delay before a merge falls with the shard's partition count, to its minimum at this count.
+constexpr double kCrowdedPartitionCount = kMaxPlannedPartitionCount / 4.0;
+constexpr double kNormalPartitionCount = 64;
 // Parts of the size cap. A split leaves pieces of about half, so neither undoes the other.
 constexpr double kSmallSize = 0.125;
 constexpr double kMaxMergedSize = 0.75;
@@ -22,8 +27,14 @@ constexpr double kNegligibleSize = 1.0 / 64;
 
 // How long the peak load of `partition` must have stayed low.
 Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
-  if (partition.history->origin == PartitionOrigin::kForeign) return options.foreign_merge_delay;
-  return is_empty ? options.empty_merge_delay : options.merge_delay;
+  const bool is_foreign = partition.history->origin == PartitionOrigin::kForeign;
+  if (is_empty && !is_foreign) return options.empty_merge_delay;
+  const double fraction = std::clamp((kCrowdedPartitionCount - partition.shard->partitions.size()) /
+                                         (kCrowdedPartitionCount - kNormalPartitionCount),
+                                     0.0, 1.0);
+  const Duration delay = is_foreign ? options.foreign_merge_delay : options.merge_delay;
+  return std::max(std::chrono::duration_cast<Duration>(delay * fraction),
+                  options.empty_merge_delay);
 }
 
 bool IsCold(PlanningRound& round, const Partition& partition, bool is_empty) {
@@ -101,15 +112,26 @@ bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
   return true;
 }
 
-// Joins the first two adjacent fragments that are small together, on the larger one's shard.
+// Joins the first run of cold fragments that are small together, on the largest one's shard.
 void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
-  for (size_t index = 0; index + 1 < fragments.size(); ++index) {
-    const std::span<Partition> pair = fragments.subspan(index, 2);
-    const double entry_count = CountEntries(pair);
-    if (entry_count > kSmallSize * round.model().size_cap()) continue;
-    const Shard& destination =
-        *pair[pair[1].usage().entry_count > pair[0].usage().entry_count].shard;
-    if (CanGather(round, pair, destination)) return StartMerge(round, pair, destination, nullptr);
+  for (; fragments.size() > 1; fragments = fragments.subspan(1)) {
+    size_t count = 0;
+    for (double entry_count = 0; count < std::min(fragments.size(), kMaxJoinedCount); ++count) {
+      entry_count += fragments[count].usage().entry_count;
+      if (entry_count > kSmallSize * round.model().size_cap() ||
+          !IsCold(round, fragments[count], entry_count == 0)) {
+        break;
+      }
+    }
+    // The pair is for a run that has a fragment that cannot move.
+    for (const size_t joined_count : {count, std::min<size_t>(count, 2)}) {
+      if (joined_count < 2) break;
+      const std::span<Partition> run = fragments.first(joined_count);
+      const Shard& destination = *std::ranges::max_element(run, {}, [](const Partition& fragment) {
+                                    return fragment.usage().entry_count;
+                                  })->shard;
+      if (CanGather(round, run, destination)) return StartMerge(round, run, destination, nullptr);
+    }
   }
 }
 
@@ -117,7 +139,8 @@ void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
 
 void MergeColdPartitions(PlanningRound& round) {
   std::span<Partition> remaining = round.model().partitions();
-  while (!remaining.empty() && round.history().running_merges.size() < kMaxRunningMergeCount) {
+  const size_t max_count = std::max(kMinRunningMergeCount, round.model().shards().size() / 4);
+  while (!remaining.empty() && round.history().running_merges.size() < max_count) {
     const auto end = std::ranges::find_if(remaining, [&](const Partition& partition) {
       return partition.route->directory_id() != remaining[0].route->directory_id();
     });

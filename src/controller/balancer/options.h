@@ -6,6 +6,10 @@
 
 namespace ridgeway {
 
+// The controller adds no partition to a shard with this many. That leaves half of the shard's limit
+// to hot directories, renames and administrators.
+inline constexpr uint32_t kMaxPlannedPartitionCount = 2048;
+
 // The balancer's thresholds; docs/balancer.md explains them. CPU figures are in cores.
 struct BalancerOptions {
   // Multiplies the fixed costs of requests, for nodes that are slower or that share cores.
@@ -54,6 +58,8 @@ struct BalancerOptions {
   // For a boundary that an administrator or an earlier leader of the controller made.
   Duration foreign_merge_delay = 30min;
   Duration manual_change_cooldown = 1min;
+  // That cooldown does not keep a node with this load from shedding it.
+  double manual_override_cpu = 0.25;
 };
 
 }  // namespace ridgeway

@@ -10,8 +10,8 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kMaxQueueTime = 10s;
-// Leaves half of a shard's limit to renames and administrators.
-constexpr uint32_t kMaxPartitionCount = 2048;
+// The ratio of a follower's load to the leader's when about a fifth of the requests are writes.
+constexpr double kReadMostlyFollowerRatio = 0.06;
 
 // One request for each directory, a parent before its subdirectories.
 std::vector<pb::SplitRequest> MakeSplitRequests(const ClusterModel::Partition& partition,
@@ -38,7 +38,7 @@ std::string FormatPartition(std::string_view path, HashRange range) {
 
 bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usage) const {
   return destination.has_all_replicas &&
-         destination.summary->partition_count() < kMaxPartitionCount &&
+         destination.summary->partition_count() < kMaxPlannedPartitionCount &&
          std::ranges::all_of(destination.replicas, [&](const Node* node) {
            return node->accepts_entries &&
                   node->GetMemoryFraction(usage.entry_count) < options_.high_memory_watermark;
@@ -69,10 +69,14 @@ bool PlanningRound::WasChangedManually(std::string_view path, Duration period) c
   return found != history_.manual_changes.end() && now() - found->second < period;
 }
 
-bool PlanningRound::IsMovable(const Partition& partition) const {
+bool PlanningRound::IsMovable(const Partition& partition, bool is_urgent) const {
   return !partition.is_locked && partition.history->is_measured &&
          now() >= partition.history->cooldown_end &&
-         !WasChangedManually(partition.path(), options_.manual_change_cooldown);
+         (is_urgent || !WasChangedManually(partition.path(), options_.manual_change_cooldown));
+}
+
+bool PlanningRound::IsReadMostly(const ResourceUsage& usage) const {
+  return usage.cpu > options_.cold_cpu && usage.follower_cpu < kReadMostlyFollowerRatio * usage.cpu;
 }
 
 void PlanningRound::StartCooldown(Partition& partition) const {
@@ -97,7 +101,8 @@ void PlanningRound::PlanSplit(Partition& partition, const Pieces& pieces,
                               PlacementFunction place_piece, const std::string& reason) {
   partition.is_locked = true;
   partition.history->locked_until = now() + 2 * GetReportInterval(model_.nodes().size());
-  if (partition.shard->summary->partition_count() + pieces.size() > kMaxPartitionCount) return;
+  if (partition.shard->summary->partition_count() + pieces.size() > kMaxPlannedPartitionCount)
+    return;
   const bool is_one_directory = std::ranges::all_of(
       pieces, [&](const pb::SplitPiece& piece) { return piece.path() == pieces[0].path(); });
   const std::string subject = is_one_directory && pieces[0].path() != partition.path()

@@ -39,8 +39,12 @@ class PlanningRound {
 
   bool WasChangedManually(std::string_view path, Duration period) const;
 
-  // True unless the partition is locked, cools down, or was just changed by an administrator.
-  bool IsMovable(const Partition& partition) const;
+  // True unless the partition is locked or cools down. Only a move that `is_urgent` may undo what
+  // an administrator has just done.
+  bool IsMovable(const Partition& partition, bool is_urgent = false) const;
+
+  // True if the partition is in use, and less than about a fifth of its requests are writes.
+  bool IsReadMostly(const ResourceUsage& usage) const;
 
   // Queues a move that corrects an imbalance, and doubles the partition's cooldown.
   void PlanMove(Partition& partition, Shard& destination, std::string reason);

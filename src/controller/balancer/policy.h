@@ -24,8 +24,10 @@ class BalancerPolicy {
 
   const pb::BalancerHints& hints() const { return hints_; }
 
-  // True while a move is queued or running. The next round should then come soon.
-  bool HasPlannedMoves() const { return !history_.moves.empty(); }
+  // True while a move or a merge is queued or running. The next round should then come soon.
+  bool HasPlannedMoves() const {
+    return !history_.moves.empty() || !history_.running_merges.empty();
+  }
 
  private:
   const BalancerOptions options_;

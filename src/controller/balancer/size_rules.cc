@@ -27,8 +27,6 @@ constexpr Duration kSettledAge = 30s;
 constexpr double kSettledSizeFactor = 1.25;
 // Below this entry count, the fragments of a directory that is spread already stay whole.
 constexpr double kMinLargeFragmentSize = 250'000;
-// The ratio of a follower's load to the leader's when about a fifth of the requests are writes.
-constexpr double kReadMostlyFollowerRatio = 0.06;
 
 double GetSplitEntryCount(PlanningRound& round, const Partition& partition) {
   // A new leader of the controller does not know the age of the partitions that it finds.
@@ -40,12 +38,6 @@ double GetSplitEntryCount(PlanningRound& round, const Partition& partition) {
 
 double GetLargeFragmentSize(PlanningRound& round) {
   return std::max(round.model().size_cap(), kMinLargeFragmentSize);
-}
-
-// Scattering prepares for readers. If they are here already, the load rule knows better.
-bool IsReadMostly(PlanningRound& round, const ResourceUsage& usage) {
-  return usage.cpu > round.options().cold_cpu &&
-         usage.follower_cpu < kReadMostlyFollowerRatio * usage.cpu;
 }
 
 // A directory with a fragment for each node gains nothing from more of them, and each further
@@ -101,13 +93,13 @@ Shard& PlaceFragment(PlanningRound& round, const Partition& source, std::string_
 // Returns the partition of `source` with at most `max_entry_count` entries whose move to
 // `destination` improves the scattering most, or null.
 Partition* FindPartitionToShed(PlanningRound& round, const Shard& source, const Shard& destination,
-                               double max_entry_count) {
+                               double max_entry_count, bool is_urgent = false) {
   std::vector<Partition*> candidates;
   for (Partition* partition : source.partitions) {
     const ResourceUsage& usage = partition->usage();
     if (usage.entry_count <= max_entry_count &&
         usage.entry_count >= kMinMovedSize * round.model().size_cap() &&
-        round.IsMovable(*partition) && round.CanAccept(destination, usage) &&
+        round.IsMovable(*partition, is_urgent) && round.CanAccept(destination, usage) &&
         !WouldOverload(round, destination, usage, round.options().low_watermark) &&
         !round.HasRecentlyLeft(*partition, partition->range(), destination)) {
       candidates.push_back(partition);
@@ -159,7 +151,8 @@ void ShedMemory(PlanningRound& round, const Node& node) {
   for (auto source = shards.rbegin(); source != shards.rend(); ++source) {
     if (std::ranges::count((*source)->replicas, &node) == 0) continue;
     if ((*source)->outgoing_count > 0) return;
-    if (Partition* partition = FindPartitionToShed(round, **source, **destination, HUGE_VAL)) {
+    if (Partition* partition =
+            FindPartitionToShed(round, **source, **destination, HUGE_VAL, /*is_urgent=*/true)) {
       return round.PlanMove(*partition, **destination,
                             fmt::format("entries took {:.0f}% of the memory limit of node {}",
                                         100 * node.GetMemoryFraction(), node.id));
@@ -184,7 +177,8 @@ void SplitLargePartitions(PlanningRound& round) {
     }
     const auto place_piece = [&](const pb::SplitPiece& piece,
                                  const ResourceUsage& fragment_usage) -> Shard& {
-      if (IsReadMostly(round, usage)) return *partition.shard;
+      // Scattering prepares for readers. If they are here already, the load rule knows better.
+      if (round.IsReadMostly(usage)) return *partition.shard;
       return PlaceFragment(round, partition, piece.path(), fragment_usage);
     };
     round.PlanSplit(partition, partition.report->size_split(), usage, PartitionOrigin::kSizeSplit,

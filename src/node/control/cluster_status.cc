@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/path.h"
+#include "controller/balancer/options.h"
 #include "controller/placement_input.h"
 #include "runtime/cluster_time.h"
 #include "runtime/security/credentials.h"
@@ -191,12 +192,19 @@ class StatusBuilder {
 
   void AddOverloadWarnings() {
     size_t count = 0;
+    std::vector<ShardId> crowded_shards;
     for (const pb::GroupStatus& shard : status_.shards()) {
+      if (shard.summary().partition_count() >= kMaxPlannedPartitionCount * 9 / 10) {
+        crowded_shards.push_back(shard.id());
+      }
       const std::string& cause = shard.summary().unrelieved_overload();
       if (cause.empty() || ++count > kMaxListedIdCount) continue;
       status_.add_warnings(
           fmt::format("the balancer cannot relieve shard {}: {}", shard.id(), cause));
     }
+    AddListWarning(fmt::format("shards near or above the balancer's limit of {} partitions",
+                               kMaxPlannedPartitionCount),
+                   crowded_shards);
   }
 
   void AddAwaitedDomainWarnings() {

@@ -1,5 +1,6 @@
 #include "shard/load/partition_sizer.h"
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
 
@@ -14,6 +15,8 @@ constexpr double kMaxDriftFraction = 0.25;
 constexpr double kMinDriftEntryCount = 256;
 constexpr double kMaxShardErrorFraction = 0.05;
 constexpr Duration kMinRefreshInterval = 5s;
+// Each pass walks the oldest of the measurements again, until the sizes add up.
+constexpr size_t kRefreshPassCount = 16;
 constexpr size_t kMaxPieceCount = 32;
 
 uint64_t ComputeShape(const Partition& partition) {
@@ -29,11 +32,9 @@ uint64_t ComputeShape(const Partition& partition) {
 void PartitionSizer::Update(uint64_t max_entry_count) {
   max_entry_count_ = max_entry_count;
   std::erase_if(measurements_, [this](const auto& item) {
-    const auto [directory_id, first_hash] = item.first;
-    const Partition* partition =
-        context_.state.name_space.partitions().FindByDirectory(directory_id, first_hash);
-    return max_entry_count_ == 0 || partition == nullptr || partition->range.first != first_hash;
+    return max_entry_count_ == 0 || FindPartition(item.first) == nullptr;
   });
+  planned_walks_ = {};
   StartNextWalk();
 }
 
@@ -84,39 +85,56 @@ double PartitionSizer::GetWalkUrgency(const Partition& partition) const {
   return std::abs(measurement->growth) > max_drift + kMaxDriftFraction * measurement->entry_count;
 }
 
-const Partition* PartitionSizer::FindPartitionToWalk() const {
+void PartitionSizer::PlanWalks() {
   const ShardState& state = context_.state;
-  const Partition* most_urgent = nullptr;
-  const Partition* oldest = nullptr;
-  double max_urgency = 0;
+  std::vector<std::pair<TimePoint, PartitionKey>> refreshable;
   double estimated_count = 0;
-  TimePoint oldest_time = context_.loop.Now() - kMinRefreshInterval;
   for (const Partition* partition : state.name_space.partitions().FindBelow("/")) {
-    if (const double urgency = GetWalkUrgency(*partition); urgency > max_urgency) {
-      max_urgency = urgency;
-      most_urgent = partition;
+    const PartitionKey key = GetPartitionKey(*partition);
+    if (const double urgency = GetWalkUrgency(*partition);
+        urgency > 0 && key != walked_partition_) {
+      planned_walks_.emplace(urgency, key);
     }
     const Measurement* measurement = FindMeasurement(*partition);
     if (measurement == nullptr) continue;
     estimated_count += measurement->EstimateEntryCount();
-    if (measurement->time < oldest_time) {
-      oldest_time = measurement->time;
-      oldest = partition;
+    if (context_.loop.Now() - measurement->time > kMinRefreshInterval) {
+      refreshable.emplace_back(measurement->time, key);
     }
   }
-  if (most_urgent != nullptr) return most_urgent;
+  if (!planned_walks_.empty() || walked_partition_) return;
   // Samples miss remove_tree and incoming renames, but the shard's exact count reveals them.
   const auto exact_count = static_cast<double>(state.name_space.tree().entry_count());
   const bool is_comparable =
       !state.name_space.store().HasGarbage() && state.intents.import() == nullptr;
   const bool is_wrong =
       std::abs(estimated_count - exact_count) > kMaxShardErrorFraction * exact_count + 0.5;
-  return is_comparable && is_wrong ? oldest : nullptr;
+  if (!is_comparable || !is_wrong) return;
+  std::ranges::sort(refreshable);
+  refreshable.resize((refreshable.size() + kRefreshPassCount - 1) / kRefreshPassCount);
+  for (const auto& [time, key] : refreshable) planned_walks_.emplace(1, key);
+}
+
+const Partition* PartitionSizer::FindPartition(PartitionKey key) const {
+  const auto [directory_id, first_hash] = key;
+  const Partition* partition =
+      context_.state.name_space.partitions().FindByDirectory(directory_id, first_hash);
+  return partition != nullptr && partition->range.first == first_hash ? partition : nullptr;
+}
+
+const Partition* PartitionSizer::TakePartitionToWalk() {
+  if (planned_walks_.empty()) PlanWalks();
+  while (!planned_walks_.empty()) {
+    const Partition* partition = FindPartition(planned_walks_.top().second);
+    planned_walks_.pop();
+    if (partition != nullptr && partition->outgoing.transaction == 0) return partition;
+  }
+  return nullptr;
 }
 
 void PartitionSizer::StartNextWalk() {
   if (max_entry_count_ == 0 || walked_partition_ || timer_.IsRunning()) return;
-  const Partition* partition = FindPartitionToWalk();
+  const Partition* partition = TakePartitionToWalk();
   if (partition == nullptr) return;
   walked_partition_ = GetPartitionKey(*partition);
   growth_during_walk_ = 0;

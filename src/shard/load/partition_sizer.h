@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include "protocol/load.pb.h"
@@ -47,13 +48,18 @@ class PartitionSizer {
 
   const Measurement* FindMeasurement(const Partition& partition) const;
   double GetWalkUrgency(const Partition& partition) const;
-  const Partition* FindPartitionToWalk() const;
+  const Partition* FindPartition(PartitionKey key) const;
+  void PlanWalks();
+  const Partition* TakePartitionToWalk();
   void StartNextWalk();
   void FinishWalk(PartitionKey key, Measurement measurement);
 
   const ShardContext& context_;
   uint64_t max_entry_count_ = 0;
   std::map<PartitionKey, Measurement> measurements_;
+  // By urgency. Planning visits every partition, so one plan serves the walks until the next
+  // Update.
+  std::priority_queue<std::pair<double, PartitionKey>> planned_walks_;
   std::optional<PartitionKey> walked_partition_;
   double growth_during_walk_ = 0;
   Timer timer_;

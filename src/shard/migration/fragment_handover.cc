@@ -83,6 +83,7 @@ void FragmentHandover::OnMigrationDecided(const pb::Route& route, const Status& 
     moved.clear_prefix();
     moved.set_version(route.version() + 1);
     announce_task_.Schedule();
+    outcome_.directory_id = route.directory_id();
     ++outcome_.moved_count;
     return FinishFragment({});
   }

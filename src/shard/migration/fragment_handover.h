@@ -23,6 +23,7 @@ class FragmentHandover {
 
   struct Outcome {
     uint64_t first_transaction_number = 0;
+    EntryId directory_id = 0;
     size_t moved_count = 0;
     std::string error;  // Why a fragment stayed. Empty if all have moved.
     Duration duration{};

@@ -117,6 +117,7 @@ void HotDirectorySplitter::OnHandoverDone(const std::string& path, double writes
   pb::HotDirectorySplit& split =
       recent_splits_.emplace_back(context_.loop.Now(), pb::HotDirectorySplit()).second;
   split.set_path(path);
+  split.set_directory_id(outcome.directory_id);
   split.set_transaction_number(outcome.first_transaction_number);
   split.set_moved_fragment_count(outcome.moved_count);
   split.set_writes_per_second(writes_per_second);

@@ -106,6 +106,50 @@ TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndMergesOnceEmpty) {
   EXPECT_THAT(GetReasons("merge"), testing::HasSubstr("0 entries in 4 partitions"));
 }
 
+TEST_P(BalancerTest, ConcurrentBurstsSplitAlthoughEachIsBelowTheHotRate) {
+  const std::vector<std::string> paths = {"/alpha", "/beta", "/gamma", "/delta", "/epsilon"};
+  for (const std::string& path : paths) MakeDirectory(path);
+  simulator_.RunFor(1s);
+  SendAtRate(4000, 3000, [&](int index, auto done) {
+    client_->Create(fmt::format("{}/{}", paths[index % paths.size()], index), {}, done);
+  });
+  EXPECT_GE(std::ranges::count_if(paths, [&](const auto& path) { return CountShardsOf(path) > 1; }),
+            3);
+}
+
+TEST_P(BalancerTest, ManuallyPlacedDirectorySplitsOnceItIsWriteHot) {
+  MakeDirectory("/hot");
+  ASSERT_TRUE(Split("/hot", 1).ok());
+  simulator_.RunFor(1s);
+  CreateFiles("/hot", 1000, 2500);
+  ClusterMember& leader = *cluster_->FindMember(GetLeaderIndex(kFirstShard));
+  EXPECT_EQ(leader.replicas().FindReplica(kFirstShard)->GetSummary().counters().migrations(),
+            kNodeCount - 1);
+}
+
+TEST_P(BalancerTest, HotFragmentsSplitAgainOntoDifferentShards) {
+  MakeDirectory("/hot");
+  ASSERT_TRUE(Split("/hot", 2).ok());
+  simulator_.RunFor(1s);
+  CreateFiles("/hot", 5000, 5000);
+  EXPECT_EQ(CountShardsOf("/hot"), kNodeCount);
+  EXPECT_EQ(GetStatus().counters().migrations(), kNodeCount - 1);
+}
+
+TEST_P(BalancerTest, WritesToOneNameCauseAWarningAndNoSplit) {
+  MakeDirectory("/hot");
+  simulator_.RunFor(1s);
+  for (int index = 0; index < 4000; ++index) {
+    client_->Create("/hot/lock", {}, [](const auto&) {});
+    simulator_.RunFor(250us);
+  }
+  const pb::StatusReply status = GetStatus();
+  EXPECT_EQ(status.counters().splits(), 0);
+  EXPECT_THAT(status.warnings(), testing::Contains(testing::HasSubstr("only a few names")));
+  simulator_.RunFor(5s);
+  EXPECT_THAT(GetStatus().warnings(), testing::IsEmpty());
+}
+
 TEST_P(BalancerTest, LargeDirectoryIsScatteredWhileItGrowsSlowly) {
   MakeDirectory("/large");
   CreateFiles("/large", 8000, 400);

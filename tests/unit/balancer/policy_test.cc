@@ -217,6 +217,56 @@ TEST(PolicyOnSmallNamespaceTest, ManualBoundaryStays) {
   EXPECT_EQ(cluster.CountFragments("/manual"), 1);
 }
 
+TEST(PolicyOnSmallNamespaceTest, ManualPlacementDelaysOnlyTheReliefOfALightLoad) {
+  for (const double writes_per_second : {10'000, 40'000}) {
+    TraceCluster cluster(4, MakeDirectoryCells("/manual"));
+    cluster.SplitManually("/manual");
+    cluster.Replay(MakeDirectoryTrace(1000, writes_per_second), 20s);
+    EXPECT_EQ(cluster.CountFragments("/manual") > 1, writes_per_second > 10'000);
+  }
+}
+
+TEST(PolicyOnSmallNamespaceTest, MergesKeepUpWithASeriesOfHotDirectories) {
+  TraceCluster cluster(6, {});
+  cluster.Replay(KeepUnchanged, 1s);
+  size_t max_partition_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    const std::string path = "/job-" + std::to_string(index);
+    for (NameHash part = 0; part < 6; ++part) {
+      cluster.AddCells({{path, part * (kMaxNameHash / 6) + 100, 0, 200}});
+    }
+    cluster.SplitHotDirectory(path, 24'000);
+    cluster.Replay(KeepUnchanged, 250ms);
+    max_partition_count = std::max(max_partition_count, cluster.partitions().size());
+  }
+  EXPECT_LT(max_partition_count, 6 * kMaxPlannedPartitionCount / 4);
+}
+
+// The parameter is true if the hot spot has writes, and false if it has reads.
+class LargeHotSpotTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasWrites, LargeHotSpotTest, testing::Bool());
+
+TEST_P(LargeHotSpotTest, ReadsMoveDataOnlyOnceTheCopyIsAmortized) {
+  TraceCluster cluster(4, GenerateCells(8000, 0));
+  cluster.Replay(MakeImportTrace(26e6, 30s), 100s);
+  std::vector<size_t> hot_indexes;
+  for (const auto& [key, partition] : cluster.partitions()) {
+    if (partition.route.shard() != 2) continue;
+    std::ranges::copy(partition.cell_indexes, std::back_inserter(hot_indexes));
+  }
+  const Trace trace = [&](Duration, std::vector<Cell>& cells) {
+    for (const size_t index : hot_indexes) {
+      cells[index].cpu = 0.6 / hot_indexes.size();
+      cells[index].write_frames_per_second =
+          GetParam() ? cells[index].cpu / TraceCluster::kCpuPerWrite : 0;
+    }
+  };
+  EXPECT_EQ(cluster.Replay(trace, 20s).move_count > 0, GetParam());
+  cluster.Replay(trace, 60s);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
+}
+
 TEST(PolicyOnSmallNamespaceTest, OnlyANegligibleDirectoryMergesIntoALargeParent) {
   TraceCluster cluster(3, {{"/tiny", 1, 0, 100}, {"/small", 1, 0, 2000}, {"/large", 1, 0, 26'000}});
   cluster.SplitManually("/tiny");

@@ -76,6 +76,7 @@ void TraceCluster::SplitHotDirectory(const std::string& path, double writes_per_
   }
   pb::HotDirectorySplit& split = *unreported_loads_[source].add_hot_splits();
   split.set_path(path);
+  split.set_directory_id(directory_ids_.at(path));
   split.set_transaction_number(version_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
 #include <vector>
 
 namespace ridgeway {
@@ -29,6 +30,48 @@ std::vector<ShardId> ReadShards(const RouteFeed& feed, uint64_t& position,
   EXPECT_TRUE(DecodePackedRoutes(
       packed, [&](PrefixHash, const CompactRoute& route) { shards.push_back(route.shard); }));
   return shards;
+}
+
+pb::RouteAnnouncement MakeAnnouncement(const pb::Route& route) {
+  pb::RouteAnnouncement announcement;
+  announcement.set_path(route.prefix());
+  announcement.set_source(kFirstShard);
+  *announcement.add_fragments() = route;
+  return announcement;
+}
+
+TEST(RouteFeedTest, RepeatsAnAnnouncedRouteUntilTheMapHasIt) {
+  RouteFeed feed;
+  uint64_t position = feed.GetEndPosition();
+  const pb::Route route = MakeFeedRoute("/a", 7, 5, /*version=*/3);
+  feed.announced_routes().Add(MakeAnnouncement(route), TimePoint(1s));
+  EXPECT_EQ(ReadShards(feed, position), std::vector<ShardId>{5});
+  EXPECT_EQ(ReadShards(feed, position, Principal()), std::vector<ShardId>{});
+  feed.StartVersion(1);
+  feed.AddRoute(MakeFeedRoute("/a", 7, 1, /*version=*/2));
+  EXPECT_EQ(ReadShards(feed, position), (std::vector<ShardId>{5, 1}));
+  feed.StartVersion(2);
+  feed.AddRoute(route);
+  EXPECT_EQ(ReadShards(feed, position), std::vector<ShardId>{5});
+  EXPECT_FALSE(feed.HasChanges(position));
+}
+
+TEST(RouteFeedTest, ManyAnnouncementsTakeTurnsAndExpire) {
+  RouteFeed feed;
+  uint64_t position = feed.GetEndPosition();
+  for (ShardId shard = 1; shard <= 60; ++shard) {
+    const pb::Route route = MakeFeedRoute("/" + std::to_string(shard), shard << 20, shard, 1 << 30);
+    feed.announced_routes().Add(MakeAnnouncement(route), TimePoint(1s));
+  }
+  std::set<ShardId> delivered;
+  for (int reply_index = 0; reply_index < 60; ++reply_index) {
+    const std::vector<ShardId> shards = ReadShards(feed, position);
+    EXPECT_LT(shards.size(), 60);
+    delivered.insert(shards.begin(), shards.end());
+  }
+  EXPECT_EQ(delivered.size(), 60);
+  EXPECT_EQ(feed.announced_routes().RemoveExpired(TimePoint(1s)), std::nullopt);
+  EXPECT_FALSE(feed.HasChanges(position));
 }
 
 TEST(RouteFeedTest, DeliversOnlyTheLatestChangeOfAFragment) {
