@@ -185,6 +185,9 @@ TEST_P(RepairTest, ServesWithoutTheController) {
   }
   ReplaceClient();
   ExpectFilledDirectory("/a");
+  // Reads need no leader, so the election may not have ended yet.
+  ASSERT_TRUE(
+      simulator_.RunUntil([&] { return cluster_->FindLeaderIndex(shard->id()).has_value(); }, 5s));
   cluster_->GetMachine(GetLeaderIndex(shard->id())).Kill();
   EXPECT_EQ(Create("/a/new"), ErrorCode::kOk);
   EXPECT_EQ(Await([&](auto done) { client_->Rename("/a/new", "/a/newer", {}, done); }),

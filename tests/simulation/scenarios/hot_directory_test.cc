@@ -89,8 +89,9 @@ TEST_F(HotDirectoryScenarioTest, ClientThatKnowsOfTheSplitSendsNoWriteToTheSourc
   std::vector<Future> creates;
   for (int elapsed_ms = 0; elapsed_ms < 100; ++elapsed_ms) {
     test_.StartLookup("/missing");
-    if (elapsed_ms > 12)
+    if (elapsed_ms > 22) {  // The first lookup takes two round trips.
       creates.push_back(test_.StartCreate(fmt::format("{}/{}", kPath, elapsed_ms)));
+    }
     test_.simulator().RunFor(1ms);
   }
   for (const Future& create : creates) EXPECT_EQ(test_.Wait(create), kOk);
