@@ -25,6 +25,7 @@ struct PendingWrite {
   TimePoint arrival;    // Of the first attempt.
   std::string encoded;  // The request. Empty unless the write has had to wait outside the log.
   bool is_latency_sample = false;
+  bool is_bulk = false;
   bool has_met_lock = false;
   bool is_in_use = false;
 };

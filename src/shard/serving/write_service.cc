@@ -11,18 +11,19 @@ namespace {
 // One log entry is applied without a break, so its size bounds a slice: about 32 writes.
 constexpr size_t kTargetBatchBytes = 4 << 10;
 // For all entries, including commands and those that wait for a stalled local disk.
-constexpr size_t kMaxUnappliedBytes = 2 * LogWindow::kMaxBytes;
+constexpr size_t kMaxUnappliedBytes = 3 << 20;
 constexpr size_t kMaxTransactionCount = 1024;
 constexpr size_t kMaxLockWaiterBytes = 8 << 20;
 // From a write's arrival, for the log and for locks together. It leaves 100 ms of the promised
 // 500 ms for the commit.
 constexpr Duration kMaxWaitTime = 400ms;
-// No directory has these names.
+// No directory has this name.
 constexpr std::string_view kCommandFlow = "commands";
-constexpr std::string_view kBulkFlow = "bulk";
-// Clients with this many unanswered writes share kBulkFlow. An import then gets one share and not
-// one for each directory, and its writes stay in order, in which the retry table adds them fastest.
+// Bulk writes are those of a frame that exceeds a datagram, or of a client with this many writes in
+// flight. Their client has a congestion window and needs large commits. So they have a bound of
+// their own in the log, and are refused beyond it instead of being queued.
 constexpr uint64_t kMinBulkWriteCount = 256;
+constexpr size_t kMaxBulkBytes = 1 << 20;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 
@@ -104,6 +105,9 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
       if (observed.write_count++ == 0) observed.directory = GetParentPath(request_.path);
+      write->is_bulk =
+          frame.size() > kMaxDatagramFrameBytes ||
+          request_.write_id.sequence - request_.write_id.lowest_sequence >= kMinBulkWriteCount;
       AdmitWrite(*write, encoded, now);
     }
   }
@@ -152,13 +156,15 @@ bool WriteService::RedirectIfFenced(PendingWrite& write) {
 
 void WriteService::AdmitWrite(PendingWrite& write, std::string_view encoded, TimePoint now) {
   const std::string_view directory = GetParentPath(request_.path);
+  if (write.is_bulk && !queue_.IsFrozen(directory)) {
+    if (bulk_bytes_ < kMaxBulkBytes && !IsLogBacklogged()) return StartWrite(write, encoded);
+    return Answer(write, {Disposition::kOverloaded}, request_);
+  }
+  write.is_bulk = false;  // The window must count whatever the queue admits.
   if (queue_.CanBypass(directory)) return StartWrite(write, encoded);
   const Duration max_wait_time = std::min<Duration>(kMaxWaitTime, request_.timeout_ms * 1ms);
-  const WriteId& id = request_.write_id;
-  const bool is_bulk =
-      id.sequence - id.lowest_sequence >= kMinBulkWriteCount && !queue_.IsFrozen(directory);
-  queue_.Push(is_bulk ? kBulkFlow : directory, RetainRequest(write, encoded), now,
-              write.arrival + max_wait_time, [this, &write](bool is_admitted) {
+  queue_.Push(directory, RetainRequest(write, encoded), now, write.arrival + max_wait_time,
+              [this, &write](bool is_admitted) {
                 RestoreRequest(write);
                 if (RedirectIfFenced(write)) return;
                 if (is_admitted) return StartWrite(write, write.encoded);
@@ -238,7 +244,11 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
   }
   batch_.append(encoded);
   if (has_destination) destination.AppendTo(batch_);
-  window_.OnProposed(encoded.size());
+  if (write.is_bulk) {
+    bulk_bytes_ += encoded.size();
+  } else {
+    window_.OnProposed(encoded.size());
+  }
   if (proposed_.full()) proposed_.set_capacity(2 * proposed_.size() + 1);
   proposed_.push_back(&write);
 }
@@ -256,7 +266,11 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
   RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front()->first_request_id == request.request_id);
   PendingWrite& write = *proposed_.front();
   proposed_.pop_front();
-  window_.OnApplied(encoded.size());
+  if (write.is_bulk) {
+    bulk_bytes_ -= encoded.size();
+  } else {
+    window_.OnApplied(encoded.size());
+  }
   queue_.OnLogSpace();
   if (applied.result) {
     Answer(write, *applied.result, request, applied.partition);

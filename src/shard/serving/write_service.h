@@ -111,6 +111,7 @@ class WriteService {
   std::string batch_;
   WriteBatchHeader batch_header_;
   boost::circular_buffer<PendingWrite*> proposed_;
+  size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.
   size_t lock_waiter_bytes_ = 0;
   std::map<uint64_t, PendingWrite*> in_transaction_;
 };

@@ -16,7 +16,8 @@ class OpenLoopWriter final : private ClientTransport::Handler {
     std::string directory;
     Duration interval{};
     size_t write_count = 0;
-    size_t attempt_count = 1;  // Copies of each write, sent together.
+    size_t attempt_count = 1;      // Copies of each write, sent together.
+    uint64_t in_flight_count = 0;  // The earlier unanswered writes that each client claims.
   };
 
   OpenLoopWriter(Scenario& test, Options options)
@@ -46,6 +47,7 @@ class OpenLoopWriter final : private ClientTransport::Handler {
                    .timeout_ms = 10'000,
                    .path = path,
                    .write_id = {.client = {client_id_, sent_count_},
+                                .sequence = options_.in_flight_count,
                                 .issued_at_us = process_.GetLoop().GetWallTimeNs() / 1000}},
                   frame);
     for (size_t attempt = 0; attempt < options_.attempt_count; ++attempt) {
@@ -109,6 +111,22 @@ TEST(AdmissionScenarioTest, DirectoryThatSaturatesTheLogDelaysOnlyItself) {
   SetDiskLatency(test, 1ms);
 }
 
+// A cold window would admit these 500 KB in four commits.
+TEST(AdmissionScenarioTest, BulkWritesNeitherWaitForTheWindowNorFillIt) {
+  Scenario test;
+  const std::string directory = "/" + std::string(200, 'b');
+  test.MkdirOnShard(directory, kShard);
+  SetDiskLatency(test, 40ms);
+  const OpenLoopWriter bulk_writer(
+      test,
+      {.directory = directory, .interval = 10us, .write_count = 2000, .in_flight_count = 1000});
+  const OpenLoopWriter writer(test, {directory, 5ms, 6});
+  test.simulator().RunFor(130ms);
+  EXPECT_EQ(bulk_writer.created_count(), 2000);
+  EXPECT_EQ(writer.created_count(), 6);
+  SetDiskLatency(test, 1ms);
+}
+
 TEST(AdmissionScenarioTest, RetransmissionsOfAnUnansweredWriteAreNotLogged) {
   Scenario test;
   test.MkdirOnShard("/data", kShard);
@@ -124,8 +142,7 @@ TEST(AdmissionScenarioTest, RetransmissionsOfAnUnansweredWriteAreNotLogged) {
   EXPECT_EQ(count_applied_writes() - initial_count, 100);
 }
 
-// Each rename leaves its old copy as garbage. Many share a commit, which once reclaimed only a
-// fixed number of entries.
+// Each rename leaves its old copy as garbage, and many renames share one commit.
 TEST(AdmissionScenarioTest, ReclamationKeepsUpWithDirectoryRenames) {
   constexpr size_t kDirectoryCount = 128;
   constexpr size_t kFileCount = 200;
