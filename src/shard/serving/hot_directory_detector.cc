@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/path.h"
+
 namespace ridgeway {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr size_t kMaxDirectoryCount = 64;
 }  // namespace
 
 bool HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
+  const TimePoint previous_arrival = last_arrival_;
+  last_arrival_ = std::max(last_arrival_, frame.arrival);
   if (frame.delay < kMinStandingDelay || now - last_frame_time_ >= kResultLifetime) {
     frame_count_ = 0;
     hot_directories_.clear();
@@ -29,11 +33,10 @@ bool HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
   if (frame_count_++ == 0) {
     counts_.clear();
     interval_start_ = now;
-    first_arrival_ = last_arrival_ = frame.arrival;
+    // A network may deliver frames in bunches, so the gap before the first one counts too.
+    first_arrival_ = std::max(previous_arrival, frame.arrival - kResultLifetime);
     min_delay_ = frame.delay;
   }
-  first_arrival_ = std::min(first_arrival_, frame.arrival);
-  last_arrival_ = std::max(last_arrival_, frame.arrival);
   min_delay_ = std::min(min_delay_, frame.delay);
   auto counts = counts_.find(frame.directory);
   if (counts == counts_.end() && !frame.directory.empty() && counts_.size() < kMaxDirectoryCount) {
@@ -43,7 +46,7 @@ bool HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
     ++counts->second.frame_count;
     counts->second.write_count += frame.write_count;
   }
-  if (now - interval_start_ < kInterval || last_arrival_ == first_arrival_ ||
+  if (now - interval_start_ < kInterval || last_arrival_ - first_arrival_ < kInterval ||
       frame_count_ < kMaxDirectoryCount) {
     return false;
   }
@@ -69,6 +72,12 @@ void HotDirectoryDetector::FinishInterval() {
 std::span<const HotDirectory> HotDirectoryDetector::GetHotDirectories(TimePoint now) const {
   if (now - last_frame_time_ >= kResultLifetime) return {};
   return hot_directories_;
+}
+
+bool HotDirectoryDetector::IsColdPath(std::string_view path) const {
+  return !hot_directories_.empty() &&
+         std::ranges::find(hot_directories_, GetParentPath(path), &HotDirectory::path) ==
+             hot_directories_.end();
 }
 
 }  // namespace ridgeway

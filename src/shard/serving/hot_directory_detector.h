@@ -36,6 +36,9 @@ class HotDirectoryDetector {
   // The result of the last interval, with the highest rate first. Valid until ObserveFrame.
   std::span<const HotDirectory> GetHotDirectories(TimePoint now) const;
 
+  // Returns true if the last interval had hot directories, and the parent of `path` was not one.
+  bool IsColdPath(std::string_view path) const;
+
  private:
   struct Counts {
     size_t frame_count = 0;

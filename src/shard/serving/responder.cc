@@ -26,8 +26,8 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
 }
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
-                            const Partition* partition, std::string& output) {
-  admission_.SetSendInterval(request.operation, reply);
+                            const Partition* partition, std::string& output, bool limits_sender) {
+  if (limits_sender) admission_.SetSendInterval(request.operation, reply);
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;
     reply.retry_after_us = admission_.GenerateRetryAfterUs();
@@ -48,9 +48,9 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
 }
 
 void Responder::Send(const ClientOrigin& origin, const Request& request, const Reply& reply,
-                     const Partition* partition) {
+                     const Partition* partition, bool limits_sender) {
   EncodeReply(origin, request, reply, partition,
-              sender_.GetFrame(origin, reply.entry.size() + reply.payload.size()));
+              sender_.GetFrame(origin, reply.entry.size() + reply.payload.size()), limits_sender);
 }
 
 void Responder::SendEncoded(const ClientOrigin& origin, std::string_view reply) {

@@ -15,12 +15,13 @@ class Responder {
   Responder(const ShardContext& context, Admission& admission)
       : context_(context), admission_(admission) {}
 
-  // Appends `reply` to `output`. `partition` served the request, or is null.
+  // Appends `reply` to `output`. `partition` served the request, or is null. Unless
+  // `limits_sender`, the reply has no send interval.
   void EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
-                   const Partition* partition, std::string& output);
+                   const Partition* partition, std::string& output, bool limits_sender = true);
 
   void Send(const ClientOrigin& origin, const Request& request, const Reply& reply,
-            const Partition* partition = nullptr);
+            const Partition* partition = nullptr, bool limits_sender = true);
   void SendEncoded(const ClientOrigin& origin, std::string_view reply);
 
   // Answers each request of `frame` with kNotLeader or kOverloaded.

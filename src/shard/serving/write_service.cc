@@ -320,12 +320,13 @@ void WriteService::Answer(PendingWrite& write, const WriteResult& result, const 
   const uint64_t request_id = is_final ? write.first_request_id : write.last_request_id;
   const Reply reply{
       .disposition = result.disposition, .error = result.error, .entry = result.entry};
+  const bool limits_sender = !request.path.empty() && !detector_.IsColdPath(request.path);
   if (request.request_id == request_id) {
-    responder_.Send(write.origin, request, reply, partition);
+    responder_.Send(write.origin, request, reply, partition, limits_sender);
   } else {
     Request attempt = request;
     attempt.request_id = request_id;
-    responder_.Send(write.origin, attempt, reply, partition);
+    responder_.Send(write.origin, attempt, reply, partition, limits_sender);
   }
   pending_.Remove(write);
 }

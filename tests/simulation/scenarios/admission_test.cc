@@ -96,17 +96,19 @@ TEST(AdmissionScenarioTest, DirectoryThatSaturatesTheLogDelaysOnlyItself) {
   for (int depth = 0; depth < 4; ++depth) test.Mkdir(hot_directory += "/" + std::string(210, 'h'));
   SetDiskLatency(test, 40ms);
 
-  const OpenLoopWriter hot_writer(test, {hot_directory, 25us, 40'000});
-  const OpenLoopWriter cold_writer(test, {"/cold", 5ms, 200});
+  const OpenLoopWriter hot_writer(test, {hot_directory, 25us, 80'000});
+  const OpenLoopWriter cold_writer(test, {"/cold", 5ms, 400});
+  test.simulator().RunFor(1s);
+  const size_t ramp_up_count = hot_writer.created_count();
   test.simulator().RunFor(1500ms);
 
-  EXPECT_EQ(cold_writer.created_count(), 200);
+  EXPECT_EQ(cold_writer.created_count(), 400);
   // A commit takes up to three syncs here. A write waits for one to free the window, then for its
   // own.
   EXPECT_LT(ToMilliseconds(cold_writer.max_latency()), 250);
-  EXPECT_GT(hot_writer.created_count(), 8000);
+  EXPECT_GT(hot_writer.created_count() - ramp_up_count, 8000);  // 1 MiB for each commit.
   EXPECT_GT(hot_writer.refused_count(), 0);
-  EXPECT_EQ(hot_writer.created_count() + hot_writer.refused_count(), 40'000);
+  EXPECT_EQ(hot_writer.created_count() + hot_writer.refused_count(), 80'000);
   EXPECT_LT(ToMilliseconds(hot_writer.max_latency()), 500);
   SetDiskLatency(test, 1ms);
 }
@@ -116,11 +118,12 @@ TEST(AdmissionScenarioTest, BulkWritesNeitherWaitForTheWindowNorFillIt) {
   Scenario test;
   const std::string directory = "/" + std::string(200, 'b');
   test.MkdirOnShard(directory, kShard);
+  test.MkdirOnShard("/other", kShard);
   SetDiskLatency(test, 40ms);
   const OpenLoopWriter bulk_writer(
       test,
       {.directory = directory, .interval = 10us, .write_count = 2000, .in_flight_count = 1000});
-  const OpenLoopWriter writer(test, {directory, 5ms, 6});
+  const OpenLoopWriter writer(test, {"/other", 5ms, 6});
   test.simulator().RunFor(130ms);
   EXPECT_EQ(bulk_writer.created_count(), 2000);
   EXPECT_EQ(writer.created_count(), 6);

@@ -111,5 +111,23 @@ TEST_F(LinuxEventLoopTest, SignalRunsItsHandlerOnTheLoop) {
   EXPECT_TRUE(loop->RunUntil([&] { return received_signal == SIGUSR1; }, 30s));
 }
 
+TEST(LinuxEventLoopJobTest, LongEventsDoNotStarveJobs) {
+  const std::unique_ptr<LinuxEventLoop> loop = *LinuxEventLoop::Create();
+  int slice_count = 0;
+  Job job(loop->GetScheduler(), WorkClass::kLookup, 1, [&] {
+    while (loop->HasSliceTimeLeft()) {
+    }
+    ++slice_count;
+    return true;
+  });
+  job.Wake();
+  constexpr int kIterationCount = 50;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    loop->Yield([] { std::this_thread::sleep_for(1ms); });
+    loop->RunOnce(0s);
+  }
+  EXPECT_GT(slice_count, 2 * kIterationCount);
+}
+
 }  // namespace
 }  // namespace ridgeway

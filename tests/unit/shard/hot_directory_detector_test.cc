@@ -15,11 +15,11 @@ struct Traffic {
 
 class HotDirectoryDetectorTest : public testing::Test {
  protected:
-  // Serves a first-in, first-out queue for 40 ms.
+  // Serves a first-in, first-out queue for 100 ms.
   std::span<const HotDirectory> ServeTraffic(const Traffic& traffic) {
     TimePoint arrival = now_ - traffic.initial_delay;
     size_t index = 0;
-    for (const TimePoint end = now_ + 40ms; now_ < end; arrival += traffic.arrival_interval) {
+    for (const TimePoint end = now_ + 100ms; now_ < end; arrival += traffic.arrival_interval) {
       now_ = std::max(now_, arrival) + traffic.service_time;
       const std::string directory = "/" + std::to_string(index++ % traffic.directory_count);
       detector_.ObserveFrame({arrival, now_ - arrival, directory, traffic.writes_per_frame}, now_);
@@ -36,6 +36,8 @@ TEST_F(HotDirectoryDetectorTest, ReportsTheOfferedRateWhileTheQueueStands) {
   ASSERT_EQ(directories.size(), 1);
   EXPECT_EQ(directories[0].path, "/0");
   EXPECT_NEAR(directories[0].offered_rate, 100'000, 1000);
+  EXPECT_FALSE(detector_.IsColdPath("/0/file"));
+  EXPECT_TRUE(detector_.IsColdPath("/1/file"));
   EXPECT_TRUE(detector_.GetHotDirectories(now_ + 100ms).empty());
   EXPECT_TRUE(ServeTraffic({10us, 5us}).empty());
 }
@@ -50,6 +52,17 @@ TEST_F(HotDirectoryDetectorTest, IgnoresAGeneralOverload) {
 
 TEST_F(HotDirectoryDetectorTest, IgnoresTheFewWritesOfABusyNode) {
   EXPECT_TRUE(ServeTraffic({400us, 400us, 1, 30ms}).empty());
+}
+
+// 2,000 frames a second, of which 80 arrive within a millisecond.
+TEST_F(HotDirectoryDetectorTest, IgnoresFramesThatArriveInBunches) {
+  for (int bunch = 0; bunch < 20; ++bunch, now_ += 40ms) {
+    for (int index = 0; index < 80; ++index) {
+      const TimePoint arrival = now_ + index * 10us;
+      const TimePoint read_time = now_ + 20ms + index * 300us;
+      ASSERT_FALSE(detector_.ObserveFrame({arrival, read_time - arrival, "/a", 1}, read_time));
+    }
+  }
 }
 
 TEST_F(HotDirectoryDetectorTest, IgnoresTheLargeFramesOfAnImport) {

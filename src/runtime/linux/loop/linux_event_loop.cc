@@ -28,6 +28,10 @@ constexpr size_t kMaxEventsPerIteration = 256;
 constexpr size_t kMaxPostponedIterationCount = 64;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinBatchingSleep = 30us;
+// While jobs are ready, they get this multiple of the time that the iteration's events took. More
+// events then collect for the next poll, which handles them at a lower cost for each.
+constexpr int kJobTimePerEventTime = 3;
+constexpr Duration kMaxJobTimePerIteration = 2ms;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -130,6 +134,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     const int event_count = PollEvents(max_wait, /*waits_for_event=*/!RunQueuedWork());
 
     is_running_tasks_ = true;
+    const TimePoint poll_time = task_start_time_;
     due_yielded_tasks_.swap(yielded_tasks_);
     for (int index = 0; index < event_count; ++index)
       PrefetchLine(GetWatch(events_[index]).watcher);
@@ -140,7 +145,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     }
     RunEventsAndClear(due_yielded_tasks_);
     RunDeferredEventsAndFlush();
-    RunSlices();
+    RunSlices(poll_time);
     is_running_tasks_ = false;
   }
 
@@ -264,10 +269,11 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   // A job is also charged for sending its output, which is most of its cost.
-  void RunSlices() {
+  void RunSlices(TimePoint poll_time) {
     if (!scheduler_.HasReadyJobs()) return;
     FinishTask();
-    const TimePoint end_time = Now() + kSliceLength;
+    const TimePoint end_time = Now() + std::clamp(kJobTimePerEventTime * (Now() - poll_time),
+                                                  kSliceLength, kMaxJobTimePerIteration);
     do {
       scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
         RunDeferredTasks([](Task& task) { task(); });

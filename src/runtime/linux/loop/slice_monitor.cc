@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kLongSlice = 1ms;
 // Within this period after a line, only a slice of twice that length is logged.
-constexpr Duration kLogPeriod = 1s;
+constexpr Duration kLogPeriod = 60s;
 
 }  // namespace
 

@@ -6,6 +6,7 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kProbeInterval = 100ms;
+constexpr int kMaxBatchesPerPoll = 4;
 constexpr int kMaxUnansweredProbeCount = 3;
 
 SecretKey ExportSendSecret(const TlsConnection& connection, bool is_for_dialer) {
@@ -55,9 +56,12 @@ void PeerDatagrams::SetSocket(const Descriptor& socket) {
 }
 
 void PeerDatagrams::OnReady(uint32_t /*events*/) {
-  const size_t count = received_.Receive(*socket_);
-  if (count == kBatchSize) loop_.ReportBacklog();
-  for (size_t index = 0; index < count; ++index) HandleDatagram(received_.GetDatagram(index));
+  for (int batch_index = 0; batch_index < kMaxBatchesPerPoll; ++batch_index) {
+    const size_t count = received_.Receive(*socket_);
+    for (size_t index = 0; index < count; ++index) HandleDatagram(received_.GetDatagram(index));
+    if (count < kBatchSize) return;
+  }
+  loop_.ReportBacklog();
 }
 
 // The keys identify the sender, so the source address is ignored, and no reply goes to it.
