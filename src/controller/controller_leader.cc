@@ -225,6 +225,8 @@ void ControllerLeader::HandleReports(const pb::ReportBatch& batch, pb::ReportRep
     if (!tracker_.AcceptHeartbeat(node)) reply.add_unknown_nodes(node);
   }
   balancer_.AddHints(reply);
+  // This is most of a reply. An idle node keeps the last one until its next full report.
+  if (batch.reports().empty() && reply.has_hints()) reply.mutable_hints()->clear_hot_directories();
   reply.set_map_version(state_.map().version());
   reply.set_map_holder(group_.GetLeader());
   reply.set_controller_term(group_.GetTerm());

@@ -31,6 +31,7 @@ class LoadTracker {
   // for a minute, so that a new leader of the controller does not send the partition back.
   void ObserveMigration(const pb::Route& route);
 
+  // Keeps the last `hot_directories` if the balancer is on and `hints` omits them.
   // Also starts the next size measurement, so call it periodically.
   void SetHints(const pb::BalancerHints& hints);
   const pb::BalancerHints& hints() const { return hints_; }

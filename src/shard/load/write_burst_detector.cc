@@ -8,13 +8,17 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxBurstCount = 64;
-constexpr double kMinSampleCount = 32;  // They give the rate within about 18%.
+constexpr size_t kMaxDirectoryCount = 64;
+constexpr double kMinObservedWriteCount = 128;  // Their samples give the rate within about 18%.
 // A shorter burst ends before a split could help.
 constexpr double kMinWriteCount = 512;
 constexpr double kWritesPerRecentSplit = 128;
 constexpr double kSplitDecaySeconds = 60;
+constexpr Duration kMinWindow = 10ms;
+constexpr Duration kInterval = 400ms;
 constexpr double kMinRateFraction = 1.0 / 8;
+// Of the replica's requests. A write costs about twice as much as a lookup.
+constexpr double kMinShare = 0.25;
 // At a steady rate, one gap between samples in 160,000 exceeds this multiple of the mean gap.
 constexpr double kMaxGapFactor = 12;
 constexpr int kMinNameCount = 16;
@@ -26,59 +30,78 @@ Duration GetMaxGap(double writes_per_second) {
 
 }  // namespace
 
-double WriteBurstDetector::Burst::GetWritesPerSecond() const {
-  return kSamplePeriod * sample_count / ToSeconds(std::max<Duration>(last_arrival - start, 1ms));
+void WriteBurstDetector::Directory::AddSample(const Sample& sample, Duration max_gap,
+                                              double half_write_count) {
+  const Duration gap = sample.arrival - last.time;
+  last = {sample.arrival, last.write_count + kSamplePeriod, sample.request_count};
+  if (gap > max_gap) {
+    start = midpoint = last;
+    hash_masks = {};
+  } else if (last.write_count - midpoint.write_count >= half_write_count) {
+    start = std::exchange(midpoint, last);
+    hash_masks = {hash_masks[1], 0};
+  }
+  hash_masks[1] |= uint64_t{1} << sample.hash % 64;
+  if (const Duration elapsed = last.time - interval_start.time; elapsed >= kInterval) {
+    interval_rates = {interval_rates[1],
+                      (last.write_count - interval_start.write_count) / ToSeconds(elapsed)};
+    interval_start = last;
+  }
 }
 
-void WriteBurstDetector::Burst::DropOlderHalf() {
-  start = std::exchange(midpoint, last_arrival);
-  sample_count -= older_sample_count;
-  older_sample_count = sample_count;
-  older_hash_mask = std::exchange(hash_mask, 0);
+double WriteBurstDetector::Directory::GetWindowRate() const {
+  return CountWindowWrites() / ToSeconds(std::max(last.time - start.time, kMinWindow));
 }
 
-WriteBurstDetector::Estimate WriteBurstDetector::AddSample(std::string_view directory,
-                                                           NameHash hash, TimePoint arrival,
-                                                           TimePoint now,
-                                                           double hot_writes_per_second) {
+std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
+    const Sample& sample, double hot_writes_per_second) {
   const double min_rate = kMinRateFraction * hot_writes_per_second;
-  Burst& burst = AcquireBurst(directory, arrival, GetMaxGap(min_rate));
-  burst.last_arrival = arrival;
-  burst.hash_mask |= uint64_t{1} << hash % 64;
-  if (++burst.sample_count < kMinSampleCount) return {};
-  const double min_write_count = kMinWriteCount + kWritesPerRecentSplit * CountRecentSplits(now);
-  const double rate = burst.GetWritesPerSecond();
-  // This includes the writes that are queued behind the sample.
-  if (rate * ToSeconds(now - burst.start) < min_write_count) return {};
-
-  const double total_rate = SumWritesPerSecond(arrival, min_rate);
-  const Estimate estimate{
-      .writes_per_second = rate,
-      .total_writes_per_second = total_rate,
-      .is_hot = rate >= hot_writes_per_second ||
-                (rate >= min_rate && total_rate >= 2 * hot_writes_per_second),
-      .has_many_names = std::popcount(burst.hash_mask | burst.older_hash_mask) >= kMinNameCount};
-  if (kSamplePeriod * (burst.sample_count - burst.older_sample_count) >= min_write_count) {
-    burst.DropOlderHalf();
+  const double min_write_count =
+      kMinWriteCount + kWritesPerRecentSplit * CountRecentSplits(sample.now);
+  Directory& directory = AcquireDirectory(sample);
+  directory.AddSample(sample, GetMaxGap(min_rate), min_write_count);
+  const double rate = directory.GetWindowRate();
+  // The product includes the writes that are queued behind the sample.
+  if (directory.CountWindowWrites() < kMinObservedWriteCount ||
+      rate * ToSeconds(std::max(sample.now - directory.start.time, kMinWindow)) < min_write_count) {
+    return std::nullopt;
   }
-  return estimate;
+
+  const double total_rate = std::max(rate, SumWindowRates(sample.arrival, min_rate));
+  const double share = directory.CountWindowWrites() /
+                       std::max<uint64_t>(sample.request_count - directory.start.request_count, 1);
+  const bool is_single_burst = (rate >= hot_writes_per_second && share >= kMinShare) ||
+                               (sample.causes_queue && share >= 2 * kMinShare);
+  const bool is_among_bursts = rate >= min_rate && total_rate >= 2 * hot_writes_per_second &&
+                               share * total_rate / rate >= 2 * kMinShare;
+  const bool has_many_names =
+      std::popcount(directory.hash_masks[0] | directory.hash_masks[1]) >= kMinNameCount;
+  if (!sample.is_spread && (is_single_burst || is_among_bursts)) {
+    return Estimate{rate, total_rate, has_many_names};
+  }
+  const double sustained_rate = std::ranges::min(directory.interval_rates);
+  if (std::min(sustained_rate, rate) < hot_writes_per_second) return std::nullopt;
+  return Estimate{sustained_rate, sustained_rate, has_many_names};
 }
 
-WriteBurstDetector::Burst& WriteBurstDetector::AcquireBurst(std::string_view directory,
-                                                            TimePoint arrival, Duration max_gap) {
-  auto burst = std::ranges::find(bursts_, directory, &Burst::directory);
-  if (burst != bursts_.end() && arrival - burst->last_arrival <= max_gap) return *burst;
-  if (burst == bursts_.end()) {
-    burst = bursts_.size() < kMaxBurstCount
-                ? bursts_.emplace(bursts_.end())
-                : std::ranges::min_element(bursts_, {}, &Burst::last_arrival);
-  }
-  burst->directory.assign(directory);
-  return *burst = {.directory = std::move(burst->directory), .start = arrival, .midpoint = arrival};
+WriteBurstDetector::Directory& WriteBurstDetector::AcquireDirectory(const Sample& sample) {
+  auto directory = std::ranges::find(directories_, sample.directory, &Directory::path);
+  if (directory != directories_.end()) return *directory;
+  directory = directories_.size() < kMaxDirectoryCount
+                  ? directories_.emplace(directories_.end())
+                  : std::ranges::min_element(
+                        directories_, {}, [](const Directory& known) { return known.last.time; });
+  directory->path.assign(sample.directory);
+  const Position first{sample.arrival, 0, sample.request_count};
+  return *directory = {.path = std::move(directory->path),
+                       .start = first,
+                       .midpoint = first,
+                       .last = first,
+                       .interval_start = first};
 }
 
 void WriteBurstDetector::RecordSplit(std::string_view directory, TimePoint now) {
-  std::erase_if(bursts_, [&](const Burst& burst) { return burst.directory == directory; });
+  std::erase_if(directories_, [&](const Directory& known) { return known.path == directory; });
   recent_split_count_ = CountRecentSplits(now) + 1;
   last_split_ = now;
 }
@@ -87,12 +110,12 @@ double WriteBurstDetector::CountRecentSplits(TimePoint now) const {
   return recent_split_count_ * std::exp(-ToSeconds(now - last_split_) / kSplitDecaySeconds);
 }
 
-double WriteBurstDetector::SumWritesPerSecond(TimePoint now, double min_writes_per_second) const {
+double WriteBurstDetector::SumWindowRates(TimePoint now, double min_writes_per_second) const {
   double total_rate = 0;
-  for (const Burst& burst : bursts_) {
-    if (burst.sample_count < kMinSampleCount / 2) continue;
-    const double rate = burst.GetWritesPerSecond();
-    if (rate >= min_writes_per_second && now - burst.last_arrival <= GetMaxGap(rate)) {
+  for (const Directory& directory : directories_) {
+    if (directory.CountWindowWrites() < kMinObservedWriteCount / 2) continue;
+    const double rate = directory.GetWindowRate();
+    if (rate >= min_writes_per_second && now - directory.last.time <= GetMaxGap(rate)) {
       total_rate += rate;
     }
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,51 +12,70 @@
 
 namespace ridgeway {
 
-// Finds the directories of one shard whose writes justify a split, within a few hundred writes. The
-// averages of LoadTracker need several times as long.
+// Finds the directories of one shard whose writes justify a split.
+//
+// A burst must be found within a few hundred writes. Over so few, a network that delivers packets
+// in bunches makes any rate look high, but it does not change a directory's share of the requests.
+// So a burst needs both a high rate and a large share. A high rate alone must last for most of a
+// second.
 class WriteBurstDetector {
  public:
   // Each sample stands for this number of writes.
   static constexpr uint64_t kSamplePeriod = 4;
 
-  struct Estimate {
-    double writes_per_second = 0;        // 0 until the directory has had enough writes.
-    double total_writes_per_second = 0;  // Of all current bursts.
-    bool is_hot = false;
-    bool has_many_names = false;  // Otherwise no split can spread the writes.
+  struct Sample {
+    std::string_view directory;
+    NameHash hash = 0;  // Of the written name.
+    TimePoint arrival;
+    TimePoint now;
+    uint64_t request_count = 0;  // All reads and writes of this replica so far.
+    bool is_spread = false;     // The shard has a small part of the directory, so of any burst too.
+    bool causes_queue = false;  // The directory dominates a standing queue of writes.
   };
 
-  // Records a write to the child of `directory` with `hash`. A directory is hot from
-  // `hot_writes_per_second` on, or from an eighth of that if all bursts together have twice as
-  // much.
-  Estimate AddSample(std::string_view directory, NameHash hash, TimePoint arrival, TimePoint now,
-                     double hot_writes_per_second);
+  struct Estimate {
+    double writes_per_second = 0;
+    double total_writes_per_second = 0;  // Of all current bursts.
+    bool has_many_names = false;         // Otherwise no split can spread the writes.
+  };
+
+  // Returns an estimate if the directory is hot. A rate is high from `hot_writes_per_second` on.
+  // For a burst, an eighth of that is enough if all bursts together have twice as much.
+  std::optional<Estimate> AddSample(const Sample& sample, double hot_writes_per_second);
 
   // Forgets the writes of `directory`. Each recent split raises the number of writes that the next
-  // estimate needs, so a series of bursts that end before a split can help stops causing splits.
+  // one needs, so a series of bursts that end before a split can help stops causing splits.
   void RecordSplit(std::string_view directory, TimePoint now);
 
  private:
-  // A sliding window of samples, which drops its older half when it is full.
-  struct Burst {
-    std::string directory;
-    TimePoint start;
-    TimePoint midpoint;
-    TimePoint last_arrival;
-    double sample_count = 0;
-    double older_sample_count = 0;  // Up to `midpoint`.
-    uint64_t hash_mask = 0;         // One bit for each hash modulo 64, after `midpoint`.
-    uint64_t older_hash_mask = 0;
-
-    double GetWritesPerSecond() const;
-    void DropOlderHalf();
+  // The running totals at one sample of a directory.
+  struct Position {
+    TimePoint time;
+    uint64_t write_count = 0;
+    uint64_t request_count = 0;
   };
 
-  Burst& AcquireBurst(std::string_view directory, TimePoint arrival, Duration max_gap);
-  double CountRecentSplits(TimePoint now) const;
-  double SumWritesPerSecond(TimePoint now, double min_writes_per_second) const;
+  struct Directory {
+    std::string path;
+    // A sliding window, which drops its older half when it is full, and restarts after a gap.
+    Position start;
+    Position midpoint;
+    Position last;
+    std::array<uint64_t, 2> hash_masks{};  // Of each half: one bit for each hash modulo 64.
+    // Consecutive intervals, which include the gaps.
+    Position interval_start;
+    std::array<double, 2> interval_rates{};
 
-  std::vector<Burst> bursts_;
+    void AddSample(const Sample& sample, Duration max_gap, double half_write_count);
+    double CountWindowWrites() const { return last.write_count - start.write_count; }
+    double GetWindowRate() const;
+  };
+
+  Directory& AcquireDirectory(const Sample& sample);
+  double CountRecentSplits(TimePoint now) const;
+  double SumWindowRates(TimePoint now, double min_writes_per_second) const;
+
+  std::vector<Directory> directories_;
   double recent_split_count_ = 0;  // As of `last_split_`.
   TimePoint last_split_;
 };

@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/path.h"
+#include "protocol/request_id.h"
 #include "routing/packed_routes.h"
+#include "shard/serving/bulk_write.h"
 
 namespace ridgeway {
 namespace {
@@ -16,6 +18,8 @@ constexpr Duration kReportLifetime = 4s;
 // A directory that cannot be split is reported from this multiple of the hot rate on.
 constexpr double kOverloadRateFactor = 3;
 constexpr uint64_t kRouteGapStep = uint64_t{1} << 26;
+constexpr NameHash kMaxSpreadHashCount = kMaxNameHash / 8;
+constexpr size_t kMinBulkFrameBytes = 1024;  // About eight writes.
 
 }  // namespace
 
@@ -30,13 +34,34 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
       !origin.principal->Permits(request_.path, Access::kWrite)) {
     return;
   }
+  // A bulk client adapts to the shard's speed, and the size cap spreads its directories.
+  if (IsRetryId(request_.request_id) || IsBulkWrite(request_.write_id) ||
+      reader.remaining().size() >= kMinBulkFrameBytes) {
+    return;
+  }
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), request_.path);
-  if (!name_space.Resolve(key).found()) return;
-  const auto estimate =
-      detector_.AddSample(key.directory, key.hash, arrival, context_.loop.Now(), hot_rate);
-  if (estimate.writes_per_second > 0 && CanStartHandover(key.directory)) {
-    EvaluateDirectory(key.directory, estimate);
+  const Resolution resolution = name_space.Resolve(key);
+  if (!resolution.found()) return;
+  const Partition& partition = *resolution.partition;
+  const ReplicaMetrics& metrics = context_.metrics;
+  const TimePoint now = context_.loop.Now();
+  const WriteBurstDetector::Sample sample{
+      .directory = key.directory,
+      .hash = key.hash,
+      .arrival = arrival,
+      .now = now,
+      .request_count = metrics.lookup_count + metrics.page_count + metrics.write_count,
+      .is_spread =
+          partition.prefix == key.directory &&
+          partition.range.last -
+              partition.range
+                  .first<kMaxSpreadHashCount, .causes_queue = std::ranges::count(
+                                                  dependencies_.writes.GetHotDirectories(now),
+                                                  key.directory, &HotDirectory::path)> 0};
+  const auto estimate = detector_.AddSample(sample, hot_rate);
+  if (estimate && CanStartHandover(key.directory)) {
+    PlanSplit(key.directory, *estimate, sample.causes_queue);
   }
 }
 
@@ -44,23 +69,18 @@ bool HotDirectorySplitter::CanStartHandover(std::string_view path) const {
   return handovers_.size() < kMaxHandoverCount && !handovers_.contains(path);
 }
 
-void HotDirectorySplitter::EvaluateDirectory(std::string_view path,
-                                             WriteBurstDetector::Estimate estimate) {
-  const std::optional<HotDirectory> dominant =
-      dependencies_.writes.FindDominantDirectory(context_.loop.Now());
-  const bool is_dominant = dominant && dominant->path == path;
-  if (!estimate.is_hot && !is_dominant) return;
-  const double rate =
-      std::max(estimate.writes_per_second, is_dominant ? dominant->offered_rate : 0);
+void HotDirectorySplitter::PlanSplit(std::string_view path,
+                                     const WriteBurstDetector::Estimate& estimate,
+                                     bool causes_queue) {
+  const double rate = estimate.writes_per_second;
   const pb::HotDirectoryHints& hints = hints_.hot_directories();
   if (estimate.has_many_names) {
-    FragmentPlan plan =
-        PlanFragments({FindLocalRanges(path), FindOwners(path), rate,
-                       std::max(rate, estimate.total_writes_per_second), HashPrefix(path)},
-                      hints);
+    FragmentPlan plan = PlanFragments({FindLocalRanges(path), FindOwners(path), rate,
+                                       estimate.total_writes_per_second, HashPrefix(path)},
+                                      hints);
     if (!plan.fragments.empty()) return SplitDirectory(std::string(path), std::move(plan), rate);
   }
-  if (is_dominant || rate >= kOverloadRateFactor * hints.hot_writes_per_second()) {
+  if (causes_queue || rate >= kOverloadRateFactor * hints.hot_writes_per_second()) {
     ReportOverload(path, estimate.has_many_names ? "no other shard has spare capacity for them"
                                                  : "they go to only a few names");
   }

@@ -19,7 +19,7 @@ class HotDirectorySplitter {
                        const pb::BalancerHints& hints)
       : dependencies_(dependencies), context_(dependencies.context), hints_(hints) {}
 
-  // `frame` starts with a write, and may be malformed. A batch counts as its first write.
+  // `frame` starts with a write, and may be malformed. A small batch counts as its first write.
   void ObserveFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
     if (--frames_until_sample_ == 0) [[unlikely]] {
       SampleFrame(origin, frame, arrival);
@@ -37,7 +37,8 @@ class HotDirectorySplitter {
  private:
   void SampleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
   bool CanStartHandover(std::string_view path) const;
-  void EvaluateDirectory(std::string_view path, WriteBurstDetector::Estimate estimate);
+  void PlanSplit(std::string_view path, const WriteBurstDetector::Estimate& estimate,
+                 bool causes_queue);
   std::vector<HashRange> FindLocalRanges(std::string_view path) const;
   std::set<ShardId> FindOwners(std::string_view path) const;
   void OnHandoverDone(const std::string& path, double writes_per_second,

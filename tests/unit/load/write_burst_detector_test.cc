@@ -23,9 +23,13 @@ class WriteBurstDetectorTest : public testing::Test {
     first_directory_ += 1000;
     for (int count = 0; count < write_count; count += kPeriod) {
       arrival += to_duration(std::gamma_distribution<>(kPeriod)(random_) / rate);
-      now_ = std::max(arrival, now_ + to_duration(kPeriod / read_rate));
+      const TimePoint delivery = arrival + bunch_interval_ - (arrival - start) % bunch_interval_;
+      request_count_ += std::llround(kPeriod / write_share_);
+      now_ = std::max(delivery, now_ + to_duration(kPeriod / read_rate));
       const std::string path = std::to_string(first_directory_ + random_() % directory_count);
-      if (detector_.AddSample(path, random_(), arrival, now_, kHotRate).is_hot) {
+      if (detector_.AddSample({path, static_cast<NameHash>(random_()), delivery, now_,
+                               request_count_, is_spread_, causes_queue_},
+                              kHotRate)) {
         detector_.RecordSplit(path, now_);
         return now_ - start;
       }
@@ -33,6 +37,11 @@ class WriteBurstDetectorTest : public testing::Test {
     return std::nullopt;
   }
 
+  Duration bunch_interval_ = 1ns;  // The network delivers packets at multiples of this.
+  double write_share_ = 1;
+  bool is_spread_ = false;
+  bool causes_queue_ = false;
+  uint64_t request_count_ = 0;
   WriteBurstDetector detector_;
   TimePoint now_ = TimePoint(1h);
   size_t first_directory_ = 0;
@@ -40,7 +49,7 @@ class WriteBurstDetectorTest : public testing::Test {
 };
 
 TEST_F(WriteBurstDetectorTest, CountsTheWritesThatAreStillQueued) {
-  EXPECT_LT(SendBurst(10'000, 50'000, 1, /*read_rate=*/5000).value_or(1h), 30ms);
+  EXPECT_LT(SendBurst(10'000, 50'000, 1, /*read_rate=*/5000).value_or(1h), 40ms);
 }
 
 TEST_F(WriteBurstDetectorTest, IgnoresShortBurstsAndModerateRates) {
@@ -51,6 +60,25 @@ TEST_F(WriteBurstDetectorTest, IgnoresShortBurstsAndModerateRates) {
 TEST_F(WriteBurstDetectorTest, FindsSeveralDirectoriesButNotAGeneralOverload) {
   EXPECT_EQ(SendBurst(1'000'000, 4 * kHotRate, 200), std::nullopt);
   EXPECT_LT(SendBurst(10'000, 4 * kHotRate, 8).value_or(1h), 150ms);
+}
+
+TEST_F(WriteBurstDetectorTest, BunchedArrivalsOnASaturatedNodeAreNoBurst) {
+  causes_queue_ = true;
+  for (const Duration interval : {30ms, 300ms, 2000ms}) {
+    bunch_interval_ = interval;
+    is_spread_ = false;
+    write_share_ = 0.15;
+    EXPECT_EQ(SendBurst(50'000, 2000), std::nullopt);
+    is_spread_ = true;
+    write_share_ = 1;
+    EXPECT_EQ(SendBurst(50'000, 2000), std::nullopt);
+  }
+}
+
+TEST_F(WriteBurstDetectorTest, SustainedRateMakesASmallFragmentHotAtAnyShare) {
+  is_spread_ = true;
+  write_share_ = 0.05;
+  EXPECT_LT(SendBurst(50'000, 1.3 * kHotRate).value_or(1h), 1s);
 }
 
 TEST_F(WriteBurstDetectorTest, SeriesOfShortBurstsCausesFewSplitsAndHidesNoLongOne) {
