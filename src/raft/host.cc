@@ -90,6 +90,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   Timer tick_timer_{loop};
   uint64_t tick_count_ = 0;
   TimePoint tick_time_;
+  TimePoint slow_disk_expiry_;
   bool is_tick_delayed_ = false;
   bool was_last_tick_delayed_ = false;
   Timer wake_up_timer_{loop};
@@ -244,6 +245,10 @@ void HostImpl::Tick() {
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
   append_pacer_.SetRoundTrip({});  // Only reads measure it, and they may have ended.
   is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout;
+  if (log->GetUnsyncedAge() >= options.disk_stall_timeout / 2) {
+    slow_disk_expiry_ = tick_time_ + 4 * options.disk_stall_timeout;
+  }
+  is_disk_slow = tick_time_ < slow_disk_expiry_;
   const std::vector<GroupId> pinning_groups = log->GetPinningGroups();
   for (auto& [id, replica] : directory_.GetReplicas()) {
     replica.Tick(std::ranges::binary_search(pinning_groups, id));

@@ -94,9 +94,9 @@ LogIndex Follower::GetAcknowledgeableIndex() {
 uint16_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
-         GetFlagIf(
-             state_.CanCampaign() && !state_.IsBehindInApply() && !state_.conditions.is_disk_full,
-             kCanLead);
+         GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply() &&
+                       !state_.conditions.declines_transfers,
+                   kCanLead);
 }
 
 }  // namespace ridgeway::raft

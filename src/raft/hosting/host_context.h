@@ -53,7 +53,8 @@ class HostContext {
 
   bool is_stopping = false;
   bool is_disk_stalled = false;
-  TimePoint suspicion_time;  // See Conditions.
+  bool is_disk_slow = false;  // A recent sync took half of Options::disk_stall_timeout.
+  TimePoint suspicion_time;   // See Conditions.
 };
 
 }  // namespace ridgeway::raft

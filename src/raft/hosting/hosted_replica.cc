@@ -183,7 +183,8 @@ void HostedReplica::UpdateConditions() {
   Conditions& conditions = consensus_.GetConditions();
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
-  conditions.is_disk_full = GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
+  conditions.declines_transfers =
+      GetHost().is_disk_slow || GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.is_batching = GetHost().loop.GetBatchingInterval() > 0ns;
   conditions.suspicion_time = GetHost().suspicion_time;
 }

@@ -195,6 +195,19 @@ TEST(RetryScenarioTest, SlowLogDoesNotFillWithRetransmissions) {
   EXPECT_LT(metrics.applied_write_count, kWriteCount * 5 / 4);
 }
 
+TEST(RetryScenarioTest, EquallySlowDisksKeepTheirLeaders) {
+  Scenario test;
+  const size_t leader_index = test.GetLeaderIndex(1);
+  for (size_t index = 0; index < test.cluster().GetNodeCount(); ++index) {
+    DiskConditions& disk = test.cluster().GetMachine(index).GetDisk().GetConditions();
+    disk.min_latency = disk.max_latency = 150ms;
+  }
+  for (int index = 0; index < 30; ++index) {
+    test.Create(fmt::format("/file-{}", index));
+    ASSERT_EQ(test.cluster().FindLeaderIndex(1), leader_index);
+  }
+}
+
 // Any reply brings the new route, so the shard that shed the partition sees none of its requests.
 TEST(RetryScenarioTest, ClientLearnsAMigrationFromAnotherShard) {
   Scenario test;
