@@ -31,11 +31,13 @@ void Maintenance::Schedule() {
   }
 }
 
-// An intent normally lives for three round trips. A query before that would only add calls.
+// An intent normally lives for two round trips and a local commit. An earlier query would only add
+// calls.
 void Maintenance::QueryOldIntents() {
   const TimePoint now = context_.loop.Now();
   if (now < next_query_time_) return;
-  next_query_time_ = now + std::min(8 * context_.node.caller.GetRoundTrip(), kMaxPrepareTimeout);
+  const Duration lifetime = 2 * context_.node.caller.GetRoundTrip() + commands_.commit_latency();
+  next_query_time_ = now + std::min(3 * lifetime, kMaxPrepareTimeout);
   const ShardState& state = context_.state;
   for (const auto& [id, intent] : state.intents.intents()) {
     if (id > last_intent_id_at_tick_) break;

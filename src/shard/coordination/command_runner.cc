@@ -52,6 +52,7 @@ void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done
 }
 
 void CommandRunner::Propose(std::string_view entry, Proposal proposal) {
+  proposal.proposal_time = context_.loop.Now();
   const Status status = context_.group.Propose(entry, proposal.priority);
   if (status.ok()) return proposed_.push_back(std::move(proposal));
   if (status.code() == ErrorCode::kUnavailable || !proposal.done) return;
@@ -64,6 +65,7 @@ void CommandRunner::OnCommandApplied(std::string_view entry, CommandResult resul
   RIDGEWAY_CHECK(!proposed_.empty() && proposed_.front().entry_bytes == entry.size());
   Proposal proposal = std::move(proposed_.front());
   proposed_.pop_front();
+  commit_latency_ = context_.loop.Now() - proposal.proposal_time;
   if (!proposal.done) return;
   if (!result.conflict) return proposal.done(result.reply);
   if (MustDie(*result.conflict)) {

@@ -23,12 +23,16 @@ class CommandRunner {
   // Called for each applied command, in proposal order.
   void OnCommandApplied(std::string_view entry, CommandResult result);
 
+  // The time from proposal to apply of the last command.
+  Duration commit_latency() const { return commit_latency_; }
+
  private:
   struct Proposal {
     size_t entry_bytes = 0;
     raft::ProposalPriority priority{};
     TimePoint wait_deadline;
     ShardReplyCallback done;
+    TimePoint proposal_time;
   };
 
   void Propose(std::string_view entry, Proposal proposal);
@@ -36,6 +40,7 @@ class CommandRunner {
   const ShardContext& context_;
   ConflictQueue& conflicts_;
   std::deque<Proposal> proposed_;
+  Duration commit_latency_{};
   CallbackGuard guard_;
 };
 
