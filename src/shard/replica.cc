@@ -25,7 +25,11 @@ struct Leader {
          const pb::BalancerHints& hints)
       : conflicts(context),
         commands(context, conflicts),
-        renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
+        renames(
+            context, [this](ShardId shard) { coordinator.FlushCommits(shard); },
+            [this, &context](const ClientOrigin& origin, std::string_view encoded) {
+              writes.Enqueue(origin, encoded, context.loop.Now(), 0ns);
+            }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),

@@ -16,9 +16,11 @@ constexpr size_t kMaxQueuedBytes = 8 << 20;
 }  // namespace
 
 OptimisticRenames::OptimisticRenames(const ShardContext& context,
-                                     absl::AnyInvocable<void(ShardId)> before_prepare)
+                                     absl::AnyInvocable<void(ShardId)> before_prepare,
+                                     ReplayCallback replay)
     : context_(context),
       before_prepare_(std::move(before_prepare)),
+      replay_(std::move(replay)),
       caller_(context),
       locator_(context),
       last_number_(kMinOptimisticNumber + context.loop.GenerateRandom() / 4),
@@ -40,8 +42,8 @@ bool OptimisticRenames::IsEligible(const Request& request) {
   return source_.exists && !source_.is_directory() && !source_.parent.partition->outgoing.held;
 }
 
-void OptimisticRenames::Start(const Request& request, std::string_view encoded, TimePoint deadline,
-                              Callback done) {
+void OptimisticRenames::Start(const ClientOrigin& origin, const Request& request,
+                              std::string_view encoded, TimePoint deadline, Callback done) {
   const WriteKey key(request.write_id.client, request.write_id.sequence);
   const auto [position, is_new] = renames_.try_emplace(key);
   Rename& rename = position->second;
@@ -60,6 +62,7 @@ void OptimisticRenames::Start(const Request& request, std::string_view encoded, 
     return;
   }
   rename.key = key;
+  rename.origin = origin;
   rename.encoded = encoded;
   rename.destination_path = request.destination;
   rename.memory_bytes = sizeof(rename) + encoded.size() + request.destination.size();
@@ -172,6 +175,12 @@ void OptimisticRenames::OnPrepareReply(Rename& rename, PreparedDestination prepa
   const bool has_voted = reply.outcome() == pb::ShardReply::OK ||
                          (reply.outcome() == pb::ShardReply::CONFLICT && !reply.is_overloaded());
   if (has_voted && !is_local) {
+    // The refusal was not final, so the write may still apply. The replay normally reaches Start at
+    // once. Waiting for the client's own retry would keep the destination locked.
+    if (!rename.done && reply.outcome() == pb::ShardReply::OK) {
+      RIDGEWAY_COVER("call.refused_rename_replayed");
+      replay_(rename.origin, rename.encoded);
+    }
     prepared.intent_id = reply.id();
     prepared.replaced_entry = reply.replaced_entry();
     return Propose(rename, prepared);

@@ -23,17 +23,19 @@ inline constexpr uint64_t kMinOptimisticNumber = uint64_t{1} << 63;
 // enough: a later leader finds the commit in its log, or else the transaction can never commit.
 //
 // Each destination has a window for prepares, and a queue behind it. A slow rename is refused
-// without a log entry, but its prepare stays in flight, and the client's retry takes it over. So a
-// slow destination causes neither aborts nor repeated prepares.
+// without a log entry, but its prepare stays in flight, and the rename commits when that succeeds.
+// So a slow destination causes neither aborts nor repeated prepares.
 class OptimisticRenames {
  public:
   // Must propose the write with `destination`, which has no transaction if the write must take the
   // general path, or refuse it as overloaded if that is null. It is valid during the call.
   using Callback = absl::AnyInvocable<void(const PreparedDestination* destination)>;
+  using ReplayCallback = absl::AnyInvocable<void(const ClientOrigin&, std::string_view encoded)>;
 
   // `before_prepare` may send other calls to its shard, which then share a packet and a commit with
-  // the prepare.
-  OptimisticRenames(const ShardContext& context, absl::AnyInvocable<void(ShardId)> before_prepare);
+  // the prepare. `replay` must treat its write as a retransmission from the client.
+  OptimisticRenames(const ShardContext& context, absl::AnyInvocable<void(ShardId)> before_prepare,
+                    ReplayCallback replay);
 
   size_t open_count() const { return open_numbers_.size(); }
 
@@ -45,7 +47,8 @@ class OptimisticRenames {
 
   // Runs `done` by `deadline`, and possibly inside this call. `encoded` is `request`. Requires that
   // every earlier attempt of the same write was refused or applied.
-  void Start(const Request& request, std::string_view encoded, TimePoint deadline, Callback done);
+  void Start(const ClientOrigin& origin, const Request& request, std::string_view encoded,
+             TimePoint deadline, Callback done);
 
   // Called directly after the write with `prepared` was applied.
   void Close(const PreparedDestination& prepared, bool committed);
@@ -55,6 +58,7 @@ class OptimisticRenames {
 
   struct Rename {
     WriteKey key;
+    ClientOrigin origin;
     std::string encoded;
     std::string destination_path;
     size_t memory_bytes = 0;
@@ -86,6 +90,7 @@ class OptimisticRenames {
 
   const ShardContext& context_;
   absl::AnyInvocable<void(ShardId)> before_prepare_;
+  ReplayCallback replay_;
   ShardCaller caller_;
   OwnerLocator locator_;
   Request request_;

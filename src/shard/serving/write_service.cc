@@ -216,7 +216,7 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
   }
   if (!renames_.IsEligible(request_)) return ProposeRequest(write, encoded);
   RetainRequest(write, encoded);
-  renames_.Start(request_, encoded, write.arrival + kMaxWaitTime,
+  renames_.Start(write.origin, request_, encoded, write.arrival + kMaxWaitTime,
                  [this, &write](const PreparedDestination* destination) {
                    if (destination == nullptr) return Answer(write, {Disposition::kOverloaded});
                    Propose(write, write.encoded, /*refuse_on_conflict=*/false, *destination);

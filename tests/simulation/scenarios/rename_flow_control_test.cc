@@ -102,7 +102,10 @@ TEST_F(RenameFlowControlTest, SlowDestinationAddsNoCalls) {
   EXPECT_LT(normal_ratio, 2.1);
   SetDestinationDiskLatency(80ms);
   const uint64_t wait_count = GetHitCount("call.rename_waits_for_window");
+  const uint64_t last_intent_id = test_.FindLeaderState(destination_)->last_intent_id;
   EXPECT_LT(MeasureCallsPerRename(1500, 1ms), 1.5 * normal_ratio);
+  test_.WaitForState(destination_, [](const ShardState&) { return true; });
+  EXPECT_EQ(test_.FindLeaderState(destination_)->last_intent_id - last_intent_id, 1500);
   EXPECT_GT(GetHitCount("call.rename_waits_for_window"), wait_count);
   EXPECT_EQ(GetAbortCount(), 0);
   SetDestinationDiskLatency(1ms);
