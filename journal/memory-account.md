@@ -30,6 +30,14 @@ A refused directory prepares a second time in the same transaction, now as a bou
 succeed in between, and the participant would have returned that intent, with the copied entries, for the second prepare. Intents
 therefore also differ by whether they have hints.
 
+## A fifth way
+
+With garbage bounded, 512 clients that renamed directories between two shards still took one node of 256 MiB to 222 MiB, while the
+others stayed near 100. The first guess, that the low-priority thread which frees released trees was starved, was wrong: the trees'
+arenas stayed at 20 MiB. The rest of the heap grew by 8 MB/s and dropped by 100 MiB at once. The balancer was migrating the busy
+partition, and the queue of its later writes was limited to 4,096 chunks, each with up to twice its 16 KiB allocated. It is now limited in
+bytes, to what the budget has left.
+
 ## Received snapshots
 
 | Option | Result |
@@ -38,7 +46,8 @@ therefore also differ by whether they have hints.
 | Drop the old state when the transfer starts | A transfer that fails leaves a replica that has to reload its own snapshot and log |
 | **Store the file, drop the state, load the file** | The replica is then exactly as after a restart, so no new state exists. It costs one read of the file |
 
-A replica without a state still loads the blocks as they arrive.
+With three states of 120 MiB and a limit of 512 MiB, a returning follower peaked at 689 MiB before, and at 370 to 386 MiB in three
+runs afterwards. A replica without a state still loads the blocks as they arrive.
 
 ## Recovery
 

@@ -3,7 +3,8 @@
 ## A slow link
 
 A sender repeated its oldest block of 128 KiB after 240 ms without a reply. That is 4.4 Mbit/s for each transfer, so three transfers
-filled a link of 10 Mbit/s with duplicates, timed out after 9.6 s, and started again.
+filled a link of 10 Mbit/s with duplicates, timed out after 9.6 s, and started again. After 123 s, 26 transfers had sent
+147 MiB for 73 MiB of states, and the follower was not current. It is now current within that time.
 
 | Option | Result |
 | --- | --- |

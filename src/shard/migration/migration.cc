@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kChunkEntryCount = 256;
 constexpr size_t kChunkBytes = 16 << 10;
-constexpr size_t kMaxEffectChunkCount = 4096;
+// Between these sizes, queued effects may take as much memory as they leave free.
+constexpr uint64_t kMinEffectLimitBytes = 1 << 20;
+constexpr uint64_t kMaxEffectLimitBytes = 64 << 20;
 constexpr Duration kProgressTimeout = 1s;
 // By then a busy client has learnt the new route from the route feed.
 constexpr Duration kFenceDuration = 2s;
@@ -84,7 +86,10 @@ std::string* Migration::GetEffectBuffer(bool may_start_chunk) {
 }
 
 void Migration::QueueFullEffectChunk() {
-  if (effects_.size() >= kChunkBytes) effect_chunks_.emplace_back().swap(effects_);
+  if (effects_.size() < kChunkBytes) return;
+  queued_effect_bytes_ += effects_.size();
+  effect_chunks_.push_back(effects_);  // A copy has no spare capacity.
+  effects_.clear();
 }
 
 void Migration::Advance() {
@@ -98,7 +103,9 @@ void Migration::Advance() {
   if (is_inline_ && !context_.state.HasIntentOn(*partition)) return SendInline(*partition);
   if (!reader_) return;
   QueueFullEffectChunk();
-  if (effect_chunks_.size() > kMaxEffectChunkCount) {
+  if (queued_effect_bytes_ > std::clamp(context_.node.memory_budget.rename_bytes,
+                                        kMinEffectLimitBytes, kMaxEffectLimitBytes)) {
+    RIDGEWAY_COVER("migration.effects_exceed_memory");
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
   }
   const bool is_drained = held_at_ && !context_.state.HasIntentOn(*partition);
@@ -136,6 +143,7 @@ void Migration::StreamChunks() {
       RIDGEWAY_COVER("migration.boundary_chunk");
       *chunk.mutable_boundary_changes() = boundaries_.PopChanges(kChunkBytes);
     } else {
+      queued_effect_bytes_ -= effect_chunks_.front().size();
       chunk.set_effects(std::move(effect_chunks_.front()));
       effect_chunks_.pop_front();
     }

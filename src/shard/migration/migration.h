@@ -63,6 +63,7 @@ class Migration final : public Preparation {
   std::optional<SubtreeReader> reader_;
   std::string effects_;
   std::deque<std::string> effect_chunks_;
+  uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.
   BoundaryQueue boundaries_;
   bool are_boundaries_final_ = false;
   bool is_hold_requested_ = false;

@@ -47,13 +47,19 @@ class Disk::OpenFile final : public File {
   }
 
   Status Truncate(uint64_t size_bytes) override {
+    const auto extent_end = extent_ends_.lower_bound(size_bytes);
+    if (extent_end != extent_ends_.end()) size_bytes = *extent_end;
     RIDGEWAY_RETURN_IF_ERROR(CheckSpace(size_bytes));
     disk_.CountMutation();
     GetInode().Truncate(size_bytes);
     return {};
   }
 
-  Status Allocate(uint64_t size_bytes) override { return Truncate(size_bytes); }
+  Status Allocate(uint64_t size_bytes) override {
+    if (disk_.conditions_.frees_only_whole_extents) extent_ends_.insert(size_bytes);
+    return Truncate(size_bytes);
+  }
+
   Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
   Result<FileIdentity> GetIdentity() override { return FileIdentity{inode_number_, 1}; }
 
@@ -68,6 +74,7 @@ class Disk::OpenFile final : public File {
 
   Disk& disk_;
   const uint64_t inode_number_;
+  std::set<uint64_t> extent_ends_{0};
 };
 
 Result<std::unique_ptr<File>> Disk::Open(const std::string& name, OpenMode mode) {

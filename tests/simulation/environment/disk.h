@@ -19,6 +19,8 @@ struct DiskConditions {
   Duration max_latency = 1ms;
   bool is_stalled = false;  // No such task completes.
   bool fails_syncs = false;
+  // As on btrfs: Truncate keeps the whole range of an Allocate call if it keeps a part of it.
+  bool frees_only_whole_extents = false;
   bool is_device_locked = false;           // By another node. See FileSystem::TryLockDevice.
   std::set<std::string> unreadable_names;  // Opening one of these files is io_error.
   uint64_t capacity_bytes = 1ULL << 40;    // A write that grows a file beyond it is no_space.

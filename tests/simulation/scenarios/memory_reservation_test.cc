@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/coverage.h"
 #include "simulation/scenarios/large_files.h"
 
 namespace ridgeway::simulation {
@@ -112,6 +113,26 @@ TEST_F(MemoryReservationTest, MigrationOfKnownSizeIsRefusedBeforeItsCopy) {
   pb::BalancerHints hints;  // With these, the leader measures its partitions.
   hints.set_max_partition_entry_count(1'000'000);
   EXPECT_LT(MeasurePeakBytesOfRefusedMigration(hints), 10'000);
+}
+
+TEST(MigrationMemoryTest, QueuedEffectsStayWithinTheSourcesBudget) {
+  Scenario test(1, [](size_t, NodeOptions& options) {
+    options.memory_limit_bytes = 10 << 20;
+    options.measure_usage = [] { return ProcessUsage{8 << 20}; };
+  });
+  test.Mkdir("/a");
+  CreateLargeFiles(test, "/a", 60);
+  test.simulator().GetNetwork().GetConditions().bulk_byte_time = 5us;
+  const auto get_abort_count = [] {
+    return GetCoverageCounts()["migration.effects_exceed_memory"];
+  };
+  const uint64_t initial_abort_count = get_abort_count();
+  const Future migration = test.StartMigrate("/a", 2);
+  test.Mkdir("/a/new");
+  CreateLargeFiles(test, "/a/new", 200);
+  EXPECT_GT(get_abort_count(), initial_abort_count);
+  test.simulator().GetNetwork().GetConditions().bulk_byte_time = {};
+  test.Wait(migration);
 }
 
 }  // namespace
