@@ -1,5 +1,7 @@
 #include "node/rpc/connection_warmer.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 namespace ridgeway {
@@ -27,7 +29,7 @@ std::vector<PeerLink> SelectWarmLinks(const ClusterMap& map, NodeId local_node,
     if (GetHost(node.address()) == GetHost(local->address())) ++colocated_count;
   }
   std::ranges::sort(peers);
-  std::ranges::rotate(peers, std::ranges::upper_bound(peers, local_node));
+  absl::c_rotate(peers, std::ranges::upper_bound(peers, local_node));
 
   std::vector<PeerLink> links;
   for (const PeerPriority lane : {PeerPriority::kUrgent, PeerPriority::kBulk}) {
