@@ -48,6 +48,19 @@ pb::ShardReply AnswerDescribe(const Namespace& name_space, std::string_view path
   return reply;
 }
 
+// Each logged cut counts toward the limit of partitions, so a repeated request could exceed it.
+pb::SplitRequest OmitExistingCuts(const Namespace& name_space, const pb::SplitRequest& request) {
+  pb::SplitRequest result;
+  result.set_path(request.path());
+  for (const NameHash hash : request.cut_hashes()) {
+    const Partition* partition = name_space.partitions().FindByKey({request.path(), hash});
+    const bool is_cut = partition != nullptr && partition->prefix == request.path() &&
+                        partition->range.first == hash;
+    if (!is_cut && name_space.Resolve({request.path(), hash}).owned()) result.add_cut_hashes(hash);
+  }
+  return result;
+}
+
 // The path whose entry's owner must apply `command`, or an empty view.
 std::string_view GetRoutedPath(const pb::ShardCommand& command) {
   if (command.has_update_hints()) return command.update_hints().routes(0).prefix();
@@ -201,7 +214,7 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
   } else if (request.has_raise_id_base()) {
     command.set_raise_id_base(request.raise_id_base());
   } else if (IsCanonicalPath(request.split().path())) {
-    *command.mutable_split() = request.split();
+    *command.mutable_split() = OmitExistingCuts(context_.state.name_space, request.split());
     command.mutable_split()->set_keeps_boundary(true);
   } else {
     return respond(MakeAdminError(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -51,6 +52,11 @@ class ClusterModel {
     std::vector<Partition*> partitions;  // Those that it has now.
     size_t incoming_count = 0;
     size_t outgoing_count = 0;
+
+    // True if all replicas are up, and none is out of space.
+    bool CanStoreEntries() const {
+      return has_all_replicas && std::ranges::all_of(replicas, &Node::accepts_entries);
+    }
   };
 
   struct Partition {

@@ -53,8 +53,7 @@ std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
                          round.options().hot_write_cpu;
   std::vector<std::pair<bool, const Shard*>> candidates;
   for (const Shard& shard : round.model().shards()) {
-    if (shard.has_all_replicas && shard.leader->cpu <= max_cpu &&
-        std::ranges::all_of(shard.replicas, &Node::accepts_entries)) {
+    if (shard.CanStoreEntries() && shard.leader->cpu <= max_cpu) {
       candidates.emplace_back(!round.CanAccept(shard, {}), &shard);
     }
   }

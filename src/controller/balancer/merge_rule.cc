@@ -55,6 +55,11 @@ bool IsNeededForSize(std::span<const Partition> fragments) {
 bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
                const Shard& destination) {
   const double entry_count = CountEntries(fragments);
+  // Shards that are full of partitions, or of entries too, have no other way to get rid of some.
+  const bool has_space = destination.partitions.size() >= kCrowdedPartitionCount
+                             ? destination.CanStoreEntries()
+                             : round.CanAccept(destination, {entry_count});
+  if (!has_space || IsNeededForSize(fragments)) return false;
   for (size_t index = 0; index < fragments.size(); ++index) {
     const Partition& fragment = fragments[index];
     if ((index > 0 && fragments[index - 1].range().last + 1 != fragment.range().first) ||
@@ -63,8 +68,7 @@ bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
       return false;
     }
   }
-  return !IsNeededForSize(fragments) && round.CanAccept(destination, {entry_count}) &&
-         !round.WasChangedManually(fragments[0].path(), round.options().foreign_merge_delay);
+  return true;
 }
 
 void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shard& destination,
@@ -114,16 +118,18 @@ bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
 
 // Joins the first run of cold fragments that are small together, on the largest one's shard.
 void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
-  for (; fragments.size() > 1; fragments = fragments.subspan(1)) {
+  for (size_t max_count = kMaxJoinedCount; fragments.size() > 1; fragments = fragments.subspan(1)) {
     size_t count = 0;
-    for (double entry_count = 0; count < std::min(fragments.size(), kMaxJoinedCount); ++count) {
+    for (double entry_count = 0; count < std::min(fragments.size(), max_count); ++count) {
       entry_count += fragments[count].usage().entry_count;
       if (entry_count > kSmallSize * round.model().size_cap() ||
-          !IsCold(round, fragments[count], entry_count == 0)) {
+          !IsCold(round, fragments[count], entry_count == 0) ||
+          !round.IsMovable(fragments[count])) {
         break;
       }
     }
-    // The pair is for a run that has a fragment that cannot move.
+    // After a run that cannot be gathered, only pairs are tried, which keeps the time linear.
+    if (count > 2) max_count = 2;
     for (const size_t joined_count : {count, std::min<size_t>(count, 2)}) {
       if (joined_count < 2) break;
       const std::span<Partition> run = fragments.first(joined_count);
@@ -146,7 +152,10 @@ void MergeColdPartitions(PlanningRound& round) {
     });
     const std::span<Partition> fragments(remaining.begin(), end);
     remaining = remaining.subspan(fragments.size());
-    if (MergeIntoParent(round, fragments)) continue;
+    if (round.WasChangedManually(fragments[0].path(), round.options().foreign_merge_delay) ||
+        MergeIntoParent(round, fragments)) {
+      continue;
+    }
     // The fragments of an empty directory wait, to merge into the parent in one step.
     if (CountEntries(fragments) > 0 || IsRootPath(fragments[0].path())) {
       JoinNeighbors(round, fragments);

@@ -37,11 +37,10 @@ std::string FormatPartition(std::string_view path, HashRange range) {
 }
 
 bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usage) const {
-  return destination.has_all_replicas &&
+  return destination.CanStoreEntries() &&
          destination.summary->partition_count() < kMaxPlannedPartitionCount &&
          std::ranges::all_of(destination.replicas, [&](const Node* node) {
-           return node->accepts_entries &&
-                  node->GetMemoryFraction(usage.entry_count) < options_.high_memory_watermark;
+           return node->GetMemoryFraction(usage.entry_count) < options_.high_memory_watermark;
          });
 }
 

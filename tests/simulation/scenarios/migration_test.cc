@@ -118,6 +118,27 @@ TEST(MigrationScenarioTest, PartitionReturnsToItsFirstOwner) {
   EXPECT_EQ(test.Walk("/a").size(), 9999);
 }
 
+TEST(MigrationScenarioTest, RepeatedSplitDoesNotCountItsExistingFragments) {
+  Scenario test;
+  test.Mkdir("/a");
+  pb::ShardRequest request;
+  request.mutable_admin()->mutable_split()->set_path("/a");
+  for (NameHash hash = 1; hash <= kMaxPartitionsPerShard / 2; ++hash) {
+    request.mutable_admin()->mutable_split()->add_cut_hashes(hash);
+  }
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    std::optional<pb::ShardReply> reply;
+    ClusterMember& node = *test.cluster().FindMember(test.GetLeaderIndex(kFirstShard));
+    node.caller().Call(kFirstShard, request.SerializeAsString(), PeerPriority::kUrgent, 1s,
+                       [&](const Result<std::string_view>& bytes) {
+                         EXPECT_TRUE(reply.emplace().ParseFromString(std::string(*bytes)));
+                       });
+    ASSERT_TRUE(test.simulator().RunUntil([&] { return reply.has_value(); }, 2s));
+    EXPECT_EQ(reply.value_or(pb::ShardReply()).admin().routes_size(),
+              kMaxPartitionsPerShard / 2 + 1);
+  }
+}
+
 // A cursor that is a position would repeat or skip names.
 TEST(MigrationScenarioTest, ListingSurvivesSplitMergeDeletesAndFailover) {
   Scenario test;

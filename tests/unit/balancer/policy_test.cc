@@ -242,6 +242,15 @@ TEST(PolicyOnSmallNamespaceTest, MergesKeepUpWithASeriesOfHotDirectories) {
   EXPECT_LT(max_partition_count, 6 * kMaxPlannedPartitionCount / 4);
 }
 
+TEST(PolicyOnSmallNamespaceTest, ShardsAboveThePartitionLimitStillMerge) {
+  TraceCluster cluster(3, {});
+  cluster.Replay(KeepUnchanged, 1s);
+  for (uint32_t index = 0; index < kMaxPlannedPartitionCount; ++index) {
+    cluster.SplitHotDirectory("/job-" + std::to_string(index), 24'000);
+  }
+  EXPECT_GT(cluster.Replay(KeepUnchanged, 70s).merge_count, 20);
+}
+
 // The parameter is true if the hot spot has writes, and false if it has reads.
 class LargeHotSpotTest : public testing::TestWithParam<bool> {};
 
