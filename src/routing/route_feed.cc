@@ -24,11 +24,9 @@ void RouteFeed::StartVersion(uint64_t map_version) {
 
 void RouteFeed::AddRoute(const pb::Route& route) {
   const CompactRoute compact = ToCompactRoute(route);
-  if (next_position_ == version_end_position_ || !IsCanonicalPath(route.prefix()) ||
-      !IsValidRoute(compact)) {
-    return;
-  }
+  if (!IsCanonicalPath(route.prefix()) || !IsValidRoute(compact)) return;
   announced_routes_.RemoveSuperseded(compact);
+  if (next_position_ == version_end_position_) return;
   std::erase_if(changes_, [&](const Change& change) {
     return change.route.directory_id == compact.directory_id &&
            change.route.range == compact.range && change.route.version < compact.version;

@@ -174,8 +174,10 @@ void Migration::RecordHandover(const Partition& partition) {
   handover_->set_partition_version(partition.version);
   // Few clients know the route of a boundary that a rename made, and the fence table is limited.
   if (!partition.created_by_rename) {
-    handover_->set_fence_end_time_us(
+    // In whole seconds, so that the fences of one split become one.
+    const std::chrono::microseconds end_time(
         context_.node.time.GetIssueTimeUs(context_.loop.Now() + kFenceDuration));
+    handover_->set_fence_end_time_us(std::chrono::ceil<std::chrono::seconds>(end_time) / 1us);
   }
   handover_->set_effect_count(partition.outgoing.effect_count);
 }

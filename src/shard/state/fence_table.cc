@@ -11,7 +11,19 @@ constexpr size_t kMaxFenceCount = 1024;
 
 }  // namespace
 
-void FenceTable::Add(const pb::Fence& fence) {
+void FenceTable::Add(pb::Fence fence) {
+  for (auto [item, end] = fences_.equal_range(fence.end_time_us()); item != end;) {
+    const pb::Fence& other = item->second;
+    const bool is_adjacent = uint64_t{other.last_hash()} + 1 == fence.first_hash() ||
+                             uint64_t{fence.last_hash()} + 1 == other.first_hash();
+    if (!is_adjacent || other.prefix() != fence.prefix()) {
+      ++item;
+      continue;
+    }
+    fence.set_first_hash(std::min(fence.first_hash(), other.first_hash()));
+    fence.set_last_hash(std::max(fence.last_hash(), other.last_hash()));
+    item = fences_.erase(item);
+  }
   if (fences_.size() < kMaxFenceCount) fences_.emplace(fence.end_time_us(), fence);
 }
 

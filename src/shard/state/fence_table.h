@@ -13,8 +13,9 @@ namespace ridgeway {
 // any replica may redirect such a write finally, with no log entry. See journal/retry-table.md.
 class FenceTable {
  public:
+  // Joins `fence` with adjacent ones of the same prefix and end time.
   // Does nothing if the table is full: the writes then get logged redirects.
-  void Add(const pb::Fence& fence);
+  void Add(pb::Fence fence);
 
   bool Covers(uint64_t hash_seed, const Request& write) const;
 

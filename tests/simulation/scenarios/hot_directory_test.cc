@@ -113,6 +113,10 @@ TEST_F(HotDirectoryScenarioTest, DestinationAcceptsSeveralFragmentsAtOnce) {
   test_.CreateFiles(kPath, 100);
   StartSplit({3, 3, 3, 3});
   WaitForFragments(3, 4);
+  const auto& fences = test_.FindLeaderState(kSource)->fences.fences();
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences.begin()->second.first_hash(), 0);
+  EXPECT_EQ(fences.begin()->second.last_hash(), kMaxNameHash);
   EXPECT_EQ(test_.Walk(kPath).size(), 100);
 }
 
