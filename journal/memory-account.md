@@ -55,3 +55,13 @@ Recovery kept every record of every segment for a second pass. It now collects e
 discards them. That alone leaves the live log, which may be half the size of the state, in memory twice. So committed commands are not
 kept either: the replica reads them back in steps of 1 MiB after its snapshot has loaded. Each group reads the shared segments again,
 and a replica campaigns only after its replay.
+
+Three nodes restarted from copies of the same data, which the old version had written, on a busy host:
+
+| Data | Version | Highest resident size, MiB | Until `status --wait` returns, s |
+| --- | --- | --- | --- |
+| An empty namespace, and 179 MiB of discarded entries | Old; new | 194; 28 | 1.3; 1.1 |
+| 2M entries, killed directly after the load | Old | 265, 262, 233 | 1.1, 1.4, 1.8 |
+| | New | 173, 174, 171 | 1.5, 1.6, 1.5 |
+
+A restart with a log of hundreds of MiB for each shard was not timed.
