@@ -30,7 +30,7 @@ constexpr BackgroundExecutor GetOrderingExecutor(BackgroundExecutor executor) {
 // other source of time, randomness or concurrency, so one seed reproduces a simulated run.
 //
 // One iteration polls the network, and runs the handlers, the due timers and the yielded tasks.
-// Then it runs slices of the ready jobs, for about kSliceLength. After the first part, and after
+// Then it runs slices of the ready jobs, for longer than that. After the first part, and after
 // each slice, it runs the deferred tasks and flushes all queued network output.
 class EventLoop {
  public:

@@ -21,13 +21,13 @@ constexpr size_t kMaxDirectoryCount = 64;
 
 }  // namespace
 
-bool HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
+void HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
   const TimePoint previous_arrival = last_arrival_;
   last_arrival_ = std::max(last_arrival_, frame.arrival);
   if (frame.delay < kMinStandingDelay || now - last_frame_time_ >= kResultLifetime) {
     frame_count_ = 0;
     hot_directories_.clear();
-    if (frame.delay < kMinStandingDelay) return false;
+    if (frame.delay < kMinStandingDelay) return;
   }
   last_frame_time_ = now;
   if (frame_count_++ == 0) {
@@ -48,10 +48,9 @@ bool HotDirectoryDetector::ObserveFrame(const Frame& frame, TimePoint now) {
   }
   if (now - interval_start_ < kInterval || last_arrival_ - first_arrival_ < kInterval ||
       frame_count_ < kMaxDirectoryCount) {
-    return false;
+    return;
   }
   FinishInterval();
-  return !hot_directories_.empty();
 }
 
 // Rates are taken over the times of arrival, so they do not depend on how fast the node reads.

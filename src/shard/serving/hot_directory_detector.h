@@ -30,8 +30,7 @@ class HotDirectoryDetector {
     size_t write_count = 0;
   };
 
-  // Returns true if this frame ends an interval in which a directory was hot.
-  bool ObserveFrame(const Frame& frame, TimePoint now);
+  void ObserveFrame(const Frame& frame, TimePoint now);
 
   // The result of the last interval, with the highest rate first. Valid until ObserveFrame.
   std::span<const HotDirectory> GetHotDirectories(TimePoint now) const;

@@ -24,6 +24,7 @@ struct PendingWrite {
   uint64_t last_request_id = 0;
   TimePoint arrival;    // Of the first attempt.
   std::string encoded;  // The request. Empty unless the write has had to wait outside the log.
+  Operation operation{};
   bool is_latency_sample = false;
   bool is_bulk = false;
   bool has_met_lock = false;

@@ -54,12 +54,6 @@ bool WriteQueue::IsFrozen(std::string_view directory) const {
   return flow != flows_.end() && flow->second.is_frozen();
 }
 
-Duration WriteQueue::GetDelay(std::string_view directory, TimePoint now) const {
-  const auto flow = flows_.find(directory);
-  if (flow == flows_.end() || flow->second.items.empty()) return Duration::zero();
-  return std::max(now - flow->second.items.front().queued_at, Duration::zero());
-}
-
 WriteQueue::Flow& WriteQueue::GetFlow(std::string_view directory) {
   if (const auto flow = flows_.find(directory); flow != flows_.end()) return flow->second;
   ScheduleSweep();

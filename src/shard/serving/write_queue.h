@@ -47,10 +47,7 @@ class WriteQueue {
   void Resume(std::string_view directory);
   bool IsFrozen(std::string_view directory) const;
 
-  // How long the oldest work for `directory` has waited.
-  Duration GetDelay(std::string_view directory, TimePoint now) const;
-
-  // The longest such delay of the flows that are not frozen, a few milliseconds ago.
+  // The longest wait in the flows that are not frozen, as of the last sweep.
   Duration max_delay() const { return max_delay_; }
 
  private:

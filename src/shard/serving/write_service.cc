@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/path.h"
+#include "shard/serving/bulk_write.h"
 #include "shard/state/log_compression.h"
 
 namespace ridgeway {
@@ -19,10 +20,8 @@ constexpr size_t kMaxLockWaiterBytes = 8 << 20;
 constexpr Duration kMaxWaitTime = 400ms;
 // No directory has this name.
 constexpr std::string_view kCommandFlow = "commands";
-// Bulk writes are those of a frame that exceeds a datagram, or of a client with this many writes in
-// flight. Their client has a congestion window and needs large commits. So they have a bound of
-// their own in the log, and are refused beyond it instead of being queued.
-constexpr uint64_t kMinBulkWriteCount = 256;
+// The client of an import has a congestion window, and needs large commits. So bulk writes have a
+// bound of their own in the log, and are refused beyond it instead of being queued.
 constexpr size_t kMaxBulkBytes = 1 << 20;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
@@ -105,9 +104,8 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
       if (observed.write_count++ == 0) observed.directory = GetParentPath(request_.path);
-      write->is_bulk =
-          frame.size() > kMaxDatagramFrameBytes ||
-          request_.write_id.sequence - request_.write_id.lowest_sequence >= kMinBulkWriteCount;
+      write->is_bulk = encoded.size() < frame.size() &&
+                       (frame.size() > kMaxDatagramFrameBytes || IsBulkWrite(request_.write_id));
       AdmitWrite(*write, encoded, now);
     }
   }
@@ -118,16 +116,7 @@ void WriteService::ObserveFrame(HotDirectoryDetector::Frame frame, TimePoint now
   // A queue of a few commits is the effect of a slow disk or follower, and the window grows to
   // absorb it. A longer one shows that the log's throughput is the limit.
   if (queue_.max_delay() > 4 * window_.GetLatency(now)) frame.delay += queue_.max_delay();
-  if (detector_.ObserveFrame(frame, now) && on_dominant_directory_ && FindDominantDirectory(now)) {
-    on_dominant_directory_();
-  }
-}
-
-std::optional<HotDirectory> WriteService::FindDominantDirectory(TimePoint now) const {
-  for (const HotDirectory& directory : detector_.GetHotDirectories(now)) {
-    if (!queue_.IsFrozen(directory.path)) return directory;
-  }
-  return std::nullopt;
+  detector_.ObserveFrame(frame, now);
 }
 
 // Returns null if the write needs no further work.
@@ -141,6 +130,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   }
   write.first_request_id = request_.request_id;
   write.arrival = arrival;
+  write.operation = request_.operation;
   write.is_latency_sample =
       context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
   write.has_met_lock = false;
@@ -218,7 +208,9 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
   RetainRequest(write, encoded);
   renames_.Start(write.origin, request_, encoded, write.arrival + kMaxWaitTime,
                  [this, &write](const PreparedDestination* destination) {
-                   if (destination == nullptr) return Answer(write, {Disposition::kOverloaded});
+                   if (destination == nullptr)
+                     return Answer(write, {Disposition::kOverloaded},
+                                   {.operation = Operation::kRename});
                    Propose(write, write.encoded, /*refuse_on_conflict=*/false, *destination);
                  });
 }
@@ -305,7 +297,8 @@ void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
 }
 
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
-  if (const auto node = in_transaction_.extract(number)) Answer(*node.mapped(), result);
+  const auto node = in_transaction_.extract(number);
+  if (node) Answer(*node.mapped(), result, {.operation = node.mapped()->operation});
 }
 
 void WriteService::Answer(PendingWrite& write, const WriteResult& result, const Request& request,
@@ -320,7 +313,8 @@ void WriteService::Answer(PendingWrite& write, const WriteResult& result, const 
   const uint64_t request_id = is_final ? write.first_request_id : write.last_request_id;
   const Reply reply{
       .disposition = result.disposition, .error = result.error, .entry = result.entry};
-  const bool limits_sender = !request.path.empty() && !detector_.IsColdPath(request.path);
+  const bool limits_sender =
+      IsWrite(request.operation) && (request.path.empty() || !detector_.IsColdPath(request.path));
   if (request.request_id == request_id) {
     responder_.Send(write.origin, request, reply, partition, limits_sender);
   } else {

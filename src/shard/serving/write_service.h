@@ -46,13 +46,6 @@ class WriteService {
   // directory has. `done` runs inside this call unless the command must wait.
   void AdmitCommand(size_t bytes, WriteQueue::Callback done);
 
-  // Returns the directory with the highest rate that causes a standing queue, in the socket or
-  // before the log, and is not frozen.
-  std::optional<HotDirectory> FindDominantDirectory(TimePoint now) const;
-
-  // `callback` runs after a frame, about every 10 ms, while FindDominantDirectory has a result.
-  void SetDominantDirectoryCallback(Task callback) { on_dominant_directory_ = std::move(callback); }
-
   // Keeps the writes of the directory `path` queued and unlogged, until ResumeDirectory or
   // `deadline`. Writes that were admitted before, such as a prepared rename, still reach the log.
   void FreezeDirectory(std::string_view path, TimePoint deadline) { queue_.Freeze(path, deadline); }
@@ -60,12 +53,8 @@ class WriteService {
   // A queued write is then redirected if an applied fence covers it, and proposed otherwise.
   void ResumeDirectory(std::string_view path) { queue_.Resume(path); }
 
-  // How long the writes of the directory `path` wait for the log, without the socket's delay.
-  Duration GetQueueDelay(std::string_view path, TimePoint now) const {
-    return queue_.GetDelay(path, now);
-  }
-
-  // All directories that cause a standing queue, including frozen ones.
+  // The directories that cause a standing queue, in the socket or before the log, including frozen
+  // ones.
   std::span<const HotDirectory> GetHotDirectories(TimePoint now) const {
     return detector_.GetHotDirectories(now);
   }
@@ -104,7 +93,6 @@ class WriteService {
   LogWindow window_;
   WriteQueue queue_;
   HotDirectoryDetector detector_;
-  Task on_dominant_directory_;
   Request request_;
   Duration socket_delay_{};  // Of the last frame.
   std::string compressed_batch_;

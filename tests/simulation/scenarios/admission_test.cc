@@ -16,8 +16,8 @@ class OpenLoopWriter final : private ClientTransport::Handler {
     std::string directory;
     Duration interval{};
     size_t write_count = 0;
-    size_t attempt_count = 1;      // Copies of each write, sent together.
-    uint64_t in_flight_count = 0;  // The earlier unanswered writes that each client claims.
+    size_t attempt_count = 1;  // Copies of each write, sent together.
+    size_t writes_per_frame = 1;
   };
 
   OpenLoopWriter(Scenario& test, Options options)
@@ -28,7 +28,7 @@ class OpenLoopWriter final : private ClientTransport::Handler {
         node_(test.GetLeaderMachine(kShard).GetAddress()),
         client_id_(process_.GetLoop().GenerateRandom()) {
     transport_->SetHandler(this);
-    SendCreate();
+    SendFrame();
   }
 
   size_t created_count() const { return created_count_; }
@@ -39,22 +39,25 @@ class OpenLoopWriter final : private ClientTransport::Handler {
   Duration GetTime() { return process_.GetLoop().Now().time_since_epoch(); }
 
   // Each write has a client of its own.
-  void SendCreate() {
+  void AppendCreate(std::string& frame) {
     const std::string path = fmt::format("{}/{}", options_.directory, ++sent_count_);
-    std::string frame;
     AppendRequest({.operation = Operation::kCreate,
                    .request_id = static_cast<uint64_t>(GetTime().count()),
                    .timeout_ms = 10'000,
                    .path = path,
                    .write_id = {.client = {client_id_, sent_count_},
-                                .sequence = options_.in_flight_count,
                                 .issued_at_us = process_.GetLoop().GetWallTimeNs() / 1000}},
                   frame);
+  }
+
+  void SendFrame() {
+    std::string frame;
+    for (size_t index = 0; index < options_.writes_per_frame; ++index) AppendCreate(frame);
     for (size_t attempt = 0; attempt < options_.attempt_count; ++attempt) {
       transport_->Send(node_, kShard, frame, ClientTransport::Delivery::kDatagram);
     }
     if (sent_count_ < options_.write_count)
-      timer_.Start(options_.interval, [this] { SendCreate(); });
+      timer_.Start(options_.interval, [this] { SendFrame(); });
   }
 
   void OnFrame(const Address& /*node*/, std::string_view frame) override {
@@ -122,7 +125,7 @@ TEST(AdmissionScenarioTest, BulkWritesNeitherWaitForTheWindowNorFillIt) {
   SetDiskLatency(test, 40ms);
   const OpenLoopWriter bulk_writer(
       test,
-      {.directory = directory, .interval = 10us, .write_count = 2000, .in_flight_count = 1000});
+      {.directory = directory, .interval = 1ms, .write_count = 2000, .writes_per_frame = 100});
   const OpenLoopWriter writer(test, {"/other", 5ms, 6});
   test.simulator().RunFor(130ms);
   EXPECT_EQ(bulk_writer.created_count(), 2000);

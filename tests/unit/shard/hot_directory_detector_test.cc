@@ -60,7 +60,8 @@ TEST_F(HotDirectoryDetectorTest, IgnoresFramesThatArriveInBunches) {
     for (int index = 0; index < 80; ++index) {
       const TimePoint arrival = now_ + index * 10us;
       const TimePoint read_time = now_ + 20ms + index * 300us;
-      ASSERT_FALSE(detector_.ObserveFrame({arrival, read_time - arrival, "/a", 1}, read_time));
+      detector_.ObserveFrame({arrival, read_time - arrival, "/a", 1}, read_time);
+      ASSERT_TRUE(detector_.GetHotDirectories(read_time).empty());
     }
   }
 }

@@ -99,7 +99,6 @@ TEST_F(WriteQueueTest, FrozenDirectoryWaitsUntilResumeOrItsDeadline) {
   EXPECT_TRUE(outcomes_.empty());
   EXPECT_TRUE(queue_.CanBypass("/other"));
   EXPECT_FALSE(queue_.CanBypass("/resumed"));
-  EXPECT_EQ(queue_.GetDelay("/resumed", loop_.Now()), 100ms);
   EXPECT_EQ(queue_.max_delay(), 0ms);
 
   queue_.Resume("/resumed");
