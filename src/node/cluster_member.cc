@@ -151,7 +151,7 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
                        "this node has no cluster map yet");
   }
   if (Replica* replica = replicas_.FindReplica(destination)) {
-    hot_reads_.ObserveFrame(destination, frame);
+    hot_reads_.ObserveFrame(destination, frame, arrival);
     return replica->HandleFrame(origin, frame, arrival);
   }
   if (destination == kNodeService) return control_service_.HandleFrame(origin, frame);

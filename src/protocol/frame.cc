@@ -16,7 +16,6 @@ enum AttributeFlag : uint8_t {
 enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
 enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2 };
 enum ReplyFlag : uint8_t {
-  kBusy = 1,
   kHasRetryAfter = 2,
   kHasEntry = 4,
   kHasRoutes = 8,
@@ -200,9 +199,9 @@ void AppendReply(const Reply& reply, std::string& frame) {
   *end++ = static_cast<char>(reply.disposition);
   *end++ = static_cast<char>(reply.error);
   *end++ = static_cast<char>(
-      (reply.busy ? kBusy : 0) | (reply.retry_after_us != 0 ? kHasRetryAfter : 0) |
-      (reply.entry.empty() ? 0 : kHasEntry) | (reply.routes.empty() ? 0 : kHasRoutes) |
-      (reply.payload.empty() ? 0 : kHasPayload) | (reply.feed_position != 0 ? kHasFeed : 0) |
+      (reply.retry_after_us != 0 ? kHasRetryAfter : 0) | (reply.entry.empty() ? 0 : kHasEntry) |
+      (reply.routes.empty() ? 0 : kHasRoutes) | (reply.payload.empty() ? 0 : kHasPayload) |
+      (reply.feed_position != 0 ? kHasFeed : 0) |
       (reply.send_interval_us != 0 ? kHasSendInterval : 0) |
       (reply.read_plans.empty() ? 0 : kHasReadPlans));
   frame.append(header, end - header);
@@ -225,7 +224,6 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.disposition = reader.ReadFixed<Disposition>();
   reply.error = reader.ReadFixed<ErrorCode>();
   const auto flags = reader.ReadFixed<uint8_t>();
-  reply.busy = (flags & kBusy) != 0;
   reply.retry_after_us = (flags & kHasRetryAfter) ? ReadVarint32(reader) : 0;
   reply.send_interval_us = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
   reply.send_interval_lifetime_ms = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;

@@ -178,7 +178,6 @@ struct Reply {
   uint64_t request_id = 0;
   Disposition disposition = Disposition::kAnswered;
   ErrorCode error = ErrorCode::kOk;
-  bool busy = false;  // The replica asks the client to spread its reads over all replicas.
   uint32_t retry_after_us = 0;
   // If not 0, the replica is overloaded. For the next `send_interval_lifetime_ms` the client keeps
   // this mean interval between its frames of this kind of request, so that waiting calls share

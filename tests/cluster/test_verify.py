@@ -39,6 +39,13 @@ def test_process_and_disk_faults_keep_the_guarantees(
     cluster.run("admin", "check")
 
 
+def test_relayed_reads_keep_the_guarantees(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(node_count=5)
+    report = run_verify(cluster, "--directory", cluster.directory, "--faults", "pause,repartition")
+    assert report["verdict"] == "passed"
+    assert report["reads_sent_to_relays"] > 0
+
+
 @pytest.mark.skipif(not can_create_network_namespace(), reason="partitions need root")
 def test_partitions_keep_the_guarantees(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster(start=False)

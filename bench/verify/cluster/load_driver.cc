@@ -5,6 +5,9 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "bench/verify/cluster/relay_plans.h"
+#include "client/client_core.h"
+#include "client/control.h"
 
 namespace ridgeway::verify {
 namespace {
@@ -16,6 +19,8 @@ constexpr size_t kIdleClientCount = 200;
 constexpr Duration kIdleClientInterval = 1s;
 constexpr size_t kConcurrentChangeCount = 3;
 constexpr Duration kChangeInterval = 20ms;
+constexpr Duration kPlanInterval = 250ms;
+constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kMaxStopDelay = 50ms;
 
 }  // namespace
@@ -68,14 +73,45 @@ Status LoadDriver::RunUntilDone(const std::function<void(StatusCallback)>& start
   return result;
 }
 
+// Returns none if the status is unavailable, or if the credentials may not read it.
+std::string LoadDriver::FetchRelayPlans() {
+  pb::ControlRequest request;
+  request.mutable_status();
+  std::string plans;
+  std::ignore = RunUntilDone([&](StatusCallback done) {
+    SendControlRequest(
+        *clients_[0], request, kStatusTimeout,
+        [&plans, done = std::move(done)](const Result<pb::ControlReply>& reply) mutable {
+          if (reply.ok()) plans = EncodeRelayPlans(reply->status());
+          done(Status());
+        });
+  });
+  return plans;
+}
+
+uint64_t LoadDriver::GetRelayedFrameCount() const {
+  uint64_t count = 0;
+  for (const auto& client : clients_)
+    count += client->core().dispatcher().hot_shards().relayed_frame_count();
+  return count;
+}
+
 Result<std::vector<PartitionChange>> LoadDriver::RunLoad(Workload& workload, uint64_t seed,
                                                          const std::function<Status()>& task) {
+  const std::string relay_plans = FetchRelayPlans();
   Repartitioner repartitioner(*clients_[0], workload, MakeClock(), seed);
   const size_t operation_loop_count = options_.client_count * kOperationsPerClient;
   const size_t change_loop_count = options_.repartitions ? kConcurrentChangeCount : 0;
   const auto spacing = std::chrono::duration_cast<Duration>(1.0s / options_.rate);
   is_stopping_ = false;
-  running_loop_count_ = operation_loop_count + kIdleClientCount + change_loop_count;
+  running_loop_count_ = operation_loop_count + kIdleClientCount + change_loop_count + 1;
+  RunPeriodically(kPlanInterval, 0s, [&](const auto& done) {
+    for (size_t index = 1; index < clients_.size(); index += 3) {
+      clients_[index]->core().dispatcher().hot_shards().OnReply({.read_plans = relay_plans},
+                                                                std::chrono::steady_clock::now());
+    }
+    done();
+  });
   const auto make_starter = [&workload](size_t client_index) {
     return [&workload, client_index](std::function<void()> done) {
       workload.StartOperation(client_index, std::move(done));

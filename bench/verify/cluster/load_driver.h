@@ -36,12 +36,16 @@ class LoadDriver {
   Status ReadEverything(Workload& workload);
   Status RemoveTree(const std::string& path);
 
+  // The datagrams of reads that the clients have sent to relays.
+  uint64_t GetRelayedFrameCount() const;
+
  private:
   using Starter = std::function<void(std::function<void()> done)>;
 
   explicit LoadDriver(const LoadOptions& options) : options_(options) {}
 
   Status RunUntilDone(const std::function<void(StatusCallback)>& start);
+  std::string FetchRelayPlans();
   Clock MakeClock() const;
 
   // Calls `start` once in each `interval`, but never before its last call is done.

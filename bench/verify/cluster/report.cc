@@ -74,6 +74,7 @@ std::string Report::FormatJson() const {
               {"rounds", round_count},
               {"operations", operation_count},
               {"results", counts_by_result},
+              {"reads_sent_to_relays", relayed_frame_count},
               {"partition_changes", partition_change_count},
               {"longest_write_delay_ms", ToMilliseconds(longest_write_delay)},
               {"faults", std::move(faults)}}
@@ -84,6 +85,8 @@ std::string Report::FormatText() const {
   std::string text = fmt::format("{} operations in {} rounds:", operation_count, round_count);
   for (const auto& [name, count] : counts_by_result) text += fmt::format(" {}={}", name, count);
   text += '\n';
+  if (relayed_frame_count > 0)
+    text += fmt::format("{} reads sent to relays\n", relayed_frame_count);
   if (partition_change_count > 0) {
     text += fmt::format("{} splits, migrations and merges; longest write delay {:.1f} ms\n",
                         partition_change_count, ToMilliseconds(longest_write_delay));

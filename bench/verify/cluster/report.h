@@ -34,6 +34,7 @@ struct Report {
   uint64_t round_count = 0;
   uint64_t operation_count = 0;
   std::map<std::string, uint64_t> counts_by_result;
+  uint64_t relayed_frame_count = 0;
   uint64_t partition_change_count = 0;
   Duration longest_write_delay{0};  // During a partition change, in the rounds with no fault.
   std::map<FaultKind, std::vector<Stalls>> stalls_by_fault;

@@ -88,6 +88,7 @@ class FaultTest {
         changes, driver_.RunLoad(workload, random_(), [&] { return InjectFault(fault); }));
     const Stalls stalls = MeasureStalls(history, first_index);
     report_.stalls_by_fault[fault].push_back(stalls);
+    report_.relayed_frame_count = driver_.GetRelayedFrameCount();
     report_.partition_change_count += changes.size();
     if (fault == FaultKind::kNone) CheckWriteDelay(GetLongestWriteDelay(history, changes));
     PrintMessage(fmt::format(

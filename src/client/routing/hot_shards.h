@@ -33,13 +33,22 @@ class HotShards {
   // For Request::hot_shard_digest.
   const HotShardDigest& digest() const { return table_.digest(); }
 
+  // The datagrams of first attempts for which a plan chose a relay.
+  uint64_t relayed_frame_count() const { return relayed_frame_count_; }
+
  private:
   std::optional<Address> ChooseFromPlans(ShardId shard, EventLoop& loop, const Address* excluded);
-  const ReadPlan* PredictPlan();
+  const ReadPlan* PredictPlan(ShardId shard);
 
   HotShardTable table_;
+  uint64_t relayed_frame_count_ = 0;
+
+  // See PredictPlan.
   ShardId last_hot_shard_ = 0;
-  uint32_t hot_read_credit_ = 0;  // See PredictPlan.
+  uint64_t hot_read_count_ = 0;  // Consecutive.
+  ShardId predicted_shard_ = 0;
+  uint32_t remaining_prediction_count_ = 0;
+  uint32_t unconfirmed_prediction_count_ = 0;
 };
 
 }  // namespace ridgeway

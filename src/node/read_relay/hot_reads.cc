@@ -7,7 +7,7 @@ namespace ridgeway {
 bool HotReads::RelayFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
                           TimePoint arrival) {
   if (!relay_.HandleFrame(shard, origin, frame, arrival)) return false;
-  monitor_.ObserveFrame(shard, frame);
+  monitor_.ObserveFrame(shard, frame, arrival);
   return true;
 }
 
@@ -36,8 +36,7 @@ void HotReads::HandleMessage(NodeId sender, const Address& sender_address,
 HotReadMetrics HotReads::GetMetrics() const {
   HotReadMetrics metrics = metrics_;
   metrics.published_plan_count = monitor_.GetPublishedPlanCount();
-  metrics.hot_shard_count = std::ranges::count_if(
-      cluster_.GetHotShards().plans(), [](const ReadPlan& plan) { return !plan.targets.empty(); });
+  metrics.hot_shard_count = monitor_.CountHotShards();
   return metrics;
 }
 

@@ -12,13 +12,14 @@ class HotReads {
   HotReads(EventLoop& loop, BatchReplyPort& port, PeerMessenger& messenger, MapCopy& cluster,
            LocalReplicas& replicas, uint64_t hash_seed, double hot_read_rate)
       : port_(port),
-        cluster_(cluster),
         replicas_(replicas),
         relay_(loop, port, messenger, cluster, hash_seed, metrics_),
         monitor_(loop, messenger, cluster, replicas, hot_read_rate) {}
 
   // For a client frame that a local replica serves.
-  void ObserveFrame(ShardId shard, std::string_view frame) { monitor_.ObserveFrame(shard, frame); }
+  void ObserveFrame(ShardId shard, std::string_view frame, TimePoint arrival) {
+    monitor_.ObserveFrame(shard, frame, arrival);
+  }
 
   // For any other client frame. Returns false if it is not for a relay.
   bool RelayFrame(ShardId shard, const ClientOrigin& origin, std::string_view frame,
@@ -30,7 +31,6 @@ class HotReads {
 
  private:
   BatchReplyPort& port_;
-  const MapCopy& cluster_;
   LocalReplicas& replicas_;
   HotReadMetrics metrics_;
   ReadRelay relay_;

@@ -6,36 +6,41 @@
 
 #include "base/coverage.h"
 #include "node/read_relay/relay_queue.h"
+#include "protocol/request_id.h"
 
 namespace ridgeway {
 namespace {
 
 constexpr Duration kTickInterval = 10ms;
-constexpr Duration kRateTimeConstant = 50ms;
+constexpr Duration kRateTimeConstant = ArrivalRate::kTimeConstant;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kReviewInterval = 500ms;  // Also the lifetime of a report.
 
 // Multiples of the normal rate: a shard becomes hot above the first, and stays so above the second.
 constexpr double kHotFactor = 1.4;
-constexpr double kCoolFactor = 1.15;
-constexpr Duration kMinExcessDelay = 3ms;  // Less is noise.
+constexpr double kCoolFactor = 1.25;
+constexpr double kHotFractionFactor = 15;  // Three times the typical rate if a fifth are hot.
+// So 1.5 times the normal rate must last for 280 ms, and 2.5 times for 25 ms.
+constexpr Duration kMinExcessDelay = 20ms;
 
-// In a quiet cluster, a node's load is still normal up to the lower of these two. The rate covers a
-// host whose network saturates before its event loop does.
+// In a quiet cluster, a node's load is still normal up to this utilization. The network may
+// saturate before the event loop does, so with a long round trip the frame rate has a limit too.
 constexpr double kNormalUtilization = 0.4;
 constexpr double kNormalFrameRate = 14'000;
+constexpr Duration kSlowRoundTrip = 1ms;
 // Below this rate, reads are not what keeps a node busy.
 constexpr double kMinNormalRate = 1500;
 
-// A saturated host measures its capacity and not the demand, so the first plan assumes this much
-// more. Its targets then measure the demand.
-constexpr double kInitialRateFactor = 4;
+// A host whose network is saturated sees only the start of a sudden rise. So the first plan assumes
+// a multiple of the rise, up to a multiple of the rate. Its targets then measure the demand.
+constexpr double kInitialRiseFactor = 6;
+constexpr double kMaxInitialRateFactor = 4;
 constexpr double kReplanFactor = 1.25;
 
 // In units of a frame with one request.
 double GetFrameWeight(std::string_view frame) {
   constexpr double kPageWeight = 4;
-  constexpr double kBytesPerUnit = 1024;
+  constexpr double kBytesPerUnit = 2048;
   const auto operation = static_cast<Operation>(frame[0]);
   const bool is_scan = IsRead(operation) && operation != Operation::kLookup;
   return (is_scan ? kPageWeight : 1) +
@@ -53,7 +58,13 @@ HotShardMonitor::HotShardMonitor(EventLoop& loop, PeerMessenger& messenger, MapC
       hot_read_rate_(hot_read_rate),
       peers_(loop, messenger, cluster.map()),
       publisher_(loop, messenger, cluster),
+      capacity_(kMinNormalRate),
       timer_(loop) {}
+
+size_t HotShardMonitor::CountHotShards() const {
+  return std::ranges::count_if(cluster_.hot_shards().plans(),
+                               [](const ReadPlan& plan) { return !plan.targets.empty(); });
+}
 
 void HotShardMonitor::StartTicks() {
   if (timer_.IsRunning()) return;
@@ -62,10 +73,14 @@ void HotShardMonitor::StartTicks() {
   timer_.Start(kTickInterval, [this] { RunTick(); });
 }
 
-void HotShardMonitor::ObserveFrame(ShardId shard, std::string_view frame) {
+void HotShardMonitor::ObserveFrame(ShardId shard, std::string_view frame, TimePoint arrival) {
   if (frame.empty()) return;
-  const bool is_read = IsRead(static_cast<Operation>(frame[0]));
-  (is_read ? shards_[shard].read_count : write_count_) += GetFrameWeight(frame);
+  ByteReader reader(frame);
+  const bool is_read = IsRead(reader.ReadFixed<Operation>());
+  const double weight = GetFrameWeight(frame);
+  frame_count_ += weight;
+  const bool is_retry = IsRetryId(reader.ReadVarint());
+  (is_read ? shards_[shard].reads : writes_).AddFrame(is_retry ? 0 : weight, arrival);
   StartTicks();
 }
 
@@ -78,7 +93,10 @@ void HotShardMonitor::HandleMessage(NodeId sender, HotReadMessage type, ByteRead
   } else if (type == HotReadMessage::kReadRate) {
     const auto shard = static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard));
     const auto rate = static_cast<double>(reader.ReadBoundedVarint(UINT32_MAX));
-    if (reader.ok()) shards_[shard].reports[sender] = {rate, loop_.Now()};
+    const auto node_rate = static_cast<double>(reader.ReadVarint());
+    if (!reader.ok()) return;
+    shards_[shard].reports[sender] = {rate, loop_.Now()};
+    peers_.RecordFrameRate(sender, node_rate);
   }
   StartTicks();
 }
@@ -86,34 +104,31 @@ void HotShardMonitor::HandleMessage(NodeId sender, HotReadMessage type, ByteRead
 void HotShardMonitor::RunTick() {
   const TimePoint now = loop_.Now();
   cluster_.hot_shards().RemoveExpiredPlans(now);
-  const double frame_rate = UpdateRates(now);
-  peers_.SetLocalLoad({frame_rate, frame_rate * frame_cost_s_});
+  UpdateRates(now);
+  UpdateCapacity();
+  peers_.SetLocalLoad({unspread_rate_, unspread_rate_ / capacity_});
+  // Spreading empties the queue in the network, which must not end the spreading.
+  is_network_slow_ = peers_.round_trip() > kSlowRoundTrip || (is_network_slow_ && hot_count_ > 0);
   normal_rate_ = GetNormalRate();
   for (auto& [shard, load] : shards_) {
     if (load.hot) ReviewPlan(shard, load, *load.hot, now);
   }
   DetectHotShard(now);
   absl::erase_if(shards_, [](const auto& item) {
-    return item.second.local_read_rate < 1 && item.second.reports.empty() && !item.second.hot;
+    return item.second.reads.rate() < 1 && item.second.reports.empty() && !item.second.hot;
   });
-  if (!shards_.empty() || write_rate_ >= 1 || !cluster_.hot_shards().plans().empty()) StartTicks();
+  if (!shards_.empty() || writes_.rate() >= 1 || !cluster_.hot_shards().plans().empty())
+    StartTicks();
 }
 
-// Returns the rate of the frames that this node would get if no reads were spread.
-double HotShardMonitor::UpdateRates(TimePoint now) {
-  const double seconds = ToSeconds(std::max(now - ticked_at_, kTickInterval));
-  const double gain = 1 - std::exp(-seconds / ToSeconds(kRateTimeConstant));
-  double frame_count = 0;
-  const auto update_rate = [&](double& count, double& rate) {
-    frame_count += count;
-    rate += gain * (std::exchange(count, 0) / seconds - rate);
-  };
-  update_rate(write_count_, write_rate_);
-  cold_rate_ = write_rate_;
+void HotShardMonitor::UpdateRates(TimePoint now) {
+  const Duration elapsed = std::max(now - ticked_at_, kTickInterval);
+  writes_.Update(now, elapsed);
+  cold_rate_ = writes_.rate();
   hot_count_ = 0;
   double hot_rate = 0;
   for (auto& [shard, load] : shards_) {
-    update_rate(load.read_count, load.local_read_rate);
+    load.reads.Update(now, elapsed);
     absl::erase_if(load.reports,
                    [&](const auto& item) { return now - item.second.time >= kReviewInterval; });
     if (const NodeId leader = FindLeader(shard); leader != messenger_.local_node()) {
@@ -122,36 +137,47 @@ double HotShardMonitor::UpdateRates(TimePoint now) {
       ReportRate(shard, load, leader, now);
       continue;
     }
-    load.total_read_rate = load.local_read_rate;
+    load.total_read_rate = load.reads.rate();
     for (const auto& [node, report] : load.reports) load.total_read_rate += report.rate;
     (load.hot ? hot_rate : cold_rate_) += load.total_read_rate;
     if (load.hot) ++hot_count_;
   }
-  // The replicas of a hot shard spend their time on batches, which are no client frames.
+  unspread_rate_ = cold_rate_ + hot_rate;
+  const double seconds = ToSeconds(elapsed);
+  const double gain = GetAveragingGain(elapsed, kRateTimeConstant);
+  local_rate_ += gain * (std::exchange(frame_count_, 0) / seconds - local_rate_);
+  utilization_ += gain * (ToSeconds(loop_.GetBusyTime() - busy_time_) / seconds - utilization_);
+}
+
+// The rate divided by the utilization is only a lower bound if the time goes to other work: to
+// fixed costs on a quiet node, and to batches on a replica of a hot shard.
+void HotShardMonitor::UpdateCapacity() {
+  const double sample = local_rate_ / std::max(utilization_, 0.01);
+  if (utilization_ <= kNormalUtilization) {
+    capacity_ = std::max(capacity_, sample);
+    return;
+  }
   const bool serves_batches =
       std::ranges::any_of(cluster_.hot_shards().plans(), [this](const ReadPlan& plan) {
         return !plan.targets.empty() && replicas_.FindReplica(plan.shard) != nullptr;
       });
-  if (!serves_batches) UpdateFrameCost(now - ticked_at_, frame_count);
-  return cold_rate_ + hot_rate;
-}
-
-void HotShardMonitor::UpdateFrameCost(Duration elapsed, double frame_count) {
-  const double decay = std::exp(-ToSeconds(elapsed) / ToSeconds(kReviewInterval));
-  busy_sum_s_ = decay * busy_sum_s_ + ToSeconds(loop_.GetBusyTime() - busy_time_);
-  frame_sum_ = decay * frame_sum_ + frame_count;
-  frame_cost_s_ = busy_sum_s_ / std::max(frame_sum_, 1.0);
+  if (serves_batches && sample < capacity_) return;
+  // It changes slowly, so that a short stall of the process makes no shard hot.
+  capacity_ = std::max(
+      capacity_ + (sample - capacity_) * ToSeconds(kTickInterval) / ToSeconds(kReviewInterval),
+      kMinNormalRate);
 }
 
 void HotShardMonitor::ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now) {
   // Hedges and stale leaders put a few reads of any shard on other nodes.
-  const bool is_significant = load.local_read_rate > normal_rate_ / 10;
+  const bool is_significant = load.reads.rate() > normal_rate_ / 10;
   if (!is_significant && cluster_.hot_shards().FindPlan(shard) == nullptr) return;
-  const bool has_doubled = is_significant && load.local_read_rate > 2 * load.sent_report.rate;
+  const bool has_doubled = is_significant && load.reads.rate() > 2 * load.sent_report.rate;
   if (!has_doubled && now < load.sent_report.time + kReportInterval) return;
-  load.sent_report = {load.local_read_rate, now};
-  SendHotReadMessage(messenger_, leader, PeerPriority::kDatagram, HotReadMessage::kReadRate,
-                     {shard, static_cast<uint64_t>(load.local_read_rate)});
+  load.sent_report = {load.reads.rate(), now};
+  SendHotReadMessage(
+      messenger_, leader, PeerPriority::kDatagram, HotReadMessage::kReadRate,
+      {shard, static_cast<uint64_t>(load.reads.rate()), static_cast<uint64_t>(unspread_rate_)});
 }
 
 NodeId HotShardMonitor::FindLeader(ShardId shard) const {
@@ -161,12 +187,15 @@ NodeId HotShardMonitor::FindLeader(ShardId shard) const {
   return leader == messenger_.local_node() ? kNoNode : leader;
 }
 
-// The frame rate at which this node gets as many frames as a typical one, or is as busy.
+// The frame rate at which this node gets as many frames as a typical one, or is clearly busier.
 double HotShardMonitor::GetNormalRate() const {
   if (hot_read_rate_ > 0) return hot_read_rate_ / kHotFactor;
-  const NodeLoadSample typical = peers_.GetMedianLoad();
-  const double rate = std::min(std::max(typical.frame_rate, kNormalFrameRate),
-                               std::max(typical.utilization, kNormalUtilization) * GetCapacity());
+  const NodeLoadSample typical = peers_.GetTypicalLoad();
+  const double quiet_rate =
+      std::min(kNormalUtilization * capacity_, is_network_slow_ ? kNormalFrameRate : capacity_);
+  const double rate =
+      std::min(std::max(typical.frame_rate, quiet_rate),
+               std::max(kHotFactor * typical.utilization, kNormalUtilization) * capacity_);
   return std::max(rate, kMinNormalRate);
 }
 
@@ -176,23 +205,30 @@ double HotShardMonitor::GetRatePerNode() const {
   const double rate = normal_rate_ / 5;
   if (hot_read_rate_ > 0) return rate;
   const double batching_rate = 4 / ToSeconds(GetBatchInterval(2 * peers_.round_trip()));
-  return std::max(rate, std::min(batching_rate, 0.15 * GetCapacity()));
+  return std::max(rate, std::min(batching_rate, 0.15 * capacity_));
 }
 
 // The excess must last for a round trip, in which the samples of a general rise arrive.
 void HotShardMonitor::DetectHotShard(TimePoint now) {
-  if (cold_rate_ <= kHotFactor * normal_rate_) return overloaded_since_.reset();
+  const double excess = cold_rate_ / (kHotFactor * normal_rate_) - 1;
+  excess_delay_ = std::clamp(excess_delay_ + FromSeconds(excess * ToSeconds(kTickInterval)), 0ns,
+                             kMinExcessDelay);
+  if (excess <= 0) return overloaded_since_.reset();
   if (!overloaded_since_) {
     overloaded_since_ = now;
-    excess_delay_ = 0ns;
+    peers_.QuerySeveralPeers();
   }
-  excess_delay_ +=
-      FromSeconds((cold_rate_ / (kHotFactor * normal_rate_) - 1) * ToSeconds(kTickInterval));
   if (excess_delay_ < kMinExcessDelay ||
       now - *overloaded_since_ < std::min(peers_.round_trip(), kRateTimeConstant) ||
-      (hot_read_rate_ == 0 && !peers_.HasRecentSample())) {
+      (hot_read_rate_ == 0 && !peers_.IsRiseLocal(*overloaded_since_))) {
     return;
   }
+  // Spreading only moves load. The more shards are spread, the more a further one must stand out.
+  const double hot_fraction =
+      static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
+  if (hot_read_rate_ == 0 &&
+      cold_rate_ < kHotFractionFactor * hot_fraction * peers_.GetTypicalLoad().frame_rate)
+    return;
   const auto get_cold_rate = [](const auto& item) {
     return item.second.hot ? 0 : item.second.total_read_rate;
   };
@@ -205,7 +241,10 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
   cold_rate_ -= load.total_read_rate;
   ++hot_count_;
   HotState& hot = load.hot.emplace(HotState{.peak_rate = load.total_read_rate, .reviewed_at = now});
-  PublishPlan(shard, hot, kInitialRateFactor * load.total_read_rate, now);
+  const double rate = load.total_read_rate;
+  const double rise = std::max(rate - load.reads.long_term_rate(), 0.0);
+  PublishPlan(shard, hot, std::min(rate + kInitialRiseFactor * rise, kMaxInitialRateFactor * rate),
+              now);
 }
 
 // A plan grows at once, and shrinks by at most half in each review.
@@ -251,7 +290,9 @@ void HotShardMonitor::PublishPlan(ShardId shard, HotState& hot, double read_rate
       .read_rate = read_rate,
       .leader_headroom = (normal_rate_ - cold_rate_) / static_cast<double>(hot_count_),
       .rate_per_node = GetRatePerNode()};
-  hot.targets = publisher_.PublishPlan(shard, demand, excluded_nodes);
+  hot.targets =
+      publisher_.PublishPlan(shard, demand, excluded_nodes,
+                             peers_.FindLoadedNodes(normal_rate_ + demand.rate_per_node / 2));
   hot.planned_rate = read_rate;
   hot.published_at = now;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/local_replicas.h"
+#include "node/read_relay/arrival_rate.h"
 #include "node/read_relay/peer_load_sampler.h"
 #include "node/read_relay/plan_publisher.h"
 
@@ -24,10 +25,11 @@ class HotShardMonitor {
                   const LocalReplicas& replicas, double hot_read_rate);
 
   // Requires that `shard` exists.
-  void ObserveFrame(ShardId shard, std::string_view frame);
+  void ObserveFrame(ShardId shard, std::string_view frame, TimePoint arrival);
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
 
+  size_t CountHotShards() const;  // In the whole cluster.
   uint64_t GetPublishedPlanCount() const { return publisher_.published_count(); }
 
  private:
@@ -42,8 +44,7 @@ class HotShardMonitor {
   };
 
   struct ShardLoad {
-    double read_count = 0;  // In this tick.
-    double local_read_rate = 0;
+    ArrivalRate reads;           // At this node.
     double total_read_rate = 0;  // With the reports. 0 unless this node leads.
     RateReport sent_report;
     absl::btree_map<NodeId, RateReport> reports;
@@ -52,11 +53,10 @@ class HotShardMonitor {
 
   void StartTicks();
   void RunTick();
-  double UpdateRates(TimePoint now);
-  void UpdateFrameCost(Duration elapsed, double frame_count);
+  void UpdateRates(TimePoint now);
+  void UpdateCapacity();
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
-  double GetCapacity() const { return 1 / std::max(frame_cost_s_, 1e-9); }
   double GetNormalRate() const;
   double GetRatePerNode() const;
 
@@ -74,18 +74,19 @@ class HotShardMonitor {
   PlanPublisher publisher_;
 
   absl::btree_map<ShardId, ShardLoad> shards_;
-  double write_count_ = 0;  // In this tick.
-  double write_rate_ = 0;
+  ArrivalRate writes_;
   double cold_rate_ = 0;    // Writes, and the reads of the led shards that are not hot.
   double normal_rate_ = 0;  // See GetNormalRate.
   size_t hot_count_ = 0;
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 
-  // The time that the loop is busy for each client frame, and the decaying sums that give it.
-  double frame_cost_s_ = 0;
-  double busy_sum_s_ = 0;
-  double frame_sum_ = 0;
+  double frame_count_ = 0;    // Served in this tick, retries included.
+  double local_rate_ = 0;     // Of those frames.
+  double unspread_rate_ = 0;  // See NodeLoadSample.
+  double utilization_ = 0;
+  double capacity_;  // The frame rate that would saturate the event loop.
+  bool is_network_slow_ = false;
   Duration busy_time_{};
 
   TimePoint ticked_at_;

@@ -15,7 +15,7 @@ enum class HotReadMessage : uint8_t {
   kBatchReply = 2,  // The same fields; a reply frame. A batch may have several.
   kLoadQuery = 3,   // The time of the query in ns, and the sender's NodeLoadSample.
   kLoadAnswer = 4,  // The same fields.
-  kReadRate = 5,    // Shard, and the rate of its reads at the sender. To the shard's leader.
+  kReadRate = 5,    // To a leader: its shard, that shard's rate at the sender, the sender's rate.
   kReadPlans = 6,   // No field; encoded ReadPlans.
 };
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "controller/cluster_map.h"
@@ -29,16 +32,33 @@ class PeerLoadSampler {
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
 
-  bool HasRecentSample() const;
-  NodeLoadSample GetMedianLoad() const;
+  void QuerySeveralPeers();
+
+  // For a sample that is not from a random peer.
+  void RecordFrameRate(NodeId node, double frame_rate) {
+    known_rates_[node] = {frame_rate, loop_.Now()};
+  }
+
+  // Returns the nodes whose recent sample exceeds `frame_rate`.
+  absl::btree_set<NodeId> FindLoadedNodes(double frame_rate);
+
+  // Follows a rise of the median at once, and a fall slowly.
+  NodeLoadSample GetTypicalLoad() const;
+
+  // Returns true if the other nodes have not shared a local rise that began at `since`.
+  bool IsRiseLocal(TimePoint since) const;
+
   Duration round_trip() const { return round_trip_; }
 
  private:
   struct PeerSample {
     NodeId node = kNoNode;
     NodeLoadSample load;
+    TimePoint queried_at;  // Zero unless this node asked for it.
   };
 
+  NodeLoadSample GetMedianLoad() const;
+  void QueryPeers(size_t count);
   void SendLoad(NodeId peer, HotReadMessage type, uint64_t query_time_ns);
 
   EventLoop& loop_;
@@ -49,6 +69,10 @@ class PeerLoadSampler {
   TimePoint queried_at_;
   TimePoint sampled_at_;
   std::vector<PeerSample> samples_;  // Of distinct nodes, oldest first.
+  absl::btree_map<NodeId, std::pair<double, TimePoint>> known_rates_;
+  double average_frame_rate_ = 0;  // Of the median, until `updated_at_`.
+  TimePoint updated_at_;
+  TimePoint general_rise_at_;
   Duration round_trip_{};
 };
 

@@ -20,7 +20,8 @@ Address PlanPublisher::GetAddress(NodeId node) const {
 }
 
 std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
-                                               const absl::btree_set<NodeId>& excluded_nodes) {
+                                               const absl::btree_set<NodeId>& excluded_nodes,
+                                               const absl::btree_set<NodeId>& loaded_nodes) {
   const pb::GroupRecord* group = cluster_.map().FindGroup(shard);
   if (group == nullptr) return {};
   const std::vector<NodeId> replicas = GetReplicaNodes(*group);
@@ -43,7 +44,7 @@ std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
       get_weight(division.leader_fraction + division.follower_fraction) - plan.leader_weight;
   if (plan.follower_weight == 0) targets.clear();
   plan.follower_count = targets.size();
-  if (division.relay_count > 0) SortRelayCandidates(shard, relays);
+  if (division.relay_count > 0) SortRelayCandidates(shard, loaded_nodes, relays);
   relays.resize(division.relay_count);
   absl::c_sort(relays);  // Neighbouring addresses have a shorter encoding.
   targets.insert(targets.end(), relays.begin(), relays.end());
@@ -52,22 +53,23 @@ std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
   return targets;
 }
 
-// The replicas of hot shards come last, after the targets of other plans. A shard yields only to
-// the plans of lower shards, so two plans never move to the same free nodes and back.
-void PlanPublisher::SortRelayCandidates(ShardId shard, std::vector<NodeId>& candidates) const {
+// Loaded nodes and the replicas of hot shards come last, after the targets of other plans. A shard
+// yields only to the plans of lower shards, so two plans never move to the same free nodes and
+// back.
+void PlanPublisher::SortRelayCandidates(ShardId shard, absl::btree_set<NodeId> loaded_nodes,
+                                        std::vector<NodeId>& candidates) const {
   absl::flat_hash_map<Address, size_t> plan_counts;
-  absl::btree_set<NodeId> hot_replicas;
   for (const ReadPlan& plan : cluster_.GetHotShards().plans()) {
     const pb::GroupRecord* group = cluster_.map().FindGroup(plan.shard);
     if (plan.targets.empty() || group == nullptr) continue;
-    for (const NodeId node : GetReplicaNodes(*group)) hot_replicas.insert(node);
+    for (const NodeId node : GetReplicaNodes(*group)) loaded_nodes.insert(node);
     if (plan.shard >= shard) continue;
     for (const Address& target : plan.targets) ++plan_counts[target];
   }
   std::vector<std::tuple<bool, size_t, NameHash, NodeId>> ranks;
   ranks.reserve(candidates.size());
   for (const NodeId node : candidates) {
-    ranks.emplace_back(hot_replicas.contains(node), plan_counts[GetAddress(node)],
+    ranks.emplace_back(loaded_nodes.contains(node), plan_counts[GetAddress(node)],
                        HashName(shard, std::to_string(node)), node);
   }
   absl::c_sort(ranks);

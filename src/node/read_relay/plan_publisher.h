@@ -14,9 +14,11 @@ class PlanPublisher {
  public:
   PlanPublisher(EventLoop& loop, PeerMessenger& messenger, MapCopy& cluster);
 
-  // Sets the node counts of `demand` itself. Returns the targets that get reads.
+  // Sets the node counts of `demand` itself. Returns the targets that get reads. `loaded_nodes`
+  // become relays only if the others do not suffice.
   std::vector<NodeId> PublishPlan(ShardId shard, ReadDemand demand,
-                                  const absl::btree_set<NodeId>& excluded_nodes);
+                                  const absl::btree_set<NodeId>& excluded_nodes,
+                                  const absl::btree_set<NodeId>& loaded_nodes);
 
   void WithdrawPlan(ShardId shard) { Broadcast({.shard = shard}); }
 
@@ -29,7 +31,8 @@ class PlanPublisher {
   };
 
   Address GetAddress(NodeId node) const;
-  void SortRelayCandidates(ShardId shard, std::vector<NodeId>& candidates) const;
+  void SortRelayCandidates(ShardId shard, absl::btree_set<NodeId> loaded_nodes,
+                           std::vector<NodeId>& candidates) const;
   void Broadcast(ReadPlan plan);
   bool SendSlice();
 

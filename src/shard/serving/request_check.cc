@@ -25,9 +25,10 @@ Status CheckPath(const Principal& principal, std::string_view path, size_t max_b
 
 size_t GetMaxPathBytes(Role role, Operation operation) {
   const bool is_scan = operation == Operation::kList || operation == Operation::kWalk;
+  // A batch has the node role. Its relay has checked the role of each client.
   const bool may_be_restore =
-      role == Role::kAdmin && (operation == Operation::kCreate || operation == Operation::kMkdir ||
-                               operation == Operation::kLookup);
+      role != Role::kClient && (operation == Operation::kCreate || operation == Operation::kMkdir ||
+                                operation == Operation::kLookup);
   return is_scan || may_be_restore ? kMaxScanPathBytes : kMaxPathBytes;
 }
 

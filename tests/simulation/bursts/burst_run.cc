@@ -50,6 +50,10 @@ class BurstRun {
       simulator_.RunFor(kTimelineInterval);
       PrintTimelineRow(kTimelineInterval);
     }
+    for (size_t index = 0; index < options_.node_count; ++index) {
+      result_.relayed_read_count +=
+          cluster_.FindMember(index)->GetMetrics().hot_reads.relayed_read_count;
+    }
     return std::move(result_);
   }
 
@@ -122,10 +126,26 @@ class BurstRun {
                                 .byte = lookup_cost / 1000};
     for (size_t index = 0; index < options_.node_count; ++index) {
       GetNodeLoop(index).SetBatchingInterval(100us);
+      if (options_.max_stall_ms > 0) ScheduleStall(cluster_.GetMachine(index));
     }
     simulator_.GetNetwork().SetFilter([this](const Message& message) {
       CountMessage(message);
       return true;
+    });
+  }
+
+  void ScheduleStall(Machine& machine) {
+    Random& random = simulator_.GetRandom();
+    const Duration max_stall = FromSeconds(options_.max_stall_ms / 1000);
+    const Duration stall = random.GenerateDuration(0ns, max_stall);
+    const bool is_pause = random.GenerateBool(0.25);
+    simulator_.Schedule(random.GenerateDuration(0ns, 4 * max_stall), [=, this, &machine] {
+      is_pause ? machine.Pause()
+               : simulator_.GetNetwork().StallDelivery(machine.GetAddress(), stall);
+      simulator_.Schedule(stall, [this, &machine] {
+        machine.Resume();
+        ScheduleStall(machine);
+      });
     });
   }
 

@@ -17,6 +17,8 @@ struct BurstOptions {
   size_t client_count = 2000;
   double node_capacity = 10'000;  // Lookups a second, on a node that does nothing else.
   double round_trip_ms = 15;
+  double max_stall_ms =
+      0;  // Each node, or its network, stalls for up to this long, a fifth of the time.
   double background_load = 0.25;  // For each node: 15 lookups to 1 write, over all shards.
   double checkpoint_load = 0;     // Writes into one new directory. A third are renames.
   double hot_read_load = 0;       // Lookups of the files of one directory.
@@ -51,6 +53,7 @@ struct BurstResult {
                            Duration end = Duration::max()) const;
 
   std::vector<Sample> samples;
+  uint64_t relayed_read_count = 0;
 };
 
 BurstResult RunBurst(const BurstOptions& options);

@@ -31,6 +31,7 @@ int Main(int argument_count, char** arguments) {
   app.add_option("--capacity", options.node_capacity, "Lookups a second that one node serves")
       ->check(CLI::PositiveNumber);
   app.add_option("--round-trip-ms", options.round_trip_ms)->check(CLI::PositiveNumber);
+  app.add_option("--stall-ms", options.max_stall_ms, "The longest stall of a node or its network");
   app.add_option("--background", options.background_load, "Mixed load on each node");
   app.add_option("--checkpoint", options.checkpoint_load, "Writes into one new directory");
   app.add_option("--hot-read", options.hot_read_load, "Lookups in one directory");

@@ -51,6 +51,9 @@ Network::Delays Network::Transmit(const Message& message, TimePoint* connection_
   delays.push_back(GenerateDelay(connection_time));
   if (random.GenerateBool(conditions_.duplication_probability))
     delays.push_back(GenerateDelay(nullptr));
+  if (const auto stall = stall_ends_.find(message.destination); stall != stall_ends_.end()) {
+    for (Duration& delay : delays) delay = std::max(delay, stall->second - scheduler_.Now());
+  }
   return delays;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/any_invocable.h>
@@ -67,6 +68,11 @@ class Network {
   void Isolate(const Address& machine) { isolated_machines_.insert(machine); }
   void Heal();
 
+  // Messages that are sent to `machine` in the next `duration` arrive together after it.
+  void StallDelivery(const Address& machine, Duration duration) {
+    stall_ends_[machine] = scheduler_.Now() + duration;
+  }
+
   bool IsBlocked(const Address& source, const Address& destination) const;
 
   uint64_t GetMessageCount() const { return message_count_; }
@@ -85,6 +91,7 @@ class Network {
   Filter filter_;
   absl::flat_hash_set<std::pair<Address, Address>> blocked_links_;
   absl::flat_hash_set<Address> isolated_machines_;
+  absl::flat_hash_map<Address, TimePoint> stall_ends_;
   uint64_t message_count_ = 0;
 };
 

@@ -29,7 +29,9 @@ TEST(SeedTest, OneSeedGivesOneRun) {
 TEST(SeedTest, ReachesEveryMarkedBranchOfTransactionsAndMigration) {
   const auto find_unreached_mark = [] {
     for (const auto& [name, count] : GetCoverageCounts()) {
-      if (count == 0 && (name.starts_with("shard.") || name.starts_with("namespace."))) return name;
+      if (count == 0 && (name.starts_with("shard.") || name.starts_with("namespace.") ||
+                         name == "relay.deduplicated" || name == "relay.redirected"))
+        return name;
     }
     return std::string();
   };

@@ -30,5 +30,15 @@ TEST(CollapseTest, HotReadsAreAbsorbed) {
                         BurstClass::kHotRead);
 }
 
+TEST(CollapseTest, StallsNearCapacityStartNoRelays) {
+  const BurstResult result = RunBurst({.node_count = 16,
+                                       .max_stall_ms = 100,
+                                       .background_load = 0.55,
+                                       .burst_s = 1,
+                                       .recovery_s = 0});
+  EXPECT_EQ(result.Summarize(BurstClass::kLookup).failed_count, 0U);
+  EXPECT_EQ(result.relayed_read_count, 0U);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation

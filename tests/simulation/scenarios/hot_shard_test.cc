@@ -106,6 +106,13 @@ TEST_F(HotShardTest, EvenLoadNearCapacityIsNotSpread) {
   EXPECT_LT(pending_count_, 2000U);
 }
 
+TEST_F(HotShardTest, OnlyLoadedShardIsNotSpreadWhileItsLeaderHasSpareCapacity) {
+  test_.simulator().RunFor(1s);
+  RunLookups(2, 5, 2s);  // Fixed costs dominate the time for each frame.
+  RunLookups(2, 3000, 2s);
+  EXPECT_EQ(SumMetric(&HotReadMetrics::published_plan_count), 0U);
+}
+
 TEST_F(HotShardTest, ClientsAvoidAPausedRelay) {
   RunLookups(2, 20'000, 2s);
   size_t relay_index = 0;

@@ -145,6 +145,17 @@ TEST_F(ReadRelayTest, EachClientNeedsItsOwnGrant) {
   EXPECT_TRUE(denied.replies().at(1).entry.empty());
 }
 
+TEST_F(ReadRelayTest, PathLimitFollowsTheClientsRole) {
+  std::string path = "/hot";
+  while (path.size() <= kMaxPathBytes) path += '/' + std::string(199, 'd');
+  RelayClient administrator(test_, relay_index_);
+  RelayClient reader(test_, relay_index_, {"reader", Role::kClient, {{"/hot"}}});
+  for (RelayClient* client : {&administrator, &reader}) client->SendRequest({.path = path});
+  RunFor(10ms);
+  EXPECT_EQ(administrator.replies().at(1).error, ErrorCode::kNotFound);
+  EXPECT_EQ(reader.replies().at(1).error, ErrorCode::kNameTooLong);
+}
+
 TEST_F(ReadRelayTest, RedirectHasTheRoutesThatTheReplicaGivesThatClient) {
   test_.MkdirOnShard("/moved", 3);
   test_.MkdirOnShard("/moved/secret", 4);

@@ -85,8 +85,25 @@ TEST_F(HotShardsTest, OnlyAClientThatReadsAlmostOnlyHotShardsRelaysItsNextShard)
   }
   for (int read = 0; read < 100; ++read) client_.ChooseReadTarget(1, loop_);
   for (int read = 0; read < 10; ++read) {
-    EXPECT_EQ(client_.ChooseReadTarget(2, loop_).has_value(), read < 4);
+    EXPECT_EQ(client_.ChooseReadTarget(2, loop_).has_value(), read < 8);
   }
+}
+
+TEST_F(HotShardsTest, WrongPredictionIsNotRepeatedUntilOneIsConfirmed) {
+  ReceivePlans(EncodePlan(1, 1));
+  const auto count_relayed_reads = [this](ShardId cold_shard) {
+    int relayed_count = 0;
+    for (int read = 1; read <= 2000; ++read) {
+      client_.ChooseReadTarget(1, loop_);
+      if (read % 20 == 0 && client_.ChooseReadTarget(cold_shard, loop_)) ++relayed_count;
+    }
+    return relayed_count;
+  };
+  EXPECT_EQ(count_relayed_reads(2), 8);
+  EXPECT_EQ(count_relayed_reads(3), 0);
+  ReceivePlans(EncodePlan(2, 1));
+  client_.ChooseReadTarget(2, loop_);
+  EXPECT_EQ(count_relayed_reads(3), 8);
 }
 
 }  // namespace

@@ -80,9 +80,8 @@ TEST(RoundTripTest, WalkRequest) {
 
 TEST(RoundTripTest, RepliesInOneFrameShareNoFields) {
   const auto get_fields = [](const Reply& reply) {
-    return std::tuple(reply.request_id, reply.disposition, reply.error, reply.busy,
-                      reply.retry_after_us, reply.entry, reply.routes, reply.payload,
-                      reply.read_plans);
+    return std::tuple(reply.request_id, reply.disposition, reply.error, reply.retry_after_us,
+                      reply.entry, reply.routes, reply.payload, reply.read_plans);
   };
   const std::vector<Reply> replies = {{.request_id = 1,
                                        .disposition = Disposition::kOverloaded,

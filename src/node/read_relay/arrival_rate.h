@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cmath>
+#include <optional>
+
+#include "base/time.h"
+
+namespace ridgeway {
+
+// The weight, in an exponential moving average, of a sample that covers `elapsed`.
+inline double GetAveragingGain(Duration elapsed, Duration time_constant) {
+  return 1 - std::exp(-ToSeconds(elapsed) / ToSeconds(time_constant));
+}
+
+// Estimates the rate at which clients send frames. It measures time by the frames' arrival in the
+// kernel, so a node that falls behind sees more than it serves. A network that stalls and then
+// delivers its backlog does not raise the estimate: the frames that were missing count as late.
+class ArrivalRate {
+ public:
+  static constexpr Duration kTimeConstant = 50ms;
+
+  void AddFrame(double weight, TimePoint arrival) {
+    count_ += weight;
+    last_arrival_ = arrival;
+  }
+
+  // Ends an interval of length `elapsed`.
+  void Update(TimePoint now, Duration elapsed);
+
+  double rate() const { return rate_; }
+  double long_term_rate() const { return long_term_rate_; }  // Over about 300 ms.
+
+ private:
+  double count_ = 0;  // In this interval.
+  std::optional<TimePoint> last_arrival_;
+  Duration queue_delay_{};  // At the end of the last interval.
+  double late_count_ = 0;
+
+  // Moving averages, for each second of the loop's time.
+  double frames_per_second_ = 0;
+  double arrival_time_per_second_ = 1;
+
+  double rate_ = 0;
+  double long_term_rate_ = 0;
+};
+
+}  // namespace ridgeway
