@@ -22,7 +22,7 @@ average of 60 to 80. Lookups of all shards that share a node with the target, in
 
 Yielding alone left stalls of up to 50 ms, which fits the kernel's limit of 95% for real-time threads. Each loop was idle at times while the core never
 was, so none slept. A loop now infers from the time that its yields take that its core is shared, and all such loops sleep at the same multiples of 4 ms.
-A loop that is saturated for 100 ms on its own core sleeps as long, which costs it about 5% of its peak rate (computed, not measured).
+At first a saturated loop with its own core slept as long. That takes about 5% of its capacity exactly in an overload, so it keeps the old 50 µs.
 
 Under the default policy, `perf` showed a saturated node running for 3.5 ms, up to the kernel's tick, despite its slice of 500 µs. I guessed that reading
 the CPU clock would make the kernel check the slice; it changed nothing. `sched_yield` halved the p99, but the overloaded shard's p50 rose from

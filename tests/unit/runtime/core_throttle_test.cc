@@ -31,8 +31,11 @@ TEST(CoreThrottleTest, LoopWithIdleTimeAndItsOwnCoreNeverSleeps) {
   EXPECT_EQ(MeasureSleepShare(1ms, 1us), 0);
 }
 
-TEST(CoreThrottleTest, SaturatedCoreStaysBelowTheKernelsRealTimeLimit) {
-  EXPECT_NEAR(MeasureSleepShare(1s, 1us), 0.07, 0.015);
+TEST(CoreThrottleTest, SaturatedLoopWithItsOwnCoreSleepsBriefly) {
+  EXPECT_NEAR(MeasureSleepShare(1s, 1us), 0.0125, 0.001);
+}
+
+TEST(CoreThrottleTest, SharedCoreStaysBelowTheKernelsRealTimeLimit) {
   EXPECT_NEAR(MeasureSleepShare(1ms, 200us), 0.07, 0.015);
 }
 

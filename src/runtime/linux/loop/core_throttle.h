@@ -29,8 +29,8 @@ class CoreThrottle {
     const int64_t period_index = now.time_since_epoch() / kPeriod;
     if (std::exchange(period_index_, period_index) == period_index) return Duration::zero();
     const bool is_core_shared = std::exchange(yielded_time_, {}) >= kPeriod / 8;
-    if (is_core_shared || now - busy_since_ >= kMinSaturatedTime) return kLongSleep;
-    return now - busy_since_ >= kPeriod / 2 ? kShortSleep : Duration::zero();
+    if (is_core_shared) return kLongSleep;
+    return now - busy_since_ >= kPeriod ? kShortSleep : Duration::zero();
   }
 
  private:
@@ -38,9 +38,9 @@ class CoreThrottle {
   static constexpr Duration kPeriod = 4ms;
   static constexpr Duration kShortSleep = 50us;
   // If real-time threads take over 95% of a core for a second, the kernel stops them for up to
-  // 50 ms at once. This sleep keeps a saturated core below that.
+  // 50 ms at once. This sleep keeps a shared core below that. A loop with its own core does not
+  // take it: losing capacity when saturated would prolong an overload.
   static constexpr Duration kLongSleep = 300us;
-  static constexpr Duration kMinSaturatedTime = 100ms;
 
   TimePoint busy_since_;
   TimePoint running_since_;
