@@ -6,11 +6,6 @@
 namespace ridgeway::python {
 namespace {
 
-py::object StealOrRaise(PyObject* object) {
-  if (object == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(object);
-}
-
 std::string Describe(py::handle value) { return py::repr(value); }
 
 // A single path is iterable too, and would be taken for a list of one-letter paths.
@@ -20,44 +15,17 @@ void RequireCollection(py::handle items, const char* parameter) {
   }
 }
 
-py::list FromLocations(const std::vector<Location>& locations, py::handle location_type) {
-  py::list result;
-  for (const Location& location : locations) {
-    result.append(location_type(location.server, location.object));
-  }
-  return result;
-}
-
-const char* GetTypeName(const PythonEntry& self) {
-  return self.entry.is_directory() ? "directory" : "file";
-}
-
-py::object GetName(const PythonEntry& self) {
-  return self.name ? FromPath(self.name->bytes, self.name->is_bytes) : py::none();
-}
-
-py::tuple GetState(const py::object& object) {
-  const auto& self = object.cast<const PythonEntry&>();
-  const Entry& entry = self.entry;
-  return py::make_tuple(entry.id, entry.is_directory(), entry.size, entry.mtime_ns, entry.version,
-                        object.attr("locations"), GetName(self));
-}
-
-PythonEntry RestoreState(const py::tuple& state) {
-  return {{.id = state[0].cast<uint64_t>(),
-           .type = state[1].cast<bool>() ? EntryType::kDirectory : EntryType::kFile,
-           .size = state[2].cast<uint64_t>(),
-           .mtime_ns = state[3].cast<int64_t>(),
-           .version = state[4].cast<uint64_t>(),
-           .locations = ToLocations(state[5])},
-          state[6].is_none() ? std::nullopt : std::optional(ToPath(state[6]))};
-}
-
 }  // namespace
+
+py::object StealOrRaise(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(object);
+}
 
 Path ToPath(py::handle path) {
   if (PyUnicode_CheckExact(path.ptr()) && PyUnicode_IS_COMPACT_ASCII(path.ptr())) {
-    return {path.cast<std::string>()};
+    return {std::string(static_cast<const char*>(PyUnicode_DATA(path.ptr())),
+                        PyUnicode_GET_LENGTH(path.ptr()))};
   }
   const py::object text = StealOrRaise(PyOS_FSPath(path.ptr()));
   if (PyBytes_Check(text.ptr())) return {text.cast<std::string>(), true};
@@ -134,42 +102,6 @@ std::vector<NewFile> ToNewFiles(py::handle files) {
     if (fields.size() == 3) result.back().options.locations = ToLocations(fields[2]);
   }
   return result;
-}
-
-void BindEntry(py::module_& module) {
-  const py::object location_type = py::module_::import("ridgeway._types").attr("Location");
-  py::class_<PythonEntry> entry_class(module, "Entry", "The attributes of a file or directory.");
-  entry_class.attr("__module__") = "ridgeway";
-  entry_class.def_property_readonly("id", [](const PythonEntry& self) { return self.entry.id; })
-      .def_property_readonly("type", GetTypeName)
-      .def_property_readonly("size", [](const PythonEntry& self) { return self.entry.size; })
-      .def_property_readonly("mtime_ns",
-                             [](const PythonEntry& self) { return self.entry.mtime_ns; })
-      .def_property_readonly("version", [](const PythonEntry& self) { return self.entry.version; })
-      .def_property_readonly("locations",
-                             [location_type](const PythonEntry& self) {
-                               return FromLocations(self.entry.locations, location_type);
-                             })
-      .def_property_readonly("name", GetName)
-      .def("__hash__", [](const PythonEntry& self) { return self.entry.id; })
-      .def(
-          "__eq__",
-          [](const PythonEntry& self, const PythonEntry& other) {
-            return self.entry == other.entry;
-          },
-          py::is_operator())
-      .def("__repr__",
-           [](const py::object& self) {
-             return py::str(
-                        "Entry(name={0.name!r}, id={0.id}, type={0.type!r}, size={0.size}, "
-                        "mtime_ns={0.mtime_ns}, version={0.version}, locations={0.locations})")
-                 .format(self);
-           })
-      .def(py::pickle(&GetState, &RestoreState));
-}
-
-py::object FromEntry(Entry entry, std::optional<Path> name) {
-  return py::cast(PythonEntry{std::move(entry), std::move(name)});
 }
 
 py::object FromError(const Status& error, const Path* path) {

@@ -15,6 +15,9 @@ namespace ridgeway::python {
 
 namespace py = pybind11;
 
+// Takes the result of a function of the C API that returns a new reference.
+py::object StealOrRaise(PyObject* object);
+
 // As in the os module, names and paths in a result are bytes if the argument was bytes.
 struct Path {
   std::string bytes;
@@ -36,16 +39,6 @@ std::vector<Location> ToLocations(py::handle locations);
 
 // Each item is a path, or a tuple (path, size) or (path, size, locations).
 std::vector<NewFile> ToNewFiles(py::handle files);
-
-// The Python class Entry.
-struct PythonEntry {
-  Entry entry;
-  std::optional<Path> name;
-};
-
-void BindEntry(py::module_& module);
-
-py::object FromEntry(Entry entry, std::optional<Path> name = std::nullopt);
 
 // Returns the OSError for `error`, with `path` as its filename.
 py::object FromError(const Status& error, const Path* path = nullptr);

@@ -8,6 +8,7 @@
 #include "client/client_core.h"
 #include "native/backend.h"
 #include "native/conversion.h"
+#include "native/entry_type.h"
 #include "native/scan.h"
 
 namespace ridgeway::python {

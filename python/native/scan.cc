@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "native/backend.h"
 #include "native/conversion.h"
+#include "native/entry_type.h"
 
 namespace ridgeway::python {
 namespace {
@@ -15,8 +16,9 @@ using ScanOptions = std::variant<ListOptions, WalkOptions>;
 py::list ConvertPage(Result<EntryPage> page, const Path& root, bool is_walk) {
   py::list items;
   for (NamedEntry& item : GetValueOrRaise(std::move(page), &root)) {
-    Path name{is_walk ? std::string(GetBaseName(item.name)) : std::move(item.name), root.is_bytes};
-    const py::object entry = FromEntry(std::move(item.entry), std::move(name));
+    const Path name{is_walk ? std::string(GetBaseName(item.name)) : std::move(item.name),
+                    root.is_bytes};
+    const py::object entry = FromEntry(std::move(item.entry), name);
     items.append(is_walk ? py::make_tuple(FromPath(item.name, root.is_bytes), entry) : entry);
   }
   return items;

@@ -1,0 +1,171 @@
+#include "native/entry_type.h"
+
+#include <array>
+
+namespace ridgeway::python {
+namespace {
+
+struct EntryObject {
+  PyObject header;
+  Entry entry;
+  PyObject* name;  // An owned str, bytes or None, so there can be no reference cycle.
+};
+
+// Set by BindEntry, and never freed.
+PyTypeObject* entry_type = nullptr;
+PyTypeObject* location_type = nullptr;
+
+EntryObject& AsEntryObject(PyObject* object) { return *reinterpret_cast<EntryObject*>(object); }
+
+PyObject* CreateEntryObject(PyTypeObject* type, PyObject* /*arguments*/, PyObject* /*keywords*/) {
+  PyObject* const object = type->tp_alloc(type, 0);
+  if (object == nullptr) return nullptr;
+  std::construct_at(&AsEntryObject(object).entry);
+  AsEntryObject(object).name = py::none().release().ptr();
+  return object;
+}
+
+void DestroyEntryObject(PyObject* object) {
+  PyTypeObject* const type = Py_TYPE(object);
+  std::destroy_at(&AsEntryObject(object).entry);
+  Py_DECREF(AsEntryObject(object).name);
+  type->tp_free(object);
+  Py_DECREF(type);
+}
+
+template <uint64_t Entry::*kField>
+PyObject* GetUnsignedField(PyObject* self, void* /*closure*/) {
+  return PyLong_FromUnsignedLongLong(AsEntryObject(self).entry.*kField);
+}
+
+PyObject* GetModificationTime(PyObject* self, void* /*closure*/) {
+  return PyLong_FromLongLong(AsEntryObject(self).entry.mtime_ns);
+}
+
+PyObject* GetTypeName(PyObject* self, void* /*closure*/) {
+  return PyUnicode_FromString(AsEntryObject(self).entry.is_directory() ? "directory" : "file");
+}
+
+PyObject* GetName(PyObject* self, void* /*closure*/) {
+  return py::handle(AsEntryObject(self).name).inc_ref().ptr();
+}
+
+// Does what tuple.__new__ does for a subclass, without the Python frame of Location.__new__.
+PyObject* FromLocation(const Location& location) {
+  auto server = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLong(location.server));
+  auto object = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLongLong(location.object));
+  PyObject* const pair = server && object ? location_type->tp_alloc(location_type, 2) : nullptr;
+  if (pair == nullptr) return nullptr;
+  PyTuple_SET_ITEM(pair, 0, server.release().ptr());
+  PyTuple_SET_ITEM(pair, 1, object.release().ptr());
+  PyObject_GC_UnTrack(pair);  // Integers form no cycle.
+  return pair;
+}
+
+PyObject* GetLocations(PyObject* self, void* /*closure*/) {
+  const std::vector<Location>& locations = AsEntryObject(self).entry.locations;
+  auto list = py::reinterpret_steal<py::object>(PyList_New(std::ssize(locations)));
+  for (Py_ssize_t index = 0; list && index < std::ssize(locations); ++index) {
+    PyObject* const pair = FromLocation(locations[index]);
+    if (pair == nullptr) return nullptr;
+    PyList_SET_ITEM(list.ptr(), index, pair);
+  }
+  return list.release().ptr();
+}
+
+EntryObject& CastToEntryObject(py::handle object) {
+  if (PyObject_TypeCheck(object.ptr(), entry_type) == 0) throw py::type_error("expected an Entry");
+  return AsEntryObject(object.ptr());
+}
+
+py::object CompareEntries(py::handle self, py::handle other) {
+  if (PyObject_TypeCheck(other.ptr(), entry_type) == 0) {
+    return py::reinterpret_borrow<py::object>(Py_NotImplemented);
+  }
+  return py::bool_(CastToEntryObject(self).entry == AsEntryObject(other.ptr()).entry);
+}
+
+py::str FormatEntry(py::handle self) {
+  return py::str(
+             "Entry(name={0.name!r}, id={0.id}, type={0.type!r}, size={0.size}, "
+             "mtime_ns={0.mtime_ns}, version={0.version}, locations={0.locations})")
+      .format(self);
+}
+
+py::tuple GetState(py::handle self) {
+  const Entry& entry = CastToEntryObject(self).entry;
+  return py::make_tuple(entry.id, entry.is_directory(), entry.size, entry.mtime_ns, entry.version,
+                        self.attr("locations"), self.attr("name"));
+}
+
+void SetFields(EntryObject& object, Entry entry, const std::optional<Path>& name) {
+  object.entry = std::move(entry);
+  if (!name) return;
+  PyObject* const text = FromPath(name->bytes, name->is_bytes).release().ptr();
+  py::handle(std::exchange(object.name, text)).dec_ref();
+}
+
+void RestoreState(py::handle self, const py::tuple& state) {
+  SetFields(CastToEntryObject(self),
+            {.id = state[0].cast<uint64_t>(),
+             .type = state[1].cast<bool>() ? EntryType::kDirectory : EntryType::kFile,
+             .size = state[2].cast<uint64_t>(),
+             .mtime_ns = state[3].cast<int64_t>(),
+             .version = state[4].cast<uint64_t>(),
+             .locations = ToLocations(state[5])},
+            state[6].is_none() ? std::nullopt : std::optional(ToPath(state[6])));
+}
+
+py::object CreateEntryClass() {
+  static auto properties = std::to_array<PyGetSetDef>({
+      {"id", GetUnsignedField<&Entry::id>},
+      {"type", GetTypeName},
+      {"size", GetUnsignedField<&Entry::size>},
+      {"mtime_ns", GetModificationTime},
+      {"version", GetUnsignedField<&Entry::version>},
+      {"locations", GetLocations},
+      {"name", GetName},
+      {},
+  });
+  auto slots = std::to_array<PyType_Slot>({
+      {Py_tp_doc, const_cast<char*>("The attributes of a file or directory.")},
+      {Py_tp_new, reinterpret_cast<void*>(CreateEntryObject)},
+      {Py_tp_dealloc, reinterpret_cast<void*>(DestroyEntryObject)},
+      {Py_tp_getset, properties.data()},
+      {},
+  });
+  PyType_Spec specification{"ridgeway.Entry", sizeof(EntryObject), 0, Py_TPFLAGS_DEFAULT,
+                            slots.data()};
+  return StealOrRaise(PyType_FromSpec(&specification));
+}
+
+}  // namespace
+
+void BindEntry(py::module_& module) {
+  py::object entry_class = CreateEntryClass();
+  // Without py::name, because pybind11 takes two of these names for constructors of its own
+  // classes.
+  const auto add_method = [&](const char* name, auto function) {
+    entry_class.attr(name) = py::cpp_function(function, py::is_method(entry_class));
+  };
+  add_method("__init__", [](py::handle, const py::args&) {
+    throw py::type_error("only a client can create an Entry");
+  });
+  add_method("__eq__", CompareEntries);
+  add_method("__hash__", [](py::handle self) { return CastToEntryObject(self).entry.id; });
+  add_method("__repr__", FormatEntry);
+  add_method("__getstate__", GetState);
+  add_method("__setstate__", RestoreState);
+  module.attr("Entry") = entry_class;
+  entry_type = reinterpret_cast<PyTypeObject*>(entry_class.release().ptr());
+  py::object location_class = py::module_::import("ridgeway._types").attr("Location");
+  location_type = reinterpret_cast<PyTypeObject*>(location_class.release().ptr());
+}
+
+py::object FromEntry(Entry entry, const std::optional<Path>& name) {
+  py::object object = StealOrRaise(CreateEntryObject(entry_type, nullptr, nullptr));
+  SetFields(AsEntryObject(object.ptr()), std::move(entry), name);
+  return object;
+}
+
+}  // namespace ridgeway::python

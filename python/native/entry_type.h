@@ -1,0 +1,13 @@
+#pragma once
+
+#include "native/conversion.h"
+
+// The Python class Entry. It uses the C API, because pybind11 takes longer to create an instance
+// and to read a property than the cluster takes to look up a path of a batch.
+namespace ridgeway::python {
+
+void BindEntry(py::module_& module);
+
+py::object FromEntry(Entry entry, const std::optional<Path>& name = std::nullopt);
+
+}  // namespace ridgeway::python
