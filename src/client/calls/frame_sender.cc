@@ -8,7 +8,7 @@ namespace {
 
 using Delivery = ClientTransport::Delivery;
 
-// This many calls at once are bulk work, for which TCP costs less than datagrams. Independent
+// This many calls at once are bulk work, which uses TCP while it is sustained. Independent
 // requests never reach the threshold, so they open no connection.
 constexpr size_t kMinStreamCallCount = 96;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
@@ -160,11 +160,13 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
     PromoteRecentCalls(calls, flush.queue.sent_at - kMaxRecentCallAge);
   }
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
+  const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
+    if (is_bulk_work) flush.queue.bulk_rate.AddCall(flush.now);
     const bool uses_stream =
-        is_bulk_work || (call.prefers_stream && flush.channel.replicas.GetMask(node) != 0);
+        is_sustained || (call.prefers_stream && flush.channel.replicas.GetMask(node) != 0);
     call.binding.cost =
         AddAttempt(flush, call, {node, uses_stream ? Delivery::kStream : Delivery::kDatagram});
     if (probed_node) {

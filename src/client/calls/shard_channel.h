@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "client/calls/call.h"
+#include "client/flow/bulk_rate_meter.h"
 #include "client/flow/congestion_window.h"
 #include "client/routing/replica_set.h"
 
@@ -27,6 +28,8 @@ struct alignas(kCacheLineBytes) SendQueue {
   TimePoint flush_at = TimePoint::max();  // Of the earliest timer.
   TimePoint forced_retry_at;              // When one frame of retries is sent even without tokens.
   Call::ListHook blocked_hook;
+
+  BulkRateMeter bulk_rate;
 };
 
 // All that a client keeps for one shard.

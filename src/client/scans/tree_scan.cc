@@ -15,6 +15,12 @@ namespace {
 constexpr size_t kMaxPageCount = 16;
 constexpr size_t kMaxFilteredPageCount = 64;
 
+// A scan opens connections only after it has read this much, which costs more than the handshakes.
+// Until then, the pages in flight must fit into the default receive buffer of a datagram socket.
+constexpr size_t kMinStreamScanBytes = 4 << 20;
+constexpr size_t kDatagramBufferBytes = 192 << 10;
+constexpr size_t kInitialPageCount = kDatagramBufferBytes / kMaxReplyFrameBytes;
+
 bool IsMissingDirectory(ErrorCode error) {
   return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
 }
@@ -72,11 +78,26 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     done(std::move(page));
   }
 
+  bool UsesStreams() const {
+    return received_bytes_ >= kMinStreamScanBytes && request_.filter != WalkFilter::kTotalsOnly;
+  }
+
+  size_t GetMaxPageCount() const {
+    if (request_.limit != 0) return 1;
+    const size_t max_count =
+        request_.filter == WalkFilter::kAllEntries ? kMaxPageCount : kMaxFilteredPageCount;
+    if (UsesStreams() || request_.filter == WalkFilter::kTotalsOnly) return max_count;
+    return std::min(max_count, datagram_page_count_);
+  }
+
+  void RecordPageSize(size_t page_bytes) {
+    received_bytes_ += page_bytes;
+    datagram_page_count_ = std::clamp(kDatagramBufferBytes / (page_bytes + 1), kInitialPageCount,
+                                      datagram_page_count_ + 1);
+  }
+
   void RequestPages() {
-    const size_t max_page_count = request_.limit != 0 ? 1
-                                  : request_.filter == WalkFilter::kAllEntries
-                                      ? kMaxPageCount
-                                      : kMaxFilteredPageCount;
+    const size_t max_page_count = GetMaxPageCount();
     while (HasRanges() && call_count_ + pages_.size() < max_page_count) {
       RequestPage(frontier_.PopRange(max_page_count - call_count_ - pages_.size()));
     }
@@ -96,8 +117,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
     if (request_.limit != 0) {
       call.request.max_entry_count = std::min<uint64_t>(request_.limit - entry_count_, UINT32_MAX);
     }
-    // Several full pages at once would overflow the receive buffer of a datagram socket.
-    call.prefers_stream = call_count_++ > 0 && request_.filter != WalkFilter::kTotalsOnly;
+    call.prefers_stream = call_count_++ > 0 && UsesStreams();
     call.done = [self = shared_from_this(), range = std::move(range)](Call& call,
                                                                       const Reply& reply) mutable {
       --self->call_count_;
@@ -120,6 +140,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
 
   Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
     if (reply.error == ErrorCode::kOk) {
+      RecordPageSize(reply.payload.size());
       return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
     }
     if (IsMissingDirectory(reply.error) && range.path != root_path_) {
@@ -176,6 +197,8 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   EntryId root_id_ = 0;  // Set by the first page of a walk.
   ScanFrontier frontier_;
   size_t call_count_ = 0;
+  size_t received_bytes_ = 0;
+  size_t datagram_page_count_ = kInitialPageCount;
   std::list<EntryPage> pages_;
   uint64_t entry_count_ = 0;
   DiskUsage usage_;

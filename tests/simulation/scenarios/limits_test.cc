@@ -134,7 +134,9 @@ TEST(MemoryLimitTest, CongestedConnectionGetsRefusalsAndItsClientRetries) {
   const AsyncClient* reader = nullptr;
   const std::set<ErrorCode> codes = RunBatch(test, [&](AsyncClient& client, BatchCallback done) {
     reader = &client;
-    client.LookupMany(paths, {}, std::move(done));
+    std::vector<std::string> lookups;  // Only sustained lookups use a connection.
+    while (lookups.size() < 20'000) lookups.insert(lookups.end(), paths.begin(), paths.end());
+    client.LookupMany(lookups, {}, std::move(done));
   });
   EXPECT_THAT(codes, ElementsAre(kOk));
   EXPECT_GT(reader->GetStatistics().overloaded_count, 0);

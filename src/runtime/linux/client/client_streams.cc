@@ -30,6 +30,7 @@ TlsConnection& ClientStreams::Connect(const Address& node) {
 
 void ClientStreams::SendFrame(const Address& node, GroupId destination, std::string_view frame) {
   SendStreamMessage(Connect(node), {StreamHeader::Type::kFrame, destination}, frame);
+  streams_.front().awaits_reply = true;
 }
 
 void ClientStreams::ScheduleIdleCheck() {
@@ -58,6 +59,7 @@ void ClientStreams::Stream::OnMessage(TlsConnection& connection, std::string_vie
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
   if (type == StreamHeader::Type::kFrame) {
+    awaits_reply = false;
     owner.handler_.OnStreamFrame(Address(node), reader.remaining());
   } else if (type == StreamHeader::Type::kRevokedNodes) {
     AddRevokedNodes(reader, verifier);
@@ -69,8 +71,11 @@ void ClientStreams::Stream::OnMessage(TlsConnection& connection, std::string_vie
 void ClientStreams::Stream::OnClosed(TlsConnection& /*connection*/, const ConnectionError& error) {
   ClientStreams& streams = owner;
   const Address address = node;
+  // A node that closes a connection to make room for another is healthy, but the frame is lost.
+  const bool has_lost_frame = awaits_reply && error.kind == ConnectionError::Kind::kGracefulClose;
   streams.streams_.remove_if([&address](const Stream& stream) { return stream.node == address; });
-  streams.handler_.OnConnectionError(address, error);
+  streams.handler_.OnConnectionError(
+      address, has_lost_frame ? ConnectionError::FromErrno(ECONNRESET) : error);
 }
 
 }  // namespace ridgeway

@@ -38,6 +38,7 @@ class ClientStreams {
     const Address node;
     TlsConnection tls;
     uint32_t checked_revoked_count = 0;
+    bool awaits_reply = false;  // No frame has arrived since the last was sent.
   };
 
   void ScheduleIdleCheck();
