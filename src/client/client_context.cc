@@ -4,6 +4,8 @@
 #include "base/errors.h"
 #include "client/client_factory.h"
 #include "client/context_impl.h"
+#include "runtime/linux/client/file_host_cache.h"
+#include "runtime/linux/client/shared_ticket.h"
 #include "runtime/linux/net/resolver.h"
 
 namespace ridgeway {
@@ -32,12 +34,18 @@ Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const Clie
   if (!seeds.ok()) return seeds.status();
   Result<Credentials> credentials = LoadCredentials(config.credential_path);
   if (!credentials.ok()) return credentials.status();
+  const std::string cache_directory = GetHostCacheParentDirectory();
+  std::shared_ptr<HostCache> host_cache;
+  if (!cache_directory.empty() && config.tickets_per_handshake > 1) {
+    host_cache = OpenHostCache(cache_directory, *credentials, config.seeds);
+  }
   Result<std::unique_ptr<ClientNetwork>> network =
       ClientNetwork::Create(*loop_, {.credentials = *std::move(credentials),
+                                     .defers_tls = host_cache && HasSharedTicket(*host_cache),
                                      .force_tcp = config.force_tcp,
                                      .tickets_per_handshake = config.tickets_per_handshake});
   if (!network.ok()) return network.status();
-  return Cluster{*std::move(seeds), *std::move(network)};
+  return Cluster{*std::move(seeds), *std::move(network), std::move(host_cache)};
 }
 
 Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const ClientConfig& config) {
@@ -52,7 +60,8 @@ Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const Clien
     clusters_.emplace(key, *std::move(cluster));
   }
   const Cluster& cluster = clusters_.at(key);
-  return CreateAsyncClient(scheduler_, cluster.network->CreateTransport(), cluster.seeds, config);
+  return CreateAsyncClient(scheduler_, cluster.network->CreateTransport(cluster.host_cache),
+                           cluster.seeds, config);
 }
 
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,

@@ -26,10 +26,11 @@ class ClientContext::Impl {
  private:
   friend class ClientContext;
 
-  // What the clients with the same seeds and credentials share. None of it is protocol state.
+  // What the clients with the same seeds and credentials share.
   struct Cluster {
     Seeds seeds;
     std::unique_ptr<ClientNetwork> network;
+    std::shared_ptr<HostCache> host_cache;  // May be null.
   };
   using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;
 

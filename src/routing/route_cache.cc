@@ -43,7 +43,10 @@ void RouteCache::AddScope(PrefixHash prefix_hash, HashRange range) {
 }
 
 void RouteCache::ClearIfFull() {
-  if (route_count_ + scope_count_ <= max_route_count_) return;
+  if (route_count_ + scope_count_ > max_route_count_) Clear();
+}
+
+void RouteCache::Clear() {
   routes_.Clear();
   scopes_.clear();
   is_fully_covered_ = false;

@@ -44,6 +44,7 @@ class RouteCache {
   // Forgets everything if the cache exceeds its limit. Evicting single routes would falsify their
   // scopes, whereas one query reloads a scope, and without its obsolete routes.
   void ClearIfFull();
+  void Clear();
 
   size_t GetRouteCount() const { return route_count_; }
 

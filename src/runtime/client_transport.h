@@ -9,6 +9,8 @@
 
 namespace ridgeway {
 
+class HostCache;
+
 // One client's endpoint: its datagram socket, its ticket, and TCP connections on demand. It obtains
 // and renews the ticket by itself, and holds a bounded number of frames until it has one. Frames
 // may be lost, duplicated and reordered. A held frame for kNodeService may go to another node.
@@ -38,12 +40,16 @@ class ClientTransport {
 
   virtual void SetHandler(Handler* handler) = 0;
 
-  // The first ticket comes from the most responsive of `nodes` and the next frame's node.
+  // The first ticket comes from a node that the most responsive of `nodes` and the next frame's
+  // node refers to.
   virtual void SetTicketSources(const std::vector<Address>& /*nodes*/) {}
 
   // `node` has not answered for some time, whatever other nodes do. If only its datagrams are
   // blocked, later frames to it use TCP.
   virtual void ReportUnresponsive(const Address& /*node*/) {}
+
+  // Returns null if the client shares nothing with the other clients of its host.
+  virtual HostCache* GetHostCache() { return nullptr; }
 
   // Starts to load the memory that Send reads.
   virtual void PrefetchState() const {}

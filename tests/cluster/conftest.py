@@ -19,6 +19,14 @@ sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 directory_numbers = itertools.count()
 
 
+@pytest.fixture(scope="session", autouse=True)
+def host_cache_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Keeps the tickets and routes of the test clusters out of the user's cache."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RIDGEWAY_CACHE_DIRECTORY", str(tmp_path_factory.mktemp("host-cache")))
+        yield
+
+
 @contextlib.contextmanager
 def manage_cluster(node_count: int) -> Iterator[LocalCluster]:
     """Yields a cluster that is not started. Afterwards kills its nodes and deletes its files."""

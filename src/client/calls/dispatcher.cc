@@ -37,7 +37,8 @@ Dispatcher::Dispatcher(CallScheduler& scheduler, std::unique_ptr<ClientTransport
       scheduler_(scheduler),
       transport_(std::move(transport)),
       policy_(loop_),
-      router_(loop_, control_, config.max_cached_routes, [this] { OnQueryDone(); }),
+      router_(loop_, control_, transport_->GetHostCache(), config.max_cached_routes,
+              [this] { OnQueryDone(); }),
       sender_(scheduler, *transport_, policy_, router_.clock(), timeout_, statistics),
       control_(loop_, *transport_, policy_.breakers(), seeds, statistics) {
   transport_->SetHandler(this);

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "base/prefetch.h"
+#include "client/routing/shared_scopes.h"
 #include "routing/announced_routes.h"
 #include "routing/route_table.h"
 
@@ -18,6 +19,9 @@ constexpr Duration kRejectionDuration = 2s;
 constexpr Duration kQueryTimeout = 60s;
 // For a query that no call waits for: a lost one is a sign of overload, and is repeated once.
 constexpr Duration kOptionalQueryTimeout = 200ms;
+// A reply that waited in a socket for longer, as it does while a blocking client is idle, is
+// obsolete.
+constexpr Duration kMaxReplyAge = 10s;
 constexpr Duration kMinRecheckInterval = 100ms;
 constexpr Duration kMaxRecheckInterval = 4s;
 constexpr uint32_t kMinReloadThreshold = 8;
@@ -35,11 +39,13 @@ bool IsWholeNamespace(const pb::RouteScope& scope) {
 
 }  // namespace
 
-Router::Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done)
+Router::Router(EventLoop& loop, ControlCaller& control, HostCache* host_cache,
+               size_t max_route_count, Task on_query_done)
     : cache_(max_route_count, loop.GenerateRandom()),
       loop_(loop),
       clock_(loop),
       control_(control),
+      host_cache_(host_cache),
       on_query_done_(std::move(on_query_done)),
       query_pause_(loop),
       reload_threshold_(kMinReloadThreshold) {}
@@ -117,7 +123,51 @@ void Router::QueryRoute(Call& call) {
   if (is_querying_) return;
   pb::RouteQuery query = MakeQuery(call);
   query.set_omit_scope(cache_.IsCovered(hash_seed_, GetKey(call)));
+  if (!query.omit_scope() && QueryHostCache(call)) return;
   SendQuery(std::move(query), &call, kQueryTimeout);
+}
+
+// A write asks a node: it cannot leave a shard that an obsolete route has led it to.
+bool Router::QueryHostCache(Call& call) {
+  if (host_cache_ == nullptr || call.GetRequestClass() == RequestClass::kWrite ||
+      call.progress.has_queried_route) {
+    return false;
+  }
+  std::optional<pb::RouteUpdate> update = LoadSharedScope(*host_cache_, GetKey(call).directory);
+  if (!update || (has_hash_seed_ && update->hash_seed() != hash_seed_)) return false;
+  is_querying_ = call.progress.has_queried_route = true;
+  // Not at once: the other calls of this iteration have chosen their routes without the scope.
+  query_pause_.Start(0s, [this, update = *std::move(update)]() mutable {
+    ApplySharedScope(std::move(update));
+    EndQuery(true);
+  });
+  return true;
+}
+
+void Router::ApplySharedScope(pb::RouteUpdate update) {
+  if (!std::exchange(has_hash_seed_, true)) hash_seed_ = update.hash_seed();
+  if (update.hash_seed() != hash_seed_) return;
+  for (pb::GroupLocation& location : *update.mutable_groups()) {
+    if (FindChannel(location.group()) != nullptr) location.Clear();  // Ours may be newer.
+  }
+  cache_.ClearIfFull();
+  ApplyLocations(update, kControllerGroup);
+  ApplyScope(update.scope());
+  // The next replies then bring the changes since the scope was stored.
+  if (feed_position_ == 0 || update.feed_position() < feed_position_) {
+    feed_position_ = update.feed_position();
+  }
+}
+
+// The host's cache may be from a former cluster with the same addresses and credentials.
+void Router::ApplyHashSeed(uint64_t hash_seed) {
+  if (std::exchange(is_hash_seed_confirmed_, true)) return;
+  if (std::exchange(has_hash_seed_, true) && hash_seed != hash_seed_) {
+    DiscardSharedScopes(*host_cache_);
+    cache_.Clear();
+    feed_position_ = 0;
+  }
+  hash_seed_ = hash_seed;
 }
 
 void Router::ProbeCluster() { SendQuery({}, nullptr, kQueryTimeout); }
@@ -146,7 +196,10 @@ void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeou
        sent_at = loop_.Now()](Result<pb::ControlReply> reply) {
         if (!reply.ok() || !reply->has_routes()) return EndQuery(false);
         const pb::RouteUpdate& update = reply->routes();
-        if (!std::exchange(has_hash_seed_, true)) hash_seed_ = update.hash_seed();
+        ApplyHashSeed(update.hash_seed());
+        if (host_cache_ != nullptr && update.has_scope() && loop_.Now() - sent_at < kMaxReplyAge) {
+          StoreSharedScope(update, *host_cache_);
+        }
         cache_.ClearIfFull();
         ApplyIssueTime(update, sent_at);
         ApplyLocations(update, kControllerGroup);
@@ -178,10 +231,8 @@ void Router::EndQuery(bool is_useful) {
   on_query_done_();
 }
 
-// A reply that waited in a socket for long, as it does while a blocking client is idle, has an
-// obsolete time.
 void Router::ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at) {
-  if (update.issue_time_us() != 0 && loop_.Now() - requested_at < 10s) {
+  if (update.issue_time_us() != 0 && loop_.Now() - requested_at < kMaxReplyAge) {
     clock_.Synchronize(update.issue_time_us());
   }
 }
@@ -263,6 +314,7 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
   if (!update.ParseFromArray(reply.routes.data(), static_cast<int>(reply.routes.size()))) {
     update.Clear();
   }
+  if (update.hash_seed() != 0) ApplyHashSeed(update.hash_seed());
   cache_.ClearIfFull();
   ApplyIssueTime(update, call.binding.sent_at);
   const bool names_leader = ApplyLocations(update, reply.disposition == Disposition::kNotLeader

@@ -17,7 +17,9 @@ namespace ridgeway {
 class Router {
  public:
   // `on_query_done` runs after each query, whatever its result, and when a held write may be sent.
-  Router(EventLoop& loop, ControlCaller& control, size_t max_route_count, Task on_query_done);
+  // `host_cache` may be null.
+  Router(EventLoop& loop, ControlCaller& control, HostCache* host_cache, size_t max_route_count,
+         Task on_query_done);
 
   const ClusterClock& clock() const { return clock_; }
   void InvalidateClock() { clock_.Invalidate(); }
@@ -63,6 +65,9 @@ class Router {
   pb::RouteQuery MakeQuery(const Call& call) const;
   void SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeout);
   void EndQuery(bool is_useful);
+  bool QueryHostCache(Call& call);
+  void ApplySharedScope(pb::RouteUpdate update);
+  void ApplyHashSeed(uint64_t hash_seed);
 
   void ApplyIssueTime(const pb::RouteUpdate& update, TimePoint requested_at);
   bool ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_shard);
@@ -86,6 +91,8 @@ class Router {
   EventLoop& loop_;
   ClusterClock clock_;
   ControlCaller& control_;
+  HostCache* const host_cache_;
+  bool is_hash_seed_confirmed_ = false;  // By a node, rather than by `host_cache_`.
   Task on_query_done_;
 
   // Routes that a shard has just denied. The nodes' tables may still have them.

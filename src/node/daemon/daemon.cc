@@ -250,6 +250,19 @@ class Daemon {
     if (may_be_expired_) return;  // At that time the peers' certificates may look expired too.
     endpoint_->SetWallTime(wall_time);
     endpoint_->SetIssuingTickets(has_ticket_keys_ && time.IsSynchronized());
+    InstallMemberAddresses();
+  }
+
+  void InstallMemberAddresses() {
+    if (node_ == nullptr || node_->GetMember() == nullptr) return;
+    const ClusterMap& map = node_->GetMember()->map_copy().map();
+    if (std::exchange(installed_map_version_, map.version()) == map.version()) return;
+    std::vector<Address> addresses;
+    for (const auto& [id, record] : map.nodes()) {
+      const Result<Address> address = Address::Parse(record.address());
+      if (record.up() && IsClusterMember(record) && address.ok()) addresses.push_back(*address);
+    }
+    endpoint_->SetMemberAddresses(std::move(addresses));
   }
 
   // Runs on a thread of the HTTP server. The loop only copies the counters.
@@ -307,6 +320,7 @@ class Daemon {
   std::unique_ptr<Node> node_;
   std::unique_ptr<Dashboard> dashboard_;
   std::unique_ptr<HttpServer> http_server_;
+  uint64_t installed_map_version_ = 0;
   bool has_ticket_keys_ = false;
   bool may_be_expired_ = false;  // Every estimate of the time was past the certificate's expiry.
   bool is_stopping_ = false;

@@ -44,6 +44,14 @@ bool RunOpenSslCipher(bool encrypt, const SecretKey& key, const Nonce& nonce,
          (!encrypt || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
 }
 
+template <typename Digest>
+Digest ComputeDigest(std::string_view bytes) {
+  InitializeSodium();
+  Digest digest;
+  crypto_generichash(digest.data(), digest.size(), AsBytes(bytes.data()), bytes.size(), nullptr, 0);
+  return digest;
+}
+
 }  // namespace
 
 void FillRandom(void* output, size_t byte_count) {
@@ -65,12 +73,9 @@ uint64_t HashWithKey(const KeyLabel& key, std::string_view bytes) {
   return hash;
 }
 
-KeyLabel HashToLabel(std::string_view bytes) {
-  InitializeSodium();
-  KeyLabel label;
-  crypto_generichash(label.data(), label.size(), AsBytes(bytes.data()), bytes.size(), nullptr, 0);
-  return label;
-}
+KeyLabel HashToLabel(std::string_view bytes) { return ComputeDigest<KeyLabel>(bytes); }
+
+SecretKey HashToKey(std::string_view bytes) { return ComputeDigest<SecretKey>(bytes); }
 
 AeadLibrary GetPreferredAeadLibrary() {
   InitializeSodium();

@@ -26,6 +26,9 @@ uint64_t HashWithKey(const KeyLabel& key, std::string_view bytes);
 // BLAKE2b with 128 bits of output.
 KeyLabel HashToLabel(std::string_view bytes);
 
+// BLAKE2b with 256 bits of output.
+SecretKey HashToKey(std::string_view bytes);
+
 // Both produce the same bytes. libsodium is faster for short messages, but needs AES-NI.
 enum class AeadLibrary : uint8_t { kSodium, kOpenSsl };
 AeadLibrary GetPreferredAeadLibrary();

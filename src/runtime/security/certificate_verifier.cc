@@ -20,9 +20,11 @@ int IgnoreStartTime(int is_valid, X509_STORE_CTX* store) {
 
 }  // namespace
 
-CertificateVerifier::CertificateVerifier(const X509& own_certificate)
-    : own_start_time_s_(ToUnixSeconds(X509_get0_notBefore(&own_certificate))),
-      own_expiry_time_s_(ToUnixSeconds(X509_get0_notAfter(&own_certificate))) {}
+void CertificateVerifier::SetOwnCertificate(const X509& certificate) {
+  const std::lock_guard lock(mutex_);
+  own_start_time_s_ = ToUnixSeconds(X509_get0_notBefore(&certificate));
+  own_expiry_time_s_ = ToUnixSeconds(X509_get0_notAfter(&certificate));
+}
 
 void CertificateVerifier::SetWallTime(TimePoint now, Duration wall_time) {
   const std::lock_guard lock(mutex_);
@@ -38,6 +40,11 @@ void CertificateVerifier::AddRevokedSerials(std::span<const SerialNumber> serial
 bool CertificateVerifier::IsRevoked(SerialNumber serial) const {
   const std::lock_guard lock(mutex_);
   return revoked_serials_.contains(serial);
+}
+
+std::vector<SerialNumber> CertificateVerifier::GetRevokedSerials() const {
+  const std::lock_guard lock(mutex_);
+  return {revoked_serials_.begin(), revoked_serials_.end()};
 }
 
 bool CertificateVerifier::VerifyChain(X509_STORE_CTX& store) const {

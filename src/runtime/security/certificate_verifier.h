@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/time.h"
 #include "runtime/security/credentials.h"
@@ -18,7 +19,8 @@ namespace ridgeway {
 // could only fail a party whose clock is behind. Thread-safe.
 class CertificateVerifier {
  public:
-  explicit CertificateVerifier(const X509& own_certificate);
+  // Must precede VerifyChain.
+  void SetOwnCertificate(const X509& certificate);
 
   // Expiry is from now on decided by a clock that shows `wall_time` at `now`, and not by this
   // machine's wall clock.
@@ -26,6 +28,7 @@ class CertificateVerifier {
 
   void AddRevokedSerials(std::span<const SerialNumber> serials);
   bool IsRevoked(SerialNumber serial) const;
+  std::vector<SerialNumber> GetRevokedSerials() const;
 
   // Never decreases. Takes no lock.
   uint32_t GetRevokedCount() const { return revoked_count_; }
@@ -36,8 +39,8 @@ class CertificateVerifier {
  private:
   int64_t GetVerificationTimeSeconds() const;
 
-  const int64_t own_start_time_s_;
-  const int64_t own_expiry_time_s_;
+  int64_t own_start_time_s_ = 0;
+  int64_t own_expiry_time_s_ = 0;
   std::atomic<uint32_t> revoked_count_ = 0;
   mutable std::mutex mutex_;
   std::optional<Duration> wall_offset_;  // From the monotonic time.

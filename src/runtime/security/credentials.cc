@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "base/check.h"
 #include "runtime/security/aead.h"
 #include "runtime/security/identity.h"
@@ -14,6 +16,19 @@ namespace {
 constexpr std::string_view kFileKind = "credentials";
 constexpr char kAuthorityLabel[] = "RIDGEWAY AUTHORITY";
 constexpr std::array<std::string_view, 3> kRoleNames = {"client", "admin", "node"};
+
+// Remembers the last result, because each forked worker loads its parent's file again, and OpenSSL
+// takes half a millisecond to decode a certificate.
+Result<Credentials> DecodeCredentialsOnce(const std::string& pem) {
+  const ForkGuard fork_guard;
+  static std::mutex mutex;
+  static auto& last = *new std::pair<std::string, Credentials>;
+  const std::lock_guard lock(mutex);
+  if (!pem.empty() && pem == last.first) return last.second;
+  Result<Credentials> credentials = DecodeCredentials(pem);
+  if (credentials.ok()) last = {pem, *credentials};
+  return credentials;
+}
 
 }  // namespace
 
@@ -56,7 +71,7 @@ Status SaveCredentials(const Credentials& credentials, const std::string& path) 
 Result<Credentials> LoadCredentials(const std::string& path) {
   const Result<std::string> pem = ReadSecretFile(path);
   if (!pem.ok()) return pem.status();
-  Result<Credentials> credentials = DecodeCredentials(*pem);
+  Result<Credentials> credentials = DecodeCredentialsOnce(*pem);
   if (credentials.ok()) return credentials;
   return Status(credentials.code(), fmt::format("credentials file {}: {}", QuoteText(path),
                                                 credentials.status().message()));

@@ -64,6 +64,9 @@ struct RequestHeader {
   uint8_t feature_version = kFeatureVersion;  // That of the payload.
   GroupId destination = 0;
   Ticket ticket;
+  // Random for each client. Requests and replies are sealed with DeriveKey(session key, salt), so
+  // clients that share a ticket cannot take each other's replies for their own.
+  KeyLabel salt{};
   // The last two that the client received, since it may have an IPv4 and an IPv6 address.
   std::array<AddressToken, 2> address_tokens{};
   Nonce nonce{};
@@ -83,7 +86,7 @@ struct ReplyHeader {
 inline constexpr size_t kFragmentBytes = kMaxDatagramBytes - sizeof(ReplyHeader) - kTagBytes;
 inline constexpr size_t kMaxFragmentCount = (kMaxReplyFrameBytes - 1) / kFragmentBytes + 1;
 
-static_assert(sizeof(RequestHeader) == 64 && sizeof(ReplyHeader) == 24);
+static_assert(sizeof(RequestHeader) == 80 && sizeof(ReplyHeader) == 24);
 static_assert(sizeof(RequestHeader) + kMaxDatagramFrameBytes + kTagBytes <= kMaxDatagramBytes);
 
 template <typename Structure>

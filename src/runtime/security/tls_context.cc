@@ -74,24 +74,34 @@ Status InstallCredentials(SSL_CTX* context, const Credentials& credentials) {
 }  // namespace
 
 Result<TlsContext> TlsContext::Create(const Credentials& credentials) {
-  const ForkGuard fork_guard;
-  OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
-  if (!context || !ConfigureProtocol(context.get())) {
-    return Status(ErrorCode::kIoError, "cannot configure TLS: " + TakeOpenSslError());
-  }
-  if (const Status status = InstallCredentials(context.get(), credentials); !status.ok()) {
-    return Status(status.code(), "invalid credentials: " + status.message());
-  }
-  return TlsContext(std::move(context));
+  TlsContext context;
+  RIDGEWAY_RETURN_IF_ERROR(context.Initialize(credentials));
+  return context;
 }
 
-TlsContext::TlsContext(OpenSslPointer<SSL_CTX> context)
-    : context_(std::move(context)),
-      verifier_(std::make_unique<CertificateVerifier>(*SSL_CTX_get0_certificate(context_.get()))) {
+TlsContext TlsContext::CreateDeferred(const Credentials& credentials) {
+  TlsContext context;
+  context.deferred_credentials_ = std::make_unique<Credentials>(credentials);
+  return context;
+}
+
+// The authorities are installed last, so after a failure the context trusts no certificate.
+Status TlsContext::Initialize(const Credentials& credentials) const {
+  const ForkGuard fork_guard;
+  context_.reset(SSL_CTX_new(TLS_method()));
+  if (!context_ || !ConfigureProtocol(context_.get())) {
+    return Status(ErrorCode::kIoError, "cannot configure TLS: " + TakeOpenSslError());
+  }
+  if (const Status status = InstallCredentials(context_.get(), credentials); !status.ok()) {
+    return Status(status.code(), "invalid credentials: " + status.message());
+  }
+  verifier_->SetOwnCertificate(*SSL_CTX_get0_certificate(context_.get()));
   SSL_CTX_set_cert_verify_callback(context_.get(), VerifyChain, verifier_.get());
+  return {};
 }
 
 OpenSslPointer<SSL> TlsContext::CreateSession() const {
+  if (deferred_credentials_) (void)Initialize(*std::exchange(deferred_credentials_, nullptr));
   const ForkGuard fork_guard;
   OpenSslPointer<SSL> session(SSL_new(context_.get()));
   RIDGEWAY_CHECK(session != nullptr);

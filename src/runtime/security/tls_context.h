@@ -18,6 +18,10 @@ class TlsContext {
  public:
   static Result<TlsContext> Create(const Credentials& credentials);
 
+  // Saves the milliseconds that Create takes, until the first session, before which the context is
+  // not thread-safe. If Create would reject `credentials`, every handshake fails.
+  static TlsContext CreateDeferred(const Credentials& credentials);
+
   OpenSslPointer<SSL> CreateServerSession() const;
   OpenSslPointer<SSL> CreateClientSession(StreamProtocol protocol) const;
 
@@ -25,12 +29,14 @@ class TlsContext {
   CertificateVerifier& verifier() const { return *verifier_; }
 
  private:
-  explicit TlsContext(OpenSslPointer<SSL_CTX> context);
+  TlsContext() = default;
 
+  Status Initialize(const Credentials& credentials) const;
   OpenSslPointer<SSL> CreateSession() const;
 
-  OpenSslPointer<SSL_CTX> context_;
-  std::unique_ptr<CertificateVerifier> verifier_;
+  mutable OpenSslPointer<SSL_CTX> context_;
+  mutable std::unique_ptr<Credentials> deferred_credentials_;
+  std::unique_ptr<CertificateVerifier> verifier_ = std::make_unique<CertificateVerifier>();
 };
 
 struct RemoteParty {

@@ -232,7 +232,20 @@ std::string FakeCluster::ReadPage(const Request& request, NameHash partition_las
 }
 
 std::unique_ptr<AsyncClient> ClientFixture::CreateClient(const ClientConfig& config) {
-  return CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
+  struct Transport final : ClientTransport {
+    explicit Transport(ClientFixture& owner) : fixture(owner) {}
+    void SetHandler(Handler* handler) override { inner->SetHandler(handler); }
+    HostCache* GetHostCache() override { return fixture.host_cache_; }
+    void Send(const Address& node, GroupId destination, std::string_view frame,
+              Delivery delivery) override {
+      if (delivery == Delivery::kStream) ++fixture.stream_frame_count_;
+      inner->Send(node, destination, frame, delivery);
+    }
+
+    ClientFixture& fixture;
+    const std::unique_ptr<ClientTransport> inner = fixture.client_process_.CreateClientTransport();
+  };
+  return CreateAsyncClient(client_process_.GetLoop(), std::make_unique<Transport>(*this),
                            {cluster_.GetAddresses()}, config);
 }
 

@@ -116,6 +116,8 @@ class ClientFixture : public testing::Test {
   FakeCluster cluster_{simulator_};
   simulation::Machine& client_machine_ = simulator_.AddMachine();
   simulation::Process& client_process_ = client_machine_.Start();
+  HostCache* host_cache_ = nullptr;  // For CreateClient.
+  size_t stream_frame_count_ = 0;
   std::unique_ptr<AsyncClient> client_;
 };
 

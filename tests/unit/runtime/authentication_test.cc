@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/linux/client/file_host_cache.h"
 #include "runtime/linux/net/receive_batch.h"
 #include "runtime/linux/net/stream_message.h"
 #include "runtime/security/envelope.h"
@@ -106,6 +107,29 @@ TEST_F(AuthenticationTest, DamagedDatagramsAreIgnoredInBothDirections) {
   sink.Send(client_address, reply);
   ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
   EXPECT_THAT(client.frames, testing::ElementsAre("secret path"));
+}
+
+TEST_F(AuthenticationTest, ClientIgnoresTheReplyToAnotherWithTheSameTicket) {
+  TestNode& node = StartWildcardNode();
+  DatagramSink sink(node.address.port);
+  const ClientNetworkOptions options = MakeClientOptions();
+  std::vector<std::string> replies;
+  Address client_address;
+  for (const char* frame : {"first", "second"}) {
+    TestClient& client = StartClient(options);
+    client.transport = client.network->CreateTransport(
+        OpenHostCache(testing::TempDir() + "missing-directory", options.credentials, {}));
+    client.transport->SetHandler(&client);
+    client.SendDatagram(sink.GetAddress(), frame);
+    const std::string request = WaitForDatagram(sink);
+    client_address = sink.GetLastSource();
+    sink.Send(node.address, request);
+    replies.push_back(WaitForDatagram(sink));
+  }
+  ASSERT_EQ(node.endpoint->GetStatistics().issued_ticket_count, 1U);
+  for (const std::string& reply : replies) sink.Send(client_address, reply);
+  ASSERT_TRUE(WaitUntil([&] { return !clients.back()->frames.empty(); }));
+  EXPECT_THAT(clients.back()->frames, testing::ElementsAre("second"));
 }
 
 // The sink forwards a request whose token is that of the client's address, and not of its own.

@@ -129,6 +129,49 @@ TEST_F(ClientTransportTest, FirstTicketComesFromAResponsiveNode) {
   EXPECT_EQ(node.endpoint->GetStatistics().failed_handshake_count, 0);
 }
 
+TEST_F(ClientTransportTest, HandshakesSpreadFromOneSeedOverAllNodes) {
+  std::vector<Address> addresses(4);
+  for (Address& address : addresses) address = StartNode().address;
+  nodes[0]->endpoint->SetMemberAddresses(addresses);
+  for (int count = 0; count < 100; ++count) {
+    TestClient& client = StartClient();
+    client.transport->SetTicketSources({addresses[0]});
+    client.SendDatagram(addresses[0], "query", kNodeService);
+    ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+  }
+  for (const auto& node : nodes) {
+    EXPECT_GT(node->endpoint->GetStatistics().handshake_count, 0U);
+    EXPECT_GT(node->destinations.size(), 0U);
+  }
+}
+
+TEST_F(ClientTransportTest, SeedIssuesTheTicketIfTheReferredNodesAreDown) {
+  TestNode& seed = StartNode();
+  seed.endpoint->SetMemberAddresses({StartNode().address, StartNode().address});
+  nodes.resize(1);
+  TestClient& client = StartClient();
+  client.transport->SetTicketSources({seed.address});
+  EXPECT_EQ(Call(client, seed.address, "first"), "first");
+}
+
+TEST_F(ClientTransportTest, FrameOnAnEvictedConnectionIsReportedAsLost) {
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.max_client_connection_count = 1;
+  TestNode& node = StartNode(options);
+  const std::string large_frame = MakePattern(2000);
+  // Like that of a blocking client, this loop runs only during a call.
+  const std::unique_ptr<LinuxEventLoop> idle_loop = *LinuxEventLoop::Create();
+  TestClient client;
+  client.network = *ClientNetwork::Create(*idle_loop, MakeClientOptions());
+  client.transport = client.network->CreateTransport();
+  client.transport->SetHandler(&client);
+  client.SendDatagram(node.address, large_frame);
+  ASSERT_TRUE(RepeatUntil([&] { idle_loop->RunOnce(0s); }, [&] { return !client.frames.empty(); }));
+  ASSERT_EQ(Call(StartClient(), node.address, large_frame), large_frame);
+  client.SendDatagram(node.address, large_frame);
+  EXPECT_TRUE(idle_loop->RunUntil([&] { return !client.unreachable_nodes.empty(); }, kTestTimeout));
+}
+
 TEST_F(ClientTransportTest, SecondNodeCannotShareThePort) {
   NodeEndpointOptions options = MakeNodeOptions();
   options.listen_address = StartNode().address;

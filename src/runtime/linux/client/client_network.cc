@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "runtime/linux/client/client_streams.h"
 #include "runtime/linux/client/connectivity_probe.h"
+#include "runtime/linux/client/shared_ticket.h"
 #include "runtime/linux/net/stream_message.h"
 #include "runtime/security/identity.h"
 
@@ -18,6 +19,13 @@ constexpr Duration kMaxHoldTime = 2s;
 // be paused; if it is only busy, the other fetches are abandoned before they cost much.
 constexpr Duration kMinFetchInterval = 10ms;
 constexpr Duration kMaxFetchInterval = 3s;
+
+// While another client of the host fetches a ticket, the host's cache is polled, at intervals that
+// grow with the wait. After kMaxLockHoldTime, one more client fetches; after kMaxSharedFetchWait,
+// all.
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxLockHoldTime = 500ms;
+constexpr Duration kMaxSharedFetchWait = 5s;
 
 // Far below the usage limits of AES-GCM, even if each request draws a whole train.
 constexpr uint32_t kMaxDatagramsPerTicket = 1 << 24;
@@ -57,10 +65,13 @@ class LinuxClientTransport final : public ClientTransport,
                                    private DatagramChannel::Handler,
                                    private ClientStreams::Handler {
  public:
-  explicit LinuxClientTransport(SharedState& shared)
+  LinuxClientTransport(SharedState& shared, std::shared_ptr<HostCache> host_cache)
       : shared_(shared),
         channel_(shared.resources, *this),
-        streams_(shared.loop, shared.context, *this) {}
+        streams_(shared.loop, shared.context, *this),
+        host_cache_(std::move(host_cache)) {}
+
+  HostCache* GetHostCache() override { return host_cache_.get(); }
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
@@ -82,12 +93,10 @@ class LinuxClientTransport final : public ClientTransport,
       return streams_.SendFrame(node, destination, frame);
     }
     const TimePoint now = shared_.loop.Now();
-    const bool has_ticket =
-        now < ticket_expiry_ && ticket_generation_ == shared_.GetTicketGeneration();
-    if (!has_ticket || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket) {
+    if (!HasTicket(now) || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket) {
       FetchTicket(node, now);
     }
-    if (has_ticket) return SendDatagram(node, destination, frame, now);
+    if (HasTicket(now)) return SendDatagram(node, destination, frame, now);
     if (held_frames_.size() == kMaxHeldFrameCount) held_frames_.erase(held_frames_.begin());
     held_frames_.push_back({node, destination, std::string(frame), now});
   }
@@ -99,6 +108,10 @@ class LinuxClientTransport final : public ClientTransport,
     std::string frame;
     TimePoint time;
   };
+
+  bool HasTicket(TimePoint now) const {
+    return now < ticket_expiry_ && ticket_generation_ == shared_.GetTicketGeneration();
+  }
 
   void SendDatagram(const Address& node, GroupId destination, std::string_view frame,
                     TimePoint now) {
@@ -113,20 +126,46 @@ class LinuxClientTransport final : public ClientTransport,
 
   void FetchTicket(const Address& node, TimePoint now) {
     if (now < next_fetch_time_ || (fetch_count_ > 0 && shared_.fetcher.IsSaturated())) return;
+    if (host_cache_ && TryHostCache(node, now)) return;
     ++fetch_count_;
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.GenerateDuration(fetch_interval_);
     fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
-    shared_.fetcher.RequestTicket(node, std::exchange(ticket_sources_, {}), this,
-                                  guard_.Wrap([this, replaced_count = ticket_count_](
-                                                  const Address& issuer, const IssuedTicket* ticket,
-                                                  const ConnectionError& error) {
-                                    if (replaced_count != ticket_count_)
-                                      return;  // A concurrent fetch was faster.
-                                    --fetch_count_;
-                                    if (ticket == nullptr) return OnFetchFailed(issuer, error);
-                                    InstallTicket(*ticket);
-                                    SendHeldFrames(issuer);
-                                  }));
+    shared_.fetcher.RequestTicket(
+        node, std::exchange(ticket_sources_, {}), this,
+        guard_.Wrap([this, replaced_count = ticket_count_](const Address& issuer,
+                                                           const IssuedTicket* ticket,
+                                                           const ConnectionError& error) {
+          if (replaced_count != ticket_count_) return;  // A concurrent fetch was faster.
+          --fetch_count_;
+          if (ticket == nullptr) return OnFetchFailed(issuer, error);
+          if (host_cache_) {
+            StoreSharedTicket(*ticket, shared_.context.verifier(), *host_cache_);
+          }
+          InstallTicket(*ticket);
+          SendHeldFrames(issuer);
+        }));
+  }
+
+  // Returns false if this client must make a handshake itself.
+  bool TryHostCache(const Address& node, TimePoint now) {
+    if (poll_timer_.IsRunning() || AdoptSharedTicket()) return true;
+    if (fetch_lock_) return false;
+    fetch_lock_ = host_cache_->TryLock(kMaxLockHoldTime);
+    if (fetch_lock_) return AdoptSharedTicket();  // The previous holder may have just stored one.
+    waiting_since_ = std::min(waiting_since_, now);
+    if (now - waiting_since_ >= kMaxSharedFetchWait) return false;
+    poll_timer_.Start(kMinPollInterval + (now - waiting_since_) / 8,
+                      [this, node] { FetchTicket(node, shared_.loop.Now()); });
+    return true;
+  }
+
+  bool AdoptSharedTicket() {
+    const std::optional<IssuedTicket> ticket =
+        LoadSharedTicket(*host_cache_, shared_.context.verifier());
+    if (!ticket || ticket->session_key == channel_.GetTicket().session_key) return false;
+    InstallTicket(*ticket);
+    SendHeldFrames(std::nullopt);
+    return true;
   }
 
   void InstallTicket(const IssuedTicket& ticket) {
@@ -142,11 +181,14 @@ class LinuxClientTransport final : public ClientTransport,
     datagram_count_ = unanswered_count_ = 0;
     fetch_interval_ = kMinFetchInterval;
     next_fetch_time_ = now;
+    fetch_lock_.reset();
+    poll_timer_.Cancel();
+    waiting_since_ = TimePoint::max();
   }
 
   // The held frames for the node service are attempts of one query, which any node can answer. Only
-  // the last is sent, to the node that has just proved responsive.
-  void SendHeldFrames(const Address& responsive_node) {
+  // the last is sent, to the node that has just proved responsive, if there is one.
+  void SendHeldFrames(const std::optional<Address>& responsive_node) {
     const TimePoint now = shared_.loop.Now();
     const std::vector<HeldFrame> frames = std::exchange(held_frames_, {});
     const HeldFrame* query = nullptr;
@@ -158,10 +200,12 @@ class LinuxClientTransport final : public ClientTransport,
         SendDatagram(held.node, held.destination, held.frame, now);
       }
     }
-    if (query != nullptr) SendDatagram(responsive_node, kNodeService, query->frame, now);
+    if (query == nullptr) return;
+    SendDatagram(responsive_node.value_or(query->node), kNodeService, query->frame, now);
   }
 
   void OnFetchFailed(const Address& issuer, const ConnectionError& error) {
+    if (fetch_count_ == 0) fetch_lock_.reset();
     std::erase_if(held_frames_, [&issuer](const HeldFrame& held) { return held.node == issuer; });
     if (error.kind != ConnectionError::Kind::kOther) {
       // The failure was prompt, so another node can be tried at once.
@@ -223,6 +267,10 @@ class LinuxClientTransport final : public ClientTransport,
   Duration fetch_interval_ = kMinFetchInterval;
   std::vector<HeldFrame> held_frames_;
   std::vector<Address> ticket_sources_;
+  const std::shared_ptr<HostCache> host_cache_;
+  std::unique_ptr<HostCache::Lock> fetch_lock_;
+  TimePoint waiting_since_ = TimePoint::max();  // For the fetch of another client of the host.
+  Timer poll_timer_{shared_.loop};
   CallbackGuard guard_;
 };
 
@@ -231,8 +279,8 @@ class LinuxClientNetwork final : public ClientNetwork {
   LinuxClientNetwork(LinuxEventLoop& loop, TlsContext context, const ClientNetworkOptions& options)
       : shared_(loop, std::move(context), options) {}
 
-  std::unique_ptr<ClientTransport> CreateTransport() override {
-    return std::make_unique<LinuxClientTransport>(shared_);
+  std::unique_ptr<ClientTransport> CreateTransport(std::shared_ptr<HostCache> host_cache) override {
+    return std::make_unique<LinuxClientTransport>(shared_, std::move(host_cache));
   }
 
  private:
@@ -243,7 +291,8 @@ class LinuxClientNetwork final : public ClientNetwork {
 
 Result<std::unique_ptr<ClientNetwork>> ClientNetwork::Create(LinuxEventLoop& loop,
                                                              const ClientNetworkOptions& options) {
-  Result<TlsContext> context = TlsContext::Create(options.credentials);
+  Result<TlsContext> context = options.defers_tls ? TlsContext::CreateDeferred(options.credentials)
+                                                  : TlsContext::Create(options.credentials);
   if (!context.ok()) return context.status();
   return std::unique_ptr<ClientNetwork>(
       std::make_unique<LinuxClientNetwork>(loop, *std::move(context), options));

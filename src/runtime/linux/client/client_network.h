@@ -12,11 +12,14 @@ namespace ridgeway {
 struct ClientNetworkOptions {
   Credentials credentials;
 
+  // True if `credentials` have worked before, so that TLS can be set up when it is first needed.
+  bool defers_tls = false;
+
   // Sends every frame over TCP, for networks that are known to block UDP.
   bool force_tcp = false;
 
-  // Each transport has its own ticket, but one TLS handshake fetches up to this many. With 1, each
-  // transport costs the nodes what a separate machine does.
+  // One TLS handshake fetches tickets for up to this many transports. With 1, each transport
+  // without a HostCache costs the nodes what a separate machine does.
   size_t tickets_per_handshake = 256;
 
   // After datagrams have had no reply for one to two times this long, the network tests whether
@@ -38,8 +41,10 @@ class ClientNetwork {
   virtual ~ClientNetwork() = default;
 
   // The transport opens its socket and fetches its ticket on the first Send. It may be destroyed
-  // from its handler.
-  virtual std::unique_ptr<ClientTransport> CreateTransport() = 0;
+  // from its handler. It shares its ticket through `host_cache`, unless that is null.
+  virtual std::unique_ptr<ClientTransport> CreateTransport(
+      std::shared_ptr<HostCache> host_cache) = 0;
+  std::unique_ptr<ClientTransport> CreateTransport() { return CreateTransport(nullptr); }
 };
 
 }  // namespace ridgeway

@@ -35,7 +35,8 @@ void DatagramChannel::DetachSocket() {
 
 void DatagramChannel::SetTicket(const IssuedTicket& ticket) {
   ticket_ = ticket;
-  previous_session_key_ = std::exchange(session_key_, ticket.session_key);
+  FillRandom(salt_.data(), salt_.size());
+  previous_session_key_ = std::exchange(session_key_, DeriveKey(ticket.session_key, salt_));
 }
 
 void DatagramChannel::Send(const Address& node, DatagramType type, GroupId destination,
@@ -48,9 +49,10 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                              .is_write = is_write,
                              .destination = destination,
                              .ticket = ticket_.ticket,
+                             .salt = salt_,
                              .address_tokens = address_tokens_,
                              .nonce = resources_.nonces.GenerateNonce()};
-  SealDatagram(ticket_.session_key, header, payload,
+  SealDatagram(*session_key_, header, payload,
                resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
                                                  GetDatagramSize<RequestHeader>(payload.size())));
   const TimePoint now = resources_.loop.Now();

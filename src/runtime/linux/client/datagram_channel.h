@@ -61,8 +61,9 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
   bool awaits_reply_ = false;
   bool expects_one_reply_ = false;
   IssuedTicket ticket_;
+  KeyLabel salt_{};
   decltype(RequestHeader::address_tokens) address_tokens_{};  // The newest first.
-  std::optional<SecretKey> session_key_;
+  std::optional<SecretKey> session_key_;                      // Derived with `salt_`.
   std::optional<SecretKey> previous_session_key_;
   Reassembler partial_replies_;
 };

@@ -3,6 +3,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "runtime/linux/net/referral.h"
+
 namespace ridgeway {
 namespace {
 
@@ -13,13 +15,20 @@ constexpr Duration kProbeTimeout = 200ms;
 
 NodeSelector::NodeSelector(LinuxEventLoop& loop, std::span<const Address> nodes, Callback callback)
     : loop_(loop), callback_(std::move(callback)), timer_(loop) {
+  StartProbes(nodes, nodes.front());
+}
+
+void NodeSelector::StartProbes(std::span<const Address> nodes, Address fallback_node) {
+  fallback_node_ = fallback_node;
+  probes_.clear();
+  failed_count_ = 0;
   for (const Address& node : nodes) {
     Probe& probe = probes_.emplace_back(*this, node);
-    probe.dialer.emplace(loop, node, DialOptions(), [&probe](Descriptor socket, const auto&) {
+    probe.dialer.emplace(loop_, node, DialOptions(), [&probe](Descriptor socket, const auto&) {
       probe.OnConnected(std::move(socket));
     });
   }
-  timer_.Start(kProbeTimeout, [this] { Finish(probes_.front().node); });
+  timer_.Start(kProbeTimeout, [this] { Finish(fallback_node_); });
 }
 
 void NodeSelector::Probe::OnConnected(Descriptor connected) {
@@ -29,8 +38,17 @@ void NodeSelector::Probe::OnConnected(Descriptor connected) {
     return;
   }
   if (++selector.failed_count_ == selector.probes_.size()) {
-    selector.Finish(selector.probes_.front().node);
+    selector.Finish(selector.fallback_node_);
   }
+}
+
+void NodeSelector::Probe::OnReady(uint32_t /*events*/) {
+  Referral referral;
+  if (recv(socket.get(), &referral, sizeof(referral), 0) != sizeof(referral) ||
+      std::exchange(selector.is_referred_, true) || referral.front() == node) {
+    return selector.Finish(node);
+  }
+  selector.StartProbes(referral, node);
 }
 
 void NodeSelector::Finish(Address node) {

@@ -10,11 +10,13 @@ namespace ridgeway {
 
 // Finds the most responsive of a few nodes, at a tenth of the cost of a handshake. The kernel of a
 // paused node still accepts a connection, but only a running process closes one that is empty.
-// Destroying the selector cancels the callback.
+// If that node sends a Referral, the selection is repeated once among the nodes in it, so the seeds
+// of a cluster make no more handshakes than its other nodes. Destroying the selector cancels the
+// callback.
 class NodeSelector {
  public:
-  // Gets the first node that closes its connection, or else the first of `nodes`. Runs once, never
-  // from the constructor, and may destroy the selector.
+  // Gets the first node that closes its connection, or else the referring node or the first of
+  // `nodes`. Runs once, never from the constructor, and may destroy the selector.
   using Callback = absl::AnyInvocable<void(const Address& node)>;
 
   // `nodes` is not empty.
@@ -25,7 +27,7 @@ class NodeSelector {
     Probe(NodeSelector& owner, const Address& address) : selector(owner), node(address) {}
     ~Probe() override { selector.loop_.Unwatch(socket.get()); }
     void OnConnected(Descriptor connected);
-    void OnReady(uint32_t /*events*/) override { selector.Finish(node); }
+    void OnReady(uint32_t events) override;
 
     NodeSelector& selector;
     const Address node;
@@ -33,11 +35,14 @@ class NodeSelector {
     Descriptor socket;
   };
 
+  void StartProbes(std::span<const Address> nodes, Address fallback_node);
   void Finish(Address node);
 
   LinuxEventLoop& loop_;
   Callback callback_;
   std::list<Probe> probes_;
+  Address fallback_node_;
+  bool is_referred_ = false;
   size_t failed_count_ = 0;
   Timer timer_;
 };

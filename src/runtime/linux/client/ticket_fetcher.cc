@@ -43,7 +43,7 @@ void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> 
   }
   Fetch& fetch = waiting_fetches_.emplace_back(*this, node);
   fetch.requests.push_back({requester, std::move(callback)});
-  fetch.candidates.push_back(node);
+  if (!alternatives.empty()) fetch.candidates.push_back(node);
   std::ranges::remove_copy(alternatives, std::back_inserter(fetch.candidates), node);
   StartWaitingFetches();
 }
@@ -66,7 +66,7 @@ void TicketFetcher::StartWaitingFetches() {
     fetch.timer.Start(kFetchTimeout, [this, &fetch] {
       FinishFetch(fetch, {}, ConnectionError::FromErrno(ETIMEDOUT));
     });
-    if (fetch.candidates.size() == 1) {
+    if (fetch.candidates.empty()) {
       fetch.Connect(fetch.node);
     } else {
       fetch.selector.emplace(loop_, fetch.candidates,

@@ -21,7 +21,7 @@ class TicketFetcher {
 
   TicketFetcher(LinuxEventLoop& loop, const TlsContext& context, size_t tickets_per_handshake);
 
-  // Asks `node`, or the most responsive of it and `alternatives`.
+  // Asks `node` if `alternatives` is empty. Otherwise a NodeSelector starts with all of them.
   void RequestTicket(const Address& node, std::span<const Address> alternatives,
                      const void* requester, Callback callback);
 
@@ -48,7 +48,7 @@ class TicketFetcher {
     TicketFetcher& fetcher;
     const Address node;
     Address issuer;
-    std::vector<Address> candidates;  // Starts with `node`.
+    std::vector<Address> candidates;  // Empty, or starts with `node`.
     std::optional<NodeSelector> selector;
     std::vector<Request> requests;
     std::unique_ptr<TlsConnection> tls;

@@ -68,11 +68,12 @@ bool DatagramServer::ProcessDatagram(size_t index) {
   if (!header) return false;
   const auto ticket = access_control_.ResolveTicket(header->ticket);
   if (!ticket) return false;
-  const auto payload = OpenDatagram(ticket->session_key, *header, datagram, payload_);
+  const SecretKey client_key = DeriveKey(ticket->session_key, header->salt);
+  const auto payload = OpenDatagram(client_key, *header, datagram, payload_);
   if (!payload) return false;
 
   const AddressToken missing_token = ValidateSource(index, *header);
-  ClientOrigin origin = CreateOrigin(index, ticket->session_key, missing_token);
+  ClientOrigin origin = CreateOrigin(index, client_key, missing_token);
   const AccessControl::KnownCredential* credential = ticket->credential;
   if (ticket->is_key_retired || !FeatureVersionRange().Contains(header->feature_version) ||
       access_control_.GetWallTime(batch_time_) >= header->ticket.session.expires_at_s * 1s ||

@@ -1,11 +1,14 @@
 #include "runtime/linux/server/handshake_thread.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "runtime/linux/loop/background_thread.h"
+#include "runtime/linux/net/referral.h"
+#include "runtime/linux/net/socket.h"
 
 namespace ridgeway {
 namespace {
@@ -13,8 +16,9 @@ namespace {
 constexpr size_t kMaxAcceptsPerIteration = 16;
 constexpr Duration kAcceptPause = 10ms;
 
-// A client that got its ticket from another node has closed the connection after its first message.
-bool IsAbandoned(const Descriptor& socket) {
+// A client that got its ticket from another node has closed the connection after its first message,
+// and a NodeSelector before it.
+bool IsHalfClosed(const Descriptor& socket) {
   pollfd request{.fd = socket.get(), .events = POLLRDHUP};
   return poll(&request, 1, 0) > 0;
 }
@@ -29,7 +33,10 @@ HandshakeThread::HandshakeThread(LinuxEventLoop& node_loop,
       context_(std::move(context)),
       listener_(std::move(listener)),
       max_handshake_count_(max_handshake_count),
-      resume_timer_(*loop_) {}
+      resume_timer_(*loop_) {
+  // A connection is then accepted with its first message or its end, which tells a probe apart.
+  SetSocketOption(listener_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+}
 
 HandshakeThread::~HandshakeThread() {
   loop_->Stop();
@@ -54,6 +61,25 @@ void HandshakeThread::DialPeer(const Address& peer, DialOptions options, Callbac
   });
 }
 
+void HandshakeThread::SetMemberAddresses(std::vector<Address> addresses) {
+  loop_->Post([this, addresses = std::move(addresses)]() mutable {
+    member_addresses_ = std::move(addresses);
+  });
+}
+
+void HandshakeThread::SendReferral(const Descriptor& socket) {
+  static_assert(std::has_unique_object_representations_v<Referral>);
+  Referral referral;
+  const size_t member_count = member_addresses_.size();
+  if (member_count < referral.size()) return;
+  for (size_t index = 0; index < referral.size(); ++index) {
+    std::swap(member_addresses_[index],
+              member_addresses_[index + loop_->GenerateRandom() % (member_count - index)]);
+    referral[index] = member_addresses_[index];
+  }
+  send(socket.get(), &referral, sizeof(referral), MSG_NOSIGNAL | MSG_MORE);
+}
+
 void HandshakeThread::OnReady(uint32_t /*events*/) {
   for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
     if (accepted_count_ >= max_handshake_count_) return PauseAccepting();
@@ -62,7 +88,10 @@ void HandshakeThread::OnReady(uint32_t /*events*/) {
       if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.
       return;
     }
-    if (IsAbandoned(socket)) continue;
+    if (IsHalfClosed(socket)) {
+      SendReferral(socket);
+      continue;
+    }
     ++accepted_count_;
     AddHandshake(context_.CreateServerSession(), nullptr).Accept(std::move(socket));
   }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <thread>
+#include <vector>
 
 #include "runtime/linux/net/tls_connection.h"
 
@@ -29,6 +30,9 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
 
   void DialPeer(const Address& peer, DialOptions options, Callback callback);
 
+  // Sets the nodes from which each Referral is drawn.
+  void SetMemberAddresses(std::vector<Address> addresses);
+
   CertificateVerifier& GetVerifier() const { return context_.verifier(); }
   uint64_t GetSuccessCount() const { return success_count_; }
   uint64_t GetFailureCount() const { return failure_count_; }
@@ -43,6 +47,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   void OnEstablished(TlsConnection& connection) override;
   void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
   TlsConnection& AddHandshake(OpenSslPointer<SSL> session, Callback callback);
+  void SendReferral(const Descriptor& socket);
   void PauseAccepting();
   void ResumeAccepting();
 
@@ -55,6 +60,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   size_t accepted_count_ = 0;
   Callback on_accepted_;
   absl::flat_hash_map<TlsConnection*, Handshake> handshakes_;
+  std::vector<Address> member_addresses_;
   Timer resume_timer_;
   std::atomic<uint64_t> success_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;

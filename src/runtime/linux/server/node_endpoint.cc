@@ -25,6 +25,7 @@ constexpr size_t kMaxPeerHandshakeCount = 64;
 
 // One for each of the Listeners.
 using HandshakeThreads = std::array<std::unique_ptr<HandshakeThread>, 2>;
+constexpr size_t kClientThreadIndex = 0;
 constexpr size_t kPeerThreadIndex = 1;
 
 Result<std::unique_ptr<HandshakeThread>> CreateHandshakeThread(LinuxEventLoop& loop,
@@ -87,6 +88,10 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     peers_.CloseRevokedConnections();
     streams_.SetRevokedNodes(node_serials);
     if (access_control_.IsRevoked(serial_)) on_revoked_();
+  }
+
+  void SetMemberAddresses(std::vector<Address> addresses) override {
+    handshakes_[kClientThreadIndex]->SetMemberAddresses(std::move(addresses));
   }
 
   void SetWallTime(Duration wall_time) override {

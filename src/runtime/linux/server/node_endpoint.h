@@ -79,6 +79,9 @@ class NodeEndpoint {
   virtual void SetRevokedSerials(const std::vector<SerialNumber>& serials,
                                  const std::vector<SerialNumber>& node_serials) = 0;
 
+  // Sets the nodes over which the handshakes of new clients are spread, this one included.
+  virtual void SetMemberAddresses(std::vector<Address> addresses) = 0;
+
   // Sets the clock by which tickets and certificates expire. It starts at the local wall time.
   virtual void SetWallTime(Duration wall_time) = 0;
 
