@@ -6,6 +6,7 @@
 #include "cli/errors.h"
 #include "client/client_core.h"
 #include "client/client_factory.h"
+#include "runtime/linux/client/file_host_cache.h"
 #include "runtime/linux/net/resolver.h"
 
 namespace ridgeway::bench {
@@ -71,7 +72,9 @@ Result<std::unique_ptr<ClientPool>> ClientPool::Create(LinuxEventLoop& loop,
   pool->has_outages_ = has_outages;
   pool->seeds_ = std::move(seeds);
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
-  pool->network_options_ = {credentials, config.force_tcp, config.tickets_per_handshake};
+  pool->network_options_ = {.credentials = credentials,
+                            .force_tcp = config.force_tcp,
+                            .tickets_per_handshake = config.tickets_per_handshake};
   RIDGEWAY_RETURN_IF_ERROR(pool->AddClients(count));
   return pool;
 }
@@ -105,8 +108,18 @@ Status ClientPool::Restart() {
   return AddClients(count);
 }
 
-AsyncClient& ClientPool::AddExtraClient() {
-  return *extra_clients_.emplace_back(CreateClient(networks_.back()->CreateTransport()));
+Status ClientPool::SeparateHandshakes() {
+  network_options_.tickets_per_handshake = 1;
+  return AddClients(0);
+}
+
+AsyncClient& ClientPool::AddExtraClient(const std::string& cache_directory) {
+  std::shared_ptr<HostCache> cache;
+  if (!cache_directory.empty()) {
+    cache = OpenHostCache(cache_directory, network_options_.credentials, config_.seeds);
+  }
+  return *extra_clients_.emplace_back(
+      CreateClient(networks_.back()->CreateTransport(std::move(cache))));
 }
 
 Counters ClientPool::TakeStatistics() {

@@ -33,8 +33,12 @@ class ClientPool {
   // make. The old clients lose their sockets, and their pending operations time out.
   Status Restart();
 
-  // Returns a new client without a route or a ticket. It is not counted in size().
-  AsyncClient& AddExtraClient();
+  // Later clients share no TLS handshake, like separate processes.
+  Status SeparateHandshakes();
+
+  // Returns a new client, which is not counted in size(). It has no route and no ticket but those
+  // of the other clients with the same `cache_directory`, if that is not empty.
+  AsyncClient& AddExtraClient(const std::string& cache_directory = {});
 
   // In a client's callback, the shard that answered or was tried last. Otherwise 0.
   ShardId completion_shard() const { return completion_shard_; }

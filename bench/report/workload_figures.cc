@@ -50,6 +50,17 @@ void AddFaultFigures(const RunResult& result, Json& figures) {
   }
 }
 
+void AddJobStartFigures(const RunResult& result, Json& figures) {
+  const Histogram& latency = GetLookups(result, kJobStartPhase, TrafficClass::kNewClient).latency;
+  figures["workers"] = latency.count();
+  figures["slowest_first_answer_s"] = DescribeTime(latency.maximum());
+  figures["route_queries_per_worker"] =
+      MakeRatio(static_cast<double>(GetCounter(
+                    result.measurements.client_counters_by_phase[kJobStartPhase], "route_queries")),
+                static_cast<double>(latency.count()));
+  AddIsolationFigures(result, figures);
+}
+
 void AddCheckpointTimings(const Measurements& measurements, Json& figures) {
   for (const auto& [name, histogram] : measurements.timings) {
     figures[name + "_ms"] = RoundFigure(ToMilliseconds(histogram.maximum()));
@@ -162,6 +173,8 @@ Json BuildWorkloadFigures(const RunResult& result) {
   if (options.workload == "blip" && phase_count > kBlipReturnPhase) AddBlipFigures(result, figures);
   if (options.workload == "isolation" && phase_count > kIsolationFaultPhase)
     AddFaultFigures(result, figures);
+  if (options.workload == "job-start" && phase_count > kJobStartPhase)
+    AddJobStartFigures(result, figures);
   if (options.workload == "lookup-batch") figures["paths_per_batch"] = options.batch_size;
   if (options.workload == "list") {
     figures["listed_entries_per_s"] =

@@ -150,17 +150,18 @@ Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& op
   const IndexRange clients = IndexRange{0, options.client_count}.GetPart(placement.generator_index,
                                                                          options.generator_count);
   const uint64_t file_limit = RaiseFileLimit();
-  const uint64_t min_process_count = ChooseProcessCount(clients.size(), 0, 0, file_limit);
+  const uint64_t socket_count = clients.size() * GetSocketsPerClient(options);
+  const uint64_t min_process_count = ChooseProcessCount(socket_count, 0, 0, file_limit);
   const double request_rate =
       EstimateRequestRate(options) / static_cast<double>(options.generator_count);
-  const uint64_t process_count =
-      placement.process_count != 0
-          ? std::min(placement.process_count, clients.size())
-          : ChooseProcessCount(clients.size(), request_rate, CountCores(), file_limit);
+  const uint64_t process_count = std::min(
+      clients.size(), placement.process_count != 0 ? placement.process_count
+                                                   : ChooseProcessCount(socket_count, request_rate,
+                                                                        CountCores(), file_limit));
   if (process_count < min_process_count || process_count > kMaxProcessCount) {
     return MakeArgumentError(
         "{} clients with a limit of {} open files need from {} to {} processes, not {}",
-        clients.size(), file_limit, min_process_count, kMaxProcessCount, process_count);
+        socket_count, file_limit, min_process_count, kMaxProcessCount, process_count);
   }
   void* memory =
       mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);

@@ -31,8 +31,8 @@ void AddBlipPhases(Duration duration, Plan& plan) {
 }  // namespace
 
 std::vector<std::string> GetWorkloadNames() {
-  return {"peak",    "checkpoint", "release",      "oscillate", "blip",   "isolation", "hot-read",
-          "publish", "lookup",     "lookup-batch", "create",    "rename", "list"};
+  return {"peak",    "checkpoint", "release", "oscillate",    "blip",   "isolation", "hot-read",
+          "publish", "job-start",  "lookup",  "lookup-batch", "create", "rename",    "list"};
 }
 
 std::vector<std::string> GetBlipVariants() { return {"cut", "restart", "overload"}; }
@@ -55,6 +55,10 @@ Plan MakePlan(const RunOptions& options) {
     plan.AddPhase("file_start", std::min<Duration>(duration / 6, 2s));
     plan.AddPhase("file", duration / 3 - plan.duration());
     plan.AddPhase("subtree", duration - plan.duration());
+  } else if (options.workload == "job-start") {
+    plan.AddPhase("quiet", std::min(duration / 3, kMaxSidePhaseLength));
+    plan.AddPhase("start", std::min<Duration>(duration / 3, 2s));
+    plan.AddPhase("batches", duration - plan.duration());
   } else if (options.workload == "blip") {
     AddBlipPhases(duration, plan);
   } else if (options.workload == "isolation") {
@@ -82,7 +86,15 @@ double GetIsolationOverloadRate(const RunOptions& options) {
   return options.overload_rate > 0 ? options.overload_rate : kDefaultFactor * options.rate;
 }
 
+uint64_t GetSocketsPerClient(const RunOptions& options) {
+  return options.workload == "job-start" ? kWorkersPerHost + 1 : 1;
+}
+
 double EstimateRequestRate(const RunOptions& options) {
+  // Half of the clients are hosts, and the start of a worker costs about 20 requests.
+  if (options.workload == "job-start") {
+    return options.rate + static_cast<double>(options.client_count * kWorkersPerHost) * 10;
+  }
   // A path in a batch costs about a tenth of a request, and a listing several requests.
   if (options.workload == "lookup-batch") {
     return options.rate * (0.1 + 1 / static_cast<double>(options.batch_size));

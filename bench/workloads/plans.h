@@ -26,6 +26,10 @@ double GetIsolationOverloadRate(const RunOptions& options);
 // The number of requests per second that costs the generators as much as the workload does.
 double EstimateRequestRate(const RunOptions& options);
 
+// The most sockets that the workload has open at once, for each of RunOptions::client_count.
+uint64_t GetSocketsPerClient(const RunOptions& options);
+
+inline constexpr uint64_t kWorkersPerHost = 64;
 inline constexpr double kBlipOverloadFactor = 20;
 
 // Indexed by IsolationFault.
@@ -34,6 +38,7 @@ inline constexpr std::array kIsolationFaultNames = {"overload", "pause-leader", 
 // Indexes of Plan::phases.
 inline constexpr size_t kIsolationQuietPhase = 1;
 inline constexpr size_t kIsolationFaultPhase = 2;
+inline constexpr size_t kJobStartPhase = 1;
 inline constexpr size_t kBlipCutPhase = 1;
 inline constexpr size_t kBlipReturnPhase = 2;
 inline constexpr size_t kOscillateSteadyPhase = 3;

@@ -10,6 +10,7 @@
 #include "bench/workloads/final_pass.h"
 #include "bench/workloads/hot_read.h"
 #include "bench/workloads/isolation.h"
+#include "bench/workloads/job_start.h"
 #include "bench/workloads/mixed_traffic.h"
 #include "bench/workloads/plans.h"
 #include "bench/workloads/publish.h"
@@ -233,6 +234,7 @@ std::unique_ptr<Workload> CreateWorkload(Generator& generator, const NamespaceMo
   if (generator.options().workload == "isolation") return CreateIsolationWorkload(generator, model);
   if (generator.options().workload == "publish") return CreatePublishWorkload(generator, model);
   if (generator.options().workload == "hot-read") return CreateHotReadWorkload(generator, model);
+  if (generator.options().workload == "job-start") return CreateJobStartWorkload(generator, model);
   return std::make_unique<StandardWorkload>(generator, model);
 }
 

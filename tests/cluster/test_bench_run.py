@@ -98,6 +98,13 @@ def test_hot_read_reads_a_file_and_then_subtrees(cluster: LocalCluster) -> None:
     assert report["lookup"]["count"] > 400
 
 
+def test_job_start_workers_share_the_routes_of_their_host(cluster: LocalCluster) -> None:
+    report = run_bench(cluster, "run", "job-start", "--entries", ENTRY_COUNT, "--clients", 4,
+                       "--rate", 300, "--duration", 6)
+    assert report["figures"]["workers"] == 128
+    assert report["figures"]["route_queries_per_worker"] < 1
+
+
 @pytest.mark.parametrize(("fault", "target"), [
     ("overload", "shard"), ("overload", "controller"), ("pause-leader", "root")])
 def test_isolation_reports_the_other_shards(create_cluster: Callable[..., LocalCluster],
