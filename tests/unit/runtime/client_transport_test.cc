@@ -99,8 +99,9 @@ TEST_F(ClientTransportTest, FloodOfOneDestinationDoesNotDelayAnother) {
   for (int count = 0; count < 100; ++count) client.SendDatagram(node.address, "flood", 5);
   client.SendDatagram(node.address, "other", 300);
   ASSERT_TRUE(WaitUntil([&] { return std::ranges::count(node.destinations, 300U) == 1; }));
-  EXPECT_LT(std::ranges::count(node.destinations, 7U), 100);
-  EXPECT_LT(std::ranges::count(node.destinations, 5U), 100);
+  const auto other = std::ranges::find(node.destinations, 300U);
+  EXPECT_LT(std::count(node.destinations.begin(), other, 7U), 100);
+  EXPECT_LT(std::count(node.destinations.begin(), other, 5U), 100);
 }
 
 TEST_F(ClientTransportTest, FloodOfWritesDoesNotDelayAReadOfTheSameDestination) {
@@ -112,7 +113,7 @@ TEST_F(ClientTransportTest, FloodOfWritesDoesNotDelayAReadOfTheSameDestination) 
   for (int count = 0; count < 150; ++count) client.SendDatagram(node.address, write, 7);
   client.SendDatagram(node.address, "read", 7);
   ASSERT_TRUE(WaitUntil([&] { return std::ranges::count(client.frames, "read") == 1; }));
-  EXPECT_LT(std::ranges::count(node.destinations, 7U), 150);
+  EXPECT_LT(std::ranges::find(client.frames, "read") - client.frames.begin(), 149);
 }
 
 // A listener that never accepts looks like a paused node.
