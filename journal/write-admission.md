@@ -66,3 +66,7 @@ Raft's batched sends had the small share of receiving. With that of answering, i
 On saturated real machines, events took 50 to 60% of a loop, since it polled after each slice. Jobs now get three times the events' time. On loopback
 with 6 nodes on 2 cores, the events' share was 0.37, 0.32 and 0.42 without that rule, and 0.31, 0.40 and 0.43 with it: no gain shown, on a host
 whose other load changed between runs. The simulator does not model this.
+
+With a fixed limit of 2 ms, that rule broke isolation on loopback. In the setup of [core-sharing.md](core-sharing.md), the neighbours' lookup p99 was
+15.4 and 13.6 ms with it, against 4.9 and 3.1 without, although the overloaded shard's p50 fell from 84 and 54 ms to 18 and 25. So the limit is
+also an eighth of the round trip.

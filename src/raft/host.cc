@@ -232,6 +232,7 @@ void HostImpl::StartReads(std::vector<GroupId>& groups) {
   }
   read_pacer_.SetRoundTrip(round_trip);
   append_pacer_.SetRoundTrip(round_trip);
+  loop.GetScheduler().SetRoundTrip(round_trip);
   FlushReplicas(groups, &HostedReplica::StartReads);
   // Appends that are due before the next round share this round's datagrams.
   append_pacer_.SendIfDueBy(read_pacer_.GetNextSendTime());

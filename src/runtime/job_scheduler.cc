@@ -6,6 +6,10 @@
 namespace ridgeway {
 namespace {
 
+constexpr int kRunTimePerEventTime = 3;
+constexpr int kMinPollsPerRoundTrip = 8;
+constexpr Duration kMaxRunTime = 2ms;
+
 // The inverse of a job's share of a busy loop. Answering a request costs up to four times as much
 // as receiving it. With equal shares, a loop would accept more than it answers, and spend its time
 // on refusals. With these, the excess stays in the kernel's queue, where dropping it is cheap.
@@ -29,6 +33,11 @@ void Job::Wake() {
   virtual_time_ = std::max(virtual_time_, scheduler_.virtual_time_);
   scheduler_.ready_jobs_.push_back(this);
   if (scheduler_.ready_jobs_.size() == 1 && scheduler_.on_ready_) scheduler_.on_ready_();
+}
+
+Duration JobScheduler::GetRunTime(Duration event_time) const {
+  return std::max(kSliceLength, std::min({kRunTimePerEventTime * event_time,
+                                          round_trip_ / kMinPollsPerRoundTrip, kMaxRunTime}));
 }
 
 void JobScheduler::RunSlice(FinishCallback finish) {

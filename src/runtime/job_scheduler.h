@@ -74,6 +74,12 @@ class JobScheduler {
 
   bool HasReadyJobs() const { return !ready_jobs_.empty(); }
 
+  // Returns for how long to run slices before the next poll, after events that took `event_time`.
+  // More events then collect, and cost less for each. But peers wait for the poll, so the result
+  // is a small part of their round trip, or kSliceLength.
+  Duration GetRunTime(Duration event_time) const;
+  void SetRoundTrip(Duration round_trip) { round_trip_ = round_trip; }
+
   // Requires HasReadyJobs.
   void RunSlice(FinishCallback finish);
 
@@ -83,6 +89,7 @@ class JobScheduler {
   Task on_ready_;
   std::vector<Job*> ready_jobs_;  // In the order in which they became ready.
   Job* running_job_ = nullptr;
+  Duration round_trip_{};
   Duration virtual_time_{};      // At the start of the last slice.
   Duration max_virtual_time_{};  // Of any job.
 };

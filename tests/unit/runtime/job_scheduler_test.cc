@@ -75,6 +75,14 @@ TEST_F(JobSchedulerTest, PreemptionOfALightJobHardlyDelaysItsNextSlice) {
   EXPECT_LE(cpu_times_[1], 500us);
 }
 
+TEST_F(JobSchedulerTest, RunTimeFollowsTheEventsOnlyOnASlowNetwork) {
+  scheduler_.SetRoundTrip(200us);
+  EXPECT_EQ(scheduler_.GetRunTime(500us), kSliceLength);
+  scheduler_.SetRoundTrip(20ms);
+  EXPECT_EQ(scheduler_.GetRunTime(500us), 1500us);
+  EXPECT_EQ(scheduler_.GetRunTime(30ms), 2ms);
+}
+
 TEST_F(JobSchedulerTest, JobMayBeDestroyedWhileReadyOrWhileItsSliceFinishes) {
   std::optional<Job> job;
   job.emplace(scheduler_, WorkClass::kApply, 2, ReportMoreWork).Wake();

@@ -113,6 +113,7 @@ TEST_F(LinuxEventLoopTest, SignalRunsItsHandlerOnTheLoop) {
 
 TEST(LinuxEventLoopJobTest, LongEventsDoNotStarveJobs) {
   const std::unique_ptr<LinuxEventLoop> loop = *LinuxEventLoop::Create();
+  loop->GetScheduler().SetRoundTrip(20ms);
   int slice_count = 0;
   Job job(loop->GetScheduler(), WorkClass::kLookup, 1, [&] {
     while (loop->HasSliceTimeLeft()) {

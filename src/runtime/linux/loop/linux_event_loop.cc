@@ -28,10 +28,6 @@ constexpr size_t kMaxEventsPerIteration = 256;
 constexpr size_t kMaxPostponedIterationCount = 64;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinBatchingSleep = 30us;
-// While jobs are ready, they get this multiple of the time that the iteration's events took. More
-// events then collect for the next poll, which handles them at a lower cost for each.
-constexpr int kJobTimePerEventTime = 3;
-constexpr Duration kMaxJobTimePerIteration = 2ms;
 constexpr Duration kMaxSleep = 1h;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);  // Prevents overflow.
 
@@ -272,8 +268,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   void RunSlices(TimePoint poll_time) {
     if (!scheduler_.HasReadyJobs()) return;
     FinishTask();
-    const TimePoint end_time = Now() + std::clamp(kJobTimePerEventTime * (Now() - poll_time),
-                                                  kSliceLength, kMaxJobTimePerIteration);
+    const TimePoint end_time = Now() + scheduler_.GetRunTime(Now() - poll_time);
     do {
       scheduler_.RunSlice([this](WorkClass work_class, GroupId group) {
         RunDeferredTasks([](Task& task) { task(); });
