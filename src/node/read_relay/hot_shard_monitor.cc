@@ -37,6 +37,11 @@ constexpr double kInitialRiseFactor = 6;
 constexpr double kMaxInitialRateFactor = 4;
 constexpr double kReplanFactor = 1.25;
 
+// Spreading costs CPU time, so it fills other nodes only up to this utilization. A loop that is
+// always busy still has a little capacity left, because its batches grow with the load.
+constexpr double kMaxTargetUtilization = 0.9;
+constexpr double kMinSpareUtilization = 0.04;
+
 // In units of a frame with one request.
 double GetFrameWeight(std::string_view frame) {
   constexpr double kPageWeight = 4;
@@ -199,13 +204,21 @@ double HotShardMonitor::GetNormalRate() const {
   return std::max(rate, kMinNormalRate);
 }
 
-// A fifth more than the normal load. If the round trip is so short that a batch would then have
-// fewer than four reads, a relay takes more, up to 15% of its capacity.
-double HotShardMonitor::GetRatePerNode() const {
-  const double rate = normal_rate_ / 5;
-  if (hot_read_rate_ > 0) return rate;
-  const double batching_rate = 4 / ToSeconds(GetBatchInterval(2 * peers_.round_trip()));
-  return std::max(rate, std::min(batching_rate, 0.15 * capacity_));
+// A node should get a fifth more than the normal load. If the round trip is so short that a batch
+// would then have fewer than four reads, it gets more, up to 15% of its capacity.
+ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
+  ReadDemand demand{
+      .read_rate = read_rate,
+      .leader_headroom = (normal_rate_ - cold_rate_) / static_cast<double>(hot_count_),
+      .rate_per_node = normal_rate_ / 5};
+  if (hot_read_rate_ > 0) return demand;
+  const double batch_rate = 1 / ToSeconds(GetBatchInterval(2 * peers_.round_trip()));
+  demand.rate_per_node = std::max(demand.rate_per_node, std::min(4 * batch_rate, 0.15 * capacity_));
+  demand.min_rate_per_relay = std::min(2 * batch_rate, demand.rate_per_node);
+  demand.spare_rate_per_node =
+      capacity_ *
+      std::max(kMaxTargetUtilization - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
+  return demand;
 }
 
 // The excess must last for a round trip, in which the samples of a general rise arrive.
@@ -286,10 +299,7 @@ bool HotShardMonitor::ExcludeSilentTargets(const ShardLoad& load, HotState& hot,
 void HotShardMonitor::PublishPlan(ShardId shard, HotState& hot, double read_rate, TimePoint now) {
   absl::btree_set<NodeId> excluded_nodes;
   for (const auto& [node, time] : hot.silent_targets) excluded_nodes.insert(node);
-  const ReadDemand demand{
-      .read_rate = read_rate,
-      .leader_headroom = (normal_rate_ - cold_rate_) / static_cast<double>(hot_count_),
-      .rate_per_node = GetRatePerNode()};
+  const ReadDemand demand = CreateDemand(read_rate);
   hot.targets =
       publisher_.PublishPlan(shard, demand, excluded_nodes,
                              peers_.FindLoadedNodes(normal_rate_ + demand.rate_per_node / 2));

@@ -58,7 +58,7 @@ class HotShardMonitor {
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
   double GetNormalRate() const;
-  double GetRatePerNode() const;
+  ReadDemand CreateDemand(double read_rate) const;
 
   void DetectHotShard(TimePoint now);
   void ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now);

@@ -18,14 +18,20 @@ ReadDivision DivideReads(const ReadDemand& demand) {
   if (excess <= 0) return {};
   const auto follower_count = static_cast<double>(demand.follower_count);
   const double replica_count = follower_count + 1;
-  const double moved_rate = std::min(excess, demand.read_rate + demand.rate_per_node);
-  const double relay_count = std::clamp(
-      std::ceil((moved_rate / demand.rate_per_node - replica_count) / (1 - kBatchedReadCost)), 0.0,
-      static_cast<double>(demand.max_relay_count));
-  const double added_load = excess / ((1 - kBatchedReadCost) * relay_count + replica_count);
+  const double rate_per_node = std::min(demand.rate_per_node, demand.spare_rate_per_node);
+  const double moved_rate = std::min(excess, demand.read_rate + rate_per_node);
+  const size_t max_relay_count =
+      demand.spare_rate_per_node < demand.min_rate_per_relay ? 0 : demand.max_relay_count;
+  const double relay_count =
+      std::clamp(std::ceil((moved_rate / rate_per_node - replica_count) / (1 - kBatchedReadCost)),
+                 0.0, static_cast<double>(max_relay_count));
+  const double share_count = (1 - kBatchedReadCost) * relay_count + replica_count;
+  const double added_load = std::min(excess / share_count, demand.spare_rate_per_node);
   const double relay_rate = relay_count * added_load;
   const double rate_per_replica = added_load - kBatchedReadCost * relay_rate / replica_count;
-  const double leader_rate = std::max(demand.leader_headroom + rate_per_replica, 0.0);
+  const double unmoved_rate = excess - share_count * added_load;
+  const double leader_rate =
+      std::max(demand.leader_headroom + rate_per_replica + unmoved_rate, 0.0);
   const double follower_rate = follower_count * std::max(rate_per_replica, 0.0);
   const double total_rate = leader_rate + follower_rate + relay_rate;
   if (total_rate <= 0) return {};

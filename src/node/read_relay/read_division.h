@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <limits>
 
 namespace ridgeway {
 
@@ -12,6 +13,10 @@ struct ReadDemand {
   double rate_per_node = 0;  // The further load that one node should take.
   size_t follower_count = 0;
   size_t max_relay_count = 0;
+  // What a typical node can take without becoming overloaded. The leader keeps any further reads.
+  double spare_rate_per_node = std::numeric_limits<double>::infinity();
+  // Below this, a relay's batches are so small that they save the replicas nothing.
+  double min_rate_per_relay = 0;
 };
 
 struct ReadDivision {

@@ -38,5 +38,17 @@ TEST(ReadDivisionTest, LeaderThatIsFloodedWithWritesKeepsNoReads) {
   EXPECT_LE(division.relay_count, 5U);
 }
 
+TEST(ReadDivisionTest, NoNodeGetsMoreThanItsSpareRate) {
+  ReadDemand demand{100'000, 20'000, 4000, 2, 10, /*spare_rate_per_node=*/2000};
+  ReadDivision division = DivideReads(demand);
+  EXPECT_EQ(division.relay_count, 10U);
+  EXPECT_NEAR(division.leader_fraction + division.follower_fraction, 0.8, 1e-9);
+
+  demand.min_rate_per_relay = 3000;
+  division = DivideReads(demand);
+  EXPECT_EQ(division.relay_count, 0U);
+  EXPECT_NEAR(division.follower_fraction, 0.04, 1e-9);
+}
+
 }  // namespace
 }  // namespace ridgeway
