@@ -15,6 +15,7 @@ average of 60 to 80. Lookups of all shards that share a node with the target, in
 | Real-time | Before | 1.4 | 9.6 | 26 |
 | Real-time | `sched_yield` every 100 µs | 1.3, 1.1 | 2.5, 9.9 | 44, 51 |
 | Real-time | Also a common sleep of 300 µs in each 4 ms (kept) | 1.3 | 2.7 | 4.7 |
+| Real-time | The same, with read relays and the new client | 4.5, 3.5, 2.0 | 5.6, 3.8, 2.9 | 28, 6.6, 5.6 |
 | Default | Before | 3.8 | 22 | 44 |
 | Default | A preempted job without a backlog is charged one slice (kept) | 4.6 | 16 | 34 |
 | Default | Also reading the thread's CPU clock every 100 µs | 2.9, 3.4 | 15, 16 | 24, 25 |
