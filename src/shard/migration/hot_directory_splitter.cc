@@ -19,7 +19,6 @@ constexpr Duration kReportLifetime = 4s;
 constexpr double kOverloadRateFactor = 3;
 constexpr uint64_t kRouteGapStep = uint64_t{1} << 26;
 constexpr NameHash kMaxSpreadHashCount = kMaxNameHash / 8;
-constexpr size_t kMinBulkFrameBytes = 1024;  // About eight writes.
 
 }  // namespace
 
@@ -35,10 +34,8 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
     return;
   }
   // A bulk client adapts to the shard's speed, and the size cap spreads its directories.
-  if (IsRetryId(request_.request_id) || IsBulkWrite(request_.write_id) ||
-      reader.remaining().size() >= kMinBulkFrameBytes) {
-    return;
-  }
+  const bool is_bulk = IsBulkWrite(request_.write_id, reader.empty() ? 0 : frame.size());
+  if (is_bulk || IsRetryId(request_.request_id)) return;
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), request_.path);
   const Resolution resolution = name_space.Resolve(key);
@@ -46,19 +43,17 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
   const Partition& partition = *resolution.partition;
   const ReplicaMetrics& metrics = context_.metrics;
   const TimePoint now = context_.loop.Now();
+  const bool is_small_fragment = partition.range.last - partition.range.first < kMaxSpreadHashCount;
+  const bool causes_queue = std::ranges::count(dependencies_.writes.GetHotDirectories(now),
+                                               key.directory, &HotDirectory::path) != 0;
   const WriteBurstDetector::Sample sample{
       .directory = key.directory,
       .hash = key.hash,
       .arrival = arrival,
       .now = now,
       .request_count = metrics.lookup_count + metrics.page_count + metrics.write_count,
-      .is_spread =
-          partition.prefix == key.directory &&
-          partition.range.last -
-              partition.range
-                  .first<kMaxSpreadHashCount, .causes_queue = std::ranges::count(
-                                                  dependencies_.writes.GetHotDirectories(now),
-                                                  key.directory, &HotDirectory::path)> 0};
+      .is_spread = partition.prefix == key.directory && is_small_fragment,
+      .causes_queue = causes_queue};
   const auto estimate = detector_.AddSample(sample, hot_rate);
   if (estimate && CanStartHandover(key.directory)) {
     PlanSplit(key.directory, *estimate, sample.causes_queue);

@@ -104,8 +104,8 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
       if (observed.write_count++ == 0) observed.directory = GetParentPath(request_.path);
-      write->is_bulk = encoded.size() < frame.size() &&
-                       (frame.size() > kMaxDatagramFrameBytes || IsBulkWrite(request_.write_id));
+      write->is_bulk =
+          encoded.size() < frame.size() && IsBulkWrite(request_.write_id, frame.size());
       AdmitWrite(*write, encoded, now);
     }
   }
