@@ -181,3 +181,21 @@ flush of `RWF_DSYNC` runs in a kernel worker of normal priority, while the log t
 Two more calls of the same kind were on the loop. The last `close` of a file can free blocks, so a short-lived thread now makes it.
 And `io_uring_setup` under systemd's `SystemCallFilter` ends the process with `SIGSYS`. Disabling io_uring under every filter would
 penalize each container, so a forked child tries the three calls first.
+
+## A lost completion
+
+After commits moved to a worker (`IOSQE_ASYNC`), a node's log sometimes stopped for ever: in 4 of 9 runs of a minute with 24,000 creates a
+second. The node gave up its leaderships, so nothing failed until a second node of a group had stopped. It first showed as an `admin split`
+that never returned.
+
+With `IORING_SETUP_DEFER_TASKRUN`, the eventfd announces pending work, and the loop must ask the kernel to run it. The first guess was
+that the loop skipped this request while it had no write in progress. That explains only a part. Two standalone programs wrote to a memfd:
+
+| Ring | Completions without an event |
+| --- | --- |
+| `DEFER_TASKRUN`, as in the product | 7 of 0.3M |
+| `DEFER_TASKRUN`, with the request at every event | 4 of 11.7M |
+| **Without `DEFER_TASKRUN`** | 0 of 12.0M |
+
+The flag is gone. A commit now interrupts the loop's thread once; that cost was not measured. The unit test finds the old fault in about
+one run of six.

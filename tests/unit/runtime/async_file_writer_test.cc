@@ -2,6 +2,7 @@
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -70,6 +71,19 @@ TEST_F(AsyncFileWriterTest, LoopThreadDoesNotIssueADirectOverwrite) {
   const uint64_t initial_bytes = ReadIoCounter("write_bytes");
   for (int count = 0; count < 20; ++count) WriteAndWait();
   EXPECT_EQ(ReadIoCounter("write_bytes"), initial_bytes);
+}
+
+// A lost wake-up needs a rare race with the worker, so this makes many writes that need no disk.
+TEST_F(AsyncFileWriterTest, NoCompletionIsLostAfterAnIdlePoll) {
+  const Descriptor file(memfd_create("file", MFD_CLOEXEC));
+  for (int count = 0; count < 20'000; ++count) {
+    bool is_done = false;
+    ASSERT_TRUE(writer_->StartWrite(file.get(), 0, data_, [&](int64_t) { is_done = true; }));
+    for (const TimePoint deadline = loop_->Now() + 3s; !is_done; loop_->RunOnce(0s)) {
+      ASSERT_LT(loop_->Now(), deadline) << "write " << count;
+    }
+    loop_->RunOnce(20us);
+  }
 }
 
 // Exits with 0 if the process gets a writer, and with 1 if not.

@@ -38,8 +38,9 @@ bool IsIoUringPermitted() {
 AsyncFileWriter::AsyncFileWriter() = default;
 
 std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
-  // With these flags of Linux 6.1, a completion does not interrupt the loop's thread.
-  constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
+  // IORING_SETUP_DEFER_TASKRUN would save the loop's thread an interrupt for each write. But then
+  // the eventfd announces pending work instead of a completion, and sometimes fails to.
+  constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER;
   auto ring = std::make_unique<io_uring>();
   if (!IsIoUringPermitted() || io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;
   std::unique_ptr<AsyncFileWriter> writer(new AsyncFileWriter);
@@ -88,8 +89,6 @@ bool AsyncFileWriter::PinWorkerToLoopCore() {
 
 void AsyncFileWriter::OnReady(uint32_t /*events*/) {
   io_uring_cqe* completion = nullptr;
-  if (!done_) return;
-  io_uring_get_events(ring_.get());
   if (io_uring_peek_cqe(ring_.get(), &completion) != 0) return;
   const int result = completion->res;
   io_uring_cqe_seen(ring_.get(), completion);
