@@ -50,7 +50,8 @@ class RingQueue {
   }
 
   void Resize(size_t slot_count) {
-    std::ranges::rotate(slots_, slots_.begin() + static_cast<ptrdiff_t>(first_ & mask_));
+    std::rotate(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(first_ & mask_),
+                slots_.end());
     first_ = 0;
     slots_.resize(slot_count);
     slots_.shrink_to_fit();

@@ -218,6 +218,7 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
   demand.spare_rate_per_node =
       capacity_ *
       std::max(kMaxTargetUtilization - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
+  demand.peer_headroom = std::max(normal_rate_ - peers_.GetTypicalLoad().frame_rate, 0.0);
   return demand;
 }
 
@@ -299,7 +300,10 @@ bool HotShardMonitor::ExcludeSilentTargets(const ShardLoad& load, HotState& hot,
 void HotShardMonitor::PublishPlan(ShardId shard, HotState& hot, double read_rate, TimePoint now) {
   absl::btree_set<NodeId> excluded_nodes;
   for (const auto& [node, time] : hot.silent_targets) excluded_nodes.insert(node);
-  const ReadDemand demand = CreateDemand(read_rate);
+  ReadDemand demand = CreateDemand(read_rate);
+  // Reads that are only assumed must not return a larger share to the leader.
+  demand.spare_rate_per_node *=
+      std::max(read_rate / std::max(shards_[shard].total_read_rate, 1.0), 1.0);
   hot.targets =
       publisher_.PublishPlan(shard, demand, excluded_nodes,
                              peers_.FindLoadedNodes(normal_rate_ + demand.rate_per_node / 2));

@@ -14,7 +14,7 @@ constexpr double kBatchedReadCost = 0.15;
 // With the added load x, each of the n relays takes x. The r replicas share the cost of the
 // batches, so together they take r x - kBatchedReadCost n x, and the leader its headroom too.
 ReadDivision DivideReads(const ReadDemand& demand) {
-  const double excess = demand.read_rate - demand.leader_headroom;
+  double excess = demand.read_rate - demand.leader_headroom;
   if (excess <= 0) return {};
   const auto follower_count = static_cast<double>(demand.follower_count);
   const double replica_count = follower_count + 1;
@@ -26,12 +26,16 @@ ReadDivision DivideReads(const ReadDemand& demand) {
       std::clamp(std::ceil((moved_rate / rate_per_node - replica_count) / (1 - kBatchedReadCost)),
                  0.0, static_cast<double>(max_relay_count));
   const double share_count = (1 - kBatchedReadCost) * relay_count + replica_count;
+  // Once the others have caught up with the leader, it must not stay ahead of them.
+  const double surrendered_headroom =
+      std::clamp(excess / share_count - rate_per_node, 0.0, demand.peer_headroom);
+  excess += surrendered_headroom;
   const double added_load = std::min(excess / share_count, demand.spare_rate_per_node);
   const double relay_rate = relay_count * added_load;
   const double rate_per_replica = added_load - kBatchedReadCost * relay_rate / replica_count;
   const double unmoved_rate = excess - share_count * added_load;
-  const double leader_rate =
-      std::max(demand.leader_headroom + rate_per_replica + unmoved_rate, 0.0);
+  const double leader_rate = std::max(
+      demand.leader_headroom - surrendered_headroom + rate_per_replica + unmoved_rate, 0.0);
   const double follower_rate = follower_count * std::max(rate_per_replica, 0.0);
   const double total_rate = leader_rate + follower_rate + relay_rate;
   if (total_rate <= 0) return {};

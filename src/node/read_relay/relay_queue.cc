@@ -105,7 +105,7 @@ NodeId RelayQueue::ChooseReplica() {
     }
   }
   if (replicas_.empty()) return kNoNode;
-  std::ranges::rotate(replicas_, replicas_.begin() + 1);
+  std::rotate(replicas_.begin(), replicas_.begin() + 1, replicas_.end());
   Replica& replica = *std::ranges::min_element(replicas_, {}, &Replica::unanswered_batch_count);
   ++replica.unanswered_batch_count;
   return replica.node;

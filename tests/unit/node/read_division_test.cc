@@ -50,5 +50,15 @@ TEST(ReadDivisionTest, NoNodeGetsMoreThanItsSpareRate) {
   EXPECT_NEAR(division.follower_fraction, 0.04, 1e-9);
 }
 
+TEST(ReadDivisionTest, LeaderOfAnIdleClusterEndsWithAFollowersShare) {
+  const ReadDivision division = DivideReads({.read_rate = 600'000,
+                                             .leader_headroom = 26'000,
+                                             .rate_per_node = 10'000,
+                                             .follower_count = 2,
+                                             .max_relay_count = 13,
+                                             .peer_headroom = 26'000});
+  EXPECT_NEAR(division.leader_fraction, division.follower_fraction / 2, 1e-9);
+}
+
 }  // namespace
 }  // namespace ridgeway
