@@ -47,7 +47,8 @@ the steps are not isolated.
 | The share test below, and a newer client and scheduler | 97 ms | 5,700 | 432 ms |
 
 With 48 nodes of 35,000/s and a burst of 100,000/s, the second build moved 32 fragments in 88 ms, and its slowest write took 253 ms.
-On one host with six nodes a handover takes 5 to 20 ms.
+On one busy host with six nodes a handover takes 4 to 22 ms. There, `checkpoint --rate 75000 --background-rate 30000 --clients 3000` had
+no failure and a longest stall of 48 ms, in one run.
 
 ## Detection, and a wrong guess
 

@@ -21,7 +21,7 @@ std::vector<ShardId> SelectDestinations(const FragmentProblem& problem, double l
                                         const pb::HotDirectoryHints& hints) {
   std::vector<ShardId> shards(hints.destinations().begin(), hints.destinations().end());
   if (shards.empty()) return {};
-  std::ranges::rotate(shards, shards.begin() + problem.path_hash % shards.size());
+  std::rotate(shards.begin(), shards.begin() + problem.path_hash % shards.size(), shards.end());
   std::erase_if(shards, [&](ShardId shard) { return problem.owners.contains(shard); });
   const auto get_position = [&](double hash) {
     return shards.begin() + std::llround(hash / kHashCount * shards.size());
