@@ -24,6 +24,10 @@ class ReceiveQueue {
  public:
   static constexpr size_t kBatchSize = 32;
 
+  // The senders of older datagrams have sent them again. Dropping one unopened costs a tenth of
+  // serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
+  static constexpr Duration kMaxQueueDelay = 200ms;
+
   ReceiveQueue(EventLoop& loop, DatagramSource& source, GroupId destination, bool is_write)
       : source_(source),
         job_(loop.GetScheduler(), is_write ? WorkClass::kWrite : WorkClass::kReceive, destination,
@@ -32,10 +36,6 @@ class ReceiveQueue {
   void OnReadable() { job_.Wake(); }
 
  private:
-  // The senders of older datagrams have sent them again. Dropping one unopened costs a tenth of
-  // serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
-  static constexpr Duration kMaxQueueDelay = 200ms;
-
   bool ReceiveSlice() {
     const DatagramSource::Batch batch = source_.ReadBatch(kBatchSize);
     // A batch that is not full has emptied the queue, and is served whatever its delay.

@@ -228,7 +228,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
     policy_.OnReply(node, reply, now);
     Call* const call = scheduler_.pool().FindCall(*this, reply.request_id);
     if (call == nullptr) continue;
-    if (is_first) freshness_.OnFirstReply(reply);
+    if (is_first) freshness_.OnFirstReply(reply.feed_position > router_.feed_position());
     has_routes |= !reply.routes.empty() || !reply.feed_routes.empty();
     OnReply(*call, node, reply, now);
   }

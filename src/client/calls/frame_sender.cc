@@ -18,9 +18,6 @@ constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 constexpr size_t kForcedRetryCallCount = 12;
 constexpr Duration kMinForcedRetryInterval = 125ms;
 
-// See PromoteRecentCalls.
-constexpr Duration kMaxRecentCallAge = 250ms;
-
 // A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
 // drains at twice the rate at which it arrived, for 40% more load.
 constexpr size_t kBacklogCallsPerNewCall = 2;
@@ -33,15 +30,6 @@ bool HasAtLeast(const CallQueue& calls, size_t min_count) {
   auto call = calls.begin();
   for (; min_count > 0 && call != calls.end(); ++call) --min_count;
   return min_count == 0;
-}
-
-// In a long overload the oldest call is always about to expire, and every later one would wait as
-// long. This moves the calls that started at or after `since` to the front. They keep their order,
-// so that a batch stays together.
-void PromoteRecentCalls(CallQueue& calls, TimePoint since) {
-  auto first = calls.end();
-  while (first != calls.begin() && std::prev(first)->progress.started_at >= since) --first;
-  if (first != calls.begin()) calls.splice(calls.begin(), calls, first, calls.end());
 }
 
 }  // namespace
@@ -60,12 +48,36 @@ FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, R
       // Late replies to a former client on the same address must not match.
       last_serial_(loop_.GenerateRandom() % (1 << 22)) {}
 
+// An import may queue seconds of writes without any overload.
+bool FrameSender::IsOverdue(const Call& call, TimePoint now) const {
+  const int divisor = call.GetRequestClass() == RequestClass::kWrite ? 3 : 7;
+  return now - call.progress.started_at > call_timeout_ / divisor;
+}
+
+// In a long overload the oldest call is always about to expire, and every later one would wait as
+// long. So overdue calls wait behind the retries, and need tokens as those do.
+void FrameSender::DeferOverdueCalls(SendQueue& queue, TimePoint now) {
+  while (!queue.unsent_calls.empty() && IsOverdue(queue.unsent_calls.front(), now)) {
+    Call& call = queue.unsent_calls.front();
+    queue.unsent_calls.pop_front();
+    call.binding.needs_token = true;
+    queue.retries.push_back(call);
+  }
+}
+
+bool FrameSender::OvertakesRetries(const Call& call, const CallQueue& retries) const {
+  const TimePoint now = loop_.Now();
+  return !retries.empty() && retries.front().binding.needs_token &&
+         IsOverdue(retries.back(), now) && !IsOverdue(call, now);
+}
+
 void FrameSender::EnqueueCall(Call& call) {
   const Call::Binding& binding = call.binding;
   SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   const bool is_retry = binding.attempt_count > 0;
   CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
-  const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
+  const bool goes_first =
+      is_retry ? !binding.needs_token || OvertakesRetries(call, calls) : call.IsNextPage();
   if (is_retry && calls.empty()) queue.forced_retry_at = TimePoint::max();
   calls.insert(goes_first ? calls.begin() : calls.end(), call);
   call.progress.state = Call::State::kQueued;
@@ -144,6 +156,7 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
     ScheduleFlush(channel, request_class, send_at);
   } else if (!queue.window.IsFull() || !queue.retries.empty()) {
     Flush flush{channel, request_class, queue, now};
+    if (queue.IsOverloaded(now)) DeferOverdueCalls(queue, now);
     SendFirstAttempts(flush);
     SendRetries(flush);
     SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
@@ -156,12 +169,18 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
 void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
-  if (flush.now - calls.front().progress.started_at > call_timeout_ / 3) {
-    PromoteRecentCalls(calls, flush.queue.sent_at - kMaxRecentCallAge);
-  }
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
+  // The send interval and the window already limit this flush, so a retry that takes the place of a
+  // first attempt needs no token. Otherwise each batch would wait for a few lost calls.
+  CallQueue& retries = flush.queue.retries;
+  while (flush.queue.IsOverloaded(flush.now) && !retries.empty() &&
+         retries.front().binding.needs_token && !IsOverdue(retries.front(), flush.now) &&
+         !flush.queue.window.IsFull()) {
+    AddAttempt(flush, retries.front(),
+               {node, is_bulk_work ? Delivery::kStream : Delivery::kDatagram});
+  }
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
     if (is_bulk_work) flush.queue.bulk_rate.AddCall(flush.now);
@@ -200,18 +219,23 @@ void FrameSender::SendRetries(Flush& flush) {
     const Address node = shared_node && binding.target == Call::Target::kPreferred
                              ? *shared_node
                              : policy_.ChooseRetryNode(call, random, flush.now);
+    const bool is_hedge = policy_.IsHedge(call, flush.now);
     const bool has_tokens =
-        policy_.budget().HasTokens(policy_.breakers().IsSuspected(node, flush.now), flush.now);
+        !(is_hedge && queue.IsOverloaded(flush.now)) &&
+        policy_.budget().HasTokens(policy_.breakers().IsSuspected(node, flush.now), is_hedge,
+                                   flush.now);
     if (binding.needs_token && !has_tokens) {
       if (forced_call_count == 0) break;
       --forced_call_count;
     }
     const float cost = AddAttempt(flush, call, {node, Delivery::kDatagram});
     if (!binding.needs_token) continue;
-    if (has_tokens) policy_.budget().Withdraw(cost);
+    if (has_tokens) {
+      policy_.budget().Withdraw(is_hedge ? cost * RetryBudget::kHedgeCostFactor : cost);
+    }
     // An answer to a forced retry earns the refund too, which restarts an empty budget.
     binding.cost = cost;
-    binding.earns_refund = true;
+    binding.earns_refund = !is_hedge;
   }
   if (queue.retries.empty()) return;
   RIDGEWAY_COVER("client.retry_budget_exhausted");
@@ -225,7 +249,7 @@ TimePoint FrameSender::GenerateForcedRetryTime(const Flush& flush) {
   const auto other_queue_count = std::ranges::count_if(
       blocked_queues_,
       [&](const SendQueue& queue) { return &queue != &flush.queue && !queue.retries.empty(); });
-  const Duration failure_duration = flush.now - flush.queue.retries.front().binding.first_sent_at;
+  const Duration failure_duration = flush.now - flush.queue.retries.front().progress.started_at;
   const Duration interval =
       std::min(std::max(kMinForcedRetryInterval, GetBackoffLimit(failure_duration)) *
                    (1 + other_queue_count),

@@ -10,6 +10,9 @@ namespace {
 // A node that gets neither a request nor a probe for this long is no longer suspected.
 constexpr Duration kSuspicionLifetime = 5s;
 
+// A node that is only slow ends the suspicion sooner, with its late answer.
+constexpr Duration kMinProbeInterval = 200ms;
+
 }  // namespace
 
 const CircuitBreakers::Suspect* CircuitBreakers::FindSuspect(const Address& node,
@@ -37,7 +40,8 @@ Duration CircuitBreakers::OnFailure(const Address& node, TimePoint now) {
 bool CircuitBreakers::IsProbeDue(const Address& node, TimePoint now) const {
   const Suspect* const suspect = FindSuspect(node, now);
   return suspect != nullptr &&
-         now - suspect->last_failed_at >= GetBackoffLimit(now - suspect->first_failed_at);
+         now - suspect->last_failed_at >=
+             std::max(kMinProbeInterval, GetBackoffLimit(now - suspect->first_failed_at));
 }
 
 }  // namespace ridgeway

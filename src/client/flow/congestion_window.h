@@ -44,7 +44,7 @@ class CongestionWindow {
 
  private:
   // Fills a datagram. Also, one request that waits for a lock must not block others.
-  static constexpr float kMinSize = 32;
+  static constexpr float kMinSize = 128;
 
   float size_;
   uint32_t in_flight_count_ = 0;

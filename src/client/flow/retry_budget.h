@@ -15,12 +15,17 @@ class RetryBudget {
   // Of a lookup or a write that is not the first of its frame.
   static constexpr float kSharedFrameCost = 0.125F;
 
+  // Most hedges are unnecessary, and all clients hedge when a busy cluster has a short queue. At
+  // this price, without a refund, they add at most 2% to its load.
+  static constexpr float kHedgeCostFactor = 5;
+
   // Retries to suspected nodes get only the upper half of the bucket, so that a shard that is down
   // leaves tokens for the others.
-  bool HasTokens(bool is_node_suspected, TimePoint now) {
+  bool HasTokens(bool is_node_suspected, bool is_hedge, TimePoint now) {
     Deposit(static_cast<float>(ToSeconds(now - refilled_at_)) * kTokensPerSecond);
     refilled_at_ = now;
-    return tokens_ > (is_node_suspected ? kCapacity / 2 : 0);
+    if (is_node_suspected) return !is_hedge && tokens_ > kCapacity / 2;
+    return tokens_ > (is_hedge ? kHedgeCostFactor * kFrameCost : 0);
   }
 
   // Requires HasTokens. The balance may become negative by less than `cost`.
@@ -37,7 +42,7 @@ class RetryBudget {
   }
 
  private:
-  static constexpr float kCapacity = 16;
+  static constexpr float kCapacity = 20;
   static constexpr float kRetryRatio = 0.1F;
   static constexpr float kTokensPerSecond = 0.5F;
 

@@ -12,6 +12,8 @@ constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 5
 constexpr Duration kStreamTimeoutSlack = 250ms;
 // Exceeds the delay at which an overloaded node drops requests.
 constexpr Duration kMaxQueueTimeout = 300ms;
+// This long after its timeout, a lookup counts as lost.
+constexpr Duration kHedgePeriod = 60ms;
 constexpr Duration kUnmeasuredRoundTrip = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
 
@@ -78,7 +80,8 @@ RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_wor
   Target target{hot_target.value_or(
       ChooseReplica(call.binding.channel->replicas, 0, loop_.GenerateRandom(), now))};
   if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&
-      breakers_.IsProbeDue(preferred, now) && budget_.HasTokens(/*is_node_suspected=*/true, now)) {
+      breakers_.IsProbeDue(preferred, now) &&
+      budget_.HasTokens(/*is_node_suspected=*/true, /*is_hedge=*/false, now)) {
     RIDGEWAY_COVER("client.probes_suspected_node");
     budget_.Withdraw(RetryBudget::kFrameCost);
     breakers_.OnFailure(preferred, now);  // Until it answers the probe.
@@ -151,6 +154,12 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
     backoff = std::clamp(kInitialBackoffTimeout * factor, backoff, kMaxCallBackoff);
   }
   return std::max(timeout, backoff) + loop_.GenerateDuration(backoff / 4);
+}
+
+bool RetryPolicy::IsHedge(const Call& call, TimePoint now) const {
+  return call.GetRequestClass() == RequestClass::kLookup && call.binding.timeout_count == 1 &&
+         now - call.binding.sent_at <
+             GetRetransmissionTimeout(RequestClass::kLookup) + kHedgePeriod;
 }
 
 void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {

@@ -46,6 +46,9 @@ class RetryPolicy {
   Duration GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                                   TimePoint now);
 
+  // Returns true if `call` is a lookup that has timed out once, but may well be answered.
+  bool IsHedge(const Call& call, TimePoint now) const;
+
   // For each reply of a shard, also one whose call has ended.
   void OnReply(const Address& node, const Reply& reply, TimePoint now) {
     hot_shards_.OnReply(reply, now);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/time.h"
-#include "protocol/frame.h"
 
 namespace ridgeway {
 
@@ -17,8 +16,8 @@ class RouteFreshness {
 
   void OnFrame(TimePoint now) { received_at_ = now; }
 
-  // `reply` is the first of a shard's frame, which is the only one that carries changes.
-  void OnFirstReply(const Reply& reply) { is_stale_ &= reply.feed_position != 0; }
+  // For the first reply of a shard's frame, which is the only one that carries changes.
+  void OnFirstReply(bool advances_feed) { is_stale_ &= advances_feed; }
 
  private:
   static constexpr Duration kMinIdleDuration = 250ms;

@@ -22,6 +22,7 @@ class Router {
          Task on_query_done);
 
   const ClusterClock& clock() const { return clock_; }
+  uint64_t feed_position() const { return feed_position_; }
   void InvalidateClock() { clock_.Invalidate(); }
 
   // Sets the call's route.

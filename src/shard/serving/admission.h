@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "protocol/request_id.h"
 #include "runtime/event_loop.h"
+#include "runtime/receive_queue.h"
 #include "shard/serving/queue_monitor.h"
 #include "shard/serving/send_interval_controller.h"
 
@@ -26,32 +27,39 @@ class Admission {
     const bool is_mostly_cheap = std::exchange(queue.cheap_byte_balance, 0) > 0;
     // A few costly frames make a queue that is no overload.
     queue.controller.Update(now, queue.monitor.GetStandingDelay(now),
-                            is_mostly_cheap ? kTargetDelay : kMaxFirstAttemptDelay / 2);
+                            is_mostly_cheap ? kTargetDelay : kCostlyTargetDelay);
   }
 
   const QueueMonitor& GetQueue(Operation operation) const {
     return queues_[GetQueueIndex(operation)].monitor;
   }
 
-  // For a frame with a few lookups or writes, a refusal costs as much as the answer, so the send
-  // interval limits those. Costly frames are refused: retries first, then first attempts, and last
-  // the next pages of listings, whose earlier pages would be wasted.
-  bool ShouldShed(std::string_view frame, Duration delay) const {
-    if (delay <= kTargetDelay || !IsCostly(frame) ||
-        GetQueue(static_cast<Operation>(frame[0])).GetStandingDelay(now_) <= kTargetDelay / 2) {
-      return false;
-    }
+  // For a frame with a few lookups or writes, a refusal costs as much as the answer, so only costly
+  // frames are refused. Of listings, retries are refused first, so that a backlog gets only the
+  // spare capacity, and next pages last, because their earlier pages would be wasted.
+  bool ShouldShed(std::string_view frame, Duration delay) {
+    if (delay <= kTargetDelay || !IsCostly(frame)) return false;
     ByteReader reader(frame);
     Request request;
     if (!DecodeRequest(reader, request)) return false;
     if (request.cursor.directory_id != 0) return delay > kMaxQueueDelay;
-    return IsRetryId(request.request_id) || delay > kMaxFirstAttemptDelay;
+    const bool is_standing = GetQueue(request.operation).GetStandingDelay(now_) > kTargetDelay;
+    if (!IsScan(request.operation) || !IsRetryId(request.request_id)) {
+      return is_standing && delay > kMaxQueueDelay / 2;
+    }
+    // The standing delay is known only after an interval, in which a backlog would refill the
+    // queue.
+    if (!is_standing && now_ - kMaxQueueDelay > retry_shed_at_) return false;
+    retry_shed_at_ = now_;
+    return true;
   }
 
   // The interval stays in force for one more frame if the reply to the next one is lost. A
   // follower states its leader's delay, for the clients whose writes the leader has dropped.
   void SetSendInterval(Operation operation, Reply& reply) const {
     if (reply.disposition == Disposition::kNotOwner) return;  // That load is leaving the shard.
+    // Refusing a listing costs little, and an interval would delay each of its pages.
+    if (IsScan(operation)) return;
     Duration interval = queues_[GetQueueIndex(operation)].controller.GetInterval();
     if (reply.disposition == Disposition::kNotLeader && IsWrite(operation) &&
         now_ < leader_delay_expiry_) {
@@ -90,11 +98,15 @@ class Admission {
   };
 
   static constexpr Duration kTargetDelay = 5ms;
-  static constexpr Duration kMaxFirstAttemptDelay = 40ms;
+  static constexpr Duration kCostlyTargetDelay = 20ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
   // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
-  static constexpr Duration kMaxQueueDelay = 200ms;
+  static constexpr Duration kMaxQueueDelay = ReceiveQueue::kMaxQueueDelay;
   static constexpr size_t kMinCostlyFrameBytes = 1024;  // About eight requests.
+
+  static bool IsScan(Operation operation) {
+    return operation != Operation::kLookup && !IsWrite(operation);
+  }
 
   static size_t GetQueueIndex(Operation operation) {
     if (operation == Operation::kLookup) return 0;
@@ -102,9 +114,7 @@ class Admission {
   }
 
   static bool IsCostly(std::string_view frame) {
-    const auto operation = static_cast<Operation>(frame[0]);
-    return frame.size() >= kMinCostlyFrameBytes ||
-           (operation != Operation::kLookup && !IsWrite(operation));
+    return frame.size() >= kMinCostlyFrameBytes || IsScan(static_cast<Operation>(frame[0]));
   }
 
   Duration GetStandingDelay() const {
@@ -117,6 +127,7 @@ class Admission {
   EventLoop& loop_;
   TimePoint now_;  // Of the last frame. Reading the clock for each reply would cost more.
   std::array<Queue, 3> queues_;  // For lookups, writes and scans.
+  TimePoint retry_shed_at_ = TimePoint::min();
   Duration leader_delay_{};
   TimePoint leader_delay_expiry_;
 };

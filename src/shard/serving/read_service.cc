@@ -4,6 +4,7 @@
 
 #include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
+#include "runtime/receive_queue.h"
 
 namespace ridgeway {
 namespace {
@@ -137,6 +138,11 @@ size_t ReadService::DecodeBatch() {
     frame.offset += read.encoded.size();
     if (reader.empty()) ++frame_index;
     if (!accepted || now > GetDeadline(frame.arrival, read.request)) continue;
+    // Frames over TCP have passed no ReceiveQueue, but their senders have repeated them too.
+    if (frame.origin.connection_id != 0 && read.request.operation == Operation::kLookup &&
+        now - frame.confirmed_at > ReceiveQueue::kMaxQueueDelay) {
+      continue;
+    }
     ++read_count;
     if (read.request.operation != Operation::kLookup) break;
   }

@@ -8,19 +8,48 @@ namespace {
 using Completion = OpenLoopLoad::Completion;
 using Summary = OpenLoopLoad::Summary;
 
-enum class Workload : uint8_t { kLookup, kWrite, kBatch, kListing };
+enum class Workload : uint8_t { kLookup, kWrite };
 
 constexpr size_t kFileCount = 100;
-constexpr size_t kBatchSize = 100;
-constexpr size_t kLocationCount = 50;
+constexpr double kLookupCapacity = 30'000;
 
 // Clients of the directory /a, which is on shard 2.
 class FlowControlTest : public testing::Test {
  protected:
   FlowControlTest() {
     test_.MkdirOnShard("/a", 2);
-    test_.CreateFiles("/a", kFileCount, kLocationCount);
+    test_.CreateFiles("/a", kFileCount);
     test_.simulator().RunFor(1s);
+  }
+
+  // Later requests go to all shards, so that no node can take load off another.
+  void AddDirectoryOnEachShard() {
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      if (shard == 2) continue;
+      test_.MkdirOnShard(directories_.emplace_back(fmt::format("/{}", shard)), shard);
+      test_.CreateFiles(directories_.back(), kFileCount);
+    }
+    test_.simulator().RunFor(1s);
+  }
+
+  // The cluster then serves about kLookupCapacity single lookups a second.
+  void SlowDownNodes() {
+    test_.simulator().GetCpuCosts() = {.client_frame = 45us, .client_reply = 145us, .byte = 50ns};
+  }
+
+  void ExpectRecoveryFromOverload(Workload workload, double base_rate) {
+    AddDirectoryOnEachShard();
+    OpenLoopLoad load(test_, 3000);
+    SlowDownNodes();
+    const OpenLoopLoad::RequestStarter start_request = MakeStarter(workload);
+    const TimePoint normal_at = load.OfferRequests(start_request, 0.5 * base_rate, 500ms);
+    const TimePoint overloaded_at = load.OfferRequests(start_request, 3 * base_rate, 2s);
+    const TimePoint relieved_at = load.OfferRequests(start_request, 0.5 * base_rate, 2s);
+    const Summary recovered =
+        load.Summarize(load.OfferRequests(start_request, 0.5 * base_rate, 500ms));
+    EXPECT_LT(recovered.p99_ms, 2 * load.Summarize(normal_at, overloaded_at - 100ms).p99_ms);
+    EXPECT_GT(load.GetGoodput(overloaded_at, relieved_at), 0.8 * base_rate);
+    EXPECT_EQ(load.Summarize(normal_at).failed_count, 0);
   }
 
   OpenLoopLoad::RequestStarter MakeStarter(Workload workload) {
@@ -28,29 +57,39 @@ class FlowControlTest : public testing::Test {
       const auto report_result = [done](const auto& result) { done(result.ok()); };
       const std::string& directory =
           directories_[test_.simulator().GetRandom().GenerateBelow(directories_.size())];
-      switch (workload) {
-        case Workload::kLookup:
-          return client.Lookup(directory + "/file-0", {}, report_result);
-        case Workload::kWrite:
-          return client.Create(fmt::format("{}/new-{}", directory, ++created_count_), {},
-                               report_result);
-        case Workload::kBatch:
-          return client.LookupMany(std::vector<std::string>(kBatchSize, directory + "/file-0"), {},
-                                   [done](const auto& entries) {
-                                     done(std::ranges::all_of(entries, &Result<Entry>::ok));
-                                   });
-        case Workload::kListing:
-          scans_.push_back(client.List(directory));
-          return scans_.back()->ReadPage(report_result);
-      }
+      if (workload == Workload::kLookup)
+        return client.Lookup(directory + "/file-0", {}, report_result);
+      client.Create(fmt::format("{}/new-{}", directory, ++created_count_), {}, report_result);
     };
   }
 
   Scenario test_;
   std::vector<std::string> directories_{"/a"};
   size_t created_count_ = 0;
-  std::vector<std::unique_ptr<AsyncScan>> scans_;
 };
+
+// Hedges must not keep a busy cluster above its capacity.
+TEST_F(FlowControlTest, ClusterAt90PercentRecoversFromASurge) {
+  AddDirectoryOnEachShard();
+  OpenLoopLoad load(test_, 1000);
+  SlowDownNodes();
+  const OpenLoopLoad::RequestStarter look_up = MakeStarter(Workload::kLookup);
+  load.OfferRequests(look_up, 0.9 * kLookupCapacity, 1s);
+  load.OfferRequests(look_up, 1.5 * kLookupCapacity, 300ms);
+  load.OfferRequests(look_up, 0.9 * kLookupCapacity, 2s);
+  const uint64_t previous_attempt_count = load.CountAttempts();
+  const Summary summary = load.Summarize(load.OfferRequests(look_up, 0.9 * kLookupCapacity, 1s));
+  EXPECT_LT(summary.p99_ms, 20);
+  EXPECT_LT(load.CountAttempts() - previous_attempt_count, summary.count * 103 / 100);
+}
+
+TEST_F(FlowControlTest, LookupsRecoverFromAnOverload) {
+  ExpectRecoveryFromOverload(Workload::kLookup, kLookupCapacity);
+}
+
+TEST_F(FlowControlTest, WritesRecoverFromAnOverload) {
+  ExpectRecoveryFromOverload(Workload::kWrite, kLookupCapacity / 2);
+}
 
 TEST_F(FlowControlTest, QuietClientReadsWithin30MillisecondsWhileItsLeaderIsPaused) {
   ASSERT_EQ(test_.Lookup("/a/file-0"), ErrorCode::kOk);

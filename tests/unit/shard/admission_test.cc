@@ -52,8 +52,8 @@ TEST_F(AdmissionTest, SendIntervalIsShorterThanTheOverloadAndEndsWithIt) {
 
 TEST_F(AdmissionTest, ShedsOnlyCostlyFrames) {
   ObserveQueue(Operation::kLookup, 500us, /*request_count=*/200);
-  EXPECT_TRUE(admission_.ShouldShed(EncodeFrame({}, 200), 50ms));
-  EXPECT_FALSE(admission_.ShouldShed(EncodeFrame({}), 50ms));
+  EXPECT_TRUE(admission_.ShouldShed(EncodeFrame({}, 200), 150ms));
+  EXPECT_FALSE(admission_.ShouldShed(EncodeFrame({}), 150ms));
 }
 
 TEST_F(AdmissionTest, ShedsRetriesThenNewListingsThenNextPages) {
@@ -61,12 +61,12 @@ TEST_F(AdmissionTest, ShedsRetriesThenNewListingsThenNextPages) {
   const std::string first_page = EncodeFrame({.operation = Operation::kList});
   const std::string next_page =
       EncodeFrame({.operation = Operation::kList, .cursor = {.directory_id = 7}});
-  EXPECT_FALSE(admission_.ShouldShed(retry, 50ms));
+  EXPECT_FALSE(admission_.ShouldShed(retry, 150ms));
   ObserveQueue(Operation::kList, 500us);
   EXPECT_TRUE(admission_.ShouldShed(retry, 10ms));
   EXPECT_FALSE(admission_.ShouldShed(first_page, 10ms));
-  EXPECT_TRUE(admission_.ShouldShed(first_page, 50ms));
-  EXPECT_FALSE(admission_.ShouldShed(next_page, 50ms));
+  EXPECT_TRUE(admission_.ShouldShed(first_page, 150ms));
+  EXPECT_FALSE(admission_.ShouldShed(next_page, 150ms));
   EXPECT_TRUE(admission_.ShouldShed(next_page, 300ms));
 }
 
