@@ -10,6 +10,8 @@ namespace {
 // By then the node's route table has usually caught up.
 constexpr Duration kCacheLifetime = 2s;
 constexpr size_t kMaxCachedDirectoryCount = 32;
+// In the cache, marks a route whose shard knew no next hop.
+constexpr ShardId kUnknownShard = 0;
 
 pb::Route GetInitialRootRoute() {
   pb::Route route;
@@ -46,17 +48,17 @@ pb::Route OwnerLocator::FindFirstHop(const RouteKey& key) const {
     route = *listed;
   }
   ApplyCachedRoutes(key, route);
-  return route;
+  return route.shard() == kUnknownShard ? GetInitialRootRoute() : route;
 }
 
-// Replaces `route` if the cache has a longer prefix or a later version.
+// Replaces `route` if the cache has a longer prefix, or the same or a later version.
 void OwnerLocator::ApplyCachedRoutes(const RouteKey& key, pb::Route& route) const {
   if (context_.loop.Now() >= cache_expiry_) return;
   for (const auto& [prefix, directory] : cache_) {
     if (prefix.size() < route.prefix().size() || !HasPathPrefix(key.directory, prefix)) continue;
     const Fragment* fragment =
         directory.fragments.Find(GetFragmentHash(context_.node.hash_seed, key, prefix));
-    if (fragment == nullptr || (prefix == route.prefix() && fragment->version <= route.version())) {
+    if (fragment == nullptr || (prefix == route.prefix() && fragment->version < route.version())) {
       continue;
     }
     route.set_prefix(prefix);
@@ -75,6 +77,11 @@ pb::Route OwnerLocator::FollowRedirect(const RouteKey& key, const pb::Route& use
   if (const auto found = cache_.find(used.prefix()); found != cache_.end()) {
     found->second.fragments.Remove(GetRange(used), used.version());
   }
+  if (routes.empty()) {
+    pb::Route obsolete = used;
+    obsolete.set_shard(kUnknownShard);
+    CacheRoute(obsolete);
+  }
   for (pb::Route route : routes) {
     if (route.prefix().empty()) route.set_prefix(used.prefix());
     CacheRoute(route);
@@ -88,6 +95,7 @@ void OwnerLocator::CacheRoute(const pb::Route& route) {
   if (std::exchange(directory.id, route.directory_id()) != route.directory_id()) {
     directory.fragments.Remove({0, kMaxNameHash}, UINT64_MAX);
   }
+  directory.fragments.Remove(GetRange(route), route.version());
   directory.fragments.Assign(ToFragment(route));
 }
 
