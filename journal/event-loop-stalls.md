@@ -8,8 +8,26 @@ reports of its directory four times, twice comparing prefixes. Resolving a direc
 A directory now has an ordered index of its reports and a count for each prefix, so a change is logarithmic. In one run with 8 nodes on a
 host with a load average near 70, the longest task took 94 ms, the slowest unrelated lookup 137 ms, and no leader was deposed.
 
-What remains: one map delta can hold 1 MiB of routes and is applied in one task. Smaller deltas were not tried. Installing a map snapshot,
-and encoding a scope after a change, are still linear in the number of routes.
+Four more tasks grew with the routes:
+
+| Task | Now |
+| --- | --- |
+| Applying a delta of 1 MiB | A batch ends after the report that takes it to 64 KiB. A job copies the changes to the route table, 256 in a slice |
+| Copying the map for a snapshot, its file or a new controller leader | Copies share each shard's routes, and a background thread encodes them |
+| Sending and installing a map snapshot | Each part of 128 KiB is built and applied by itself. The same job updates the route table |
+| Encoding a scope after a change | An index in hash order gives the at most 16,384 routes around the queried hash |
+
+Building a second route table on a background thread was rejected: that thread has a low priority, and a node needs its map to follow
+leaders. Scopes with aligned bounds would be simplest, but about 30% empty, so only the encoder's range is aligned.
+
+A balancer round and `top` are still linear in the routes of the cluster. A round took up to 20 ms with 24,577 routes.
+
+## A series of large splits
+
+`admin split --fragments 1024` on 8 nodes slowed from 2.3 s to 14.7 s by the 15th directory. Every migration asked for an urgent report, and
+a report and its reply visit all partitions of the node's leaders several times. Urgent reports are now 20 µs apart for each partition. With
+that and the changes above, the last 13 of 24 splits took 2.4 to 3.1 s. The host was busy, and each version ran once. The splits that never
+ended had [another cause](io-uring.md#a-lost-completion).
 
 ## The text log
 

@@ -35,8 +35,15 @@ const pb::GroupRecord* ClusterMap::FindGroup(GroupId group) const {
 
 const ClusterMap::ShardRoutes& ClusterMap::GetShardRoutes(ShardId shard) const {
   static const ShardRoutes kNoRoutes;
-  const ShardRoutes* known = FindRecord(routes_, shard);
-  return known == nullptr ? kNoRoutes : *known;
+  const auto* known = FindRecord(routes_, shard);
+  return known == nullptr ? kNoRoutes : **known;
+}
+
+ClusterMap::ShardRoutes& ClusterMap::UnshareShardRoutes(ShardId shard) {
+  const ShardRoutes& current = GetShardRoutes(shard);
+  std::shared_ptr<const ShardRoutes>& routes = routes_[shard];
+  if (routes.use_count() != 1) routes = std::make_shared<ShardRoutes>(current);
+  return *std::const_pointer_cast<ShardRoutes>(routes);
 }
 
 uint64_t ClusterMap::GetRouteVersion(ShardId shard) const { return GetShardRoutes(shard).version; }
@@ -94,7 +101,7 @@ void ClusterMap::ApplyChange(const pb::MapChange& change) {
     settings_ = change.settings();
   } else if (change.has_routes()) {
     const pb::RouteDelta& delta = change.routes();
-    ShardRoutes& known = routes_[delta.shard()];
+    ShardRoutes& known = UnshareShardRoutes(delta.shard());
     known.version = delta.version();
     known.part_count = delta.part_count();
     for (const pb::Route& route : delta.removed()) known.routes.erase(GetPartitionKey(route));
@@ -104,18 +111,41 @@ void ClusterMap::ApplyChange(const pb::MapChange& change) {
 
 pb::MapDelta ClusterMap::CreateSnapshot() const {
   pb::MapDelta snapshot;
+  CreateSnapshotPart(0, SIZE_MAX, snapshot);
+  return snapshot;
+}
+
+pb::MapDelta ClusterMap::CreateSnapshotWithoutRoutes() const {
+  pb::MapDelta snapshot;
   snapshot.set_version(version_);
   *snapshot.add_changes()->mutable_settings() = settings_;
   for (const auto& [id, node] : nodes_) *snapshot.add_changes()->mutable_node() = node;
   for (const auto& [id, group] : groups_) *snapshot.add_changes()->mutable_group() = group;
-  for (const auto& [shard, known] : routes_) {
-    pb::RouteDelta& delta = *snapshot.add_changes()->mutable_routes();
-    delta.set_shard(shard);
-    delta.set_version(known.version);
-    delta.set_part_count(known.part_count);
-    for (const auto& [key, route] : known.routes) *delta.add_added() = route;
-  }
   return snapshot;
+}
+
+uint64_t ClusterMap::CreateSnapshotPart(uint64_t route_offset, size_t max_bytes,
+                                        pb::MapDelta& part) const {
+  part = route_offset == 0 ? CreateSnapshotWithoutRoutes() : pb::MapDelta();
+  part.set_version(version_);
+  uint64_t route_index = 0;
+  size_t total_bytes = 0;
+  for (const auto& [shard, known] : routes_) {
+    if (route_index + known->routes.size() < route_offset) {
+      route_index += known->routes.size();
+      continue;
+    }
+    pb::RouteDelta& delta = *part.add_changes()->mutable_routes();
+    delta.set_shard(shard);
+    delta.set_version(known->version);
+    delta.set_part_count(known->part_count);
+    for (const auto& [key, route] : known->routes) {
+      if (total_bytes >= max_bytes) return route_index;
+      if (route_index++ < route_offset) continue;
+      total_bytes += (*delta.add_added() = route).ByteSizeLong();
+    }
+  }
+  return 0;
 }
 
 std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -17,7 +18,8 @@ namespace ridgeway {
 inline constexpr size_t kRouteDeltaBytes = 256 << 10;
 
 // The nodes, the placement of the groups, the routes and the settings, at one version. Two maps of
-// one cluster with the same version are equal.
+// one cluster with the same version are equal. Copies share each shard's routes until those change,
+// so one thread must make, change and destroy them all. Another thread may read a copy.
 class ClusterMap {
  public:
   struct ShardRoutes {
@@ -26,11 +28,13 @@ class ClusterMap {
     absl::btree_map<std::pair<EntryId, NameHash>, pb::Route> routes;
   };
 
+  using RoutesByShard = std::map<ShardId, std::shared_ptr<const ShardRoutes>>;
+
   uint64_t version() const { return version_; }
   const pb::ClusterSettings& settings() const { return settings_; }
   const std::map<NodeId, pb::NodeRecord>& nodes() const { return nodes_; }
   const std::map<GroupId, pb::GroupRecord>& groups() const { return groups_; }
-  const std::map<ShardId, ShardRoutes>& routes() const { return routes_; }
+  const RoutesByShard& routes() const { return routes_; }
 
   // Each returns null if there is no such record. A record lives until it is replaced.
   const pb::NodeRecord* FindNode(NodeId node) const;
@@ -57,15 +61,22 @@ class ClusterMap {
   void ApplyChange(const pb::MapChange& change);
 
   pb::MapDelta CreateSnapshot() const;
+  pb::MapDelta CreateSnapshotWithoutRoutes() const;
+
+  // Sets `part` to about `max_bytes` of routes, from the one with index `route_offset`, and returns
+  // the offset of the next part, or 0 after the last. The part at offset 0 also has the other
+  // records. Applying all parts to an empty map reproduces this one.
+  uint64_t CreateSnapshotPart(uint64_t route_offset, size_t max_bytes, pb::MapDelta& part) const;
 
  private:
   const ShardRoutes& GetShardRoutes(ShardId shard) const;
+  ShardRoutes& UnshareShardRoutes(ShardId shard);
 
   uint64_t version_ = 0;
   pb::ClusterSettings settings_;
   std::map<NodeId, pb::NodeRecord> nodes_;
   std::map<GroupId, pb::GroupRecord> groups_;
-  std::map<ShardId, ShardRoutes> routes_;
+  RoutesByShard routes_;
 };
 
 // True if the node has reported at least once and was not removed.

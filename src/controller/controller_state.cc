@@ -10,29 +10,26 @@ constexpr size_t kSnapshotBlockBytes = 1 << 20;
 // Each block is a command with a part of the map's snapshot. The first also has the events.
 class Source final : public raft::SnapshotSource {
  public:
-  Source(pb::MapDelta map, std::deque<pb::Event> events)
+  Source(ClusterMap map, std::deque<pb::Event> events)
       : map_(std::move(map)), events_(std::move(events)) {}
 
   Result<bool> ReadBlock(std::string& block) override {
-    if (next_change_index_ == map_.changes_size()) return false;
+    if (is_at_end_) return false;
     pb::ControllerCommand command;
     command.set_format_version(kControllerFormatVersion);
-    if (next_change_index_ == 0) command.mutable_events()->Add(events_.begin(), events_.end());
-    command.mutable_delta()->set_version(map_.version());
-    for (size_t byte_count = 0;
-         byte_count < kSnapshotBlockBytes && next_change_index_ < map_.changes_size();) {
-      const pb::MapChange& change = map_.changes(next_change_index_++);
-      byte_count += change.ByteSizeLong();
-      *command.mutable_delta()->add_changes() = change;
-    }
+    if (route_offset_ == 0) command.mutable_events()->Add(events_.begin(), events_.end());
+    route_offset_ =
+        map_.CreateSnapshotPart(route_offset_, kSnapshotBlockBytes, *command.mutable_delta());
+    is_at_end_ = route_offset_ == 0;
     block = command.SerializeAsString();
     return true;
   }
 
  private:
-  const pb::MapDelta map_;
+  const ClusterMap map_;
   const std::deque<pb::Event> events_;
-  int next_change_index_ = 0;
+  uint64_t route_offset_ = 0;
+  bool is_at_end_ = false;
 };
 
 class Loader final : public raft::SnapshotLoader {
@@ -76,7 +73,7 @@ void ControllerState::Apply(const pb::ControllerCommand& command) {
 }
 
 std::unique_ptr<raft::SnapshotSource> ControllerState::PinSnapshot() const {
-  return std::make_unique<Source>(map_.CreateSnapshot(), events_);
+  return std::make_unique<Source>(map_, events_);
 }
 
 std::unique_ptr<raft::SnapshotLoader> ControllerState::CreateLoader() {

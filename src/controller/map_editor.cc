@@ -10,7 +10,8 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxBatchBytes = 1 << 20;
+// Each node applies a batch in one task.
+constexpr size_t kMaxBatchBytes = 64 << 10;
 // No correct node sends a larger change or event. With this limit a batch always fits the log.
 constexpr size_t kMaxEditBytes = 4 << 20;
 static_assert(2 * (kMaxBatchBytes + kMaxEditBytes) <= raft::kMaxCommandBytes);

@@ -108,9 +108,8 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
 
 Status ClusterMember::Start(const ClusterMap& stored_map) {
   if (stored_map.version() > 0) {
-    const pb::MapDelta snapshot = stored_map.CreateSnapshot();
-    copy_.InstallSnapshot(snapshot);
-    AdoptRecords(snapshot);
+    copy_.InstallSnapshot(stored_map);
+    AdoptRecords(stored_map.CreateSnapshotWithoutRoutes());
   }
   if (Status status = replicas_.Open(messenger_); !status.ok()) return status;
   if (identity_.has_initial_settings() && stored_map.version() == 0) {

@@ -33,8 +33,6 @@ class RouteTable {
   // Does nothing if `shard` has no such route.
   void RemoveRoute(ShardId shard, EntryId directory_id, NameHash first_hash);
 
-  void RemoveShardRoutes(ShardId shard);
-
   // As reported, ordered by directory id and first hash.
   std::vector<pb::Route> GetShardRoutes(ShardId shard) const;
   size_t GetRouteCount() const { return reported_routes_.size(); }
@@ -82,13 +80,20 @@ class RouteTable {
   void InvalidateDirectory(const Directory& directory);
   const std::string& GetReportedPrefix(const CompactRoute& fragment) const;
   const FragmentList& GetFragments(std::string_view prefix, const Boundary& boundary) const;
-  const ScopeEncoder& GetScopeEncoder(std::string_view directory) const;
+  std::string EncodeHashOrderKey(std::string_view path) const;
+  HashRange CollectDescendants(const RouteKey& key,
+                               std::vector<ScopeEncoder::Boundary>& descendants) const;
+  const ScopeEncoder& GetScopeEncoder(const RouteKey& key) const;
 
   uint64_t hash_seed_;
   std::map<ReportKey, pb::Route> reported_routes_;
   std::map<EntryId, Directory> directories_;
   std::map<std::string, Boundary, std::less<>> boundaries_;
-  mutable std::map<std::string, ScopeEncoder, std::less<>> scope_encoders_;
+  // By EncodeHashOrderKey.
+  absl::btree_map<std::string, const std::pair<const std::string, Boundary>*>
+      hash_ordered_boundaries_;
+  // By directory, and by the last hash that the encoder covers.
+  mutable std::map<std::pair<std::string, NameHash>, ScopeEncoder> scope_encoders_;
 };
 
 }  // namespace ridgeway

@@ -4,9 +4,10 @@
 
 namespace ridgeway {
 
-ScopeEncoder::ScopeEncoder(std::string_view directory, std::vector<Boundary> enclosing,
-                           std::vector<Boundary> descendants)
+ScopeEncoder::ScopeEncoder(std::string_view directory, HashRange bounds,
+                           std::vector<Boundary> enclosing, std::vector<Boundary> descendants)
     : prefix_hash_(HashPrefix(directory)),
+      bounds_(bounds),
       enclosing_(std::move(enclosing)),
       descendants_(std::move(descendants)) {
   std::ranges::stable_sort(descendants_, {}, &Boundary::child_hash);
@@ -15,7 +16,7 @@ ScopeEncoder::ScopeEncoder(std::string_view directory, std::vector<Boundary> enc
 
 // Each range is as wide as possible, so that a client needs few queries for the whole table.
 void ScopeEncoder::CutRanges() {
-  int64_t first_hash = 0;
+  int64_t first_hash = bounds_.first;
   size_t range_bytes = 0;
   const auto end_range_before = [&](int64_t end_hash) {
     if (first_hash < end_hash) {
@@ -37,7 +38,7 @@ void ScopeEncoder::CutRanges() {
       range_bytes += child_routes.size();
     }
   }
-  end_range_before(int64_t{kMaxNameHash} + 1);
+  end_range_before(int64_t{bounds_.last} + 1);
 }
 
 std::pair<size_t, size_t> ScopeEncoder::FindDescendants(HashRange range) const {

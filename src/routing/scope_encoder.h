@@ -16,7 +16,8 @@ namespace ridgeway {
 inline constexpr size_t kMaxScopeBytes = 19'000;
 inline constexpr int kMaxScopeShardCount = 256;
 
-// Cuts the boundaries below one directory into pb::RouteScopes, and caches their encodings.
+// Cuts the boundaries below one hash range of a directory into pb::RouteScopes, and caches their
+// encodings.
 class ScopeEncoder {
  public:
   struct Boundary {
@@ -25,9 +26,12 @@ class ScopeEncoder {
     std::span<const CompactRoute> fragments;  // Must outlive the encoder.
   };
 
-  // Every scope includes `enclosing`, whose child hashes are ignored.
-  ScopeEncoder(std::string_view directory, std::vector<Boundary> enclosing,
+  // Every scope includes `enclosing`, whose child hashes are ignored. `descendants` are all
+  // those within `bounds`, which may be empty.
+  ScopeEncoder(std::string_view directory, HashRange bounds, std::vector<Boundary> enclosing,
                std::vector<Boundary> descendants);
+
+  HashRange GetBounds() const { return bounds_; }
 
   // Returns the range of the scope that holds `hash`, or nullopt if the routes of that one child
   // exceed kMaxScopeBytes.
@@ -43,6 +47,7 @@ class ScopeEncoder {
   std::pair<size_t, size_t> FindDescendants(HashRange range) const;
 
   PrefixHash prefix_hash_;
+  HashRange bounds_;
   std::vector<Boundary> enclosing_;
   std::vector<Boundary> descendants_;  // By child hash.
   std::vector<HashRange> ranges_;      // Of the scopes, in order.

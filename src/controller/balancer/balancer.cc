@@ -45,7 +45,7 @@ void Balancer::AddHints(pb::ReportReply& reply) const {
 void Balancer::ScheduleRound(bool is_urgent) {
   Duration interval = kMinRoundInterval + kRoundIntervalPerNode * editor_.map().nodes().size();
   for (const auto& [shard, routes] : editor_.map().routes()) {
-    interval += kRoundIntervalPerRoute * routes.routes.size();
+    interval += kRoundIntervalPerRoute * routes->routes.size();
   }
   if (!is_urgent) interval = std::max(interval, GetReportInterval(editor_.map().nodes().size()));
   if (last_round_ + interval >= next_round_) return;

@@ -137,7 +137,7 @@ void ClusterModel::AddShards() {
 void ClusterModel::AddPartitions(BalancerHistory& history) {
   for (const auto& [shard, routes] : input_.map.routes()) {
     if (shard > shards_.size()) continue;
-    for (const auto& [key, route] : routes.routes) {
+    for (const auto& [key, route] : routes->routes) {
       partitions_.push_back({.route = &route,
                              .shard = &GetShard(shard),
                              .report = &pb::PartitionLoad::default_instance()});

@@ -11,30 +11,21 @@ constexpr int kMaxLocatedShardCount = 256;
 }  // namespace
 
 void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
-  ApplyChanges(delta);
+  map_.ApplyDelta(delta);
+  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
+    relay_tree_.Rebuild(map_);
+  indexer_.OnDeltaApplied(delta);
+  route_feed_.StartVersion(map_.version());
   for (const pb::MapChange& change : delta.changes()) {
     for (const pb::Route& route : change.routes().added()) route_feed_.AddRoute(route);
   }
 }
 
-void MapCopy::ApplyChanges(const pb::MapDelta& delta) {
-  route_feed_.StartVersion(delta.version());
-  map_.ApplyDelta(delta);
-  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
-    relay_tree_.Rebuild(map_);
-  for (const pb::MapChange& change : delta.changes()) {
-    const pb::RouteDelta& routes = change.routes();
-    for (const pb::Route& route : routes.removed()) {
-      route_table_.RemoveRoute(routes.shard(), route.directory_id(), route.first_hash());
-    }
-    for (const pb::Route& route : routes.added()) route_table_.PutRoute(route);
-  }
-}
-
-void MapCopy::InstallSnapshot(const pb::MapDelta& snapshot) {
-  for (const auto& [shard, routes] : map_.routes()) route_table_.RemoveShardRoutes(shard);
-  map_ = ClusterMap();
-  ApplyChanges(snapshot);
+void MapCopy::InstallSnapshot(ClusterMap snapshot) {
+  const ClusterMap previous_map = std::exchange(map_, std::move(snapshot));
+  relay_tree_.Rebuild(map_);
+  indexer_.OnMapReplaced(previous_map);
+  route_feed_.StartVersion(map_.version());
 }
 
 std::optional<pb::Route> MapCopy::FindRoute(const RouteKey& key) const {

@@ -5,8 +5,8 @@
 
 #include "controller/cluster_map.h"
 #include "node/cluster_map/relay_tree.h"
+#include "node/cluster_map/route_indexer.h"
 #include "routing/cluster_view.h"
-#include "routing/route_table.h"
 #include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 
@@ -18,24 +18,26 @@ class MapCopy final : public ClusterView {
   // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
   using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
 
-  MapCopy(const EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
+  MapCopy(EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
           LeaderFinder find_local_leader)
       : loop_(loop),
         time_(time),
         hash_seed_(hash_seed),
         find_local_leader_(std::move(find_local_leader)),
         route_table_(hash_seed),
+        indexer_(loop, map_, route_table_),
         relay_tree_(relay_fan_out) {}
 
   const ClusterMap& map() const { return map_; }
   const RouteTable& route_table() const { return route_table_; }
+  bool IsRouteTableCurrent() const { return indexer_.IsCurrent(); }
   const RelayTree& relay_tree() const { return relay_tree_; }
   AnnouncedRoutes& announced_routes() { return route_feed_.announced_routes(); }
 
   HotShardTable& hot_shards() { return hot_shards_; }
 
   void ApplyDelta(const pb::MapDelta& delta);
-  void InstallSnapshot(const pb::MapDelta& snapshot);
+  void InstallSnapshot(ClusterMap snapshot);
 
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
@@ -47,7 +49,6 @@ class MapCopy final : public ClusterView {
   void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
 
  private:
-  void ApplyChanges(const pb::MapDelta& delta);
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
 
   const EventLoop& loop_;
@@ -56,6 +57,7 @@ class MapCopy final : public ClusterView {
   const LeaderFinder find_local_leader_;
   ClusterMap map_;
   RouteTable route_table_;
+  RouteIndexer indexer_;
   RelayTree relay_tree_;
   HotShardTable hot_shards_;  // From the shards' leaders, and not from the controller.
   RouteFeed route_feed_;

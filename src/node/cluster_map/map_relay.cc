@@ -30,7 +30,7 @@ void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delt
   if (delta != nullptr && delta->version() == previous_version + 1) {
     ApplyDelta(*delta);
   } else if (committed_map.version() > previous_version) {
-    InstallSnapshot(committed_map.CreateSnapshot());
+    InstallSnapshot(committed_map);
   }
   Forward(previous_version, kNoNode);
   Forward(previous_version, messenger_.local_node());
@@ -41,8 +41,9 @@ void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
   for (const pb::MapDelta& delta : update.deltas()) {
     if (delta.version() == GetVersion() + 1) ApplyDelta(delta);
   }
-  if (GetVersion() > previous_version) Forward(previous_version, messenger_.local_node());
-  if (GetVersion() < update.version() && loop_.Now() >= next_fetch_time_) {
+  const bool has_advanced = GetVersion() > previous_version;
+  if (has_advanced) Forward(previous_version, messenger_.local_node());
+  if (GetVersion() < update.version() && (has_advanced || loop_.Now() >= next_fetch_time_)) {
     RIDGEWAY_COVER("map.gap_fetched");
     next_fetch_time_ = loop_.Now() + kMinFetchInterval;
     messenger_.SendNodeMessage(sender, CreateFetch());
@@ -57,10 +58,10 @@ void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
 }
 
 void MapRelay::HandleSnapshotPart(NodeId sender, const pb::MapSnapshotPart& part) {
-  const std::optional<pb::MapDelta> snapshot = transfer_.HandlePart(sender, part);
+  std::optional<ClusterMap> snapshot = transfer_.HandlePart(sender, part);
   if (!snapshot) return;
   const uint64_t previous_version = GetVersion();
-  InstallSnapshot(*snapshot);
+  InstallSnapshot(*std::move(snapshot));
   Forward(previous_version, messenger_.local_node());
 }
 
@@ -93,14 +94,19 @@ pb::NodeMessage MapRelay::CreateFetch() const {
   return message;
 }
 
-// Has the deltas after `receiver_version` if the history holds them all, and otherwise none.
+// Has about kRouteDeltaBytes of the deltas after `receiver_version` if the history holds them all,
+// and otherwise none.
 pb::NodeMessage MapRelay::CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const {
   pb::NodeMessage message;
   pb::MapUpdate& update = *message.mutable_map_update();
   update.set_version(GetVersion());
   const uint64_t delta_count = GetVersion() - receiver_version;
-  if (delta_count <= std::min(history_.size(), max_delta_count)) {
-    update.mutable_deltas()->Add(history_.end() - delta_count, history_.end());
+  if (delta_count > std::min(history_.size(), max_delta_count)) return message;
+  size_t total_bytes = 0;
+  for (auto delta = history_.end() - delta_count;
+       delta != history_.end() && total_bytes < kRouteDeltaBytes; ++delta) {
+    total_bytes += delta->ByteSizeLong();
+    *update.add_deltas() = *delta;
   }
   return message;
 }
@@ -116,12 +122,12 @@ void MapRelay::ApplyDelta(const pb::MapDelta& delta) {
   on_changed_(delta, false);
 }
 
-void MapRelay::InstallSnapshot(const pb::MapDelta& snapshot) {
+void MapRelay::InstallSnapshot(ClusterMap snapshot) {
   RIDGEWAY_COVER("map.snapshot_installed");
-  copy_.InstallSnapshot(snapshot);
+  copy_.InstallSnapshot(std::move(snapshot));
   history_.clear();
   history_bytes_ = 0;
-  on_changed_(snapshot, true);
+  on_changed_(copy_.map().CreateSnapshotWithoutRoutes(), true);
 }
 
 void MapRelay::Forward(uint64_t previous_version, NodeId parent) {

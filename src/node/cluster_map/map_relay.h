@@ -16,7 +16,7 @@ namespace ridgeway {
 // reply to its next report.
 class MapRelay {
  public:
-  // Called after the copy has changed, with the delta or the snapshot that changed it.
+  // Called after the copy has changed, with the delta, or with the snapshot without its routes.
   using ChangeCallback = std::function<void(const pb::MapDelta& change, bool is_snapshot)>;
 
   MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, SeedList& seeds,
@@ -43,7 +43,7 @@ class MapRelay {
   pb::NodeMessage CreateFetch() const;
   pb::NodeMessage CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const;
   void ApplyDelta(const pb::MapDelta& delta);
-  void InstallSnapshot(const pb::MapDelta& snapshot);
+  void InstallSnapshot(ClusterMap snapshot);
   void Forward(uint64_t previous_version, NodeId parent);
 
   EventLoop& loop_;

@@ -1,50 +1,46 @@
 #include "node/cluster_map/map_transfer.h"
 
 #include "base/coverage.h"
-#include "protocol/message_parts.h"
 
 namespace ridgeway {
 namespace {
 
 // After this time without progress, the requester's next fetch starts again.
 constexpr Duration kIdleTimeout = 1s;
+constexpr size_t kPartBytes = 128 << 10;
 
 }  // namespace
 
 void MapTransfer::SendPart(NodeId requester, const pb::MapFetch& fetch) {
-  if (!upload_ || upload_->version <= fetch.version()) {
-    upload_ = {messenger_.local_node(), map_.version(), map_.CreateSnapshot().SerializeAsString()};
-  }
+  if (!upload_ || upload_->version() <= fetch.version()) upload_ = map_;
   pb::NodeMessage message;
-  message.mutable_map_snapshot_part()->set_snapshot_version(upload_->version);
-  *message.mutable_map_snapshot_part()->mutable_part() = GetMessagePart(
-      upload_->bytes, fetch.snapshot_version() == upload_->version ? fetch.snapshot_offset() : 0);
+  pb::MapSnapshotPart& part = *message.mutable_map_snapshot_part();
+  if (fetch.snapshot_version() == upload_->version())
+    part.set_route_offset(fetch.snapshot_offset());
+  part.set_next_route_offset(
+      upload_->CreateSnapshotPart(part.route_offset(), kPartBytes, *part.mutable_delta()));
   messenger_.SendNodeMessage(requester, message);
-  if (upload_->bytes.size() <= kMaxMessagePartBytes) return upload_.reset();
+  if (part.route_offset() == 0 && part.next_route_offset() == 0) return upload_.reset();
   upload_timer_.Start(kIdleTimeout, [this] { upload_.reset(); });
 }
 
-std::optional<pb::MapDelta> MapTransfer::HandlePart(NodeId sender,
-                                                    const pb::MapSnapshotPart& message) {
-  const uint64_t version = message.snapshot_version();
+std::optional<ClusterMap> MapTransfer::HandlePart(NodeId sender,
+                                                  const pb::MapSnapshotPart& message) {
+  const uint64_t version = message.delta().version();
   if (version <= map_.version()) return std::nullopt;
-  if (!download_ && message.part().offset() == 0) download_ = {sender, version};
+  if (!download_ && message.route_offset() == 0) download_ = Download{sender, version};
   if (!download_ || download_->sender != sender || download_->version != version ||
-      !AppendMessagePart(message.part(), download_->bytes)) {
+      download_->route_offset != message.route_offset()) {
     return std::nullopt;
   }
-  if (IsLastPart(message.part())) {
-    pb::MapDelta snapshot;
-    const bool is_valid =
-        snapshot.ParseFromString(download_->bytes) && snapshot.version() == version;
-    download_.reset();
-    return is_valid ? std::optional(std::move(snapshot)) : std::nullopt;
-  }
+  download_->map.ApplyDelta(message.delta());
+  download_->route_offset = message.next_route_offset();
+  if (download_->route_offset == 0) return std::move(std::exchange(download_, std::nullopt)->map);
   RIDGEWAY_COVER("map.snapshot_continued");
   pb::NodeMessage request;
   request.mutable_map_fetch()->set_version(map_.version());
   request.mutable_map_fetch()->set_snapshot_version(version);
-  request.mutable_map_fetch()->set_snapshot_offset(download_->bytes.size());
+  request.mutable_map_fetch()->set_snapshot_offset(download_->route_offset);
   messenger_.SendNodeMessage(sender, request);
   download_timer_.Start(kIdleTimeout, [this] { download_.reset(); });
   return std::nullopt;

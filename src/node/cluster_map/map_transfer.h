@@ -1,15 +1,14 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
 #include "controller/cluster_map.h"
 #include "node/rpc/peer_messenger.h"
 
 namespace ridgeway {
 
-// Sends and receives snapshots of the cluster map in parts, since a map with many long routes
-// exceeds the largest message between nodes.
+// Sends and receives snapshots of the cluster map in parts, so that neither a message nor a task
+// grows with the routes.
 class MapTransfer {
  public:
   MapTransfer(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
@@ -20,20 +19,21 @@ class MapTransfer {
   void SendPart(NodeId requester, const pb::MapFetch& fetch);
 
   // Requests the next part, or returns the snapshot after its last part.
-  std::optional<pb::MapDelta> HandlePart(NodeId sender, const pb::MapSnapshotPart& message);
+  std::optional<ClusterMap> HandlePart(NodeId sender, const pb::MapSnapshotPart& message);
 
  private:
-  struct EncodedSnapshot {
+  struct Download {
     NodeId sender = kNoNode;
     uint64_t version = 0;
-    std::string bytes;
+    uint64_t route_offset = 0;
+    ClusterMap map;
   };
 
   PeerMessenger& messenger_;
   const ClusterMap& map_;
   // Each is dropped when its timer expires. All requesters share `upload_`.
-  std::optional<EncodedSnapshot> upload_;
-  std::optional<EncodedSnapshot> download_;
+  std::optional<ClusterMap> upload_;
+  std::optional<Download> download_;
   Timer upload_timer_;
   Timer download_timer_;
 };

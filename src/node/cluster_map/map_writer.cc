@@ -15,11 +15,10 @@ constexpr Duration kWriteIntervalPerNode = 5ms;
 constexpr Duration kMinWriteInterval = 100ms;
 constexpr Duration kMaxWriteInterval = 5s;
 
-Status ApplyDeltasToFile(FileSystem& file_system, const std::vector<pb::MapDelta>& deltas,
-                         bool starts_empty) {
-  Result<ClusterMap> map = starts_empty ? ClusterMap() : LoadClusterMap(file_system);
+Status ApplyDeltasToFile(FileSystem& file_system, const std::vector<pb::MapDelta>& deltas) {
+  Result<ClusterMap> map = LoadClusterMap(file_system);
   if (!map.ok()) return map.status();
-  if (!starts_empty && map->version() + 1 != deltas.front().version()) {
+  if (map->version() + 1 != deltas.front().version()) {
     return Status(ErrorCode::kCorruption, "the cluster map file has an unexpected version");
   }
   for (const pb::MapDelta& delta : deltas) map->ApplyDelta(delta);
@@ -56,15 +55,17 @@ void MapWriter::ScheduleWrite() {
 
 void MapWriter::Write() {
   is_writing_ = true;
-  const bool is_snapshot = std::exchange(needs_snapshot_, false);
+  std::optional<ClusterMap> snapshot;
+  if (std::exchange(needs_snapshot_, false)) snapshot = map_;
   std::vector<pb::MapDelta> deltas = std::exchange(unsaved_deltas_, {});
-  if (is_snapshot) deltas = {map_.CreateSnapshot()};
   auto status = std::make_shared<Status>();
   runtime_.loop.RunInBackground(
       BackgroundExecutor::kBulk,
-      [&file_system = runtime_.file_system, deltas = std::move(deltas), is_snapshot,
-       identity = unsaved_identity_, status] {
-        *status = ApplyDeltasToFile(file_system, deltas, is_snapshot);
+      [&file_system = runtime_.file_system, deltas = std::move(deltas),
+       snapshot = std::move(snapshot), identity = unsaved_identity_, status]() mutable {
+        *status = snapshot ? SaveClusterMap(file_system, snapshot->CreateSnapshot())
+                           : ApplyDeltasToFile(file_system, deltas);
+        deltas.clear();  // Otherwise the event loop would free them.
         if (status->ok() && identity) *status = SaveIdentity(file_system, *identity);
       },
       guard_.Wrap([this, status] {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "controller/report_table.h"
+#include "shard/state/shard_state.h"
 
 namespace ridgeway {
 namespace {
@@ -13,6 +14,20 @@ namespace {
 // Every node sends a full report at this interval times the node count, so their total rate is
 // fixed.
 constexpr Duration kRefreshIntervalPerNode = 20ms;
+
+// A report and its reply take time in proportion to the partitions of the node's leaders. This
+// keeps them to a small share of the event loop while routes change continuously.
+constexpr Duration kUrgentIntervalPerPartition = 20us;
+
+Duration GetUrgentInterval(const LocalReplicas& replicas, Duration report_interval) {
+  int64_t partition_count = 0;
+  for (const auto& [id, member] : replicas.members()) {
+    if (member->replica == nullptr || !member->group->IsLeader()) continue;
+    partition_count += std::ssize(member->replica->state().name_space.partitions());
+  }
+  return std::clamp(kUrgentIntervalPerPartition * partition_count,
+                    report_interval / kUrgentReportsPerInterval, report_interval);
+}
 
 // Leaves out the fields that change on an idle node.
 std::string SerializeStableContent(pb::NodeReport report) {
@@ -96,7 +111,8 @@ void Reporter::ScheduleReport() {
   if (is_in_flight_ && (was_urgent_ || !is_urgent_)) return;
   const Duration interval = GetReportInterval(dependencies_.map.nodes().size());
   const TimePoint due_time =
-      last_report_time_ + (is_urgent_ ? interval / kUrgentReportsPerInterval : interval);
+      last_report_time_ +
+      (is_urgent_ ? GetUrgentInterval(dependencies_.replicas, interval) : interval);
   timer_.Start(std::max(due_time - dependencies_.loop.Now(), Duration(0)),
                [this] { SendReport(/*is_direct=*/false); });
 }

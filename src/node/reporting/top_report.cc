@@ -67,7 +67,7 @@ void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& 
                       pb::TopReply& reply) {
   std::map<std::tuple<ShardId, EntryId, NameHash>, pb::TopPartition> partitions;
   for (const auto& [shard, routes] : map.routes()) {
-    for (const auto& [key, route] : routes.routes) {
+    for (const auto& [key, route] : routes->routes) {
       pb::TopPartition& row = partitions[{shard, route.directory_id(), route.first_hash()}];
       row.mutable_load()->set_key(route.prefix());
       row.set_first_hash(route.first_hash());

@@ -62,7 +62,10 @@ class LargeChangeTest : public testing::TestWithParam<uint64_t> {
     for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
       const MapCopy& copy = cluster.FindMember(index)->map_copy();
       ASSERT_TRUE(test_.simulator().RunUntil(
-          [&] { return copy.map().GetRouteVersion(shard) == version; }, 30s))
+          [&] {
+            return copy.map().GetRouteVersion(shard) == version && copy.IsRouteTableCurrent();
+          },
+          30s))
           << "node " << index;
       EXPECT_TRUE(std::ranges::equal(copy.route_table().GetShardRoutes(shard), routes, {},
                                      &pb::Route::SerializeAsString, &pb::Route::SerializeAsString));
@@ -85,7 +88,7 @@ TEST_P(LargeChangeTest, RenamedRoutesReachEveryNodeAcrossFailures) {
   ASSERT_EQ(test_.Wait(test_.StartRename("/source", parent + "/first")), kOk);
 
   const ClusterMap& map = cluster.FindMember(failed_index)->map_copy().map();
-  ASSERT_TRUE(test_.simulator().RunUntil([&] { return map.routes().at(2).part_count > 0; }, 5s));
+  ASSERT_TRUE(test_.simulator().RunUntil([&] { return map.routes().at(2)->part_count > 0; }, 5s));
   cluster.GetMachine(failed_index).LosePower();
   SetMessageFaults(0.02);
   ASSERT_EQ(test_.Wait(test_.StartRename(parent + "/first", parent + "/second")), kOk);

@@ -29,7 +29,7 @@ std::vector<BalancerAction> PlanWithSingleThreshold(const BalancerInput& input) 
         *std::ranges::max_element(source.partitions(), {}, &pb::PartitionLoad::cpu);
     const pb::Route& route = input.map.routes()
                                  .at(source.shard())
-                                 .routes.at({hottest.directory_id(), hottest.first_hash()});
+                                 ->routes.at({hottest.directory_id(), hottest.first_hash()});
     MigrateAction migrate{source.shard()};
     migrate.request.set_directory_id(route.directory_id());
     migrate.request.set_first_hash(route.first_hash());

@@ -37,7 +37,7 @@ TEST(ControllerStateTest, RouteDeltaHoldsOnlyTheDifferences) {
   EXPECT_EQ(delta.removed(0).directory_id(), 2);
 
   state.Apply(command);
-  const auto& routes = state.map().routes().at(1).routes;
+  const auto& routes = state.map().routes().at(1)->routes;
   EXPECT_EQ(routes.size(), 3);
   EXPECT_EQ(routes.at({3, 0}).version(), 2);
 }
@@ -77,6 +77,32 @@ TEST(ControllerStateTest, SnapshotOfSeveralBlocksRestoresTheState) {
   later_block.set_format_version(kControllerFormatVersion + 1);
   EXPECT_EQ(restored.CreateLoader()->AddBlock(later_block.SerializeAsString()).code(),
             ErrorCode::kVersionMismatch);
+}
+
+TEST(ControllerStateTest, SnapshotPartsOfAnySizeReproduceAnEarlierCopy) {
+  ControllerState state;
+  for (ShardId shard = 1; shard <= 9; ++shard) {
+    std::vector<pb::Route> routes;
+    for (EntryId id = 1; id <= (shard - 1) % 4; ++id) routes.push_back(CreateRoute(id, shard));
+    state.Apply(CreateRouteCommand(state.map(), shard, routes));
+  }
+  const ClusterMap copy = state.map();
+  const std::string expected = copy.CreateSnapshot().DebugString();
+  state.Apply(CreateRouteCommand(state.map(), 4, {}));
+
+  for (const size_t max_bytes : {1, 30, 50, 1000}) {
+    ClusterMap restored;
+    uint64_t route_offset = 0;
+    size_t part_count = 0;
+    do {
+      pb::MapDelta part;
+      route_offset = copy.CreateSnapshotPart(route_offset, max_bytes, part);
+      restored.ApplyDelta(part);
+      ++part_count;
+    } while (route_offset != 0);
+    EXPECT_EQ(restored.CreateSnapshot().DebugString(), expected);
+    EXPECT_EQ(part_count == 12, max_bytes == 1);
+  }
 }
 
 }  // namespace

@@ -70,6 +70,27 @@ TEST(RouteScopeTest, FillsEachScope) {
   }
 }
 
+TEST(RouteScopeTest, QueryOfALargeTableEncodesOnlyNearbyRoutes) {
+  constexpr int kDirectoryCount = 200'000;
+  RouteTable table(kTestHashSeed);
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    table.PutRoute(MakeRoute(fmt::format("/users/{}", index), 100 + index, 1 + index % 50));
+  }
+  RouteCache cache(size_t{2} * kDirectoryCount);
+  int query_count = 0;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const std::string path = fmt::format("/users/{}/file", index);
+    if (!cache.IsCovered(kTestHashSeed, {path})) {
+      const pb::RouteScope scope = LoadScope(table, {path}, kAdmin, cache);
+      // An encoder covers an aligned sixteenth of the hashes.
+      ASSERT_EQ(scope.first_hash() >> 28, scope.last_hash() >> 28);
+      ++query_count;
+    }
+    ASSERT_EQ(cache.FindRoute(kTestHashSeed, {path}).route.shard, 1 + index % 50) << path;
+  }
+  EXPECT_LE(query_count, kDirectoryCount / 1000);
+}
+
 TEST(RouteScopeTest, OmitsRoutesOutsideGrants) {
   RouteTable table(kTestHashSeed);
   table.PutRoute(MakeRoute("/", kRootId, 1));

@@ -68,7 +68,9 @@ RC_GTEST_PROP(RouteTableProperty, MatchesModelAfterEachChange, ()) {
     AssertMatchesModel(table, reports);
   }
   for (const ShardId shard : {2, 1, 3}) {
-    table.RemoveShardRoutes(shard);
+    for (const pb::Route& route : table.GetShardRoutes(shard)) {
+      table.RemoveRoute(shard, route.directory_id(), route.first_hash());
+    }
     std::erase_if(reports, [&](const pb::Route& route) { return route.shard() == shard; });
     AssertMatchesModel(table, reports);
   }
