@@ -104,6 +104,9 @@ class Daemon {
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
+    // A task that is paused goes on to receive messages that are later than its cached time. A
+    // follower would date their lease too early, and a leader would take its own for unexpired.
+    if (config_.leader_leases) loop_->DisableTimeCache();
     loop_->SetMonitor(&slice_monitor_);
     loop_->SetRealTimeSleepPolicy(SnapshotSleepPolicy(*loop_, slice_monitor_));
     loop_->EnableBatching(config_.batching_interval_us * 1us);

@@ -130,5 +130,22 @@ TEST(LinuxEventLoopJobTest, LongEventsDoNotStarveJobs) {
   EXPECT_GT(slice_count, 2 * kIterationCount);
 }
 
+// Leader leases depend on this.
+TEST_F(LinuxEventLoopTest, TaskSeesItsOwnPauseOnlyWithoutTheTimeCache) {
+  const auto measure_pause = [&] {
+    Duration pause{};
+    loop->Yield([&] {
+      const TimePoint start_time = loop->Now();
+      std::this_thread::sleep_for(2ms);
+      pause = loop->Now() - start_time;
+    });
+    loop->RunOnce(0s);
+    return pause;
+  };
+  EXPECT_EQ(measure_pause(), 0ns);
+  loop->DisableTimeCache();
+  EXPECT_GE(measure_pause(), 2ms);
+}
+
 }  // namespace
 }  // namespace ridgeway
