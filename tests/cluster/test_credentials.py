@@ -168,3 +168,17 @@ def test_seed_that_has_not_joined_issues_no_ticket(create_cluster, tmp_path):
                 run_as(tmp_path / "client.toml", "lookup", "/")
         finally:
             process.kill()
+
+
+def test_revocation_that_times_out_has_an_unknown_outcome(create_cluster, tmp_path):
+    cluster = create_cluster()
+    config_path = cluster.issue_config(tmp_path, "reader", "--read", "/")
+    revocation = ("credentials", "revoke", config_path.with_suffix(".pem"))
+    cluster.stop_nodes(2, 3)
+    error = cluster.run(*revocation, "--timeout", 1, expected_status=None).stderr
+    assert "outcome_unknown" in error and "safe to repeat" in error
+
+    cluster.start()
+    cluster.run(*revocation)
+    wait_until(lambda: "revoked" in run_as(config_path, "ls", expected_status=None).stderr,
+               "the nodes refuse the credentials")

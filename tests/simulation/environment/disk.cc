@@ -7,6 +7,9 @@
 namespace ridgeway::simulation {
 namespace {
 
+// One asynchronous write of this many is short, and the caller must repeat it with blocking calls.
+constexpr uint64_t kShortWritePeriod = 1000;
+
 Status MakeNotFoundError(const std::string& name) {
   return Status(ErrorCode::kNotFound, "no file " + name);
 }
@@ -62,6 +65,7 @@ class Disk::OpenFile final : public File {
 
   Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
   Result<FileIdentity> GetIdentity() override { return FileIdentity{inode_number_, 1}; }
+  uint64_t GetInodeNumber() const { return inode_number_; }
 
  private:
   Inode& GetInode() { return disk_.image_.inodes.at(inode_number_); }
@@ -123,6 +127,26 @@ Status Disk::SyncDirectory() {
 
 Result<uint64_t> Disk::GetFreeBytes() {
   return conditions_.capacity_bytes - std::min(conditions_.capacity_bytes, GetUsedBytes());
+}
+
+// Like the kernel, it has its own reference to the file.
+bool Disk::StartDurableWrite(File& file, uint64_t offset, std::string_view data,
+                             WriteCallback done) {
+  if (async_write_loop_ == nullptr) return false;
+  RIDGEWAY_CHECK(offset + data.size() <= *file.GetSize());
+  const bool is_short = ++async_write_count_ % kShortWritePeriod == 0;
+  auto status = std::make_shared<Status>();
+  async_write_loop_->RunInBackground(
+      BackgroundExecutor::kLog,
+      [status, offset, is_short,
+       bytes = std::string(is_short ? data.substr(0, data.size() / 2) : data),
+       own_file =
+           std::make_unique<OpenFile>(*this, static_cast<OpenFile&>(file).GetInodeNumber())] {
+        *status = own_file->Write(offset, bytes);
+        if (status->ok()) *status = is_short ? Status(ErrorCode::kUnavailable) : own_file->Sync();
+      },
+      [status, done = std::move(done)]() mutable { done(*status); });
+  return true;
 }
 
 uint64_t Disk::GetUsedBytes() const {

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "runtime/event_loop.h"
 #include "runtime/file_system.h"
 #include "simulation/environment/disk_image.h"
 #include "simulation/environment/random.h"
@@ -39,11 +40,13 @@ class Disk final : public FileSystem {
   Result<std::vector<std::string>> ListFiles() override;
   Status SyncDirectory() override;
   Result<uint64_t> GetFreeBytes() override;
-  bool StartDurableWrite(File&, uint64_t, std::string_view, WriteCallback) override {
-    return false;
-  }
+  bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
+                         WriteCallback done) override;
   bool TryLockDevice() override { return !conditions_.is_device_locked; }
   void UnlockDevice() override {}
+
+  // StartDurableWrite completes on `loop`, or refuses all writes if that is null.
+  void SetAsyncWriteLoop(EventLoop* loop) { async_write_loop_ = loop; }
 
   DiskConditions& GetConditions() { return conditions_; }
   uint64_t GetUsedBytes() const;
@@ -81,6 +84,8 @@ class Disk final : public FileSystem {
   void FreeUnusedInodes();
 
   Random& random_;
+  EventLoop* async_write_loop_ = nullptr;
+  uint64_t async_write_count_ = 0;
   DiskConditions conditions_;
   DiskImage image_;
   std::map<uint64_t, int> open_counts_;  // By inode number.

@@ -60,6 +60,9 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerPriority lane, std::str
   std::string bytes;
   bytes.reserve(header.size() + body.size());
   bytes.append(header).append(body);
+  if (lane == PeerPriority::kDatagram && bytes.size() > kMaxPeerDatagramBytes) {
+    lane = PeerPriority::kUrgent;
+  }
   ChargeMessage(process_, &CpuCosts::peer_message, bytes.size());
   static constexpr std::array kKinds = {MessageKind::kUrgentPeer, MessageKind::kBulkPeer,
                                         MessageKind::kPeerDatagram};

@@ -30,6 +30,8 @@ Process& Machine::Start() {
   has_power_ = true;
   processes_.push_back(std::make_unique<Process>(simulator_, address_, disk_, wall_clock_offset_));
   process_ = processes_.back().get();
+  // Alternate boots run with and without io_uring.
+  disk_.SetAsyncWriteLoop(processes_.size() % 2 == 1 ? &process_->GetLoop() : nullptr);
   return *process_;
 }
 

@@ -193,5 +193,18 @@ TEST(DeterminismTest, TraceHashDependsOnlyOnSeed) {
   EXPECT_NE(RunWithNetworkFaults(1), RunWithNetworkFaults(2));
 }
 
+TEST_F(SimulatorTest, OnlyADatagramBeyondTheSizeLimitTakesTheConnection) {
+  std::vector<MessageKind> kinds;
+  simulator.GetNetwork().SetFilter([&](const Message& message) {
+    kinds.push_back(message.kind);
+    return true;
+  });
+  for (const size_t size : {kMaxPeerDatagramBytes, kMaxPeerDatagramBytes + 1}) {
+    first.process.GetPeerNetwork().Send(second_machine.GetAddress(), PeerPriority::kDatagram, {},
+                                        std::string(size, 'a'));
+  }
+  EXPECT_THAT(kinds, ElementsAre(MessageKind::kPeerDatagram, MessageKind::kUrgentPeer));
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation
