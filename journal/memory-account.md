@@ -49,6 +49,20 @@ bytes, to what the budget has left.
 With three states of 120 MiB and a limit of 512 MiB, a returning follower peaked at 689 MiB before, and at 370 to 386 MiB in three
 runs afterwards. A replica without a state still loads the blocks as they arrive.
 
+## Pinned pages
+
+A snapshot or a migration reads a copy of the tree, and each write duplicates its page until that ends. Above 85% only creates stop, so
+updates and deletes during a slow copy could still double a shard. Only backups had a bound.
+
+| Option | Problem |
+| --- | --- |
+| Refuse updates and deletes too | One slow follower would stop the shard, and deletes are the remedy for a full node |
+| Send the snapshot file instead of the pinned tree | It does nothing for migrations, and makes a transfer depend on the leader's disk |
+| **Above 95%, end each copy that has pinned more than its share of 5%** | A node that stays that full, with many writes and a slow link, may never finish the copy |
+
+A snapshot file is not abandoned, because the log would then fill the disk. It is written without pauses instead, so its pages are
+bounded only by the speed of the disk.
+
 ## Recovery
 
 Recovery kept every record of every segment for a second pass. It now collects entries in one pass and frees them with the batch that

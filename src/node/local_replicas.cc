@@ -166,6 +166,14 @@ SpaceLevel LocalReplicas::GetSpaceLevel(const raft::Group& group) const {
   return std::max(majority_level, std::min(levels.back(), SpaceLevel::kNoGrowth));
 }
 
+void LocalReplicas::LimitPinnedPages(uint64_t max_total_bytes) {
+  for (const auto& [id, member] : members_) {
+    if (!member->context) continue;
+    member->context->max_pinned_bytes = max_total_bytes / members_.size();
+    member->replica->DropLargeCuts();
+  }
+}
+
 void LocalReplicas::UpdateMemoryBudgets(const MemoryBudget& local_budget) {
   host_->PublishMemoryBudget(local_budget);
   for (const auto& [id, member] : members_) {

@@ -10,6 +10,7 @@ constexpr double kResumeFraction = 0.80;
 constexpr double kSoftLimitFraction = 0.85;
 constexpr double kRenameReserveFraction = 0.03;
 constexpr double kHardLimitFraction = 0.95;
+constexpr double kPinnedFraction = 0.05;
 constexpr double kGrowthFraction = 0.02;
 
 // The leaders on other nodes learn of a full node this many updates later, and go on writing to it.
@@ -23,6 +24,9 @@ constexpr double kResumeStateFraction = 0.95;
 void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading) {
   if (limit_bytes_ == 0) return;
   const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
+  max_pinned_bytes_ = fraction < kHardLimitFraction
+                          ? UINT64_MAX
+                          : static_cast<uint64_t>(kPinnedFraction * limit_bytes_);
   if (fraction < kResumeFraction) {
     max_state_bytes_.reset();
   } else if (fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {

@@ -27,6 +27,9 @@ class MemoryAccount {
   const MemoryBudget& GetBudget() const { return budget_; }
   bool IsExhausted() const { return budget_.growth_bytes == 0; }
 
+  // The old pages that all copies of trees may pin. Unlimited except near the limit.
+  uint64_t GetMaxPinnedBytes() const { return max_pinned_bytes_; }
+
  private:
   const uint64_t limit_bytes_;
   std::optional<uint64_t> max_state_bytes_;
@@ -34,6 +37,7 @@ class MemoryAccount {
   std::optional<double> previous_fraction_;
   bool is_state_full_ = false;
   MemoryBudget budget_;
+  uint64_t max_pinned_bytes_ = UINT64_MAX;
 };
 
 }  // namespace ridgeway

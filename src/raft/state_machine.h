@@ -22,6 +22,10 @@ class SnapshotSource {
   // Replaces `block` with the next block, and returns false after the last one. The event loop
   // encrypts a block in one slice, so a block should have at most about 128 KiB.
   virtual Result<bool> ReadBlock(std::string& block) = 0;
+
+  // Runs on the event loop, while the state machine exists. Returns true if the view keeps more
+  // memory from being freed than the node can spare.
+  virtual bool ExceedsMemoryLimit() const { return false; }
 };
 
 // Builds a state beside the live one, from the blocks of a SnapshotSource in their order.

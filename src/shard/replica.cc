@@ -206,8 +206,8 @@ void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respon
   components_->cuts.HandleRequest(request, components_->state, std::move(respond));
 }
 
-void Replica::DropLargeCuts(uint64_t max_bytes) {
-  components_->cuts.DropLargeCuts(components_->state, max_bytes);
+void Replica::DropLargeCuts() {
+  components_->cuts.DropLargeCuts(components_->context.node.max_pinned_bytes);
 }
 
 pb::ShardSummary Replica::GetSummary() const {
@@ -279,7 +279,7 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
 }
 
 std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
-  return PinShardSnapshot(components_->state);
+  return PinShardSnapshot(components_->state, &components_->context.node.max_pinned_bytes);
 }
 
 uint64_t Replica::EstimateSnapshotBytes() const { return components_->state.GetBytes(); }

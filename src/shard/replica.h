@@ -39,8 +39,8 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Leaders and followers answer it.
   void HandleCutRequest(const pb::CutRequest& request, CutCallback respond);
 
-  // Drops each cut that keeps more than `max_bytes` of old pages. Its backup or check then fails.
-  void DropLargeCuts(uint64_t max_bytes);
+  // Drops each cut that exceeds ReplicaContext::max_pinned_bytes. Its backup or check then fails.
+  void DropLargeCuts();
 
   // From the applied state, without a read confirmation.
   pb::ShardSummary GetSummary() const;

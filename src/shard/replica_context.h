@@ -28,6 +28,9 @@ struct ReplicaContext {
   SpaceLevel space_level = SpaceLevel::kAllWrites;
   uint64_t max_retry_bytes = UINT64_MAX;
 
+  // The old pages that a cut, a migration or a snapshot may pin. Limited only on a full node.
+  uint64_t max_pinned_bytes = UINT64_MAX;
+
   // That of the shard's fullest replica. The leader reserves from it until the node's next update.
   mutable MemoryBudget memory_budget;
 

@@ -43,12 +43,10 @@ void LoadMonitor::TakeSample() {
   if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
   CheckClockAndCertificate();
 
-  if (options_.memory_limit_bytes != 0 && usage.resident_bytes > options_.memory_limit_bytes) {
-    DropLargeCuts();
-  }
   memory_account_.Update(
       usage.resident_bytes, state_bytes,
       std::ranges::any_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_recovering));
+  replicas_.LimitPinnedPages(memory_account_.GetMaxPinnedBytes());
   replicas_.UpdateMemoryBudgets(memory_account_.GetBudget());
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
   const SpaceLevel level = std::max(
@@ -85,14 +83,6 @@ void LoadMonitor::CheckClockAndCertificate() {
   const std::chrono::seconds remaining(expires_at_s - clock_.GetWallTime(runtime_.loop.Now()) / 1s);
   load_.set_certificate_expired(remaining <= 0s);
   load_.set_certificate_expires_soon(remaining > 0s && remaining < kExpiryWarningPeriod);
-}
-
-// While a cut is pinned, each write copies its page, so even deletes take memory.
-void LoadMonitor::DropLargeCuts() {
-  for (const auto& [id, member] : replicas_.members()) {
-    if (member->replica == nullptr) continue;
-    member->replica->DropLargeCuts(options_.memory_limit_bytes / 10 / replicas_.members().size());
-  }
 }
 
 void LoadMonitor::MeasureDiskSpace() {

@@ -26,7 +26,6 @@ class LoadMonitor {
  private:
   void TakeSample();
   void UpdateRates(const ProcessUsage& usage);
-  void DropLargeCuts();
   void MeasureDiskSpace();
   void CheckClockAndCertificate();
 

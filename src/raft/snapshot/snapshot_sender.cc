@@ -1,5 +1,7 @@
 #include "raft/snapshot/snapshot_sender.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.h"
 #include "base/errors.h"
 #include "raft/snapshot/block_interval.h"
@@ -46,6 +48,12 @@ void SnapshotSender::HandleReply(const Message& reply) {
     if (has_sent_last_block_ && window_.empty()) return Finish(index_);
     receiver_interval_ =
         std::min<uint64_t>(reply.position.index, options_.tick_interval / 1us) * 1us;
+  }
+  if (!has_sent_last_block_ && stream_->source->ExceedsMemoryLimit()) {
+    RIDGEWAY_COVER("raft.transfer_pins_exceed_memory");
+    spdlog::warn("event=snapshot_transfer_aborted index={} reason=[the node is short of memory]",
+                 index_);
+    return Finish(0);
   }
   ResendLostBlocks(reply.commit_index, reply.index);
   ReadNextBlock();

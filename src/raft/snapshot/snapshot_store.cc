@@ -34,17 +34,21 @@ void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecu
 
 void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<SnapshotSource> source) {
   StartJob(Job::kWrite, BackgroundExecutor::kBulk, header, nullptr);
-  steps_->Run(
-      [image = image_, source = std::move(source)] { return CopyBlocks(*source, *image); },
-      [this](const Status& status) {
-        if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
-        CancelJob();
-        handler_.OnSnapshotFailed(status);
-      },
-      [this] {
-        image_->SetWriteBytes(log_.IsBulkLoading() ? kBulkLoadWriteBytes : kSnapshotWriteBytes);
-        return log_.GetBulkIoDelay();
-      });
+  const SnapshotSource* const pinned_state = source.get();
+  steps_->Run([image = image_, source = std::move(source)] { return CopyBlocks(*source, *image); },
+              [this](const Status& status) {
+                if (status.ok()) return handler_.OnSnapshotWritten(EndJob()->GetHeader());
+                CancelJob();
+                handler_.OnSnapshotFailed(status);
+              },
+              [this, pinned_state] {
+                // An aborted write would let the log fill the disk, so it runs at full speed
+                // instead.
+                const bool is_urgent = pinned_state->ExceedsMemoryLimit();
+                image_->SetWriteBytes(is_urgent || log_.IsBulkLoading() ? kBulkLoadWriteBytes
+                                                                        : kSnapshotWriteBytes);
+                return is_urgent ? 0ns : log_.GetBulkIoDelay();
+              });
 }
 
 void SnapshotStore::HandleBlock(NodeId sender, const Message& block, LogIndex min_index) {

@@ -43,19 +43,13 @@ pb::CutReply MakeAuditReply(std::string_view audit, uint64_t offset) {
   return reply;
 }
 
-// The memory of the tree's heap that the present state does not use.
-int64_t GetOverheadBytes(const ShardState& state) {
-  const EntryTree& tree = state.name_space.tree();
-  return static_cast<int64_t>(tree.GetHeapBytes() - tree.GetMemoryBytes());
-}
-
 }  // namespace
 
 CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
     : image(std::make_shared<ShardImage>(state)),
       name_space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
       expiry_timer(loop),
-      initial_overhead_bytes(GetOverheadBytes(state)) {}
+      pinned_pages(state.name_space.tree()) {}
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   if (cuts_.size() >= kMaxCutCount) {
@@ -69,11 +63,9 @@ void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   SetExpiry(cut_id, kUnusedTimeout);
 }
 
-void CutStore::DropLargeCuts(const ShardState& state, uint64_t max_bytes) {
-  std::erase_if(cuts_, [&](const auto& item) {
-    return std::cmp_greater(GetOverheadBytes(state) - item.second.initial_overhead_bytes,
-                            max_bytes);
-  });
+void CutStore::DropLargeCuts(uint64_t max_bytes) {
+  std::erase_if(cuts_,
+                [&](const auto& item) { return item.second.pinned_pages.ExceedsLimit(max_bytes); });
 }
 
 void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {

@@ -6,6 +6,7 @@
 #include "runtime/event_loop.h"
 #include "shard/replica.h"
 #include "shard/state/shard_image.h"
+#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 
@@ -16,7 +17,7 @@ class CutStore {
   explicit CutStore(EventLoop& loop) : loop_(loop) {}
 
   void Pin(uint64_t cut_id, const ShardState& state);
-  void DropLargeCuts(const ShardState& state, uint64_t max_bytes);
+  void DropLargeCuts(uint64_t max_bytes);
 
   // Fails with unavailable if the replica has not applied the cut yet, and with not_found if it
   // has dropped the cut or has installed a later snapshot instead. `state` is the present state.
@@ -31,7 +32,7 @@ class CutStore {
     // A serialized pb::ShardAudit. Empty until an audit has ended, which may be after the cut.
     std::shared_ptr<std::string> audit = std::make_shared<std::string>();
     Timer expiry_timer;
-    int64_t initial_overhead_bytes;
+    PinnedPageMeter pinned_pages;
     TimePoint last_request_time = TimePoint::min();
   };
 

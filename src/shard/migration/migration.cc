@@ -75,6 +75,7 @@ void Migration::StartCopy() {
   if (const Partition* partition = context_.state.FindExportedPartition(id_.number())) {
     reader_.emplace(context_.state.name_space.tree(),
                     EntryRange{partition->directory_key, partition->range});
+    pinned_pages_.emplace(context_.state.name_space.tree());
     boundaries_.PushChanges(partition->boundaries);
   }
   Advance();
@@ -107,6 +108,10 @@ void Migration::Advance() {
                                         kMinEffectLimitBytes, kMaxEffectLimitBytes)) {
     RIDGEWAY_COVER("migration.effects_exceed_memory");
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
+  }
+  if (!reader_->done() && pinned_pages_->ExceedsLimit(context_.node.max_pinned_bytes)) {
+    RIDGEWAY_COVER("migration.pins_exceed_memory");
+    return Fail(ErrorCode::kUnavailable, "the source is short of memory for the copy");
   }
   const bool is_drained = held_at_ && !context_.state.HasIntentOn(*partition);
   if (is_drained && !std::exchange(are_boundaries_final_, true)) {

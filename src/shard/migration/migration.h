@@ -9,6 +9,7 @@
 #include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
 #include "shard/migration/boundary_queue.h"
+#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 
@@ -61,6 +62,7 @@ class Migration final : public Preparation {
   bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
+  std::optional<PinnedPageMeter> pinned_pages_;  // Of `reader_`.
   std::string effects_;
   std::deque<std::string> effect_chunks_;
   uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.

@@ -75,6 +75,7 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
     case pb::ShardCommand::kBeginCut:
     case pb::ShardCommand::kRaiseIdBase:
     case pb::ShardCommand::kDelegateSource:
+    case pb::ShardCommand::kEnableBoundaryMerging:
     case pb::ShardCommand::kMergeRenamedDirectory:
       break;
     default:

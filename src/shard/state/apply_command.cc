@@ -73,6 +73,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       return ApplyMerge(state, command.merge());
     case pb::ShardCommand::kDelegateSource:
       return ApplyDelegateSource(state, command.delegate_source());
+    case pb::ShardCommand::kEnableBoundaryMerging:
+      ApplyEnableBoundaryMerging(state);
+      break;
     case pb::ShardCommand::kMergeRenamedDirectory:
       return ApplyMergeRenamedDirectory(state, command.merge_renamed_directory());
     case pb::ShardCommand::kUpdateHints:

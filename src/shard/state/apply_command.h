@@ -40,6 +40,7 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
 CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& request);
 CommandResult ApplyMerge(ShardState& state, const pb::MergeRequest& request);
 CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& request);
+void ApplyEnableBoundaryMerging(ShardState& state);
 CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id);
 CommandResult ApplyUpdateHints(ShardState& state, const pb::UpdateHints& update);
 

@@ -194,6 +194,15 @@ CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& r
   return {};
 }
 
+// In release 0.1.0, a boundary stayed created_by_rename after an operator had placed it, and only
+// the balancer merged it. So the boundaries that precede this command are left to the balancer.
+void ApplyEnableBoundaryMerging(ShardState& state) {
+  if (std::exchange(state.is_boundary_merging_enabled, true)) return;
+  for (const Partition* partition : state.name_space.partitions().FindBelow("/")) {
+    KeepBoundary(state.name_space, partition->directory_id);
+  }
+}
+
 CommandResult ApplyMergeRenamedDirectory(ShardState& state, EntryId directory_id) {
   Partition* partition = FindRenamedPartition(state.name_space, directory_id);
   if (partition == nullptr) return {};

@@ -19,6 +19,7 @@ struct ShardImage {
     metadata.set_last_intent_id(state.last_intent_id);
     metadata.set_last_transaction_number(state.last_transaction_number);
     *metadata.mutable_counters() = state.counters;
+    metadata.set_is_boundary_merging_enabled(state.is_boundary_merging_enabled);
   }
 
   ShardId shard;

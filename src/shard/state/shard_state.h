@@ -52,6 +52,7 @@ struct ShardState {
   uint64_t last_intent_id = 0;
   uint64_t last_transaction_number = 0;
   pb::ShardCounters counters;
+  bool is_boundary_merging_enabled = false;  // See ApplyEnableBoundaryMerging.
 };
 
 }  // namespace ridgeway

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "shard/state/shard_image.h"
+#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 namespace {
@@ -15,8 +16,16 @@ constexpr size_t kBlockBytes = 128 << 10;
 
 class ShardSnapshotSource final : public raft::SnapshotSource {
  public:
-  explicit ShardSnapshotSource(const ShardState& state)
-      : image_(state), retry_writer_(image_.retries), tree_writer_(image_.tree) {}
+  ShardSnapshotSource(const ShardState& state, const uint64_t* max_pinned_bytes)
+      : image_(state),
+        pinned_pages_(state.name_space.tree()),
+        max_pinned_bytes_(max_pinned_bytes),
+        retry_writer_(image_.retries),
+        tree_writer_(image_.tree) {}
+
+  bool ExceedsMemoryLimit() const override {
+    return max_pinned_bytes_ != nullptr && pinned_pages_.ExceedsLimit(*max_pinned_bytes_);
+  }
 
   Result<bool> ReadBlock(std::string& block) override {
     block.clear();
@@ -41,6 +50,8 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
  private:
   const ShardImage image_;
+  const PinnedPageMeter pinned_pages_;
+  const uint64_t* const max_pinned_bytes_;
   RetryTableWriter retry_writer_;
   EntryTreeWriter tree_writer_;
   std::string encoded_metadata_;
@@ -105,6 +116,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.last_intent_id = metadata.last_intent_id();
     state_.last_transaction_number = metadata.last_transaction_number();
     state_.counters = metadata.counters();
+    state_.is_boundary_merging_enabled = metadata.is_boundary_merging_enabled();
     on_installed_();
   }
 
@@ -119,8 +131,9 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
 
 }  // namespace
 
-std::unique_ptr<raft::SnapshotSource> PinShardSnapshot(const ShardState& state) {
-  return std::make_unique<ShardSnapshotSource>(state);
+std::unique_ptr<raft::SnapshotSource> PinShardSnapshot(const ShardState& state,
+                                                       const uint64_t* max_pinned_bytes) {
+  return std::make_unique<ShardSnapshotSource>(state, max_pinned_bytes);
 }
 
 std::unique_ptr<raft::SnapshotLoader> CreateShardLoader(ShardState& state,

@@ -9,7 +9,9 @@
 // A shard's snapshot holds its metadata, its retry table and its entries as one unit.
 namespace ridgeway {
 
-std::unique_ptr<raft::SnapshotSource> PinShardSnapshot(const ShardState& state);
+// The source compares its pinned pages with the current `*max_pinned_bytes`, unless that is null.
+std::unique_ptr<raft::SnapshotSource> PinShardSnapshot(const ShardState& state,
+                                                       const uint64_t* max_pinned_bytes = nullptr);
 
 // The loader replaces the contents of `state`, and then calls `on_installed`.
 std::unique_ptr<raft::SnapshotLoader> CreateShardLoader(ShardState& state,

@@ -22,6 +22,12 @@ BoundaryMerger::BoundaryMerger(const ShardContext& context, CommandRunner& comma
       coordinator_(coordinator),
       caller_(context),
       scan_timer_(context.loop) {
+  if (!context.state.is_boundary_merging_enabled) {
+    // It precedes every rename and every merge of this term in the log.
+    pb::ShardCommand command;
+    command.set_enable_boundary_merging(true);
+    commands.Run(command, nullptr);
+  }
   ScheduleScan();
 }
 

@@ -158,5 +158,13 @@ TEST(MigrationScenarioTest, ListingSurvivesSplitMergeDeletesAndFailover) {
   }
 }
 
+TEST(BoundaryMergingTest, FirstLeaderOfEachShardEnablesIt) {
+  Scenario test;
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    test.WaitForState(shard,
+                      [](const ShardState& state) { return state.is_boundary_merging_enabled; });
+  }
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation

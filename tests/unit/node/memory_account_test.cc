@@ -65,5 +65,13 @@ TEST(MemoryAccountTest, RenamesHaveABoundedReserveAboveTheSoftLimit) {
   EXPECT_EQ(account.GetBudget().rename_bytes, 0);
 }
 
+TEST(MemoryAccountTest, PinnedPagesAreLimitedOnlyNearTheLimit) {
+  MemoryAccount account(1000);
+  account.Update(960, 700);
+  EXPECT_EQ(account.GetMaxPinnedBytes(), 50);
+  account.Update(940, 700);
+  EXPECT_EQ(account.GetMaxPinnedBytes(), UINT64_MAX);
+}
+
 }  // namespace
 }  // namespace ridgeway

@@ -28,7 +28,7 @@ TEST(CutStoreTest, DropsOnlyTheCutsThatKeepManyOldPages) {
   cuts.Pin(++state.last_intent_id, state);
   WriteLargeFiles(state, Operation::kDelete);
   cuts.Pin(++state.last_intent_id, state);
-  cuts.DropLargeCuts(state, 4 << 20);
+  cuts.DropLargeCuts(4 << 20);
 
   for (const uint64_t cut_id : {1, 2}) {
     pb::CutRequest request;

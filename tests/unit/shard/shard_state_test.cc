@@ -231,5 +231,23 @@ TEST_F(ShardStateTest, AuditFindsGapAndUnreferencedPartition) {
   EXPECT_THAT(AuditPartitions({unreferenced}), ElementsAre(HasSubstr("no directory entry")));
 }
 
+TEST_F(ShardStateTest, OnlyTheRenameBoundariesOfAnEarlierReleaseBecomePermanent) {
+  const auto add_rename_boundary = [&](std::string_view path) -> const Partition& {
+    Write(Operation::kMkdir, path);
+    EntrySlot slot;
+    state_.name_space.FindEntry(path, slot);
+    Partition& partition = DelegateDirectory(state_.name_space, slot);
+    partition.created_by_rename = true;
+    return partition;
+  };
+  const Partition& stored = add_rename_boundary("/stored");
+  ApplyEnableBoundaryMerging(state_);
+  const Partition& later = add_rename_boundary("/later");
+  ApplyEnableBoundaryMerging(state_);
+  EXPECT_FALSE(stored.created_by_rename);
+  EXPECT_TRUE(later.created_by_rename);
+  EXPECT_TRUE(ShardImage(state_).metadata.is_boundary_merging_enabled());
+}
+
 }  // namespace
 }  // namespace ridgeway
