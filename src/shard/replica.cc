@@ -27,8 +27,9 @@ struct Leader {
         commands(context, conflicts),
         renames(
             context, [this](ShardId shard) { coordinator.FlushCommits(shard); },
-            [this, &context](const ClientOrigin& origin, std::string_view encoded) {
-              writes.Enqueue(origin, encoded, context.loop.Now(), 0ns);
+            [this](const ClientOrigin& origin, std::string_view encoded,
+                   const PreparedDestination& destination) {
+              return writes.ProposeRefusedRename(origin, encoded, destination);
             }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),

@@ -175,14 +175,16 @@ void OptimisticRenames::OnPrepareReply(Rename& rename, PreparedDestination prepa
   const bool has_voted = reply.outcome() == pb::ShardReply::OK ||
                          (reply.outcome() == pb::ShardReply::CONFLICT && !reply.is_overloaded());
   if (has_voted && !is_local) {
-    // The refusal was not final, so the write may still apply. The replay normally reaches Start at
-    // once. Waiting for the client's own retry would keep the destination locked.
-    if (!rename.done && reply.outcome() == pb::ShardReply::OK) {
-      RIDGEWAY_COVER("call.refused_rename_replayed");
-      replay_(rename.origin, rename.encoded);
-    }
     prepared.intent_id = reply.id();
     prepared.replaced_entry = reply.replaced_entry();
+    // The refusal was not final, so the write may still apply. Waiting for the client's own retry
+    // would keep the destination locked.
+    if (!rename.done && reply.outcome() == pb::ShardReply::OK &&
+        replay_(rename.origin, rename.encoded, prepared)) {
+      RIDGEWAY_COVER("call.refused_rename_replayed");
+      renames_.erase(WriteKey(rename.key));
+      return;
+    }
     return Propose(rename, prepared);
   }
   open_numbers_.erase(prepared.transaction);

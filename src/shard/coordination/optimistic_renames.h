@@ -30,10 +30,12 @@ class OptimisticRenames {
   // Must propose the write with `destination`, which has no transaction if the write must take the
   // general path, or refuse it as overloaded if that is null. It is valid during the call.
   using Callback = absl::AnyInvocable<void(const PreparedDestination* destination)>;
-  using ReplayCallback = absl::AnyInvocable<void(const ClientOrigin&, std::string_view encoded)>;
+  // Returns true if it has proposed the write `encoded`, which was refused before.
+  using ReplayCallback = absl::AnyInvocable<bool(const ClientOrigin&, std::string_view encoded,
+                                                 const PreparedDestination&)>;
 
   // `before_prepare` may send other calls to its shard, which then share a packet and a commit with
-  // the prepare. `replay` must treat its write as a retransmission from the client.
+  // the prepare.
   OptimisticRenames(const ShardContext& context, absl::AnyInvocable<void(ShardId)> before_prepare,
                     ReplayCallback replay);
 

@@ -48,6 +48,8 @@ class PendingWrites {
     return {*position->second, is_new};
   }
 
+  bool Contains(const WriteId& id) const { return index_.contains(PendingWrite::GetKey(id)); }
+
   void Remove(PendingWrite& write) {
     index_.erase(write.key);
     write.is_in_use = false;

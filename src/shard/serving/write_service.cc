@@ -215,6 +215,21 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
                  });
 }
 
+bool WriteService::ProposeRefusedRename(const ClientOrigin& origin, std::string_view encoded,
+                                        const PreparedDestination& destination) {
+  ByteReader reader(encoded);
+  RIDGEWAY_CHECK(DecodeRequest(reader, request_));
+  if (pending_.Contains(request_.write_id) ||
+      !HasLogSpace(context_.node.space_level, request_.operation)) {
+    return false;
+  }
+  PendingWrite* write = AcceptWrite(origin, context_.loop.Now());
+  if (write == nullptr) return false;
+  write->is_bulk = false;
+  Propose(*write, encoded, /*refuse_on_conflict=*/false, destination);
+  return true;
+}
+
 void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
                            const PreparedDestination& destination) {
   const bool has_destination = destination.transaction != 0;

@@ -29,6 +29,11 @@ class WriteService {
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                Duration delay);
 
+  // Proposes a rename that was admitted, and then refused while its prepare was in flight. Returns
+  // false if it cannot, for example because a retry from the client is pending.
+  bool ProposeRefusedRename(const ClientOrigin& origin, std::string_view encoded,
+                            const PreparedDestination& destination);
+
   // Proposes the collected writes as one log entry.
   void FlushBatch(raft::ProposalPriority priority = raft::ProposalPriority::kBatched);
 

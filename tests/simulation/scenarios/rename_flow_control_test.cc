@@ -136,6 +136,31 @@ TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
   for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
 }
 
+TEST_F(RenameFlowControlTest, RefusedRenameCommitsDespiteAWriteQueueOnTheSource) {
+  const uint64_t last_intent_id = test_.FindLeaderState(destination_)->last_intent_id;
+  const uint64_t replay_count = GetHitCount("call.refused_rename_replayed");
+  test_.Create("/a/first");
+  AsyncClient* writer = test_.ReplaceClient(100ms);  // Times out, and so never retries.
+  test_.Create("/a/second");
+  test_.BlockCallsTo(destination_);
+  StartRenames(1, 450ms);
+  test_.UseClient(writer);
+  SetNetwork(15ms);
+  for (int step = 0; step < 100; ++step) {
+    if (step == 10) test_.UnblockCalls();
+    if (GetHitCount("call.refused_rename_replayed") > replay_count) break;
+    for (int index = 0; index < 200; ++index) {
+      test_.StartCreate(fmt::format("/a/queued-{}-{}", step, index), /*location_count=*/30);
+      test_.simulator().RunFor(50us);
+    }
+  }
+  SetNetwork(1ms);
+  test_.simulator().RunFor(5s);
+  EXPECT_EQ(GetHitCount("call.refused_rename_replayed") - replay_count, 1);
+  EXPECT_EQ(test_.Lookup("/b/0"), kOk);
+  EXPECT_EQ(test_.FindLeaderState(destination_)->last_intent_id - last_intent_id, 1);
+}
+
 TEST_F(RenameFlowControlTest, PacketLossAbortsNoRename) {
   SetNetwork(15ms, /*loss_probability=*/0.01);
   EXPECT_LT(MeasureCallsPerRename(2000, 1ms), 2.2);
