@@ -15,6 +15,8 @@
 namespace ridgeway {
 namespace {
 
+constexpr Duration kPollInterval = 10ms;
+
 // A seccomp filter may answer a system call with SIGSYS instead of an error, as systemd's does by
 // default. So a child process makes each call first, with arguments for which it has no effect.
 bool IsIoUringPermitted() {
@@ -35,7 +37,7 @@ bool IsIoUringPermitted() {
 
 }  // namespace
 
-AsyncFileWriter::AsyncFileWriter() = default;
+AsyncFileWriter::AsyncFileWriter(LinuxEventLoop& loop) : loop_(loop) {}
 
 std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
   // IORING_SETUP_DEFER_TASKRUN would save the loop's thread an interrupt for each write. But then
@@ -43,7 +45,7 @@ std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
   constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER;
   auto ring = std::make_unique<io_uring>();
   if (!IsIoUringPermitted() || io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;
-  std::unique_ptr<AsyncFileWriter> writer(new AsyncFileWriter);
+  std::unique_ptr<AsyncFileWriter> writer(new AsyncFileWriter(loop));
   writer->ring_ = std::move(ring);
   writer->completion_event_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   const int event = writer->completion_event_.get();
@@ -73,8 +75,20 @@ bool AsyncFileWriter::StartWrite(int descriptor, uint64_t offset, std::span<cons
   if (!is_worker_on_loop_core_.has_value()) is_worker_on_loop_core_ = PinWorkerToLoopCore();
   if (io_uring_submit(ring_.get()) != 1) return false;
   done_ = std::move(done);
+  SchedulePoll();
   if (*is_worker_on_loop_core_) sched_yield();
   return true;
+}
+
+// The kernel signals deferred work only once. If that event yields no completion, no other follows,
+// and the log would wait forever. See journal/node-faults.md.
+void AsyncFileWriter::SchedulePoll() {
+  if (!done_ || std::exchange(is_poll_scheduled_, true)) return;
+  loop_.StartTimer(kPollInterval, [this] {
+    is_poll_scheduled_ = false;
+    OnReady(EPOLLIN);
+    SchedulePoll();
+  });
 }
 
 // The worker inherits the loop's priority, so on a host whose cores all run real-time loops it
