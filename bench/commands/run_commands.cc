@@ -15,8 +15,10 @@
 #include "bench/run/files.h"
 #include "bench/run/loader.h"
 #include "bench/run/runner.h"
+#include "bench/workloads/node_fault.h"
 #include "bench/workloads/plans.h"
 #include "bench/workloads/workloads.h"
+#include "cli/deployment/node_set.h"
 #include "cli/errors.h"
 
 namespace ridgeway::bench {
@@ -29,6 +31,8 @@ struct RunArguments {
   RunOptions options;
   Placement placement;
   std::string output_path;
+  LocalClusterOptions cluster;  // node-fault, like the next.
+  bool uses_real_time_nodes = false;
 };
 
 struct ReplayArguments {
@@ -70,6 +74,14 @@ Status CheckRunArguments(Session& session, const RunArguments& arguments) {
       (options.fault != RunOptions().fault || options.target != RunOptions().target)) {
     return session.ReportUsageError("--fault and --target apply only to the isolation workload");
   }
+  if (options.workload == "node-fault") {
+    if (arguments.cluster.directory.empty() || options.generator_count > 1) {
+      return session.ReportUsageError("node-fault requires --directory, and runs on one machine");
+    }
+  } else if (!arguments.cluster.directory.empty() || !options.node_faults.empty()) {
+    return session.ReportUsageError(
+        "--directory and --faults apply only to the node-fault workload");
+  }
   return CheckGeneratorIndex(session, arguments);
 }
 
@@ -94,11 +106,23 @@ Status RunLoad(Session& session, const RunArguments& arguments) {
 
 Status RunWorkload(Session& session, const RunArguments& arguments) {
   RIDGEWAY_RETURN_IF_ERROR(CheckRunArguments(session, arguments));
-  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  RunOptions options = arguments.options;
+  std::unique_ptr<verify::TargetCluster> cluster;
+  std::vector<SideTask> side_tasks;
+  if (options.workload == "node-fault") {
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        opened, OpenNodeFaultCluster(arguments.cluster, arguments.uses_real_time_nodes));
+    cluster = std::move(opened);
+    options.duration_s = ToSeconds(MakePlan(options).duration());
+    options.records_shard_latencies = true;
+    side_tasks.emplace_back(std::bind_front(InjectNodeFaults, std::ref(*cluster)));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      config, cluster ? Result<ClientConfig>(cluster->client_config()) : session.LoadConfig());
+  config.timeout = session.GetTimeout(config.timeout);
   // A bad path must not cost a whole run.
   if (!arguments.output_path.empty())
     RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, ""));
-  RunOptions options = arguments.options;
   options.run_key = GenerateRunKey(arguments.placement);
   const NamespaceModel model(options.seed, options.entry_count);
   RIDGEWAY_RETURN_IF_ERROR(
@@ -106,8 +130,9 @@ Status RunWorkload(Session& session, const RunArguments& arguments) {
   const auto create_workload = [&](Generator& generator) {
     return CreateWorkload(generator, model);
   };
-  RIDGEWAY_ASSIGN_OR_RETURN(result, RunGenerators(config, options, MakePlan(options),
-                                                  arguments.placement, create_workload));
+  RIDGEWAY_ASSIGN_OR_RETURN(result,
+                            RunGenerators(config, options, MakePlan(options), arguments.placement,
+                                          create_workload, side_tasks));
   if (!arguments.output_path.empty()) {
     RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, EncodeRunResult(result)));
   }
@@ -205,6 +230,35 @@ void AddMeasurementOptions(Command& command, Placement& placement, double& round
                     1000);
 }
 
+Status ParseNodeFaults(const std::string& text, RunOptions& options) {
+  options.node_faults = absl::StrSplit(text, ',');
+  for (const std::string& name : options.node_faults) {
+    if (std::ranges::count(kNodeFaultNames, name) != 0) continue;
+    return MakeArgumentError("fault {} is not one of {}", QuoteExcerpt(name),
+                             fmt::join(kNodeFaultNames, ", "));
+  }
+  return Status();
+}
+
+void AddNodeFaultOptions(Command& command, RunArguments& arguments) {
+  command
+      .AddParsed(
+          "--faults", "LIST",
+          [&arguments](const std::string& text) {
+            return ParseNodeFaults(text, arguments.options);
+          },
+          fmt::format("node-fault: any of {} (default: all)", fmt::join(kNodeFaultNames, ",")))
+      .AddText("--directory", arguments.cluster.directory,
+               "node-fault: where it creates its cluster")
+      .AddInteger<uint32_t>("--nodes", arguments.cluster.node_count,
+                            "node-fault: nodes (default 3)", Presence::kOptional,
+                            {3, kMaxNodesPerHost})
+      .AddFlag("--pin-nodes", arguments.cluster.pins_nodes,
+               "node-fault: bind each node to one core, from the first core up")
+      .AddFlag("--real-time-nodes", arguments.uses_real_time_nodes,
+               "node-fault: run the nodes with a real-time policy");
+}
+
 void AddRunCommand(Command& root) {
   const auto arguments = std::make_shared<RunArguments>();
   RunOptions& options = arguments->options;
@@ -244,6 +298,7 @@ void AddRunCommand(Command& root) {
       .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
   command.AddNumber("--start-time", arguments->placement.start_time_s,
                     "The Unix time, in seconds, at which every machine starts", 0, 9e9);
+  AddNodeFaultOptions(command, *arguments);
   AddMeasurementOptions(command, arguments->placement, options.round_trip_ms);
 }
 

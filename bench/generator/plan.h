@@ -22,7 +22,8 @@ struct RunOptions {
   uint64_t list_limit = 100;       // list.
   std::string fault = "overload";  // isolation, like the next two.
   std::string target = "shard";
-  double overload_rate = 0;  // 0: ten times `rate`.
+  double overload_rate = 0;              // 0: ten times `rate`.
+  std::vector<std::string> node_faults;  // node-fault. Empty: all.
   double round_trip_ms = 0;
   bool records_shard_latencies = false;
   uint64_t generator_count = 1;  // The number of machines.

@@ -36,8 +36,8 @@ namespace ridgeway::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOptions, workload, entry_count, client_count, rate,
                                    duration_s, seed, background_rate, variant, batch_size,
-                                   list_limit, fault, target, overload_rate, round_trip_ms,
-                                   records_shard_latencies, generator_count, run_key)
+                                   list_limit, fault, target, overload_rate, node_faults,
+                                   round_trip_ms, records_shard_latencies, generator_count, run_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)
@@ -53,8 +53,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterInterval, begin_s, end_s, counters, cp
                                    resident_bytes, partition_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterObservation, intervals, placements, is_cpu_exact,
                                    node_count, shard_count, entry_replica_count, max_write_pause_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, phase_index, nodes, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, options, plan, generator_indexes, measurements,
-                                   cluster)
+                                   cluster, faults)
 
 namespace {
 
@@ -65,6 +66,9 @@ bool IsConsistent(const RunResult& result) {
   return phase_count > 0 && result.plan.rated_period.begin >= 0s &&
          result.measurements.phases.size() == phase_count &&
          result.measurements.client_counters_by_phase.size() == phase_count &&
+         std::ranges::all_of(
+             result.faults,
+             [&](const InjectedFault& fault) { return fault.phase_index < phase_count; }) &&
          std::ranges::all_of(result.plan.phases,
                              [](const Phase& phase) { return phase.period.begin >= 0s; });
 }
@@ -83,6 +87,7 @@ Status RunResult::Merge(const RunResult& other) {
   }
   measurements.Merge(other.measurements);
   if (cluster.intervals.empty()) cluster = other.cluster;
+  if (faults.empty()) faults = other.faults;
   return Status();
 }
 

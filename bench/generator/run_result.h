@@ -33,6 +33,13 @@ struct ClusterObservation {
   double max_write_pause_ms = 0;  // Since the cluster was created.
 };
 
+// What `node-fault` did in one phase.
+struct InjectedFault {
+  size_t phase_index = 0;
+  std::set<NodeId> nodes;  // A rebuilt node has an old and a new id.
+  Period period;
+};
+
 // The mergeable result of one process or one machine.
 struct RunResult {
   RunOptions options;
@@ -40,6 +47,7 @@ struct RunResult {
   std::vector<uint64_t> generator_indexes;
   Measurements measurements;
   ClusterObservation cluster;  // From machine 0.
+  std::vector<InjectedFault> faults;
 
   // Fails if `other` is from another run, or from a machine that this result already includes.
   Status Merge(const RunResult& other);

@@ -88,6 +88,15 @@ Interval Measurements::SumWindows() const {
   return sum;
 }
 
+ShardLatencies Measurements::SumShardWindows(Duration begin, Duration end) const {
+  ShardLatencies sum;
+  for (int64_t index = begin / kWindowLength;
+       index < std::ssize(shard_windows) && index * kWindowLength < end; ++index) {
+    MergeShardLatencies(shard_windows[index], sum);
+  }
+  return sum;
+}
+
 Goodput Measurements::SumGoodput(const std::vector<TrafficClass>& classes) const {
   Goodput sum;
   for (const TrafficClass traffic_class : classes) {

@@ -93,6 +93,7 @@ struct Measurements {
   void Merge(const Measurements& other);
 
   Interval SumWindows() const;
+  ShardLatencies SumShardWindows(Duration begin, Duration end) const;
   Goodput SumGoodput(const std::vector<TrafficClass>& classes) const;
   Goodput SumGoodput() const;
 };

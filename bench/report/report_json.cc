@@ -70,11 +70,13 @@ Json DescribeClientCounters(const Counters& counters) {
   return description;
 }
 
-Json DescribeShardGroups(const RunResult& result, const ShardLatencies& latencies,
-                         const std::set<NodeId>& affected_nodes, Period period) {
+// `period` consists of whole windows.
+Json DescribeShardGroups(const RunResult& result, const std::set<NodeId>& affected_nodes,
+                         Period period) {
   constexpr std::array<const char*, kShardRoleCount> kNames = {"unaffected", "follower", "leader"};
-  const auto groups = GroupShardsByRole(latencies, result.cluster.placements, affected_nodes,
-                                        period.begin, period.end);
+  const auto groups =
+      GroupShardsByRole(result.measurements.SumShardWindows(period.begin, period.end),
+                        result.cluster.placements, affected_nodes, period.begin, period.end);
   Json description = Json::object();
   for (size_t role = 0; role < kShardRoleCount; ++role) {
     description[kNames[role]] = {{"shards", groups[role].shard_count},
@@ -98,8 +100,7 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
     description["void"] = steal_s > kMaxValidStealS;
     description["disk_write_bytes"] = GetCounter(counters, "disk_write_bytes");
     if (!affected_nodes.empty() && windows.size() < shard_windows.size()) {
-      description["shard_groups"] =
-          DescribeShardGroups(result, shard_windows[windows.size()], affected_nodes, period);
+      description["shard_groups"] = DescribeShardGroups(result, affected_nodes, period);
     }
     windows.push_back(description);
     begin = period.end;
@@ -135,6 +136,14 @@ Json DescribePhases(const RunResult& result) {
         DescribeClientCounters(result.measurements.client_counters_by_phase[index]);
     description["cluster"] = SumClusterIntervals(result.cluster, phase.period).counters;
     phases.push_back(description);
+  }
+  for (const InjectedFault& fault : result.faults) {
+    Json& description = phases[fault.phase_index];
+    description["fault"] = {{"nodes", fault.nodes},
+                            {"start_s", RoundFigure(ToSeconds(fault.period.begin))},
+                            {"end_s", RoundFigure(ToSeconds(fault.period.end))}};
+    description["shard_groups"] =
+        DescribeShardGroups(result, fault.nodes, result.plan.phases[fault.phase_index].period);
   }
   return phases;
 }
@@ -288,6 +297,10 @@ Status CheckRunResult(const RunResult& result) {
   if (const uint64_t count = GetCounter(measurements.counters, "unverified_names"); count != 0) {
     return Status(ErrorCode::kUnavailable,
                   "the final pass got no answer for " + std::to_string(count) + " names");
+  }
+  if (GetCounter(measurements.counters, "failed_fault_phases") != 0) {
+    return Status(ErrorCode::kUnavailable,
+                  "a fault was not injected, or the cluster did not recover from it");
   }
   return Status();
 }

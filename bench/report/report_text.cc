@@ -50,17 +50,24 @@ std::string FormatWindowName(const Json& window) {
   return fmt::format("{:g}-{:g} s", window["start_s"].get<double>(), window["end_s"].get<double>());
 }
 
+void AppendShardGroupRows(const std::string& label, const Json& interval, Table& table) {
+  if (!interval.contains("shard_groups")) return;
+  for (const auto& [name, group] : interval["shard_groups"].items()) {
+    table.push_back(
+        {label, name, FormatValue(group["shards"]), FormatValue(group["lookup"]["p99_ms"]),
+         FormatValue(group["lookup"]["p999_ms"]), FormatValue(group["lookup"]["max_ms"]),
+         FormatValue(group["write"]["p99_ms"]), FormatValue(group["write"]["max_ms"])});
+  }
+}
+
 std::string FormatShardGroupTable(const Json& report) {
-  Table table = {
-      {"WINDOW", "SHARDS", "COUNT", "LOOKUP P99 MS", "MAX MS", "WRITE P99 MS", "MAX MS"}};
+  Table table = {{"PERIOD", "SHARDS", "COUNT", "LOOKUP P99 MS", "P99.9 MS", "MAX MS",
+                  "WRITE P99 MS", "MAX MS"}};
   for (const Json& window : report["windows"]) {
-    if (!window.contains("shard_groups")) continue;
-    for (const auto& [name, group] : window["shard_groups"].items()) {
-      table.push_back(
-          {FormatWindowName(window), name, FormatValue(group["shards"]),
-           FormatValue(group["lookup"]["p99_ms"]), FormatValue(group["lookup"]["max_ms"]),
-           FormatValue(group["write"]["p99_ms"]), FormatValue(group["write"]["max_ms"])});
-    }
+    AppendShardGroupRows(FormatWindowName(window), window, table);
+  }
+  for (const Json& phase : report["phases"]) {
+    AppendShardGroupRows(FormatValue(phase["name"]), phase, table);
   }
   return table.size() == 1 ? "" : '\n' + FormatTable(table);
 }

@@ -61,6 +61,22 @@ void AddJobStartFigures(const RunResult& result, Json& figures) {
   AddIsolationFigures(result, figures);
 }
 
+void AddNodeFaultFigures(const RunResult& result, Json& figures) {
+  const auto describe_ms = [](Duration time) { return RoundFigure(ToMilliseconds(time)); };
+  for (const InjectedFault& fault : result.faults) {
+    const Interval& phase = result.measurements.phases[fault.phase_index];
+    const Series lookups = phase.SumClasses(RequestKind::kLookup);
+    const Series writes = phase.SumClasses(RequestKind::kWrite);
+    figures[result.plan.phases[fault.phase_index].name] = {
+        {"duration_s", DescribeTime(fault.period.length())},
+        {"lookup_p99_ms", describe_ms(lookups.latency.GetPercentile(0.99))},
+        {"lookup_p999_ms", describe_ms(lookups.latency.GetPercentile(0.999))},
+        {"write_max_ms", describe_ms(writes.latency.maximum())},
+        {"failed_requests", lookups.failed_count + writes.failed_count +
+                                phase.SumClasses(RequestKind::kList).failed_count}};
+  }
+}
+
 void AddCheckpointTimings(const Measurements& measurements, Json& figures) {
   for (const auto& [name, histogram] : measurements.timings) {
     figures[name + "_ms"] = RoundFigure(ToMilliseconds(histogram.maximum()));
@@ -166,6 +182,7 @@ Json BuildWorkloadFigures(const RunResult& result) {
   Json figures = Json::object();
   AddCheckpointTimings(result.measurements, figures);
   if (options.workload == "checkpoint") AddCheckpointFigures(result, figures);
+  if (options.workload == "node-fault") AddNodeFaultFigures(result, figures);
   if (options.workload == "publish") AddPublishFigures(result, figures);
   if (options.workload == "release") AddIsolationFigures(result, figures);
   if (options.workload == "oscillate" && phase_count > kOscillateSteadyPhase)

@@ -45,7 +45,11 @@ class Runner {
         process_count_(process_count) {}
 
   Result<RunResult> Run(const Placement& placement, IndexRange clients,
-                        const WorkloadFactory& create_workload) {
+                        const WorkloadFactory& create_workload,
+                        const std::vector<SideTask>& side_tasks) {
+    for (const SideTask& task : side_tasks) {
+      RIDGEWAY_RETURN_IF_ERROR(children_.Start([&] { return RunSideTask(task); }));
+    }
     for (uint64_t index = 0; index < process_count_; ++index) {
       RIDGEWAY_RETURN_IF_ERROR(children_.Start([&] {
         if (placement.pins_processes) PinToCore(CountCores() - 1 - index % CountCores());
@@ -65,12 +69,12 @@ class Runner {
       if (monitors) monitor.Sample(ToSeconds(Now()));
       if (time == plan_.duration()) break;
     }
-    RIDGEWAY_RETURN_IF_ERROR(
-        WaitUntil([&] { return children_.outputs().size() == process_count_; }));
-    RunResult result{options_, plan_, {placement.generator_index}, {}, monitor.observation()};
+    RIDGEWAY_RETURN_IF_ERROR(WaitUntil(
+        [&] { return children_.outputs().size() == process_count_ + side_tasks.size(); }));
+    RunResult result{options_, plan_, {placement.generator_index}, {}, monitor.observation(), {}};
     for (const std::string& output : children_.outputs()) {
       RIDGEWAY_ASSIGN_OR_RETURN(process_result, DecodeRunResult(output));
-      result.measurements.Merge(process_result.measurements);
+      RIDGEWAY_RETURN_IF_ERROR(result.Merge(process_result));
     }
     return result;
   }
@@ -90,7 +94,16 @@ class Runner {
     while (shared_.finished_count < process_count_) generator->RunLoopFor(kPollInterval);
     workload->Verify();
     workload->CleanUp();
-    return EncodeRunResult({options_, plan_, {}, generator->measurements(), {}});
+    return EncodeRunResult({options_, plan_, {}, generator->measurements(), {}, {}});
+  }
+
+  Result<std::string> RunSideTask(const SideTask& task) {
+    while (shared_.start_time_ns == 0) std::this_thread::sleep_for(kPollInterval);
+    RunResult result{.options = options_, .plan = plan_};
+    result.measurements.phases.resize(plan_.phases.size());
+    result.measurements.client_counters_by_phase.resize(plan_.phases.size());
+    RIDGEWAY_RETURN_IF_ERROR(task(TimePoint(Duration(shared_.start_time_ns)), result));
+    return EncodeRunResult(result);
   }
 
   Status SetStartTime(std::optional<double> start_time_s) {
@@ -146,7 +159,8 @@ class Runner {
 
 Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& options,
                                 const Plan& plan, const Placement& placement,
-                                const WorkloadFactory& create_workload) {
+                                const WorkloadFactory& create_workload,
+                                const std::vector<SideTask>& side_tasks) {
   const IndexRange clients = IndexRange{0, options.client_count}.GetPart(placement.generator_index,
                                                                          options.generator_count);
   const uint64_t file_limit = RaiseFileLimit();
@@ -167,7 +181,7 @@ Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& op
       mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return MakeSystemError("map shared memory");
   Result<RunResult> result = Runner(config, options, plan, *new (memory) SharedState, process_count)
-                                 .Run(placement, clients, create_workload);
+                                 .Run(placement, clients, create_workload, side_tasks);
   munmap(memory, sizeof(SharedState));
   return result;
 }

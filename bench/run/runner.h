@@ -13,10 +13,15 @@ namespace ridgeway::bench {
 // Called once in each generator process.
 using WorkloadFactory = std::function<std::unique_ptr<Workload>(Generator&)>;
 
+// Runs beside the generators, in a process of its own, from shortly before `start_time`. What it
+// adds to `result` is merged into the run's result.
+using SideTask = std::function<Status(TimePoint start_time, RunResult& result)>;
+
 // Runs this machine's part of a run: forks the generator processes, starts them at one instant,
 // samples the cluster meanwhile, and merges their measurements.
 Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& options,
                                 const Plan& plan, const Placement& placement,
-                                const WorkloadFactory& create_workload);
+                                const WorkloadFactory& create_workload,
+                                const std::vector<SideTask>& side_tasks = {});
 
 }  // namespace ridgeway::bench

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "bench/measure/measurements.h"
+
 namespace ridgeway::bench {
 namespace {
 
@@ -28,11 +30,25 @@ void AddBlipPhases(Duration duration, Plan& plan) {
   plan.AddPhase("after", duration - plan.duration());
 }
 
+// Each phase consists of whole windows, for which the latencies of each shard are recorded.
+void AddNodeFaultPhases(const RunOptions& options, Plan& plan) {
+  plan.AddPhase("warm_up", kWindowLength);
+  plan.AddPhase("quiet", kWindowLength);
+  for (const std::string_view name : kNodeFaultNames) {
+    if (!options.node_faults.empty() && std::ranges::count(options.node_faults, name) == 0)
+      continue;
+    plan.AddPhase(std::string(name), kWindowLength);
+    if (name == "kill") plan.AddPhase("rebuild", 2 * kWindowLength);
+  }
+  plan.rated_period = {0s, plan.duration()};
+}
+
 }  // namespace
 
 std::vector<std::string> GetWorkloadNames() {
-  return {"peak",    "checkpoint", "release", "oscillate",    "blip",   "isolation", "hot-read",
-          "publish", "job-start",  "lookup",  "lookup-batch", "create", "rename",    "list"};
+  return {"peak",      "checkpoint",   "release",    "oscillate", "blip",
+          "isolation", "hot-read",     "node-fault", "publish",   "job-start",
+          "lookup",    "lookup-batch", "create",     "rename",    "list"};
 }
 
 std::vector<std::string> GetBlipVariants() { return {"cut", "restart", "overload"}; }
@@ -59,6 +75,8 @@ Plan MakePlan(const RunOptions& options) {
     plan.AddPhase("quiet", std::min(duration / 3, kMaxSidePhaseLength));
     plan.AddPhase("start", std::min<Duration>(duration / 3, 2s));
     plan.AddPhase("batches", duration - plan.duration());
+  } else if (options.workload == "node-fault") {
+    AddNodeFaultPhases(options, plan);
   } else if (options.workload == "blip") {
     AddBlipPhases(duration, plan);
   } else if (options.workload == "isolation") {

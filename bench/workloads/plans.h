@@ -35,6 +35,21 @@ inline constexpr double kBlipOverloadFactor = 20;
 // Indexed by IsolationFault.
 inline constexpr std::array kIsolationFaultNames = {"overload", "pause-leader", "pause-replicas"};
 
+// The faults of `node-fault`, in the order of their phases.
+enum class NodeFault : uint8_t {
+  kPause,
+  kCutAll,
+  kCutPeers,
+  kCutInbound,
+  kCutOutbound,
+  kCutUdp,
+  kDiskStall,
+  kKill
+};
+inline constexpr std::array<std::string_view, 8> kNodeFaultNames = {
+    "pause",        "cut_all", "cut_peers",  "cut_inbound",
+    "cut_outbound", "cut_udp", "disk_stall", "kill"};
+
 // Indexes of Plan::phases.
 inline constexpr size_t kIsolationQuietPhase = 1;
 inline constexpr size_t kIsolationFaultPhase = 2;

@@ -41,7 +41,7 @@ class StandardWorkload : public Workload {
 
   Status Prepare() override {
     RIDGEWAY_RETURN_IF_ERROR(generator_.ConnectClients(model_.root_path()));
-    if (options_.workload == "peak") {
+    if (options_.workload == "peak" || options_.workload == "node-fault") {
       AddPeak();
     } else if (options_.workload == "checkpoint") {
       AddSingleCheckpoint();

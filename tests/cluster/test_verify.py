@@ -44,6 +44,7 @@ def test_relayed_reads_keep_the_guarantees(create_cluster: Callable[..., LocalCl
     report = run_verify(cluster, "--directory", cluster.directory, "--faults", "pause,repartition")
     assert report["verdict"] == "passed"
     assert report["reads_sent_to_relays"] > 0
+    assert report["leaderless_reads"] > 0
 
 
 @pytest.mark.skipif(not can_create_network_namespace(), reason="partitions need root")
@@ -54,6 +55,30 @@ def test_partitions_keep_the_guarantees(create_cluster: Callable[..., LocalClust
     assert report["verdict"] == "passed"
     assert report["faults"]["partition"]["rounds"] == 1
     assert not any(map(cluster.get_node_pid, cluster.get_node_numbers()))
+
+
+@pytest.mark.skipif(not can_create_network_namespace() or not Path("/dev/loop-control").exists(),
+                    reason="node-fault needs root and loop devices")
+def test_node_fault_reports_a_phase_for_each_fault(
+        create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(start=False)
+    report = cluster.run_json(
+        "run", "node-fault", "--directory", cluster.directory, "--faults", "cut_all,disk_stall",
+        "--entries", 5000, "--clients", 20, "--rate", 1000, program="ridgeway-bench")
+    assert (report["wrong_answers"], report["failed_requests"]) == (0, 0)
+    assert [phase["name"] for phase in report["phases"]] == [
+        "warm_up", "quiet", "cut_all", "disk_stall"]
+    for phase in report["phases"][2:]:
+        assert phase["fault"]["end_s"] - phase["fault"]["start_s"] > 4.99
+    assert report["phases"][2]["shard_groups"]["leader"]["shards"] > 0
+    assert report["phases"][2]["cluster"]["leader_changes"] > 0
+    assert not any(map(cluster.get_node_pid, cluster.get_node_numbers()))
+
+
+def test_node_fault_refuses_a_cluster_that_it_did_not_create(cluster: LocalCluster) -> None:
+    result = cluster.run("run", "node-fault", "--directory", cluster.directory,
+                         program="ridgeway-bench", expected_status=1)
+    assert "neither empty nor from an earlier node-fault run" in result.stderr
 
 
 def test_partitions_are_refused_for_running_nodes(cluster: LocalCluster) -> None:

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cli/errors.h"
 
 namespace ridgeway::verify {
 namespace {
@@ -29,7 +28,7 @@ class FaultInjector {
         return IsolateNode(index);
       case FaultKind::kEmptyDisk:
         RIDGEWAY_RETURN_IF_ERROR(KillNode(index));
-        return DeleteData(cluster_.nodes()[index]);
+        return TargetCluster::DeleteData(cluster_.nodes()[index]);
       case FaultKind::kKillAll:
         states_.assign(states_.size(), NodeState::kKilled);
         return TargetCluster::KillNodes(cluster_.nodes());
@@ -57,12 +56,6 @@ class FaultInjector {
 
  private:
   enum class NodeState : uint8_t { kRunning, kPaused, kKilled };
-
-  static Status DeleteData(const NodeDirectory& node) {
-    std::error_code error;
-    std::filesystem::remove_all(node.GetDataPath(), error);
-    return error ? MakeFileError("delete", node.GetDataPath().native(), error.value()) : Status();
-  }
 
   Status KillNode(size_t index) {
     states_[index] = NodeState::kKilled;

@@ -6,14 +6,14 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
 #include "base/check.h"
 #include "base/descriptor.h"
 #include "base/errors.h"
-#include "cli/deployment/process.h"
-#include "cli/deployment/text_file.h"
+#include "bench/verify/cluster/run_program.h"
 
 namespace ridgeway::verify {
 namespace {
@@ -38,8 +38,11 @@ Result<PrivateNetwork> PrivateNetwork::Enter(std::filesystem::path log_path) {
   }
   PrivateNetwork network(std::move(log_path));
   // Packets are dropped on input, because a drop on output is an error that the sender sees.
+  // Datagrams are not tracked, because a flow for each client and node would overflow the table.
   RIDGEWAY_RETURN_IF_ERROR(
       network.RunNft("add table inet verify;"
+                     "add chain inet verify untracked { type filter hook output priority raw; };"
+                     "add rule inet verify untracked meta l4proto udp notrack;"
                      "add chain inet verify marks { type filter hook output priority 0; };"
                      "add chain inet verify drops { type filter hook input priority 0; }"));
   return network;
@@ -54,7 +57,25 @@ Status PrivateNetwork::AddNode(uint32_t node_number, uint16_t port) {
 
 Status PrivateNetwork::DropPackets(const EndpointList& senders,
                                    const EndpointList& receivers) const {
-  return AddRules(senders, receivers, "drop");
+  RIDGEWAY_RETURN_IF_ERROR(AddRules(senders, receivers, "drop"));
+  return DropDatagrams(senders, receivers);
+}
+
+Status PrivateNetwork::DropDatagrams(const EndpointList& senders,
+                                     const EndpointList& receivers) const {
+  if (senders.empty() || receivers.empty()) return Status();
+  return RunNft(fmt::format("add rule inet verify drops udp sport {} udp dport {} drop",
+                            FormatPortMatch(senders), FormatPortMatch(receivers)));
+}
+
+// Every port that is not a node's belongs to a client.
+std::string PrivateNetwork::FormatPortMatch(const EndpointList& endpoints) const {
+  const bool is_negated = std::ranges::count(endpoints, kClientEndpoint) != 0;
+  std::vector<uint16_t> ports = {0};  // A set must not be empty.
+  for (const auto& [number, port] : ports_by_node_number_) {
+    if ((std::ranges::count(endpoints, number) != 0) != is_negated) ports.push_back(port);
+  }
+  return fmt::format("{}{{ {} }}", is_negated ? "!= " : "", fmt::join(ports, ","));
 }
 
 Status PrivateNetwork::RejectPackets(const EndpointList& senders,
@@ -86,12 +107,7 @@ Status PrivateNetwork::AddRules(const EndpointList& senders, const EndpointList&
 Status PrivateNetwork::Heal() const { return RunNft("flush chain inet verify drops"); }
 
 Status PrivateNetwork::RunNft(const std::string& commands) const {
-  const Result<pid_t> pid = SpawnDetachedProcess({std::string(kNftPath), commands}, log_path_);
-  if (!pid.ok()) return AddContext("partitions need the package nftables", pid.status());
-  Status status = WaitForChild(*pid);
-  if (status.ok()) return status;
-  return Status(status.code(),
-                fmt::format("nft {}: {}", status.message(), ReadFileTail(log_path_, 400)));
+  return RunProgram("nftables", {std::string(kNftPath), commands}, log_path_);
 }
 
 }  // namespace ridgeway::verify

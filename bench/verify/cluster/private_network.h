@@ -32,6 +32,9 @@ class PrivateNetwork {
   // Drops every packet from one of `senders` to one of `receivers`, until Heal.
   Status DropPackets(const EndpointList& senders, const EndpointList& receivers) const;
 
+  // The same for UDP alone.
+  Status DropDatagrams(const EndpointList& senders, const EndpointList& receivers) const;
+
   // The same for nodes only, but each sender gets a TCP reset, as if the receiver had died.
   Status RejectPackets(const EndpointList& senders, const EndpointList& receivers) const;
 
@@ -44,6 +47,7 @@ class PrivateNetwork {
 
   Status AddRules(const EndpointList& senders, const EndpointList& receivers,
                   std::string_view action) const;
+  std::string FormatPortMatch(const EndpointList& endpoints) const;
   Status RunNft(const std::string& commands) const;
 
   std::filesystem::path log_path_;

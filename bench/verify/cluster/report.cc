@@ -75,6 +75,7 @@ std::string Report::FormatJson() const {
               {"operations", operation_count},
               {"results", counts_by_result},
               {"reads_sent_to_relays", relayed_frame_count},
+              {"leaderless_reads", leaderless_read_count ? Json(*leaderless_read_count) : Json()},
               {"partition_changes", partition_change_count},
               {"longest_write_delay_ms", ToMilliseconds(longest_write_delay)},
               {"faults", std::move(faults)}}
@@ -87,6 +88,9 @@ std::string Report::FormatText() const {
   text += '\n';
   if (relayed_frame_count > 0)
     text += fmt::format("{} reads sent to relays\n", relayed_frame_count);
+  if (leaderless_read_count) {
+    text += fmt::format("{} reads served without the leader\n", *leaderless_read_count);
+  }
   if (partition_change_count > 0) {
     text += fmt::format("{} splits, migrations and merges; longest write delay {:.1f} ms\n",
                         partition_change_count, ToMilliseconds(longest_write_delay));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,7 @@ struct Report {
   uint64_t operation_count = 0;
   std::map<std::string, uint64_t> counts_by_result;
   uint64_t relayed_frame_count = 0;
+  std::optional<uint64_t> leaderless_read_count;  // Known only for a local cluster.
   uint64_t partition_change_count = 0;
   Duration longest_write_delay{0};  // During a partition change, in the rounds with no fault.
   std::map<FaultKind, std::vector<Stalls>> stalls_by_fault;

@@ -73,8 +73,11 @@ class FaultTest {
   Status InjectFault(FaultKind fault) {
     std::this_thread::sleep_for(cluster_ ? kLoadTimeAroundFault : kLoadTimeWithoutCluster);
     if (cluster_ == nullptr) return Status();
+    RIDGEWAY_RETURN_IF_ERROR(cluster_->TakeLeaderlessReadCount().status());
     RIDGEWAY_RETURN_IF_ERROR(RunFault(fault, *cluster_, random_));
     std::this_thread::sleep_for(kLoadTimeAroundFault);
+    RIDGEWAY_ASSIGN_OR_RETURN(read_count, cluster_->TakeLeaderlessReadCount());
+    report_.leaderless_read_count = report_.leaderless_read_count.value_or(0) + read_count;
     return Status();
   }
 

@@ -1,5 +1,6 @@
 #include "bench/verify/cluster/target_cluster.h"
 
+#include <sched.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 
 #include "base/address.h"
 #include "base/check.h"
+#include "bench/verify/cluster/node_metrics.h"
 #include "cli/deployment/node_set.h"
 #include "cli/deployment/process.h"
 #include "cli/errors.h"
@@ -38,11 +40,14 @@ Result<pid_t> GetProcess(const NodeDirectory& node) {
 }  // namespace
 
 Result<std::unique_ptr<TargetCluster>> TargetCluster::Open(const LocalClusterOptions& options,
-                                                           bool uses_private_network) {
+                                                           bool uses_private_network,
+                                                           bool uses_real_time) {
   const std::filesystem::path directory = std::filesystem::absolute(options.directory);
   std::filesystem::create_directories(directory);
   RIDGEWAY_ASSIGN_OR_RETURN(existing_nodes, ListNodes(directory));
   std::unique_ptr<TargetCluster> cluster(new TargetCluster);
+  cluster->pins_nodes_ = options.pins_nodes;
+  cluster->uses_real_time_ = uses_real_time;
   cluster->stops_nodes_ = std::ranges::none_of(
       existing_nodes, [](const NodeDirectory& node) { return node.FindProcess().has_value(); });
   if (uses_private_network) {
@@ -60,10 +65,9 @@ Result<std::unique_ptr<TargetCluster>> TargetCluster::Open(const LocalClusterOpt
   RIDGEWAY_RETURN_IF_ERROR(summary.status());
   if (uses_private_network) RIDGEWAY_RETURN_IF_ERROR(cluster->RestartInPrivateNetwork());
   RIDGEWAY_ASSIGN_OR_RETURN(config, LoadClientConfig(summary->client_config_path));
-  RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(config));
   cluster->client_config_ = config;
-  cluster->client_ = std::move(client);
   RIDGEWAY_RETURN_IF_ERROR(cluster->WaitUntilHealthy());
+  cluster->client_.reset();
   return cluster;
 }
 
@@ -104,24 +108,74 @@ Status TargetCluster::KillNodes(const std::vector<NodeDirectory>& nodes) {
   return Status();
 }
 
+Status TargetCluster::DeleteData(const NodeDirectory& node) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(node.GetDataPath(), error)) {
+    std::filesystem::remove_all(entry, error);
+    if (error) break;
+  }
+  return error ? MakeFileError("delete", node.GetDataPath().native(), error.value()) : Status();
+}
+
 Status TargetCluster::StartNode(const NodeDirectory& node) const {
   if (!network_) return node.Spawn().status();
   Status status;
-  // Unlike the C library's function, the system call changes only the calling thread.
   std::thread([&] {
-    const gid_t group_id = PrivateNetwork::GetGroupId(node.number());
-    status = syscall(SYS_setresgid, group_id, group_id, group_id) == 0
-                 ? node.Spawn().status()
-                 : MakeFileError("set the group id for", node.GetConfigPath().native(), errno);
+    status = ConfigureSpawningThread(node);
+    if (status.ok()) status = node.Spawn().status();
   }).join();
   return status;
+}
+
+// The node inherits the group id, the cores and the scheduling policy of the calling thread.
+Status TargetCluster::ConfigureSpawningThread(const NodeDirectory& node) const {
+  if (cpu_set_t cores; pins_nodes_ && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
+    for (int core = CPU_SETSIZE - 1; CPU_COUNT(&cores) > std::ssize(nodes_); --core) {
+      CPU_CLR(core, &cores);
+    }
+    sched_setaffinity(0, sizeof(cores), &cores);
+  }
+  const sched_param priority{.sched_priority = 1};
+  if (uses_real_time_ && sched_setscheduler(0, SCHED_FIFO, &priority) != 0) {
+    return MakeFileError("set a real-time policy for", node.GetConfigPath().native(), errno);
+  }
+  // Unlike the C library's function, the system call changes only the calling thread.
+  const gid_t group_id = PrivateNetwork::GetGroupId(node.number());
+  if (syscall(SYS_setresgid, group_id, group_id, group_id) == 0) return Status();
+  return MakeFileError("set the group id for", node.GetConfigPath().native(), errno);
+}
+
+Result<pb::ControlReply> TargetCluster::CallCluster(const pb::ControlRequest& request,
+                                                    Duration timeout) {
+  if (!client_) {
+    RIDGEWAY_ASSIGN_OR_RETURN(client, Client::Open(client_config_));
+    client_ = std::move(client);
+  }
+  return SendControlRequest(*client_, request, timeout);
+}
+
+Result<pb::StatusReply> TargetCluster::GetStatus() {
+  pb::ControlRequest request;
+  request.mutable_status();
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, CallCluster(request, kStatusTimeout));
+  return reply.status();
+}
+
+Result<uint64_t> TargetCluster::TakeLeaderlessReadCount() {
+  uint64_t growth = 0;
+  for (const NodeDirectory& node : nodes_) {
+    RIDGEWAY_ASSIGN_OR_RETURN(pid, GetProcess(node));
+    RIDGEWAY_ASSIGN_OR_RETURN(count, ReadNodeCounter(node, "ridgeway_leaderless_reads_total"));
+    growth += count - std::exchange(leaderless_read_counts_[pid], count);
+  }
+  return growth;
 }
 
 Status TargetCluster::SpreadDirectory(const std::string& path) {
   pb::ControlRequest request;
   request.mutable_split()->set_path(path);
   request.mutable_split()->set_fragment_count(nodes_.size());
-  return SendControlRequest(*client_, request, client_config_.timeout).status();
+  return CallCluster(request, client_config_.timeout).status();
 }
 
 Status TargetCluster::WaitUntilHealthy() {
@@ -145,11 +199,9 @@ Result<std::set<pid_t>> TargetCluster::GetProcesses() const {
 
 Status TargetCluster::CheckHealth() {
   RIDGEWAY_ASSIGN_OR_RETURN(pids, GetProcesses());
-  pb::ControlRequest request;
-  request.mutable_status();
-  RIDGEWAY_ASSIGN_OR_RETURN(reply, SendControlRequest(*client_, request, kStatusTimeout));
+  RIDGEWAY_ASSIGN_OR_RETURN(status, GetStatus());
   std::set<uint32_t> live_node_ids;
-  for (const pb::NodeStatus& node : reply.status().nodes()) {
+  for (const pb::NodeStatus& node : status.nodes()) {
     const bool is_running = pids.contains(static_cast<pid_t>(node.process().pid()));
     if (is_running && node.state() != pb::NODE_STATE_DOWN) live_node_ids.insert(node.id());
   }
@@ -162,8 +214,7 @@ Status TargetCluster::CheckHealth() {
              return live_node_ids.contains(node_id);
            });
   };
-  if (is_healthy(reply.status().controller()) &&
-      std::ranges::all_of(reply.status().shards(), is_healthy)) {
+  if (is_healthy(status.controller()) && std::ranges::all_of(status.shards(), is_healthy)) {
     return Status();
   }
   return Status(ErrorCode::kUnavailable, "a group has no leader, or a voter that is down");

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/deployment/node_directory.h"
+
+namespace ridgeway::verify {
+
+// Reads the counter `name`, which has no label, from the metrics page of a running local node.
+Result<uint64_t> ReadNodeCounter(const NodeDirectory& node, std::string_view name);
+
+}  // namespace ridgeway::verify
