@@ -31,7 +31,7 @@ class AccessControl {
   struct KnownCredential : std::enable_shared_from_this<KnownCredential> {
     void AttachTo(ClientOrigin& origin) const {
       origin.principal = &identity.principal;
-      origin.principal_owner = shared_from_this();
+      if (origin.principal_owner.get() != this) origin.principal_owner = shared_from_this();
     }
 
     KeyLabel id{};

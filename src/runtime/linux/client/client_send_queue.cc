@@ -30,7 +30,7 @@ void ClientSendQueue::Flush() {
     // An ICMP error for an earlier datagram, to any node, fails the next call once.
     if (sent_count < 0 && errno != EAGAIN) sent_count = SendSlots(index);
     if (sent_count < 0 && errno == EMSGSIZE) {
-      SetSocketOption(*socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+      SetFragmentationAllowed(*socket, true);
       sent_count = SendSlots(index);
     }
     index += std::max(sent_count, 1);

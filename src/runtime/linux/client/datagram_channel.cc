@@ -70,9 +70,7 @@ bool DatagramChannel::OpenSocketFor(const Address& node) {
   SetSocketBufferSizes(*socket, kSocketBufferBytes);
   SetSocketOption(*socket, SOL_UDP, UDP_GRO, 1);
   SetSocketOption(*socket, IPPROTO_IP, IP_RECVERR, 1);
-  // A datagram that may be fragmented needs an id, from a counter that all cores share.
-  // ClientSendQueue allows fragmentation again if a path needs it.
-  SetSocketOption(*socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  SetFragmentationAllowed(*socket, false);  // ClientSendQueue allows it if a path needs it.
   if (family == AF_INET6) SetSocketOption(*socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
   DetachSocket();
   socket_ = *std::move(socket);

@@ -31,7 +31,9 @@ SendBatch::SendBatch(LinuxEventLoop& loop, const Descriptor& socket)
       family_(GetFamily(GetLocalAddress(socket))),
       is_wildcard_(IsWildcard(GetLocalAddress(socket))),
       has_segmentation_offload_(SetSocketOption(socket, SOL_UDP, UDP_SEGMENT, 0)),
-      data_(kDataBytes) {}
+      data_(kDataBytes) {
+  SetFragmentationAllowed(socket, false);
+}
 
 char* SendBatch::AddDatagrams(const Address& destination, const Address& source,
                               size_t size_bytes) {
@@ -81,6 +83,7 @@ void SendBatch::SendAll() {
     // A kernel without the offload would ignore the segment size and send one large datagram.
     const size_t count = has_segmentation_offload_ ? message_count_ - index : !IsSegmented(message);
     const int sent_count = sendmmsg(socket_.get(), &messages_[index], count, 0);
+    if (sent_count < 0 && errno == EMSGSIZE && AllowFragmentation()) continue;
     // The offload also fails on a route with a small MTU or without checksum offload.
     if (sent_count <= 0 && IsSegmented(message)) SendSegmentsSeparately(message);
     index += std::max(sent_count, 1);
@@ -89,13 +92,22 @@ void SendBatch::SendAll() {
   data_bytes_ = 0;
 }
 
+// Returns false if it was allowed already.
+bool SendBatch::AllowFragmentation() {
+  if (std::exchange(is_fragmentation_allowed_, true)) return false;
+  SetFragmentationAllowed(socket_, true);
+  return true;
+}
+
 void SendBatch::SendSegmentsSeparately(msghdr message) {
   const iovec whole = *message.msg_iov;
   message.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));
   for (size_t offset = 0; offset < whole.iov_len; offset += kMaxDatagramBytes) {
     *message.msg_iov = {static_cast<char*>(whole.iov_base) + offset,
                         std::min(kMaxDatagramBytes, whole.iov_len - offset)};
-    if (sendmsg(socket_.get(), &message, 0) < 0) return;
+    while (sendmsg(socket_.get(), &message, 0) < 0) {
+      if (errno != EMSGSIZE || !AllowFragmentation()) return;
+    }
   }
 }
 

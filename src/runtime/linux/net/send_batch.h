@@ -35,6 +35,7 @@ class SendBatch final : private LinuxEventLoop::Flusher {
 
   void Flush() override;
   void SendAll();
+  bool AllowFragmentation();
   void SendSegmentsSeparately(msghdr message);
   void AddSourceAddress(const Address& source, msghdr& message) const;
 
@@ -43,6 +44,7 @@ class SendBatch final : private LinuxEventLoop::Flusher {
   const int family_;
   const bool is_wildcard_;
   const bool has_segmentation_offload_;
+  bool is_fragmentation_allowed_ = false;
   bool is_flush_requested_ = false;
   bool is_flush_postponed_ = false;
   std::array<Slot, kSlotCount> slots_{};

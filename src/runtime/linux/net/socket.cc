@@ -83,4 +83,9 @@ Address QueryAddress(const Descriptor& socket, int (*query)(int, sockaddr*, sock
   return name.ToAddress();
 }
 
+void SetFragmentationAllowed(const Descriptor& socket, bool is_allowed) {
+  SetSocketOption(socket, IPPROTO_IP, IP_MTU_DISCOVER,
+                  is_allowed ? IP_PMTUDISC_WANT : IP_PMTUDISC_DO);
+}
+
 }  // namespace ridgeway

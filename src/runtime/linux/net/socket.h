@@ -64,4 +64,8 @@ std::optional<Value> FindControlMessage(msghdr& message, int level, int type) {
   return std::nullopt;
 }
 
+// An IPv4 datagram that may be fragmented needs an id, from a counter that all cores share. If
+// `is_allowed` is false, sending one that exceeds the path's MTU fails with EMSGSIZE.
+void SetFragmentationAllowed(const Descriptor& socket, bool is_allowed);
+
 }  // namespace ridgeway

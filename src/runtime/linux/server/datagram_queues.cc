@@ -32,8 +32,11 @@ Status DatagramQueues::Bind(const Address& address) {
   RIDGEWAY_RETURN_IF_ERROR(AddSocket());
   // The second socket forms the group. With the program attached, a foreign socket that joins the
   // group later receives nothing.
-  RIDGEWAY_RETURN_IF_ERROR(AssignSocket(kPeerQueue, /*is_write=*/false));
+  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  queues_[kPeerSocketIndex].Assign(kPeerQueue, /*is_for_writes=*/false);
   LogSteeringFailure(AttachSteeringProgram());
+  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+  if (has_steering_program_) loop_.Unwatch(GetReplySocket().get());
   if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
       size_bytes < kSocketBufferBytes) {
     spdlog::warn(
@@ -64,7 +67,7 @@ void DatagramQueues::CloseQueue(GroupId destination) {
 }
 
 Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
-  size_t index = 1;
+  size_t index = kReplySocketIndex + 1;
   while (index < queues_.size() && queues_[index].destination) ++index;
   if (index == kMaxQueueCount) return {};
   if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());

@@ -35,16 +35,21 @@ class DatagramQueues {
   void OpenQueue(GroupId destination);
   void CloseQueue(GroupId destination);
 
-  const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
+  // Receives nothing, and is not in the epoll set, unless the kernel refused the steering program.
+  // The kernel calls epoll for each datagram that leaves a watched socket.
+  const Descriptor& GetReplySocket() const { return queues_[kReplySocketIndex].socket; }
 
   // Gets the datagrams for kPeerQueue.
-  const Descriptor& GetPeerSocket() const { return queues_[1].socket; }
+  const Descriptor& GetPeerSocket() const { return queues_[kPeerSocketIndex].socket; }
 
   // Makes `watcher` the only reader of the peer socket. Does nothing if the kernel has refused the
   // steering program: the socket then gets clients' datagrams too, and the nodes fall back to TCP.
   Status WatchPeerSocket(LinuxEventLoop::Watcher& watcher);
 
  private:
+  static constexpr size_t kPeerSocketIndex = 1;
+  static constexpr size_t kReplySocketIndex = 2;
+
   struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
     Queue(DatagramQueues& queues, Descriptor descriptor)
         : owner(queues), socket(std::move(descriptor)) {
@@ -71,6 +76,7 @@ class DatagramQueues {
     std::optional<ReceiveQueue> reader;
   };
 
+  const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
   Status AssignSocket(GroupId destination, bool is_write);
   Status AddSocket();
   Status AttachSteeringProgram();

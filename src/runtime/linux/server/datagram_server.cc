@@ -41,7 +41,7 @@ DatagramServer::DatagramServer(LinuxEventLoop& loop, AccessControl& access_contr
 
 Status DatagramServer::Bind(const Address& address) {
   RIDGEWAY_RETURN_IF_ERROR(queues_.Bind(address));
-  replies_ = std::make_unique<SendBatch>(loop_, queues_.GetSharedSocket());
+  replies_ = std::make_unique<SendBatch>(loop_, queues_.GetReplySocket());
   return {};
 }
 
@@ -87,8 +87,10 @@ bool DatagramServer::ProcessDatagram(size_t index) {
         EnqueueFrame({header->ticket.credential_id, header->destination, origin,
                       std::string(*payload), GetArrivalTime(index)});
       } else {
+        origin.principal_owner = std::move(last_principal_owner_);
         credential->AttachTo(origin);
         handler_.OnClientFrame(header->destination, origin, *payload, GetArrivalTime(index));
+        last_principal_owner_ = std::move(origin.principal_owner);
       }
       return true;
     case DatagramType::kIdentity:

@@ -56,6 +56,9 @@ class DatagramServer final : private DatagramQueues::Receiver {
   DatagramQueues queues_;
   ReceiveBatch received_;
   std::unique_ptr<SendBatch> replies_;
+  // Reused for the next request of the same certificate. An atomic update of the reference count
+  // waits for all earlier stores, which costs 150 ns after a frame was queued.
+  std::shared_ptr<const void> last_principal_owner_;
   PayloadBuffer payload_{};
   NonceSequence nonces_{NonceSequence::Direction::kReply};
   uint32_t next_reply_id_;
