@@ -9,6 +9,7 @@
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
 #include "controller/placement_driver.h"
+#include "controller/slowdown_recorder.h"
 #include "runtime/paced_queue.h"
 
 namespace ridgeway {
@@ -54,6 +55,7 @@ class ControllerLeader {
   PlacementDriver placement_;
   Balancer balancer_;
   KeyRotator key_rotator_;
+  SlowdownRecorder slowdowns_{editor_};
   PacedQueue queries_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;

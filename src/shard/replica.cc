@@ -7,6 +7,7 @@
 #include "shard/cut/cut_store.h"
 #include "shard/heap_compactor.h"
 #include "shard/load/load_tracker.h"
+#include "shard/load/slowdown_detector.h"
 #include "shard/maintenance.h"
 #include "shard/migration/hot_directory_splitter.h"
 #include "shard/serving/read_service.h"
@@ -153,6 +154,7 @@ struct Replica::Components {
   ReadService scans;
   WatermarkClock watermark_clock;
   LoadTracker load;
+  SlowdownDetector slowdowns{context.metrics};
   CutStore cuts;
   HeapCompactor compactor;
   std::unique_ptr<Leader> leader;
@@ -240,6 +242,8 @@ std::vector<pb::Route> Replica::GetRoutes() const {
 
 pb::ShardLoad Replica::CreateLoadReport() {
   pb::ShardLoad report = components_->load.CreateReport();
+  const TimePoint now = components_->context.loop.Now();
+  components_->slowdowns.AddSlowdown(now, components_->admission.GetMaxSendInterval(now), report);
   if (components_->leader) components_->leader->splitter.AddRecentSplits(report);
   return report;
 }

@@ -68,9 +68,10 @@ std::string FormatTopText(const pb::TopReply& top) {
           ? ""
           : fmt::format("warning: the rates are partial: they omit {} nodes, which are down\n",
                         top.down_node_count());
-  return fmt::format("{}{}\n{}\n{}\n{}", warning, FormatKeyTable(top.directories(), "DIRECTORY"),
-                     FormatPartitionTable(top), FormatTable(rows),
-                     FormatKeyTable(top.clients(), "CLIENT"));
+  return fmt::format("{}{}\n{}\n{}\n{}\n{}\n{}", warning,
+                     FormatKeyTable(top.directories(), "DIRECTORY"), FormatPartitionTable(top),
+                     FormatTable(rows), FormatKeyTable(top.credentials(), "CREDENTIAL"),
+                     FormatKeyTable(top.hosts(), "HOST"), FormatKeyTable(top.clients(), "CLIENT"));
 }
 
 std::string FormatCountJson(bool is_known, uint64_t count) {
@@ -115,9 +116,10 @@ std::string FormatTopJson(const pb::TopReply& top) {
   }
   return fmt::format(
       R"({{"directories": [{}], "shards": [{}], "clients": [{}], "partitions": [{}], )"
-      R"("partial": {}}})",
+      R"("credentials": [{}], "hosts": [{}], "partial": {}}})",
       FormatKeysJson(top.directories(), "path"), fmt::join(shards, ", "),
       FormatKeysJson(top.clients(), "client"), FormatPartitionsJson(top),
+      FormatKeysJson(top.credentials(), "name"), FormatKeysJson(top.hosts(), "address"),
       top.down_node_count() > 0);
 }
 
@@ -133,6 +135,8 @@ Status RunTop(Session& session, const TopArguments& arguments) {
     Truncate(*top.mutable_directories(), arguments.row_count);
     Truncate(*top.mutable_partitions(), arguments.row_count);
     Truncate(*top.mutable_shards(), arguments.row_count);
+    Truncate(*top.mutable_credentials(), arguments.row_count);
+    Truncate(*top.mutable_hosts(), arguments.row_count);
     Truncate(*top.mutable_clients(), arguments.row_count);
     const std::string_view separator = is_live ? kClearScreen : index > 0 ? "\n" : "";
     RIDGEWAY_RETURN_IF_ERROR(
@@ -146,8 +150,9 @@ Status RunTop(Session& session, const TopArguments& arguments) {
 
 void AddTopCommand(Command& root) {
   const auto arguments = std::make_shared<TopArguments>();
-  root.AddCommand("top", "Show the hottest directories, partitions, shards and clients", arguments,
-                  RunTop)
+  root.AddCommand(
+          "top", "Show the hottest directories, partitions, shards, credentials, hosts and clients",
+          arguments, RunTop)
       .AddInteger<uint32_t>("--rows", arguments->row_count, "Rows of each table (default 10)",
                             Presence::kOptional, {1, 1000})
       .AddInteger<uint32_t>("--interval-ms", arguments->interval_ms,

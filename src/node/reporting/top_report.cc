@@ -35,11 +35,15 @@ pb::TopReply BuildTopReply(const pb::StatusReply& status,
                            const std::vector<pb::NodeReport>& reports) {
   KeyTotals directories;
   KeyTotals clients;
+  KeyTotals credentials;
+  KeyTotals hosts;
   std::map<ShardId, pb::TopShard> shards;
   for (const pb::NodeReport& report : reports) {
     for (const pb::ShardLoad& load : report.loads()) {
       for (const pb::HotKey& key : load.directories()) AddRates(key, directories[key.key()]);
       for (const pb::HotKey& key : load.clients()) AddRates(key, clients[key.key()]);
+      for (const pb::HotKey& key : load.credentials()) AddRates(key, credentials[key.key()]);
+      for (const pb::HotKey& key : load.hosts()) AddRates(key, hosts[key.key()]);
       shards[load.shard()].set_shard(load.shard());
       AddRates(load.total(), *shards[load.shard()].mutable_load());
     }
@@ -57,6 +61,8 @@ pb::TopReply BuildTopReply(const pb::StatusReply& status,
       std::ranges::count(status.nodes(), pb::NODE_STATE_DOWN, &pb::NodeStatus::state));
   AppendHottest(directories, &pb::HotKey::cpu, *reply.mutable_directories());
   AppendHottest(clients, &pb::HotKey::cpu, *reply.mutable_clients());
+  AppendHottest(credentials, &pb::HotKey::cpu, *reply.mutable_credentials());
+  AppendHottest(hosts, &pb::HotKey::cpu, *reply.mutable_hosts());
   AppendHottest(
       shards, [](const pb::TopShard& shard) { return shard.load().cpu(); },
       *reply.mutable_shards());

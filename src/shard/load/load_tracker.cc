@@ -97,7 +97,10 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
                             frame_count / sample_count));
   }
   total_.Add(rates);
-  clients_.Add(origin.principal->name + '@' + origin.address.ToString(), rates);
+  const std::string address = origin.address.ToString();
+  clients_.Add(origin.principal->name + '@' + address, rates);
+  credentials_.Add(origin.principal->name, rates);
+  hosts_.Add(std::string_view(address).substr(0, address.rfind(':')), rates);
 }
 
 void LoadTracker::ScheduleNextSample(double unit_count) {
@@ -150,8 +153,7 @@ void LoadTracker::DecayRates() {
   units_per_second_ *= factor;
   total_.Scale(factor);
   if (total_.cpu < kMinReportedCpu) total_ = {};
-  directories_.Scale(factor);
-  clients_.Scale(factor);
+  for (HeavyHitters* keys : {&directories_, &clients_, &credentials_, &hosts_}) keys->Scale(factor);
   for (auto& [key, rates] : partitions_) rates.Scale(factor);
   std::erase_if(partitions_, [](const auto& item) { return item.second.cpu < kMinReportedCpu; });
 }
@@ -181,6 +183,8 @@ pb::ShardLoad LoadTracker::CreateReport() {
   AddPartitions(report);
   AddMigrationRecords(report);
   clients_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_clients());
+  credentials_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_credentials());
+  hosts_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_hosts());
   directories_.AppendTop(kMaxReportedKeyCount, kMinReportedCpu, *report.mutable_directories());
   return report;
 }

@@ -77,6 +77,8 @@ class LoadTracker {
   std::map<PartitionKey, RequestRates> partitions_;
   HeavyHitters directories_;
   HeavyHitters clients_;
+  HeavyHitters credentials_;
+  HeavyHitters hosts_;
   std::vector<RecentRequest> recent_requests_;  // A ring.
   uint64_t recent_request_count_ = 0;
 

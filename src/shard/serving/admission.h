@@ -69,6 +69,17 @@ class Admission {
     reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * interval / 1ms);
   }
 
+  // Of the queues that have had a frame just now.
+  Duration GetMaxSendInterval(TimePoint now) const {
+    Duration interval{};
+    for (const Queue& queue : queues_) {
+      if (queue.monitor.GetStandingDelay(now) > Duration::zero()) {
+        interval = std::max(interval, queue.controller.GetInterval());
+      }
+    }
+    return interval;
+  }
+
   uint32_t GenerateRetryAfterUs() {
     const Duration delay = std::max(GetStandingDelay(), kTargetDelay);
     return static_cast<uint32_t>((delay + loop_.GenerateDuration(2 * delay)) / 1us);
