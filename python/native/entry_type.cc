@@ -50,15 +50,28 @@ PyObject* GetName(PyObject* self, void* /*closure*/) {
   return py::handle(AsEntryObject(self).name).inc_ref().ptr();
 }
 
+// A cluster has few storage servers, so their integers are created once.
+PyObject* FromServer(uint32_t server) {
+  static std::array<PyObject*, 4096> integers{};
+  if (server >= integers.size()) return PyLong_FromUnsignedLong(server);
+  if (integers[server] == nullptr) integers[server] = PyLong_FromUnsignedLong(server);
+  Py_XINCREF(integers[server]);
+  return integers[server];
+}
+
 // Does what tuple.__new__ does for a subclass, without the Python frame of Location.__new__.
+// Integers form no cycle, so the garbage collector does not track the result.
 PyObject* FromLocation(const Location& location) {
-  auto server = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLong(location.server));
+  auto server = py::reinterpret_steal<py::object>(FromServer(location.server));
   auto object = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLongLong(location.object));
-  PyObject* const pair = server && object ? location_type->tp_alloc(location_type, 2) : nullptr;
+  PyObject* const pair =
+      server && object ? PyObject_GC_NewVar(PyObject, location_type, 2) : nullptr;
   if (pair == nullptr) return nullptr;
+#if PY_VERSION_HEX >= 0x030e0000
+  reinterpret_cast<PyTupleObject*>(pair)->ob_hash = -1;
+#endif
   PyTuple_SET_ITEM(pair, 0, server.release().ptr());
   PyTuple_SET_ITEM(pair, 1, object.release().ptr());
-  PyObject_GC_UnTrack(pair);  // Integers form no cycle.
   return pair;
 }
 

@@ -143,6 +143,17 @@ def test_stale_lookups_stay_within_their_bound(client, cluster, directory):
             assert size >= bisect.bisect(acknowledged_at, oldest_allowed) - 1
 
 
+def test_locations_are_named_tuples_in_a_new_list(client, directory):
+    pairs = [(0, 0), (4095, 2**64 - 1), (4096, 1), (2**32 - 1, 2)]
+    entry = client.create(f"{directory}/f", locations=pairs)
+    entry.locations.clear()
+    assert [(location.server, location.object) for location in entry.locations] == pairs
+    assert {type(location) for location in entry.locations} == {ridgeway.Location}
+    assert set(entry.locations) == set(pairs)
+    with pytest.raises(TypeError):
+        ridgeway.Entry()
+
+
 def test_clients_entries_and_errors_pickle(client, directory):
     client.create(f"{directory}/f", size=3, locations=[(1, 2)])
     entry = next(client.list(directory))

@@ -9,6 +9,10 @@ namespace {
 // writes only wait in the shard's queue. See journal/client-speed.md and journal/bulk-load.md.
 constexpr size_t kMaxPendingCount = 2048;
 
+// Items start in groups, so that each shard gets enough of them at once to fill its frames. One
+// group starts in each loop iteration, so the shards serve it while the client encodes the next.
+constexpr size_t kGroupSize = kMaxPendingCount / 2;
+
 class BatchRun {
  public:
   BatchRun(ClientCore& core, Batch batch, BatchCallback done)
@@ -18,17 +22,18 @@ class BatchRun {
 
   // Destroys the run after its last item.
   void Advance() {
+    if (is_yielding_) return;
     const bool is_abandoned = batch_.is_abandoned && batch_.is_abandoned();
-    // Items start in groups, so that each shard gets enough of them at once to fill its frames.
-    if (!is_abandoned && pending_count_ <= kMaxPendingCount / 2) StartItems();
+    if (!is_abandoned && pending_count_ + kGroupSize <= kMaxPendingCount) StartGroup();
     if (pending_count_ > 0) return;
     if (!is_abandoned) done_(std::move(results_));
     core_.ReleaseState(this);
   }
 
  private:
-  void StartItems() {
-    while (results_.size() < batch_.item_count && pending_count_ < kMaxPendingCount) {
+  void StartGroup() {
+    const size_t end_index = std::min(batch_.item_count, results_.size() + kGroupSize);
+    while (results_.size() < end_index) {
       const size_t index = results_.size();
       results_.emplace_back(Status(ErrorCode::kUnavailable));
       ++pending_count_;
@@ -38,6 +43,12 @@ class BatchRun {
         Advance();
       });
     }
+    if (end_index == batch_.item_count) return;
+    is_yielding_ = true;
+    core_.RunLater([this] {
+      is_yielding_ = false;
+      Advance();
+    });
   }
 
   ClientCore& core_;
@@ -45,6 +56,7 @@ class BatchRun {
   BatchCallback done_;
   std::vector<Result<Entry>> results_;
   size_t pending_count_ = 0;
+  bool is_yielding_ = false;
 };
 
 }  // namespace
