@@ -7,6 +7,18 @@ namespace ridgeway::raft {
 
 void Follower::HandleAppend(const Message& append) {
   Session& session = GetSession();
+  if (append.position.index <= state_.log.GetLastIndex() ||
+      session.early_bytes + append.payload.size() >= state_.options.max_append_bytes) {
+    return ProcessAppend(append);
+  }
+  RIDGEWAY_COVER("raft.append_arrived_early");
+  std::string& encoded = session.early_appends.emplace(append.position.index, "")->second;
+  AppendMessage(append, encoded);
+  session.early_bytes += encoded.size();
+}
+
+void Follower::ProcessAppend(const Message& append) {
+  Session& session = GetSession();
   // Committed entries match those of the leader, and may be compacted already.
   if (append.position.index > state_.commit_index && !state_.log.Contains(append.position)) {
     return Reject(append);
@@ -35,6 +47,11 @@ void Follower::LearnCommitIndex(LogIndex commit_index) {
 void Follower::Flush() {
   if (state_.leader == kNoNode) return;
   Session& session = GetSession();
+  session.early_bytes = 0;
+  for (const auto& [previous_index, encoded] : std::exchange(session.early_appends, {})) {
+    ByteReader reader(encoded);
+    ProcessAppend(ReadMessage(reader));
+  }
   const LogIndex index = GetAcknowledgeableIndex();
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
   // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.

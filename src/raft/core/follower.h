@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "raft/core/replica_state.h"
 
 namespace ridgeway::raft {
@@ -27,9 +30,14 @@ class Follower {
     LogIndex acknowledged_index = 0;
     LogIndex leader_commit_index = 0;
     bool is_reply_due = false;
+    // Encoded appends beyond the end of the log, by the index that precedes them. Datagrams and the
+    // connection overtake each other, so the gap often closes before the next Flush.
+    std::multimap<LogIndex, std::string> early_appends;
+    size_t early_bytes = 0;
   };
 
   Session& GetSession();
+  void ProcessAppend(const Message& append);
   void AppendEntries(const Message& append);
   void Reject(const Message& append);
   LogIndex GetAcknowledgeableIndex();

@@ -184,6 +184,21 @@ TEST(ConsensusTest, FollowerReadNeedsARoundOnlyBeyondThreeVoters) {
 }
 
 // Node 2 has forgotten that it elected node 3, and would otherwise give node 1 a second quorum.
+TEST(ConsensusTest, AppendsThatArriveInReverseOrderInOnePollAreNotRejected) {
+  CoreGroup group(3);
+  group.Connect({1, 3});
+  Propose(group, 1, "a");
+  Propose(group, 1, "b");
+  std::vector<Envelope> appends = group.TakeUndelivered();
+  std::ranges::reverse(appends);
+  for (const Envelope& append : appends) group.GetConsensus(2).HandleMessage(1, append.Decode());
+  group.Settle();
+  EXPECT_EQ(group.GetState(2).log.GetLast(), group.GetState(1).log.GetLast());
+  for (const Envelope& reply : group.TakeUndelivered()) {
+    EXPECT_FALSE(reply.Decode().HasFlag(kRejected));
+  }
+}
+
 TEST(ConsensusTest, OldDiskDoesNotAcknowledgeADeposedLeader) {
   CoreGroup group(3);
   const PersistentState old_disk = group.CopyDisk(2);
