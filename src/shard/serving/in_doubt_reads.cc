@@ -21,18 +21,36 @@ InDoubtReads::InDoubtReads(const ShardContext& context, StatusResolver& resolver
                            Responder& responder, RetryCallback retry)
     : context_(context), resolver_(resolver), responder_(responder), retry_(std::move(retry)) {}
 
-std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_owned) const {
+void InDoubtReads::VisitIntents(const Request& request, IntentVisitor visitor) const {
+  const ShardState& state = context_.state;
+  const auto visit_lock = [&](const pb::Intent& intent, std::string_view lock_path) {
+    // A local decision resolves the local intents in the same log entry.
+    if (intent.transaction().coordinator() == state.shard() ||
+        intent.subtree().action() == pb::SubtreeIntent::PIN) {
+      return;
+    }
+    if (lock_path.size() <= request.path.size()) return visitor(intent, std::nullopt);
+    visitor(intent, GetFragmentHash(state.name_space.hash_seed(), {lock_path}, request.path));
+  };
+  state.intents.VisitLocks(request.path, GetReadScope(request.operation), visit_lock);
+}
+
+NameHash InDoubtReads::FindLastPageHash(const Request& request) const {
+  NameHash last_hash = kMaxNameHash;
+  VisitIntents(request, [&](const pb::Intent&, std::optional<NameHash> hash) {
+    if (hash && *hash > request.cursor.hash) last_hash = std::min(last_hash, *hash - 1);
+  });
+  return last_hash;
+}
+
+std::vector<uint64_t> InDoubtReads::FindIntents(const Request& request, bool is_owned,
+                                                std::optional<HashRange> page_hashes) const {
   const ShardState& state = context_.state;
   std::vector<uint64_t> intent_ids;
   if (IsBugInjected("read_ignores_intents")) return intent_ids;
-  state.intents.VisitLocks(request.path, GetReadScope(request.operation),
-                           [&](const pb::Intent& intent) {
-                             // A local decision resolves the local intents in the same log entry.
-                             if (intent.transaction().coordinator() != state.shard() &&
-                                 intent.subtree().action() != pb::SubtreeIntent::PIN) {
-                               intent_ids.push_back(intent.id());
-                             }
-                           });
+  VisitIntents(request, [&](const pb::Intent& intent, std::optional<NameHash> hash) {
+    if (!hash || (page_hashes && page_hashes->Contains(*hash))) intent_ids.push_back(intent.id());
+  });
   if (!is_owned) {
     const uint64_t hash_seed = state.name_space.hash_seed();
     if (const auto* import =

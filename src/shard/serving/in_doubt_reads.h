@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,8 +33,15 @@ class InDoubtReads {
   InDoubtReads(const ShardContext& context, StatusResolver& resolver, Responder& responder,
                RetryCallback retry);
 
-  // Returns the intents that could change the answer to `request`.
-  std::vector<uint64_t> FindIntents(const Request& request, bool is_owned) const;
+  // Returns the hash at which a page of the scan `request` ends at the latest: before the first
+  // child after the cursor's hash that is in doubt. A page then waits for at most one child. With
+  // all of them it would wait for ever in a directory that keeps receiving renames.
+  NameHash FindLastPageHash(const Request& request) const;
+
+  // Returns the intents that could change the answer to `request`. `page_hashes` selects the
+  // children that the answer covers, if it is a page.
+  std::vector<uint64_t> FindIntents(const Request& request, bool is_owned,
+                                    std::optional<HashRange> page_hashes) const;
 
   void Add(Read read);
 
@@ -47,6 +55,10 @@ class InDoubtReads {
   };
   using ReadMap = std::map<uint64_t, WaitingRead>;
 
+  // The hash is that of the child of `request.path` at or below which the lock is, if any.
+  using IntentVisitor = absl::FunctionRef<void(const pb::Intent&, std::optional<NameHash>)>;
+
+  void VisitIntents(const Request& request, IntentVisitor visitor) const;
   void OnPending(uint64_t read_id);
   Read RemoveRead(ReadMap::iterator iterator);
 

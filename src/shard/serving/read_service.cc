@@ -24,14 +24,8 @@ ReadService::ReadService(const ShardContext& context, Responder& responder,
                          StatusResolver& resolver, WorkClass work_class)
     : context_(context),
       responder_(responder),
-      in_doubt_reads_(
-          context, resolver, responder,
-          [this](const ClientOrigin& origin, std::string_view bytes, TimePoint arrival) {
-            FillFrame(origin, bytes, arrival, frames_.PushFront());
-            frames_[0].confirmed_at = context_.loop.Now();
-            ++confirmed_count_;
-            job_.Wake();
-          }),
+      in_doubt_reads_(context, resolver, responder,
+                      std::bind_front(&ReadService::AddConfirmedFrame, this)),
       job_(context.loop.GetScheduler(), work_class, context.state.shard(),
            [this] { return RunSlice(); }) {}
 
@@ -42,6 +36,14 @@ void ReadService::FillFrame(const ClientOrigin& origin, std::string_view bytes, 
   frame.bytes.assign(bytes);
   frame.offset = 0;
   queued_bytes_ += bytes.size();
+}
+
+void ReadService::AddConfirmedFrame(const ClientOrigin& origin, std::string_view bytes,
+                                    TimePoint arrival) {
+  FillFrame(origin, bytes, arrival, frames_.PushFront());
+  frames_[0].confirmed_at = context_.loop.Now();
+  ++confirmed_count_;
+  job_.Wake();
 }
 
 void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
@@ -66,14 +68,23 @@ void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
   if (HasWork()) job_.Wake();
 }
 
-// A frame that `changes` may affect is checked once, and then waits for a leader.
+// A read that `changes` may affect is checked once, and then waits for a leader.
 void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges& changes) {
   const raft::ReadTicket checked_ticket = std::exchange(log_confirmed_ticket_, ticket);
   std::vector<Frame> waiting_frames;
+  std::vector<Frame> split_frames;  // The unaffected reads of waiting frames.
   for (size_t index = confirmed_count_; index < frames_.size() && frames_[index].ticket <= ticket;
        ++index) {
     Frame& frame = frames_[index];
-    if (frame.ticket <= checked_ticket || changes.MayAffectFrame(frame.bytes)) {
+    const size_t affected_bytes =
+        frame.ticket <= checked_ticket ? frame.bytes.size() : changes.PartitionFrame(frame.bytes);
+    if (affected_bytes > 0) {
+      if (affected_bytes < frame.bytes.size()) {
+        split_frames.push_back({.origin = frame.origin,
+                                .arrival = frame.arrival,
+                                .bytes = frame.bytes.substr(affected_bytes)});
+        frame.bytes.resize(affected_bytes);
+      }
       waiting_frames.push_back(std::move(frame));
       continue;
     }
@@ -84,6 +95,11 @@ void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges
   }
   size_t index = confirmed_count_;
   for (Frame& frame : waiting_frames) frames_[index++] = std::move(frame);
+  for (const Frame& frame : split_frames) {
+    queued_bytes_ -= frame.bytes.size();
+    AddConfirmedFrame(frame.origin, frame.bytes, frame.arrival);
+    ++context_.metrics.leaderless_read_count;
+  }
   if (HasWork()) job_.Wake();
 }
 
@@ -187,27 +203,32 @@ void ReadService::ServeScan(const Read& read) {
   const ScanCursor& cursor = read.request.cursor;
   const Resolution resolution = name_space.Resolve({read.request.path, cursor.hash});
   Reply reply{.error = resolution.error};
+  std::optional<HashRange> page_hashes;
   if (resolution.found()) {
     if (cursor.directory_id != 0 && cursor.directory_id != resolution.directory_id) {
       reply = {.error = ErrorCode::kNotFound,
                .payload = "the directory was replaced while it was listed"};
     } else {
       payload_.clear();
-      ScanPage(name_space, GetOwnedRange(resolution), resolution.directory_id, read.request,
-               payload_);
+      EntryRange directory = GetOwnedRange(resolution);
+      directory.range.last = std::min(
+          {directory.range.last, cursor.last_hash, in_doubt_reads_.FindLastPageHash(read.request)});
+      page_hashes = HashRange{cursor.hash, directory.range.last};
+      ScanPage(name_space, directory, resolution.directory_id, read.request, payload_);
       reply.payload = payload_;
     }
   }
-  Answer(read, resolution, reply);
+  Answer(read, resolution, reply, page_hashes);
 }
 
-void ReadService::Answer(const Read& read, const Resolution& resolution, Reply reply) {
+void ReadService::Answer(const Read& read, const Resolution& resolution, Reply reply,
+                         std::optional<HashRange> page_hashes) {
   if (!resolution.owned()) reply = {.disposition = Disposition::kNotOwner};
   const Partition* partition = resolution.owned() ? resolution.partition : nullptr;
   const ClientOrigin& origin = read.frame->origin;
   std::vector<uint64_t> intent_ids;
   if (!context_.state.intents.intents().empty()) {
-    intent_ids = in_doubt_reads_.FindIntents(read.request, resolution.owned());
+    intent_ids = in_doubt_reads_.FindIntents(read.request, resolution.owned(), page_hashes);
   }
   if (intent_ids.empty()) return responder_.Send(origin, read.request, reply, partition);
 

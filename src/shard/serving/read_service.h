@@ -50,6 +50,7 @@ class ReadService {
 
   void FillFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival,
                  Frame& frame);
+  void AddConfirmedFrame(const ClientOrigin& origin, std::string_view bytes, TimePoint arrival);
   bool HasWork() const { return confirmed_count_ > 0 || !failed_frames_.empty(); }
   bool RunSlice();
   void RejectFailedFrames();
@@ -59,7 +60,8 @@ class ReadService {
 
   size_t DecodeBatch();
   void ServeLookup(const Read& read);
-  void Answer(const Read& read, const Resolution& resolution, Reply reply);
+  void Answer(const Read& read, const Resolution& resolution, Reply reply,
+              std::optional<HashRange> page_hashes = std::nullopt);
   void ReleaseServedFrames();
 
   const ShardContext& context_;

@@ -85,22 +85,26 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
 
 void UnappliedChanges::AddPath(std::string_view path) { paths_.emplace(path); }
 
-bool UnappliedChanges::MayAffectFrame(std::string_view frame) const {
-  if (affects_all_paths_) return true;
+size_t UnappliedChanges::PartitionFrame(std::string& frame) const {
+  if (affects_all_paths_) return frame.size();
+  std::string affected_reads;
+  std::string other_reads;
   Request request;
   for (ByteReader reader(frame); !reader.empty();) {
-    if (!DecodeRequest(reader, request) || request.path.size() > kMaxRenamedPathBytes ||
-        !IsCanonicalPath(request.path) || MayAffectRead(request)) {
-      return true;
-    }
+    std::string_view encoded = reader.remaining();
+    if (!DecodeRequest(reader, request)) return frame.size();
+    encoded.remove_suffix(reader.remaining().size());
+    (MayAffectRead(request) ? affected_reads : other_reads).append(encoded);
   }
-  return false;
+  if (!affected_reads.empty()) frame = affected_reads + other_reads;
+  return affected_reads.size();
 }
 
 bool UnappliedChanges::MayAffectRead(const Request& request) const {
+  if (request.path.size() > kMaxRenamedPathBytes || !IsCanonicalPath(request.path)) return true;
   const LockScope scope = GetReadScope(request.operation);
   bool is_locked = false;
-  state_.intents.VisitLocks(request.path, scope, [&](const pb::Intent& intent) {
+  state_.intents.VisitLocks(request.path, scope, [&](const pb::Intent& intent, std::string_view) {
     is_locked |= intent.subtree().action() != pb::SubtreeIntent::PIN &&
                  !IsBugInjected("read_ignores_unapplied_decisions");
   });

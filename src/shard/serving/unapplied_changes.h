@@ -18,8 +18,9 @@ class UnappliedChanges {
   // `commands` are the log entries after `state`, which must not change while this object lives.
   UnappliedChanges(const ShardState& state, std::span<const std::string_view> commands);
 
-  // Returns false only if no prefix of the commands changes the answer to any read in `frame`.
-  bool MayAffectFrame(std::string_view frame) const;
+  // Moves the reads of `frame` whose answers a prefix of the commands may change to its front, and
+  // returns their size. A malformed frame counts as affected.
+  size_t PartitionFrame(std::string& frame) const;
 
  private:
   void AddWriteBatch(ByteReader& reader);

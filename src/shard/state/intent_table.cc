@@ -83,12 +83,13 @@ std::vector<const pb::Intent*> IntentTable::FindByTransaction(
   return found;
 }
 
-void IntentTable::VisitLocks(std::string_view path, LockScope scope,
-                             absl::FunctionRef<void(const pb::Intent&)> visitor) const {
+void IntentTable::VisitLocks(
+    std::string_view path, LockScope scope,
+    absl::FunctionRef<void(const pb::Intent&, std::string_view)> visitor) const {
   for (auto lock = locks_.upper_bound({path, UINT64_MAX}); lock != locks_.begin();) {
     const std::string_view lock_path = (--lock)->first.first;
     if (HasPathPrefix(path, lock_path)) {
-      visitor(*lock->second);
+      visitor(*lock->second, lock_path);
       continue;
     }
     // An ancestor that sorts before `lock_path` is also a prefix of it, in bytes.
@@ -101,14 +102,16 @@ void IntentTable::VisitLocks(std::string_view path, LockScope scope,
   if (scope == LockScope::kPath) return;
   for (auto lock = locks_.upper_bound({path, UINT64_MAX});
        lock != locks_.end() && lock->first.first.starts_with(path); ++lock) {
-    if (IsBelowWithinScope(lock->first.first, path, scope)) visitor(*lock->second);
+    if (IsBelowWithinScope(lock->first.first, path, scope)) {
+      visitor(*lock->second, lock->first.first);
+    }
   }
 }
 
 const pb::Intent* IntentTable::FindConflict(std::string_view path, LockScope scope,
                                             const pb::TransactionId& own) const {
   const pb::Intent* oldest = nullptr;
-  VisitLocks(path, scope, [&](const pb::Intent& holder) {
+  VisitLocks(path, scope, [&](const pb::Intent& holder, std::string_view) {
     if (IsSameTransaction(holder.transaction(), own)) return;
     if (oldest == nullptr || IsOlder(holder.transaction(), oldest->transaction())) oldest = &holder;
   });

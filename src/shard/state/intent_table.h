@@ -62,9 +62,9 @@ class IntentTable {
 
   std::vector<const pb::Intent*> FindByTransaction(const pb::TransactionId& transaction) const;
 
-  // Visits the holder of each lock within `scope` of `path`.
+  // Visits the holder and the path of each lock within `scope` of `path`.
   void VisitLocks(std::string_view path, LockScope scope,
-                  absl::FunctionRef<void(const pb::Intent&)> visitor) const;
+                  absl::FunctionRef<void(const pb::Intent&, std::string_view)> visitor) const;
 
   // Returns the oldest holder of a lock within `scope` of `path`, ignoring the transaction `own`.
   const pb::Intent* FindConflict(std::string_view path, LockScope scope,

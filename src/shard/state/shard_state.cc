@@ -43,15 +43,17 @@ bool ShardState::IsFenced(const Request& write) const {
 
 bool ShardState::HasIntentOn(const Partition& partition) const {
   bool found = false;
-  intents.VisitLocks(partition.prefix, LockScope::kSubtree, [&](const pb::Intent& intent) {
-    if (intent.has_subtree()) {
-      found |= HasPathPrefix(partition.prefix, intent.subtree().prefix());
-      return;
-    }
-    const auto& path = intent.has_source() ? intent.source().path() : intent.destination().path();
-    found |= name_space.partitions().FindByKey(GetEntryRouteKey(name_space.hash_seed(), path)) ==
-             &partition;
-  });
+  intents.VisitLocks(
+      partition.prefix, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
+        if (intent.has_subtree()) {
+          found |= HasPathPrefix(partition.prefix, intent.subtree().prefix());
+          return;
+        }
+        const auto& path =
+            intent.has_source() ? intent.source().path() : intent.destination().path();
+        found |= name_space.partitions().FindByKey(
+                     GetEntryRouteKey(name_space.hash_seed(), path)) == &partition;
+      });
   return found;
 }
 

@@ -226,5 +226,29 @@ TEST_F(RenameFlowControlTest, MigrationOfTheDestinationAbortsNoRename) {
   EXPECT_EQ(GetAbortCount(), 0);
 }
 
+// Some intent of the directory is unresolved at every instant.
+TEST_F(RenameFlowControlTest, ListingEndsWhileRenamesKeepArriving) {
+  constexpr size_t kFileCount = 50;
+  test_.CreateFiles("/b", kFileCount);
+  SetNetwork(15ms);
+  std::vector<Future> renames;
+  for (int index = 0; index < 2000; ++index) {
+    test_.simulator().Schedule(index * 2ms, [&, index] {
+      renames.push_back(
+          test_.StartRename(fmt::format("/a/{}", index), fmt::format("/b/{}", index)));
+    });
+  }
+  test_.simulator().RunFor(500ms);
+  const size_t renamed_count =
+      std::ranges::count_if(renames, [](const Future& rename) { return *rename == kOk; });
+  const TimePoint start_time = test_.simulator().Now();
+  const std::multiset<std::string> names = test_.ReadAll(*test_.StartList("/b"), [] {});
+  EXPECT_LT((test_.simulator().Now() - start_time) / 1ms, 1500);
+  EXPECT_GE(names.size(), kFileCount + renamed_count);
+  EXPECT_EQ(std::ranges::adjacent_find(names), names.end());
+  test_.simulator().RunFor(4s);
+  for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
+}
+
 }  // namespace
 }  // namespace ridgeway::simulation

@@ -32,7 +32,8 @@ void ExpectSameLocksAsScan(const IntentTable& table, std::string_view path, Lock
     if (IsWithinScope(intent.source().path(), path, scope)) expected_ids.insert(id);
   }
   std::multiset<uint64_t> ids;
-  table.VisitLocks(path, scope, [&](const pb::Intent& holder) { ids.insert(holder.id()); });
+  table.VisitLocks(path, scope,
+                   [&](const pb::Intent& holder, std::string_view) { ids.insert(holder.id()); });
   EXPECT_EQ(ids, expected_ids) << "path " << path << ", scope " << static_cast<int>(scope);
 }
 
