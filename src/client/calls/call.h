@@ -52,7 +52,7 @@ struct Call {
     uint32_t tried_replicas = 0;  // A ReplicaSet::Mask.
     float cost = 0;  // In tokens: of the last attempt that needed some, or else of the first.
     bool needs_token = false;            // The next attempt is charged to the retry budget.
-    bool earns_refund = false;           // That attempt was a retry, and no hedge.
+    bool earns_refund = false;           // That attempt was a retry. An answer shows its need.
     bool holds_window_slot = false;      // From an attempt until a reply. A timeout keeps the slot.
     Target target = Target::kPreferred;  // Of the attempt in flight, or else of the next one.
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.

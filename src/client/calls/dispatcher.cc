@@ -233,6 +233,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
     OnReply(*call, node, reply, now);
   }
   if (has_routes) RerouteUnsentCalls();
+  sender_.ResumeRetries(now);
 }
 
 // All clients return together, each with the calls of the whole outage. Recent calls go at once.

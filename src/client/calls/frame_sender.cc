@@ -78,7 +78,7 @@ void FrameSender::EnqueueCall(Call& call) {
   CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
   const bool goes_first =
       is_retry ? !binding.needs_token || OvertakesRetries(call, calls) : call.IsNextPage();
-  if (is_retry && calls.empty()) queue.forced_retry_at = TimePoint::max();
+  if (is_retry && calls.empty()) queue.has_forced_retry = false;
   calls.insert(goes_first ? calls.begin() : calls.end(), call);
   call.progress.state = Call::State::kQueued;
   scheduler_.timer().ScheduleCall(call, call.progress.started_at + call_timeout_);
@@ -203,12 +203,11 @@ void FrameSender::SendRetries(Flush& flush) {
   SendQueue& queue = flush.queue;
   if (queue.retries.empty()) return;
   size_t forced_call_count = 0;
-  if (flush.now >= queue.forced_retry_at) {
+  if (std::exchange(queue.has_forced_retry, false)) {
     // One call is enough to test a shard that refuses work.
     const bool is_costly = flush.request_class == RequestClass::kScan ||
                            queue.retries.front().binding.timeout_count == 0;
     forced_call_count = is_costly ? 1 : kForcedRetryCallCount;
-    queue.forced_retry_at = TimePoint::max();
   }
   const uint64_t random = loop_.GenerateRandom();
   const std::optional<Address> shared_node =
@@ -219,42 +218,46 @@ void FrameSender::SendRetries(Flush& flush) {
     const Address node = shared_node && binding.target == Call::Target::kPreferred
                              ? *shared_node
                              : policy_.ChooseRetryNode(call, random, flush.now);
-    const bool is_hedge = policy_.IsHedge(call, flush.now);
-    const bool has_tokens =
-        !(is_hedge && queue.IsOverloaded(flush.now)) &&
-        policy_.budget().HasTokens(policy_.breakers().IsSuspected(node, flush.now), is_hedge,
-                                   flush.now);
+    const bool has_tokens = policy_.HasRetryTokens(node, flush.now);
     if (binding.needs_token && !has_tokens) {
       if (forced_call_count == 0) break;
       --forced_call_count;
     }
     const float cost = AddAttempt(flush, call, {node, Delivery::kDatagram});
     if (!binding.needs_token) continue;
-    if (has_tokens) {
-      policy_.budget().Withdraw(is_hedge ? cost * RetryBudget::kHedgeCostFactor : cost);
-    }
+    if (has_tokens) policy_.budget().Withdraw(cost);
     // An answer to a forced retry earns the refund too, which restarts an empty budget.
     binding.cost = cost;
-    binding.earns_refund = !is_hedge;
+    binding.earns_refund = true;
   }
   if (queue.retries.empty()) return;
   RIDGEWAY_COVER("client.retry_budget_exhausted");
-  if (queue.forced_retry_at == TimePoint::max())
-    queue.forced_retry_at = GenerateForcedRetryTime(flush);
-  ScheduleFlush(flush.channel, flush.request_class, queue.forced_retry_at);
+  if (!queue.token_wait_hook.is_linked()) token_waiters_.push_back(queue);
+  ScheduleForcedRetry(flush.now - queue.retries.front().progress.started_at);
 }
 
-TimePoint FrameSender::GenerateForcedRetryTime(const Flush& flush) {
-  RemoveUnblockedQueues();
-  const auto other_queue_count = std::ranges::count_if(
-      blocked_queues_,
-      [&](const SendQueue& queue) { return &queue != &flush.queue && !queue.retries.empty(); });
-  const Duration failure_duration = flush.now - flush.queue.retries.front().progress.started_at;
-  const Duration interval =
-      std::min(std::max(kMinForcedRetryInterval, GetBackoffLimit(failure_duration)) *
-                   (1 + other_queue_count),
-               call_timeout_ / 4);
-  return flush.now + interval / 2 + loop_.GenerateDuration(interval);
+SendQueue* FrameSender::FlushNextTokenWaiter() {
+  while (!token_waiters_.empty()) {
+    SendQueue& queue = token_waiters_.front();
+    token_waiters_.pop_front();
+    if (queue.retries.empty()) continue;
+    const Call& call = queue.retries.front();
+    RequestFlush(*call.binding.channel, call.GetRequestClass());
+    return &queue;
+  }
+  return nullptr;
+}
+
+void FrameSender::ScheduleForcedRetry(Duration failure_duration) {
+  if (std::exchange(is_forced_retry_scheduled_, true)) return;
+  const Duration interval = std::max(kMinForcedRetryInterval, GetBackoffLimit(failure_duration));
+  loop_.StartTimer(interval / 2 + loop_.GenerateDuration(interval), guard_.Wrap([this] {
+    is_forced_retry_scheduled_ = false;
+    SendQueue* const queue = FlushNextTokenWaiter();
+    if (queue == nullptr) return;
+    queue->has_forced_retry = true;
+    ScheduleForcedRetry(loop_.Now() - queue->retries.front().progress.started_at);
+  }));
 }
 
 float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {

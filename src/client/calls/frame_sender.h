@@ -42,6 +42,11 @@ class FrameSender {
 
   void ReleaseWindowSlot(Call& call);
 
+  // Call this after replies, which earn tokens. The queues that wait for some take turns.
+  void ResumeRetries(TimePoint now) {
+    if (!token_waiters_.empty() && policy_.budget().HasTokens(now)) FlushNextTokenWaiter();
+  }
+
   // Visits the queues that have been unable to send all their calls. `visit` may remove and queue
   // calls.
   void VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit);
@@ -51,6 +56,12 @@ class FrameSender {
   void Resume() { is_paused_ = false; }
 
  private:
+  template <Call::ListHook SendQueue::*kHook>
+  using QueueList =
+      boost::intrusive::list<SendQueue,
+                             boost::intrusive::member_hook<SendQueue, Call::ListHook, kHook>,
+                             boost::intrusive::constant_time_size<false>>;
+
   struct Frame {
     Address node;
     ClientTransport::Delivery delivery{};
@@ -72,7 +83,10 @@ class FrameSender {
   void RemoveUnblockedQueues();
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);
-  TimePoint GenerateForcedRetryTime(const Flush& flush);
+  void ScheduleForcedRetry(Duration failure_duration);
+
+  // Returns the queue whose flush it has requested, or nullptr if no retry waits.
+  SendQueue* FlushNextTokenWaiter();
 
   // Returns the cost of the attempt in tokens.
   float AddAttempt(Flush& flush, Call& call, const Frame& frame);
@@ -91,10 +105,9 @@ class FrameSender {
   const ClientId client_id_;
   uint64_t last_serial_;
   bool is_paused_ = false;
-  boost::intrusive::list<
-      SendQueue, boost::intrusive::member_hook<SendQueue, Call::ListHook, &SendQueue::blocked_hook>,
-      boost::intrusive::constant_time_size<false>>
-      blocked_queues_;
+  bool is_forced_retry_scheduled_ = false;
+  QueueList<&SendQueue::blocked_hook> blocked_queues_;
+  QueueList<&SendQueue::token_wait_hook> token_waiters_;
   CallbackGuard guard_;
 };
 

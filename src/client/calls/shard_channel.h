@@ -26,8 +26,9 @@ struct alignas(kCacheLineBytes) SendQueue {
 
   // Only a queue that cannot send all its calls uses these.
   TimePoint flush_at = TimePoint::max();  // Of the earliest timer.
-  TimePoint forced_retry_at;              // When one frame of retries is sent even without tokens.
+  bool has_forced_retry = false;          // The next frame of retries needs no tokens.
   Call::ListHook blocked_hook;
+  Call::ListHook token_wait_hook;
 
   BulkRateMeter bulk_rate;
 };

@@ -6,35 +6,29 @@
 
 namespace ridgeway {
 
-// One token bucket for all retries, hedges and probes of a client. A token is what a node pays for
-// one datagram, so the bucket limits the work that failed retries add to a tenth of the useful
-// work.
+// A token bucket that limits extra attempts to a share of a client's useful work. A token is what a
+// node pays for one datagram.
 class RetryBudget {
  public:
   static constexpr float kFrameCost = 1;
   // Of a lookup or a write that is not the first of its frame.
   static constexpr float kSharedFrameCost = 0.125F;
 
-  // Most hedges are unnecessary, and all clients hedge when a busy cluster has a short queue. At
-  // this price, without a refund, they add at most 2% to its load.
-  static constexpr float kHedgeCostFactor = 5;
+  // Each answered attempt earns `ratio` times its cost.
+  RetryBudget(float capacity, float ratio)
+      : capacity_(capacity), ratio_(ratio), tokens_(capacity) {}
 
-  // Retries to suspected nodes get only the upper half of the bucket, so that a shard that is down
-  // leaves tokens for the others.
-  bool HasTokens(bool is_node_suspected, bool is_hedge, TimePoint now) {
-    Deposit(static_cast<float>(ToSeconds(now - refilled_at_)) * kTokensPerSecond);
+  // Returns true if the balance exceeds `reserved_share` of the capacity.
+  bool HasTokens(TimePoint now, float reserved_share = 0) {
+    OnAttemptAnswered(static_cast<float>(ToSeconds(now - refilled_at_)) * kIdleFramesPerSecond);
     refilled_at_ = now;
-    if (is_node_suspected) return !is_hedge && tokens_ > kCapacity / 2;
-    return tokens_ > (is_hedge ? kHedgeCostFactor * kFrameCost : 0);
+    return tokens_ > capacity_ * reserved_share;
   }
 
   // Requires HasTokens. The balance may become negative by less than `cost`.
   void Withdraw(float cost) { tokens_ -= cost; }
-
-  // An answered retry was necessary, so its `cost` is refunded too.
-  void OnAttemptAnswered(float cost, bool is_retry) {
-    Deposit(cost * (kRetryRatio + (is_retry ? 1.0F : 0.0F)));
-  }
+  void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, capacity_); }
+  void OnAttemptAnswered(float cost) { Deposit(cost * ratio_); }
 
   void Drain(TimePoint now) {
     tokens_ = 0;
@@ -42,13 +36,12 @@ class RetryBudget {
   }
 
  private:
-  static constexpr float kCapacity = 20;
-  static constexpr float kRetryRatio = 0.1F;
-  static constexpr float kTokensPerSecond = 0.5F;
+  // Time earns as much as this rate of answered frames.
+  static constexpr float kIdleFramesPerSecond = 5;
 
-  void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, kCapacity); }
-
-  float tokens_ = kCapacity;
+  float capacity_;
+  float ratio_;
+  float tokens_;
   TimePoint refilled_at_;
 };
 

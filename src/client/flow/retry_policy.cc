@@ -12,7 +12,7 @@ constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 5
 constexpr Duration kStreamTimeoutSlack = 250ms;
 // Exceeds the delay at which an overloaded node drops requests.
 constexpr Duration kMaxQueueTimeout = 300ms;
-// This long after its timeout, a lookup counts as lost.
+// This long after its timeout, a lookup without a hedge counts as lost.
 constexpr Duration kHedgePeriod = 60ms;
 constexpr Duration kUnmeasuredRoundTrip = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
@@ -80,8 +80,7 @@ RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_wor
   Target target{hot_target.value_or(
       ChooseReplica(call.binding.channel->replicas, 0, loop_.GenerateRandom(), now))};
   if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&
-      breakers_.IsProbeDue(preferred, now) &&
-      budget_.HasTokens(/*is_node_suspected=*/true, /*is_hedge=*/false, now)) {
+      breakers_.IsProbeDue(preferred, now) && HasRetryTokens(preferred, now)) {
     RIDGEWAY_COVER("client.probes_suspected_node");
     budget_.Withdraw(RetryBudget::kFrameCost);
     breakers_.OnFailure(preferred, now);  // Until it answers the probe.
@@ -156,10 +155,15 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
   return std::max(timeout, backoff) + loop_.GenerateDuration(backoff / 4);
 }
 
-bool RetryPolicy::IsHedge(const Call& call, TimePoint now) const {
-  return call.GetRequestClass() == RequestClass::kLookup && call.binding.timeout_count == 1 &&
-         now - call.binding.sent_at <
-             GetRetransmissionTimeout(RequestClass::kLookup) + kHedgePeriod;
+bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
+  // The reserve is one frame, so a drained budget allows no hedge.
+  if (!hedge_budget_.HasTokens(now, /*reserved_share=*/0.25F) ||
+      breakers_.IsSuspected(ChooseRetryNode(call, /*random=*/0, now), now)) {
+    return false;
+  }
+  RIDGEWAY_COVER("client.hedged_read");
+  hedge_budget_.Withdraw(call.binding.cost);
+  return true;
 }
 
 void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {
@@ -168,8 +172,10 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
   binding.channel->GetQueue(request_class).window.OnAnswer();
   const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
   if (is_last_attempt) {
+    budget_.OnAttemptAnswered(binding.cost);
+    hedge_budget_.OnAttemptAnswered(binding.cost);
     // At an overloaded shard, even a retry that succeeds displaces another request.
-    budget_.OnAttemptAnswered(binding.cost, binding.earns_refund && reply.send_interval_us == 0);
+    if (binding.earns_refund && reply.send_interval_us == 0) budget_.Deposit(binding.cost);
   }
   if (!is_last_attempt && IsRetryId(reply.request_id)) return;
 
@@ -187,20 +193,21 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   Call::Binding& binding = call.binding;
   const RequestClass request_class = call.GetRequestClass();
   RecordFailure(call, /*needs_token=*/true);
+  SendQueue& queue = binding.channel->GetQueue(request_class);
   // A lookup's first timeout is so short that it is no evidence of a loss.
-  if (++binding.timeout_count == 1 && request_class == RequestClass::kLookup) {
-    RIDGEWAY_COVER("client.hedged_read");
-  } else {
-    binding.channel->GetQueue(request_class).window.OnCongestion(binding.sent_at, now);
-  }
+  const bool is_lost = ++binding.timeout_count > 1 || request_class != RequestClass::kLookup;
+  if (is_lost) queue.window.OnCongestion(binding.sent_at, now);
+  const Duration retry_delay = is_lost ? 0ms : kHedgePeriod;
   binding.channel->replicas.OnFailure(binding.node);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
-  if (binding.channel->GetQueue(request_class).IsOverloaded(now)) {
+  if (queue.IsOverloaded(now)) {
     binding.target = Call::Target::kPreferred;
-    return {};
+    return {retry_delay};
   }
   const Duration unresponsive_duration = breakers_.OnFailure(binding.node, now);
-  return {.rechecks_route =
+  binding.needs_token = is_lost || !TryChargeHedge(call, now);
+  return {.delay = binding.needs_token ? retry_delay : 0ms,
+          .rechecks_route =
               binding.timeout_count > 1 &&
               now - binding.first_sent_at >=
                   kMinUnresponsiveDuration + loop_.GenerateDuration(3 * kMinUnresponsiveDuration),
@@ -263,7 +270,8 @@ RetryPolicy::Decision RetryPolicy::OnNoSpace(Call& call, TimePoint now) {
   binding.timeout_count = 0;
   RecordFailure(call, /*needs_token=*/false);
   binding.target = Call::Target::kLeader;
-  budget_.OnAttemptAnswered(binding.cost, std::exchange(binding.earns_refund, false));
+  budget_.OnAttemptAnswered(binding.cost);
+  if (std::exchange(binding.earns_refund, false)) budget_.Deposit(binding.cost);
   const bool follows_older_write =
       call.IsInDoubt() && &binding.channel->writes_in_doubt.front() != &call;
   return {GenerateBackoff(now - binding.first_sent_at) +

@@ -16,7 +16,7 @@ namespace ridgeway {
 // Decides where each attempt of a call goes, how long it may take, and when the next one follows.
 //
 // A client of a large cluster sends each shard less than one request a second. So the round trips,
-// the budget and the suspicions are those of the whole client, and not of a shard.
+// the budgets and the suspicions are those of the whole client, and not of a shard.
 class RetryPolicy {
  public:
   struct Target {
@@ -46,8 +46,11 @@ class RetryPolicy {
   Duration GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                                   TimePoint now);
 
-  // Returns true if `call` is a lookup that has timed out once, but may well be answered.
-  bool IsHedge(const Call& call, TimePoint now) const;
+  // Retries to suspected nodes get only the upper half of the budget, so that a shard that is down
+  // leaves tokens for the others.
+  bool HasRetryTokens(const Address& node, TimePoint now) {
+    return budget_.HasTokens(now, breakers_.IsSuspected(node, now) ? 0.5F : 0.0F);
+  }
 
   // For each reply of a shard, also one whose call has ended.
   void OnReply(const Address& node, const Reply& reply, TimePoint now) {
@@ -70,6 +73,7 @@ class RetryPolicy {
   void OnOutageEnded(TimePoint now) {
     breakers_ = {};
     budget_.Drain(now);
+    hedge_budget_.Drain(now);
   }
 
   Duration GenerateBackoff(Duration failure_duration);
@@ -87,11 +91,17 @@ class RetryPolicy {
   const Address& ChooseReplica(const ReplicaSet& replicas, ReplicaSet::Mask tried_replicas,
                                uint64_t random, TimePoint now) const;
 
+  // Returns false if the budget or the suspicions allow no hedge of `call`.
+  bool TryChargeHedge(const Call& call, TimePoint now);
+
   Duration GetRetransmissionTimeout(RequestClass request_class) const;
 
   EventLoop& loop_;
   std::array<RoundTripEstimator, kRequestClassCount> round_trips_;
-  RetryBudget budget_;
+  RetryBudget budget_{/*capacity=*/20, /*ratio=*/0.1F};  // For retries and probes.
+  // Most hedges are unnecessary, and all clients hedge when a busy cluster has a short queue. So
+  // they get no refund, and none of the tokens that a lost request needs.
+  RetryBudget hedge_budget_{/*capacity=*/4, /*ratio=*/0.02F};
   CircuitBreakers breakers_;
   HotShards hot_shards_;
 };

@@ -15,6 +15,7 @@ namespace ridgeway::simulation {
 namespace {
 
 constexpr size_t kFilesPerShard = 64;
+constexpr ShardId kHotReadShard = 3;
 constexpr Duration kWarmUpTime = 1s;
 constexpr Duration kTimelineInterval = 250ms;
 
@@ -31,6 +32,7 @@ class BurstRun {
     RIDGEWAY_CHECK(cluster_.WaitUntilSettled());
     CreateNamespace();
     SlowDownCluster();
+    const uint64_t setup_attempt_count = CountAttempts();
     burst_start_ = simulator_.Now() + kWarmUpTime;
     const TimePoint burst_end = burst_start_ + FromSeconds(options_.burst_s);
     const TimePoint end = burst_end + FromSeconds(options_.recovery_s);
@@ -54,6 +56,10 @@ class BurstRun {
       result_.relayed_read_count +=
           cluster_.FindMember(index)->GetMetrics().hot_reads.relayed_read_count;
     }
+    for (const AsyncClient* client : clients_) {
+      result_.timeout_count += client->GetStatistics().timeout_count;
+    }
+    result_.attempt_count = CountAttempts() - setup_attempt_count;
     return std::move(result_);
   }
 
@@ -82,6 +88,13 @@ class BurstRun {
     RIDGEWAY_CHECK(simulator_.RunUntil([this] { return pending_count_ == 0; }, 60s));
     RIDGEWAY_CHECK(std::ranges::none_of(result_.samples, &BurstResult::Sample::has_failed));
     result_.samples.clear();
+  }
+
+  uint64_t CountAttempts() const {
+    uint64_t attempt_count = 0;
+    for (const AsyncClient* client : clients_)
+      attempt_count += client->GetStatistics().attempt_count;
+    return attempt_count;
   }
 
   void AddClient() {
@@ -117,7 +130,8 @@ class BurstRun {
   void SlowDownCluster() {
     const Duration round_trip = FromSeconds(options_.round_trip_ms / 1000);
     simulator_.GetNetwork().GetConditions() = {.min_latency = round_trip / 4,
-                                               .max_latency = round_trip * 3 / 4};
+                                               .max_latency = round_trip * 3 / 4,
+                                               .reorder_probability = options_.delayed_share};
     const Duration lookup_cost = FromSeconds(1 / options_.node_capacity);
     // A lookup and its reply have about 50 bytes together.
     simulator_.GetCpuCosts() = {.client_frame = lookup_cost * 40 / 100,
@@ -130,8 +144,22 @@ class BurstRun {
     }
     simulator_.GetNetwork().SetFilter([this](const Message& message) {
       CountMessage(message);
-      return true;
+      return !IsLost(message);
     });
+  }
+
+  bool IsLost(const Message& message) {
+    const Duration elapsed = simulator_.Now() - burst_start_;
+    if (options_.loss == BurstLoss::kNone || elapsed < 0s ||
+        elapsed >= FromSeconds(options_.burst_s)) {
+      return false;
+    }
+    if (options_.loss == BurstLoss::kNode) {
+      const Address& node = cluster_.GetMachine(options_.node_count - 1).GetAddress();
+      return message.source == node || message.destination == node;
+    }
+    return message.kind == MessageKind::kClientRequest &&
+           (options_.loss == BurstLoss::kClients || message.group == kHotReadShard);
   }
 
   void ScheduleStall(Machine& machine) {
@@ -195,7 +223,7 @@ class BurstRun {
                   : "");
   }
 
-  void SendHotRead() { LookUpFile(BurstClass::kHotRead, 3); }
+  void SendHotRead() { LookUpFile(BurstClass::kHotRead, kHotReadShard); }
 
   void WriteCheckpointFile() {
     const std::string path = fmt::format("/data-2/checkpoint/part-{}", ++file_count_);
@@ -271,6 +299,15 @@ LatencySummary BurstResult::Summarize(BurstClass traffic_class, Duration begin,
   std::ranges::sort(latencies);
   const size_t count = latencies.size();
   return {count, failed_count, latencies[count / 2], latencies[count * 99 / 100], latencies.back()};
+}
+
+Duration BurstResult::GetDrainTime(Duration time) const {
+  Duration drain_time{};
+  for (const Sample& sample : samples) {
+    if (sample.start < time)
+      drain_time = std::max(drain_time, sample.start + sample.latency - time);
+  }
+  return drain_time;
 }
 
 BurstResult RunBurst(const BurstOptions& options) { return BurstRun(options).Run(); }

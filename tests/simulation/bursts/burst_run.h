@@ -9,6 +9,14 @@
 
 namespace ridgeway::simulation {
 
+// What the network drops during the burst.
+enum class BurstLoss : uint8_t {
+  kNone,
+  kNode,     // All messages from and to one node.
+  kShard,    // The client requests to all replicas of one shard.
+  kClients,  // All client requests.
+};
+
 // Open-loop traffic on slow nodes behind a slow network, with the balancer on, and one burst.
 // Loads are multiples of `node_capacity`.
 struct BurstOptions {
@@ -19,10 +27,12 @@ struct BurstOptions {
   double round_trip_ms = 15;
   double max_stall_ms =
       0;  // Each node, or its network, stalls for up to this long, a fifth of the time.
+  double delayed_share = 0;       // Of all messages. Each takes up to 7.5 round trips longer.
   double background_load = 0.25;  // For each node: 15 lookups to 1 write, over all shards.
   double checkpoint_load = 0;     // Writes into one new directory. A third are renames.
   double hot_read_load = 0;       // Lookups of the files of one directory.
   double surge_load = 0;          // More background traffic, for each node.
+  BurstLoss loss = BurstLoss::kNone;
   double burst_s = 2;
   double recovery_s = 2;  // Background traffic goes on for this long after the burst.
   bool prints_timeline = false;
@@ -48,12 +58,17 @@ struct BurstResult {
     Duration latency{};
   };
 
+  // Returns how long after `time` the last request ended that had started before it.
+  Duration GetDrainTime(Duration time) const;
+
   // Covers the requests that started in [begin, end).
   LatencySummary Summarize(BurstClass traffic_class, Duration begin = 0s,
                            Duration end = Duration::max()) const;
 
   std::vector<Sample> samples;
   uint64_t relayed_read_count = 0;
+  uint64_t attempt_count = 0;
+  uint64_t timeout_count = 0;
 };
 
 BurstResult RunBurst(const BurstOptions& options);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 
 #include "base/coverage.h"
 #include "simulation/bursts/burst_run.h"
@@ -32,6 +33,14 @@ int Main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--round-trip-ms", options.round_trip_ms)->check(CLI::PositiveNumber);
   app.add_option("--stall-ms", options.max_stall_ms, "The longest stall of a node or its network");
+  app.add_option("--delayed-share", options.delayed_share, "Messages that take several round trips")
+      ->check(CLI::Range(0.0, 1.0));
+  const std::map<std::string, BurstLoss> losses = {{"none", BurstLoss::kNone},
+                                                   {"node", BurstLoss::kNode},
+                                                   {"shard", BurstLoss::kShard},
+                                                   {"clients", BurstLoss::kClients}};
+  app.add_option("--loss", options.loss, "Whose messages are dropped during the burst")
+      ->transform(CLI::CheckedTransformer(losses));
   app.add_option("--background", options.background_load, "Mixed load on each node");
   app.add_option("--checkpoint", options.checkpoint_load, "Writes into one new directory");
   app.add_option("--hot-read", options.hot_read_load, "Lookups in one directory");
@@ -48,6 +57,11 @@ int Main(int argument_count, char** arguments) {
     PrintLatencies(result, begin, begin + 500ms);
   }
   PrintLatencies(result, 0s, end);
+  fmt::print(
+      "{:.3f} attempts and {:.3f} timeouts for each request; drained {} ms after the burst\n",
+      static_cast<double>(result.attempt_count) / static_cast<double>(result.samples.size()),
+      static_cast<double>(result.timeout_count) / static_cast<double>(result.samples.size()),
+      result.GetDrainTime(FromSeconds(options.burst_s)) / 1ms);
   for (const auto& [name, count] : GetCoverageCounts()) {
     if (prints_coverage && count > 0) fmt::print("{:12} {}\n", count, name);
   }

@@ -30,6 +30,19 @@ TEST(CollapseTest, HotReadsAreAbsorbed) {
                         BurstClass::kHotRead);
 }
 
+// Each client loses requests to most shards at once, on a network where 5% time out anyway.
+TEST(CollapseTest, LostRequestsToManyShardsEndWithinASecond) {
+  const BurstResult result = RunBurst({.client_count = 140,
+                                       .round_trip_ms = 25,
+                                       .max_stall_ms = 100,
+                                       .delayed_share = 0.02,
+                                       .background_load = 0.05,
+                                       .loss = BurstLoss::kClients,
+                                       .burst_s = 0.25,
+                                       .recovery_s = 1});
+  EXPECT_LT(result.GetDrainTime(250ms) / 1ms, 1000);
+}
+
 TEST(CollapseTest, GeneralSurgeNearCapacityStartsNoRelays) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .client_count = 4500,
