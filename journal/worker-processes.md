@@ -38,8 +38,10 @@ A new host knows only its seeds, and an authenticated list of nodes would need t
 the existing empty probe connection with two addresses. The client probes those too, or a paused node would delay its share of clients
 by 200 ms. The cost is two more probes, and that node addresses are public.
 
-Handshakes stay at normal priority on a real-time node. With the sleeps of [core sharing](core-sharing.md) and the cache, the slowest of
-263 commands against a saturated node took 0.10 s.
+Handshakes stay at normal priority on a real-time node: at the loop's priority, each would delay lookups on an unsaturated node too.
+Wrong guess: that the sleeps of [core sharing](core-sharing.md) suffice. Only the cache made commands against a saturated node fast
+(0.10 s). Without it the slowest took 2.3, 2.5 and 3.4 s, and the runnable handshake thread got 1% to 6% of the core. The loop's sleep
+now grows to a quarter of the time while that thread uses it (`HandshakeSleepPolicy`): 0.5, 0.7 and 1.3 s.
 
 ## Batches
 

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/host_resources.h"
+#include "node/daemon/handshake_sleep_policy.h"
 #include "node/daemon/metrics_text.h"
 #include "node/daemon/snapshot_sleep_policy.h"
 #include "node/dashboard/dashboard.h"
@@ -108,7 +109,11 @@ class Daemon {
     // follower would date their lease too early, and a leader would take its own for unexpired.
     if (config_.leader_leases) loop_->DisableTimeCache();
     loop_->SetMonitor(&slice_monitor_);
-    loop_->SetRealTimeSleepPolicy(SnapshotSleepPolicy(*loop_, slice_monitor_));
+    loop_->SetRealTimeSleepPolicy([this, snapshots = SnapshotSleepPolicy(*loop_, slice_monitor_),
+                                   handshakes = HandshakeSleepPolicy()](TimePoint now) mutable {
+      return std::max(snapshots(now),
+                      handshakes.TakeSleepTime(endpoint_ ? endpoint_->GetHandshakeCpuTime() : 0ns));
+    });
     loop_->EnableBatching(config_.batching_interval_us * 1us);
     RIDGEWAY_RETURN_IF_ERROR(loop_->HandleSignals({SIGTERM, SIGINT}, [this](int) { Stop(); }));
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());

@@ -61,6 +61,13 @@ void HandshakeThread::DialPeer(const Address& peer, DialOptions options, Callbac
   });
 }
 
+Duration HandshakeThread::GetCpuTime() {
+  clockid_t clock{};
+  timespec time{};
+  if (pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 void HandshakeThread::SetMemberAddresses(std::vector<Address> addresses) {
   loop_->Post([this, addresses = std::move(addresses)]() mutable {
     member_addresses_ = std::move(addresses);

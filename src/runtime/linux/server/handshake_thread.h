@@ -34,6 +34,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   void SetMemberAddresses(std::vector<Address> addresses);
 
   CertificateVerifier& GetVerifier() const { return context_.verifier(); }
+  Duration GetCpuTime();  // Requires Start.
   uint64_t GetSuccessCount() const { return success_count_; }
   uint64_t GetFailureCount() const { return failure_count_; }
 

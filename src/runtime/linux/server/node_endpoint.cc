@@ -100,6 +100,11 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     for (const auto& thread : handshakes_) thread->GetVerifier().SetWallTime(now, wall_time);
   }
 
+  Duration GetHandshakeCpuTime() const override {
+    return handshakes_[kClientThreadIndex]->GetCpuTime() +
+           handshakes_[kPeerThreadIndex]->GetCpuTime();
+  }
+
   NodeEndpointStatistics GetStatistics() const override {
     NodeEndpointStatistics statistics = statistics_;
     for (const auto& thread : handshakes_) {

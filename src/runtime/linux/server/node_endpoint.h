@@ -86,6 +86,7 @@ class NodeEndpoint {
   virtual void SetWallTime(Duration wall_time) = 0;
 
   virtual NodeEndpointStatistics GetStatistics() const = 0;
+  virtual Duration GetHandshakeCpuTime() const = 0;
 };
 
 }  // namespace ridgeway
