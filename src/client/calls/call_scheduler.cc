@@ -63,6 +63,7 @@ void CallScheduler::RouteStartedCalls() {
   for (size_t index = 0; Call * call : calls) {
     call->progress.route = searches_[index++].FindRoute();
     call->owner->router().PrefetchChannelPointer(*call);
+    call->owner->hot_shards().PrefetchPlans();
   }
   searches_.clear();
   for (Call* call : calls) call->owner->PrefetchSendState(*call);

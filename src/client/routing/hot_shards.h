@@ -1,7 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
+#include "base/prefetch.h"
 #include "routing/hot_shard_table.h"
 #include "runtime/event_loop.h"
 
@@ -28,6 +30,14 @@ class HotShards {
   bool IsHot(ShardId shard, TimePoint now) {
     table_.RemoveExpiredPlans(now);
     return table_.FindPlan(shard) != nullptr;
+  }
+
+  // Starts to load the plans that ChooseReadTarget searches, unless there are many.
+  void PrefetchPlans() const {
+    constexpr size_t kMaxPlanCount = 8;
+    const std::span<const ReadPlan> plans = table_.plans();
+    if (!plans.empty() && plans.size() <= kMaxPlanCount)
+      PrefetchBytes(plans.data(), plans.size_bytes());
   }
 
   // For Request::hot_shard_digest.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
 #include "runtime/receive_queue.h"
@@ -13,6 +14,7 @@ constexpr size_t kMaxFrameCount = 16384;
 constexpr size_t kMaxQueuedBytes = 8 << 20;
 // The reply to a frame is a datagram, which costs about 5 us to send.
 constexpr size_t kMaxFramesPerSlice = 16;
+constexpr size_t kTypicalRequestBytes = 2 * kCacheLineBytes;
 
 TimePoint GetDeadline(TimePoint arrival, const Request& request) {
   return arrival + std::chrono::milliseconds(request.timeout_ms);
@@ -135,6 +137,9 @@ size_t ReadService::DecodeBatch() {
   size_t read_count = 0;
   size_t frame_index = 0;
   const size_t frame_count = std::min(confirmed_count_, kMaxFramesPerSlice);
+  for (size_t index = 0; index < frame_count; ++index) {
+    PrefetchBytes(frames_[index].bytes.data() + frames_[index].offset, kTypicalRequestBytes);
+  }
   for (size_t attempt = 0; attempt < kBatchSize && frame_index < frame_count; ++attempt) {
     Frame& frame = frames_[frame_index];
     const std::string_view input = std::string_view(frame.bytes).substr(frame.offset);
