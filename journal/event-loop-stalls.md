@@ -38,3 +38,10 @@ ended had [another cause](io-uring.md#a-lost-completion).
 | A sink with a 1 MiB queue and its own thread | Chosen. It counts dropped lines, and an exit waits up to 2 s for it |
 
 Lines that are queued when the process aborts or is killed are lost.
+
+## Lookups during a freeze of all disks
+
+With the new sink, one run still had a lookup that waited for the whole freeze of 3 s. It did not recur in 13 runs, and its logs are gone.
+The simulator gives the same stall if followers do not confirm reads without the leader. The leader of an *idle* group noticed its stalled
+disk through another group's write, and handed over to a follower that had not tried to write yet. That election needs a sync.
+Such a leader now appends an empty entry, and hands over only to a follower that has synced it.

@@ -46,6 +46,11 @@ void Leader::StepTowardVoters(const std::vector<NodeId>& voters) {
 
 void Leader::TransferLeadership(NodeId target) {
   if (transfer_target_ != kNoNode) return;
+  // In an idle group, only a new entry shows whose disk still syncs.
+  if (state_.conditions.is_disk_stalled &&
+      state_.log.GetDurableIndex() == state_.log.GetLastIndex()) {
+    state_.AppendEntry({state_.term, EntryType::kNoOp, {}});
+  }
   const Progress* follower =
       target == kNoNode ? FindBestTransferTarget() : replicator_.FindFollower(target);
   if (follower == nullptr || !IsTransferTarget(*follower)) return;
@@ -127,8 +132,7 @@ bool Leader::IsTransferTarget(const Progress& follower) const {
          follower.match_index >= current_threshold_index_ &&
          ContainsNode(state_.GetVoters(), follower.node) &&
          (!state_.conditions.is_disk_stalled ||
-          follower.match_index >=
-              std::min(state_.log.GetDurableIndex() + 1, state_.log.GetLastIndex()));
+          follower.match_index > state_.log.GetDurableIndex());
 }
 
 const Progress* Leader::FindBestTransferTarget() const {

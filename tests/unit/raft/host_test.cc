@@ -115,6 +115,20 @@ TEST_F(HostTest, ReadsWaitForNoDiskAndACommonStallCausesNoElection) {
   EXPECT_EQ(cluster.GetHistory(kGroup).leaders.size(), 1);
 }
 
+// Only nodes 1 and 4 have a write that shows them the stall.
+TEST_F(HostTest, IdleGroupLeavesAStalledDiskOnlyForOneThatSyncs) {
+  constexpr GroupId kBusyGroup = 2;
+  cluster.Bootstrap(kBusyGroup, {1, 4});
+  ASSERT_TRUE(cluster.CommitCommands(kBusyGroup, 1));
+  RunFor(3s);
+  for (const NodeId node : {1, 2, 3, 4}) GetDisk(node).GetConditions().is_stalled = true;
+  EXPECT_FALSE(cluster.CommitCommands(kBusyGroup, 1, 1s));
+  EXPECT_EQ(cluster.FindLeader(kGroup), 1);
+  for (const NodeId node : {2, 3}) GetDisk(node).GetConditions().is_stalled = false;
+  RunFor(2s);
+  EXPECT_THAT(cluster.FindLeader(kGroup), testing::AnyOf(2, 3));
+}
+
 // Each disconnection opens the leader's window again.
 TEST(HostLimitTest, FollowerWithStalledDiskBuffersBoundedBytes) {
   Options options;
