@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "node/control/cluster_status.h"
 #include "node/control/event_history.h"
 #include "node/control/frame_replies.h"
@@ -118,6 +120,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   runtime_.client_port.OpenQueue(kNodeService);
   clock_.Start();
   monitor_.Start();
+  datagram_monitor_.Start();
   reporter_.ReportSoon();
   spdlog::info("event=started node={} cluster={:016x} address={}", id(), identity_.cluster().id(),
                options_.address.ToString());
@@ -170,6 +173,8 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
       return replicas_.host().HandleMessage(sender, body);
     case PeerChannel::kHotReads:
       return hot_reads_.HandleMessage(sender, sender_address, body);
+    case PeerChannel::kDatagramMonitor:
+      return datagram_monitor_.HandleMessage(sender, body);
     case PeerChannel::kCallRequest:
       return call_server_.HandleRequest(sender, body);
     case PeerChannel::kCallReply:
@@ -284,6 +289,21 @@ void ClusterMember::OnGroupChanged(GroupId group) {
   const NodeId leader = replicas_.FindLeader(group).value_or(kNoNode);
   caller_.SetLeader(group, leader);
   if (leader == id()) reporter_.ReportSoon();
+}
+
+std::vector<NodeId> ClusterMember::GetReplicaPeers() const {
+  std::set<NodeId> peers;
+  for (const auto& [group, member] : replicas_.members()) {
+    const auto& membership = member->group->GetMembership();
+    peers.insert(membership.voters.begin(), membership.voters.end());
+  }
+  peers.erase(id());
+  return {peers.begin(), peers.end()};
+}
+
+void ClusterMember::OnDatagramStateChanged(DatagramMonitor::State state) {
+  monitor_.SetDatagramsBlocked(state != DatagramMonitor::State::kPassing);
+  replicas_.host().SetAvoidsLeadership(state == DatagramMonitor::State::kBlockedLocally);
 }
 
 std::string ClusterMember::GetHealthProblem() const {

@@ -17,6 +17,7 @@
 #include "node/rpc/call_client.h"
 #include "node/rpc/call_server.h"
 #include "node/rpc/connection_warmer.h"
+#include "node/rpc/datagram_monitor.h"
 #include "node/rpc/peer_messenger.h"
 
 namespace ridgeway {
@@ -64,6 +65,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   void AdoptRecords(const pb::MapDelta& change);
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
+  std::vector<NodeId> GetReplicaPeers() const;
+  void OnDatagramStateChanged(DatagramMonitor::State state);
   std::string GetHealthProblem() const;
 
   const NodeRuntime runtime_;
@@ -99,6 +102,9 @@ class ClusterMember final : private PeerMessenger::Handler {
   bool is_stopping_ = false;
   ConnectionWarmer warmer_{runtime_.loop, messenger_, copy_.map(),
                            options_.max_warm_connection_count};
+  DatagramMonitor datagram_monitor_{runtime_.loop, messenger_,
+                                    std::bind_front(&ClusterMember::GetReplicaPeers, this),
+                                    std::bind_front(&ClusterMember::OnDatagramStateChanged, this)};
   Timer stop_timer_;
 };
 

@@ -47,6 +47,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   MemoryBudget GetMemoryBudget(GroupId id) const override {
     return memory_reports_.GetMemoryBudget(id);
   }
+  void SetAvoidsLeadership(bool avoids) override { avoids_leadership = avoids; }
   void HandOverLeadership(Duration timeout, Task done) override;
 
  private:

@@ -98,6 +98,10 @@ class Host {
   // On the leader of a group, the smallest budget of this node and the voters that are up.
   virtual MemoryBudget GetMemoryBudget(GroupId id) const = 0;
 
+  // While set, this node hands over its leaderships, declines transfers, and campaigns last. It
+  // still leads a group in which no other voter can.
+  virtual void SetAvoidsLeadership(bool avoids) = 0;
+
   // For a graceful stop: hands over every leadership and never campaigns again. Runs `done`, never
   // inside this call, once this node leads no group that has another voter, or after `timeout`.
   virtual void HandOverLeadership(Duration timeout, Task done) = 0;

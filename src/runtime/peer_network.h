@@ -17,6 +17,9 @@ enum class PeerPriority : uint8_t {
   // One datagram, which is cheaper, but is neither retransmitted nor ordered. The message takes
   // kUrgent if it exceeds kMaxPeerDatagramBytes, or if datagrams do not reach the peer.
   kDatagram,
+  // For probes: the message is dropped where kDatagram would take kUrgent because of its size or a
+  // missing connection, and is sent even if datagrams have not reached the peer.
+  kDatagramOnly,
 };
 
 // Authenticated messages between nodes. Connections open on demand and close when idle. A message

@@ -148,6 +148,7 @@ class StatusBuilder {
     if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
       skewed_nodes_.push_back(record.id());
     }
+    if (node.load().datagrams_blocked()) blocked_nodes_.push_back(record.id());
     if (node.load().certificate_expired()) expired_nodes_.push_back(record.id());
     if (node.load().certificate_expires_soon()) expiring_nodes_.push_back(record.id());
   }
@@ -178,6 +179,7 @@ class StatusBuilder {
                       leaderless_shards_.size(), status_.shards_size()));
     }
     AddListWarning("nodes that are down", down_nodes_);
+    AddListWarning("nodes whose UDP port is blocked", blocked_nodes_);
     AddListWarning("nodes that are out of memory or disk space", full_nodes_);
     AddListWarning(
         fmt::format("nodes whose clocks are wrong by more than {} s", kMaxClockSkew / 1s),
@@ -246,6 +248,7 @@ class StatusBuilder {
   std::vector<ShardId> leaderless_shards_;
   std::vector<NodeId> down_nodes_;
   std::vector<NodeId> full_nodes_;
+  std::vector<NodeId> blocked_nodes_;
   std::vector<NodeId> skewed_nodes_;
   std::vector<NodeId> expired_nodes_;
   std::vector<NodeId> expiring_nodes_;

@@ -23,6 +23,8 @@ class LoadMonitor {
 
   const pb::NodeLoad& load() const { return load_; }
 
+  void SetDatagramsBlocked(bool is_blocked) { load_.set_datagrams_blocked(is_blocked); }
+
  private:
   void TakeSample();
   void UpdateRates(const ProcessUsage& usage);

@@ -15,6 +15,7 @@ enum class PeerChannel : uint8_t {
   kCallReply = 3,
   kNode = 4,      // A pb::NodeMessage.
   kHotReads = 8,  // See HotReadMessage.
+  kDatagramMonitor = 9,
 };
 
 // Precedes every message between nodes. A joining node, which has no identity yet, uses 0 for all

@@ -209,7 +209,8 @@ Duration Election::GetStaggerDelay() const {
     ++candidate_count;
   }
   if (candidate_count == 0) return {};
-  const size_t penalty = state_.IsBehindInApply() ? candidate_count : 0;
+  const size_t penalty =
+      state_.IsBehindInApply() || state_.conditions.avoids_leadership ? candidate_count : 0;
   return state_.options.campaign_stagger * ((rank + state_.group) % candidate_count + penalty);
 }
 

@@ -106,6 +106,7 @@ bool Leader::Tick() {
     RIDGEWAY_COVER("raft.leader_disk_stalled");
     TransferLeadership(kNoNode);
   }
+  if (state_.conditions.avoids_leadership) TransferLeadership(kNoNode);
   return !may_suspect || HasQuorum(state_.GetVoters(), [&](NodeId voter) {
     return voter == state_.self ||
            replicator_.FindFollower(voter)->quorum_time >= unresponsive_since;

@@ -25,7 +25,8 @@ struct Conditions {
   bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
-  bool declines_transfers = false;    // The disk is full or slow, so an election could take long.
+  bool avoids_leadership = false;     // Clients cannot reach this node.
+  bool declines_transfers = false;    // Also if a full or slow disk would delay the election.
   bool is_read_batch_open = false;    // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
   bool is_batching = false;  // The event loop is under load, so further messages follow soon.

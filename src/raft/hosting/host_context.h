@@ -52,6 +52,7 @@ class HostContext {
   Outbox outbox;
 
   bool is_stopping = false;
+  bool avoids_leadership = false;
   bool is_disk_stalled = false;
   bool is_disk_slow = false;  // A recent sync took half of Options::disk_stall_timeout.
   TimePoint suspicion_time;   // See Conditions.

@@ -183,8 +183,9 @@ void HostedReplica::UpdateConditions() {
   Conditions& conditions = consensus_.GetConditions();
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
-  conditions.declines_transfers =
-      GetHost().is_disk_slow || GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
+  conditions.avoids_leadership = GetHost().avoids_leadership;
+  conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
+                                  GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.is_batching = GetHost().loop.GetBatchingInterval() > 0ns;
   conditions.suspicion_time = GetHost().suspicion_time;
 }

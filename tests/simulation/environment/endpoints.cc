@@ -63,6 +63,7 @@ void SimulatedPeerNetwork::Send(const Address& peer, PeerPriority lane, std::str
   if (lane == PeerPriority::kDatagram && bytes.size() > kMaxPeerDatagramBytes) {
     lane = PeerPriority::kUrgent;
   }
+  if (lane == PeerPriority::kDatagramOnly) lane = PeerPriority::kDatagram;
   ChargeMessage(process_, &CpuCosts::peer_message, bytes.size());
   static constexpr std::array kKinds = {MessageKind::kUrgentPeer, MessageKind::kBulkPeer,
                                         MessageKind::kPeerDatagram};

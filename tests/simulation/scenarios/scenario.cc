@@ -18,10 +18,12 @@ auto ReportCode(std::function<void(ErrorCode)> done) {
 
 }  // namespace
 
-Scenario::Scenario(uint64_t seed, std::function<void(size_t index, NodeOptions&)> configure_node)
+Scenario::Scenario(uint64_t seed, std::function<void(size_t index, NodeOptions&)> configure_node,
+                   uint32_t replica_count)
     : simulator_(seed),
-      cluster_(simulator_,
-               {.node_count = kShardCount, .configure_node = std::move(configure_node)}),
+      cluster_(simulator_, {.node_count = kShardCount,
+                            .replica_count = replica_count,
+                            .configure_node = std::move(configure_node)}),
       checker_(simulator_, cluster_),
       client_process_(simulator_.AddMachine().Start()) {
   RIDGEWAY_CHECK(cluster_.WaitUntilSettled());

@@ -23,7 +23,8 @@ class Scenario {
   static constexpr ShardId kShardCount = 6;
 
   explicit Scenario(uint64_t seed = 1,
-                    std::function<void(size_t index, NodeOptions&)> configure_node = nullptr);
+                    std::function<void(size_t index, NodeOptions&)> configure_node = nullptr,
+                    uint32_t replica_count = 3);
   ~Scenario();
 
   Simulator& simulator() { return simulator_; }

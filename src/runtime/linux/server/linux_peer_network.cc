@@ -51,6 +51,11 @@ void LinuxPeerNetwork::Send(const Address& peer, PeerPriority lane, std::string_
     return;
   }
   if (peer == local_address_) return SendLocally(header, body);
+  if (lane == PeerPriority::kDatagramOnly) {
+    Connection* const connection = links_[{peer, PeerPriority::kUrgent}].connection;
+    if (connection != nullptr) connection->datagrams->SendMessageUnconditionally(header, body);
+    return;
+  }
   if (lane == PeerPriority::kDatagram) {
     if (SendDatagram(peer, header, body)) return;
     lane = PeerPriority::kUrgent;

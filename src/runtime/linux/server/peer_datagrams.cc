@@ -25,13 +25,16 @@ PeerDatagrams::Session::Session(PeerDatagrams& owner, const TlsConnection& conne
 }
 
 bool PeerDatagrams::Session::SendMessage(std::string_view header, std::string_view body) {
-  const bool can_send =
-      remaining_probe_count_ > 0 && header.size() + body.size() <= kMaxPeerDatagramBytes;
-  if (can_send) {
-    SendDatagram(PeerDatagramType::kMessage, owner_.outgoing_payload_.assign(header).append(body));
-  }
+  const bool is_sent = remaining_probe_count_ > 0 && SendMessageUnconditionally(header, body);
   if (owner_.loop_.Now() >= next_probe_time_) SendProbe();
-  return can_send;
+  return is_sent;
+}
+
+bool PeerDatagrams::Session::SendMessageUnconditionally(std::string_view header,
+                                                        std::string_view body) {
+  if (header.size() + body.size() > kMaxPeerDatagramBytes) return false;
+  SendDatagram(PeerDatagramType::kMessage, owner_.outgoing_payload_.assign(header).append(body));
+  return true;
 }
 
 // A probe has the largest size, so that it also detects a path that drops only large datagrams.

@@ -29,6 +29,9 @@ class PeerDatagrams final : public LinuxEventLoop::Watcher {
     // use the connection, if it is too large or if no recent probe was answered.
     bool SendMessage(std::string_view header, std::string_view body);
 
+    // Ignores the probes. Returns false if the message is too large.
+    bool SendMessageUnconditionally(std::string_view header, std::string_view body);
+
    private:
     friend class PeerDatagrams;
 
