@@ -5,6 +5,6 @@ int main(int argument_count, char** arguments) {
   return ridgeway::RunCommandLine(
       {"ridgeway-bench",
        "Measures a Ridgeway cluster, and checks every answer.",
-       {AddRunCommands, AddFloorCommand, AddOperationsCommand, AddVerifyCommand}},
+       {AddRunCommands, AddEchoCommands, AddFloorCommand, AddOperationsCommand, AddVerifyCommand}},
       argument_count, arguments);
 }

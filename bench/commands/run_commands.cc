@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "base/path.h"
 #include "bench/commands/commands.h"
+#include "bench/echo/echo_client.h"
 #include "bench/replay/replay.h"
 #include "bench/report/report.h"
 #include "bench/run/files.h"
@@ -33,6 +34,8 @@ struct RunArguments {
   std::string output_path;
   LocalClusterOptions cluster;  // node-fault, like the next.
   bool uses_real_time_nodes = false;
+  EchoLoad echo{.rate = 1000};
+  std::vector<std::string> echo_baseline_paths;
 };
 
 struct ReplayArguments {
@@ -45,6 +48,7 @@ struct ReplayArguments {
 struct MergeArguments {
   std::vector<std::string> result_paths;
   std::set<NodeId> affected_nodes;
+  std::vector<std::string> echo_baseline_paths;
 };
 
 Status PrintReport(const Session& session, const RunResult& result,
@@ -54,16 +58,13 @@ Status PrintReport(const Session& session, const RunResult& result,
   return CheckRunResult(result);
 }
 
-Status CheckGeneratorIndex(Session& session, const RunArguments& arguments) {
-  if (arguments.placement.generator_index < arguments.options.generator_count) return Status();
+Status CheckGeneratorIndex(Session& session, const Placement& placement, uint64_t generator_count) {
+  if (placement.generator_index < generator_count) return Status();
   return session.ReportUsageError("--generator-index must be below --generator-count");
 }
 
 Status CheckRunArguments(Session& session, const RunArguments& arguments) {
   const RunOptions& options = arguments.options;
-  if (options.generator_count > 1 && !arguments.placement.start_time_s) {
-    return session.ReportUsageError("--generator-count above 1 requires --start-time");
-  }
   if (options.generator_count > options.client_count) {
     return session.ReportUsageError("--generator-count must not exceed --clients");
   }
@@ -82,18 +83,43 @@ Status CheckRunArguments(Session& session, const RunArguments& arguments) {
     return session.ReportUsageError(
         "--directory and --faults apply only to the node-fault workload");
   }
-  return CheckGeneratorIndex(session, arguments);
+  if (!arguments.echo_baseline_paths.empty() && arguments.echo.servers.empty()) {
+    return session.ReportUsageError("--echo-baseline requires --echo-servers");
+  }
+  return CheckPlacement(session, arguments.placement, options.generator_count);
 }
 
-// The machines of one run have only its start time in common.
-uint64_t GenerateRunKey(const Placement& placement) {
-  if (placement.start_time_s) return MixBits(FromSeconds(*placement.start_time_s).count());
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
+Result<RunResult> MergeResultFiles(const std::vector<std::string>& paths) {
+  RunResult merged;
+  for (const std::string& path : paths) {
+    RIDGEWAY_ASSIGN_OR_RETURN(text, ReadFile(path));
+    const Result<RunResult> result = DecodeRunResult(text);
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), result.status()));
+    if (merged.plan.phases.empty()) merged = {.options = result->options, .plan = result->plan};
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), merged.Merge(*result)));
+  }
+  if (merged.generator_indexes.size() != merged.options.generator_count) {
+    return MakeArgumentError("the run had {} generators, but the files hold {}",
+                             merged.options.generator_count, merged.generator_indexes.size());
+  }
+  return merged;
+}
+
+// Returns an empty histogram if `paths` is empty.
+Result<Histogram> LoadEchoBaseline(const std::vector<std::string>& paths, double rate) {
+  if (paths.empty()) return Histogram();
+  RIDGEWAY_ASSIGN_OR_RETURN(baseline, MergeResultFiles(paths));
+  Histogram round_trips = baseline.measurements.SumWindows().echo.latency;
+  if (baseline.options.workload != "echo" || baseline.options.rate != rate ||
+      round_trips.count() == 0) {
+    return MakeArgumentError("--echo-baseline needs the replies of `echo --rate {}`", rate);
+  }
+  return round_trips;
 }
 
 Status RunLoad(Session& session, const RunArguments& arguments) {
-  RIDGEWAY_RETURN_IF_ERROR(CheckGeneratorIndex(session, arguments));
+  RIDGEWAY_RETURN_IF_ERROR(
+      CheckGeneratorIndex(session, arguments.placement, arguments.options.generator_count));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   const NamespaceModel model(arguments.options.seed, arguments.options.entry_count);
   RIDGEWAY_RETURN_IF_ERROR(LoadNamespace(config, model, arguments.placement.generator_index,
@@ -109,6 +135,11 @@ Status RunWorkload(Session& session, const RunArguments& arguments) {
   RunOptions options = arguments.options;
   std::unique_ptr<verify::TargetCluster> cluster;
   std::vector<SideTask> side_tasks;
+  if (!arguments.echo.servers.empty()) {
+    side_tasks.emplace_back(std::bind_front(MeasureEcho, arguments.echo));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(echo_baseline,
+                            LoadEchoBaseline(arguments.echo_baseline_paths, options.rate));
   if (options.workload == "node-fault") {
     RIDGEWAY_ASSIGN_OR_RETURN(
         opened, OpenNodeFaultCluster(arguments.cluster, arguments.uses_real_time_nodes));
@@ -136,6 +167,7 @@ Status RunWorkload(Session& session, const RunArguments& arguments) {
   if (!arguments.output_path.empty()) {
     RIDGEWAY_RETURN_IF_ERROR(WriteFile(arguments.output_path, EncodeRunResult(result)));
   }
+  result.echo_baseline = echo_baseline;
   return PrintReport(session, result);
 }
 
@@ -184,18 +216,13 @@ Status ParseNodeIds(const std::string& text, std::set<NodeId>& nodes) {
 }
 
 Status RunMerge(Session& session, const MergeArguments& arguments) {
-  RunResult merged;
-  for (const std::string& path : arguments.result_paths) {
-    RIDGEWAY_ASSIGN_OR_RETURN(text, ReadFile(path));
-    const Result<RunResult> result = DecodeRunResult(text);
-    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), result.status()));
-    if (merged.plan.phases.empty()) merged = {.options = result->options, .plan = result->plan};
-    RIDGEWAY_RETURN_IF_ERROR(AddContext(QuoteText(path), merged.Merge(*result)));
+  RIDGEWAY_ASSIGN_OR_RETURN(merged, MergeResultFiles(arguments.result_paths));
+  RIDGEWAY_ASSIGN_OR_RETURN(echo_baseline,
+                            LoadEchoBaseline(arguments.echo_baseline_paths, merged.options.rate));
+  if (echo_baseline.count() > 0 && merged.measurements.SumWindows().echo.latency.count() == 0) {
+    return MakeArgumentError("--echo-baseline needs a run whose --echo-servers replied");
   }
-  if (merged.generator_indexes.size() != merged.options.generator_count) {
-    return MakeArgumentError("the run had {} generators, but the files hold {}",
-                             merged.options.generator_count, merged.generator_indexes.size());
-  }
+  merged.echo_baseline = echo_baseline;
   if (!arguments.affected_nodes.empty() &&
       (!merged.options.records_shard_latencies || merged.cluster.placements.empty())) {
     return MakeArgumentError(
@@ -211,12 +238,19 @@ void AddNamespaceOptions(Command& command, RunArguments& arguments) {
                             "Files and directories in the namespace (default 1000000)",
                             Presence::kOptional,
                             {NamespaceModel::kMinEntryCount, NamespaceModel::kMaxEntryCount})
-      .AddInteger<uint64_t>("--seed", options.seed, "Seeds the namespace and traffic (default 1)")
-      .AddInteger<uint64_t>("--generator-count", options.generator_count,
-                            "Machines that share the work (default 1)", Presence::kOptional,
-                            {1, kMaxClientCount})
-      .AddInteger<uint64_t>("--generator-index", arguments.placement.generator_index,
-                            "This machine's index, from 0");
+      .AddInteger<uint64_t>("--seed", options.seed, "Seeds the namespace and traffic (default 1)");
+  AddGeneratorOptions(command, arguments.placement, options.generator_count);
+}
+
+void AddEchoBaselineOption(Command& command, std::vector<std::string>& paths) {
+  command.AddParsed(
+      "--echo-baseline", "LIST",
+      [&paths](const std::string& text) {
+        paths = absl::StrSplit(text, ',');
+        return Status();
+      },
+      "Judge each window against its echo: the files from `echo --output` at the same rate, "
+      "separated by commas");
 }
 
 void AddMeasurementOptions(Command& command, Placement& placement, double& round_trip_ms) {
@@ -296,13 +330,49 @@ void AddRunCommand(Command& root) {
       .AddFlag("--shard-latencies", options.records_shard_latencies,
                "Record latencies for each shard, for `merge --affected-nodes`")
       .AddText("--output", arguments->output_path, "Also write a result file for `merge`");
-  command.AddNumber("--start-time", arguments->placement.start_time_s,
-                    "The Unix time, in seconds, at which every machine starts", 0, 9e9);
+  AddStartTimeOption(command, arguments->placement);
+  command.AddParsed(
+      "--echo-servers", "LIST",
+      [&echo = arguments->echo](const std::string& text) {
+        return ParseEchoServers(text, echo.servers);
+      },
+      "Also measure a bare UDP echo: the HOST:PORT of each echo-server, separated by commas");
+  command.AddNumber("--echo-rate", arguments->echo.rate,
+                    "Echo requests per second from this machine (default 1000)", 1, 1e5);
+  AddEchoBaselineOption(command, arguments->echo_baseline_paths);
   AddNodeFaultOptions(command, *arguments);
   AddMeasurementOptions(command, arguments->placement, options.round_trip_ms);
 }
 
 }  // namespace
+
+void AddGeneratorOptions(Command& command, Placement& placement, uint64_t& generator_count) {
+  command
+      .AddInteger<uint64_t>("--generator-count", generator_count,
+                            "Machines that share the work (default 1)", Presence::kOptional,
+                            {1, kMaxClientCount})
+      .AddInteger<uint64_t>("--generator-index", placement.generator_index,
+                            "This machine's index, from 0");
+}
+
+void AddStartTimeOption(Command& command, Placement& placement) {
+  command.AddNumber("--start-time", placement.start_time_s,
+                    "The Unix time, in seconds, at which every machine starts", 0, 9e9);
+}
+
+Status CheckPlacement(Session& session, const Placement& placement, uint64_t generator_count) {
+  if (generator_count > 1 && !placement.start_time_s) {
+    return session.ReportUsageError("--generator-count above 1 requires --start-time");
+  }
+  return CheckGeneratorIndex(session, placement, generator_count);
+}
+
+// The machines of one run have only its start time in common.
+uint64_t GenerateRunKey(const Placement& placement) {
+  if (placement.start_time_s) return MixBits(FromSeconds(*placement.start_time_s).count());
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
 
 void AddRunCommands(Command& root) {
   AddRunCommand(root);
@@ -321,8 +391,10 @@ void AddRunCommands(Command& root) {
   AddMeasurementOptions(replay, replay_arguments->placement, replay_arguments->round_trip_ms);
 
   const auto merge_arguments = std::make_shared<MergeArguments>();
-  root.AddCommand("merge", "Report on the result files of several machines", merge_arguments,
-                  RunMerge)
+  Command merge = root.AddCommand("merge", "Report on the result files of several machines",
+                                  merge_arguments, RunMerge);
+  AddEchoBaselineOption(merge, merge_arguments->echo_baseline_paths);
+  merge
       .AddTextList("results", merge_arguments->result_paths, "A file from `run --output`",
                    Presence::kRequired)
       .AddParsed(

@@ -130,8 +130,7 @@ void Generator::RecordLatency(const Request& request, Duration latency, uint64_t
     measurements_.longest_stall_ns = std::max(measurements_.longest_stall_ns, latency.count());
   }
   const Duration time = GetPlanTime(request);
-  size_t phase = 0;
-  while (time >= plan_.phases[phase].period.end) ++phase;
+  const size_t phase = plan_.FindPhaseIndex(time);
   for (Interval* interval :
        {&measurements_.windows[time / kWindowLength], &measurements_.phases[phase]}) {
     Series& series = interval->GetSeries(request.traffic_class, request.kind);

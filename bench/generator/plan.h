@@ -44,6 +44,13 @@ struct Plan {
 
   Duration duration() const { return phases.back().period.end; }
 
+  // Requires that `time` is before duration().
+  size_t FindPhaseIndex(Duration time) const {
+    size_t index = 0;
+    while (time >= phases[index].period.end) ++index;
+    return index;
+  }
+
   // Appends a phase, and returns its period.
   Period AddPhase(std::string name, Duration length) {
     const Duration begin = phases.empty() ? Duration(0) : duration();

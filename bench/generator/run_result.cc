@@ -42,7 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, phases, rated_period)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, latency, failed_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series, lateness)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, series, lateness, echo)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardLatency, lookup, write)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, time, shard, leader, replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, windows, shard_windows, phases,
@@ -74,6 +74,13 @@ bool IsConsistent(const RunResult& result) {
 }
 
 }  // namespace
+
+RunResult RunResult::CreateEmpty(const RunOptions& options, const Plan& plan) {
+  RunResult result{.options = options, .plan = plan};
+  result.measurements.phases.resize(plan.phases.size());
+  result.measurements.client_counters_by_phase.resize(plan.phases.size());
+  return result;
+}
 
 Status RunResult::Merge(const RunResult& other) {
   if (options != other.options) {

@@ -48,6 +48,9 @@ struct RunResult {
   Measurements measurements;
   ClusterObservation cluster;  // From machine 0.
   std::vector<InjectedFault> faults;
+  Histogram echo_baseline;  // Of an echo alone at `options.rate`. Not stored in a result file.
+
+  static RunResult CreateEmpty(const RunOptions& options, const Plan& plan);
 
   // Fails if `other` is from another run, or from a machine that this result already includes.
   Status Merge(const RunResult& other);

@@ -19,18 +19,25 @@ bool ReachesRate(const Goodput& goodput, double rate, Duration begin, Duration e
 
 }  // namespace
 
+RoundTrip ComputeRoundTrip(const Histogram& echo, const Histogram& baseline) {
+  const auto get_percentile = [&](double fraction) {
+    return std::min(echo.GetPercentile(fraction), 2 * baseline.GetPercentile(fraction));
+  };
+  return {get_percentile(0.99), get_percentile(0.999)};
+}
+
 bool MeetsSlo(const Series& series, TrafficClass traffic_class, RequestKind kind,
-              Duration round_trip) {
+              RoundTrip round_trip) {
   const Histogram& latency = series.latency;
   if (kind == RequestKind::kList) return series.failed_count * 1000 <= latency.count();
   if (kind == RequestKind::kLookup) {
-    return MeetsLimits(latency, 2ms + 2 * round_trip, 20ms + 2 * round_trip);
+    return MeetsLimits(latency, 2ms + 2 * round_trip.p99, 20ms + 2 * round_trip.p999);
   }
   if (traffic_class == TrafficClass::kCheckpointStart) return latency.maximum() <= 500ms;
-  return MeetsLimits(latency, 10ms + 3 * round_trip, 100ms + 3 * round_trip);
+  return MeetsLimits(latency, 10ms + 3 * round_trip.p99, 100ms + 3 * round_trip.p999);
 }
 
-bool MeetsSlo(const Interval& interval, Duration round_trip) {
+bool MeetsSlo(const Interval& interval, RoundTrip round_trip) {
   for (size_t class_index = 0; class_index < kTrafficClassNames.size(); ++class_index) {
     for (size_t kind_index = 0; kind_index < kRequestKindNames.size(); ++kind_index) {
       if (!MeetsSlo(interval.series[class_index][kind_index],

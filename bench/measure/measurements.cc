@@ -38,6 +38,7 @@ Series Interval::SumClasses(RequestKind kind) const {
 
 void Interval::Merge(const Interval& other) {
   lateness.Merge(other.lateness);
+  echo.Merge(other.echo);
   for (size_t class_index = 0; class_index < series.size(); ++class_index) {
     for (size_t kind_index = 0; kind_index < kRequestKindNames.size(); ++kind_index) {
       series[class_index][kind_index].Merge(other.series[class_index][kind_index]);

@@ -53,6 +53,7 @@ struct Series {
 struct Interval {
   std::array<std::array<Series, kRequestKindNames.size()>, kTrafficClassNames.size()> series;
   Histogram lateness;  // From an arrival's scheduled time to its submission. Only for a window.
+  Series echo;         // The bare UDP echo; see MeasureEcho.
 
   Series& GetSeries(TrafficClass traffic_class, RequestKind kind) {
     return series[static_cast<size_t>(traffic_class)][static_cast<size_t>(kind)];

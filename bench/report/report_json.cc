@@ -12,8 +12,12 @@ namespace {
 // With more steal time in a window, even a bare echo misses the SLO.
 constexpr double kMaxValidStealS = 1;
 
-Duration GetRoundTrip(const RunResult& result) {
-  return FromSeconds(result.options.round_trip_ms / 1e3);
+bool IsJudgedByEcho(const RunResult& result) { return result.echo_baseline.count() > 0; }
+
+RoundTrip GetRoundTrip(const RunResult& result, const Interval& interval) {
+  if (IsJudgedByEcho(result)) return ComputeRoundTrip(interval.echo.latency, result.echo_baseline);
+  const Duration round_trip = FromSeconds(result.options.round_trip_ms / 1e3);
+  return {round_trip, round_trip};
 }
 
 template <int kPrecisionBits>
@@ -34,8 +38,20 @@ Json DescribeSeries(const Series& series) {
   return description;
 }
 
+// Returns null without an echo.
+Json DescribeEcho(const RunResult& result, const Interval& interval) {
+  if (interval.echo.latency.count() + interval.echo.failed_count == 0) return {};
+  Json description = DescribeSeries(interval.echo);
+  if (IsJudgedByEcho(result)) {
+    const RoundTrip round_trip = GetRoundTrip(result, interval);
+    description["round_trip_p99_ms"] = RoundFigure(ToMilliseconds(round_trip.p99));
+    description["round_trip_p999_ms"] = RoundFigure(ToMilliseconds(round_trip.p999));
+  }
+  return description;
+}
+
 // By class and then by kind, without the empty series.
-Json DescribeClasses(const Interval& interval, Duration round_trip) {
+Json DescribeClasses(const Interval& interval, RoundTrip round_trip) {
   Json classes = Json::object();
   for (size_t class_index = 0; class_index < kTrafficClassNames.size(); ++class_index) {
     for (size_t kind_index = 0; kind_index < kRequestKindNames.size(); ++kind_index) {
@@ -56,8 +72,9 @@ Json DescribeInterval(const RunResult& result, const Interval& interval, Period 
           {"end_s", ToSeconds(period.end)},
           {"achieved_rate",
            RoundFigure(ComputeRate(result.measurements.SumGoodput(), period.begin, period.end))},
-          {"slo_met", MeetsSlo(interval, GetRoundTrip(result))},
-          {"classes", DescribeClasses(interval, GetRoundTrip(result))}};
+          {"slo_met", MeetsSlo(interval, GetRoundTrip(result, interval))},
+          {"echo", DescribeEcho(result, interval)},
+          {"classes", DescribeClasses(interval, GetRoundTrip(result, interval))}};
 }
 
 Json DescribeClientCounters(const Counters& counters) {
@@ -97,7 +114,7 @@ Json DescribeWindows(const RunResult& result, const std::set<NodeId>& affected_n
     const double steal_s = static_cast<double>(GetCounter(counters, "steal_us")) / 1e6;
     description["steal_s"] = RoundFigure(steal_s);
     description["lateness"] = DescribeHistogram(window.lateness);
-    description["void"] = steal_s > kMaxValidStealS;
+    description["void"] = steal_s > kMaxValidStealS && !IsJudgedByEcho(result);
     description["disk_write_bytes"] = GetCounter(counters, "disk_write_bytes");
     if (!affected_nodes.empty() && windows.size() < shard_windows.size()) {
       description["shard_groups"] = DescribeShardGroups(result, affected_nodes, period);
@@ -240,8 +257,17 @@ Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes
   const RunOptions& options = result.options;
   const Measurements& measurements = result.measurements;
   const Interval total = measurements.SumWindows();
+  if (options.workload == "echo") {
+    return {{"format_version", 1},
+            {"workload", options.workload},
+            {"duration_s", options.duration_s},
+            {"offered_rate", RoundFigure(GetOfferedRate(result))},
+            {"achieved_rate",
+             MakeRatio(static_cast<double>(total.echo.latency.count()), options.duration_s)},
+            {"echo", DescribeEcho(result, total)}};
+  }
   const bool is_slo_met = std::ranges::all_of(measurements.windows, [&](const Interval& window) {
-    return MeetsSlo(window, GetRoundTrip(result));
+    return MeetsSlo(window, GetRoundTrip(result, window));
   });
   Json report = {
       {"format_version", 1},
@@ -277,7 +303,10 @@ Json BuildReport(const RunResult& result, const std::set<NodeId>& affected_nodes
   report["client"] = DescribeClientCounters(client_counters);
   report["generator"] = DescribeGenerator(result, static_cast<double>(request_count));
   report["server"] = DescribeServer(result, total.SumClasses(RequestKind::kWrite));
-  report["classes"] = DescribeClasses(total, GetRoundTrip(result));
+  report["classes"] = DescribeClasses(total, GetRoundTrip(result, total));
+  report["echo"] = DescribeEcho(result, total);
+  report["echo_baseline"] =
+      IsJudgedByEcho(result) ? DescribeHistogram(result.echo_baseline) : Json();
   report["phases"] = DescribePhases(result);
   report["windows"] = DescribeWindows(result, affected_nodes);
   report["window_counts"] = CountWindows(report["windows"]);

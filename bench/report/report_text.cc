@@ -73,7 +73,7 @@ std::string FormatShardGroupTable(const Json& report) {
 }
 
 std::string FormatWindowTable(const Json& report) {
-  Table table = {{"WINDOW", "ANSWERS/S", "STEAL S", "DISK MB", "SLO"}};
+  Table table = {{"WINDOW", "ANSWERS/S", "STEAL S", "DISK MB", "ECHO P99 / P99.9 MS", "SLO"}};
   for (const Json& window : report["windows"]) {
     std::string verdict = FormatVerdict(window["slo_met"]);
     for (const auto& [class_name, kinds] : window["classes"].items()) {
@@ -84,10 +84,13 @@ std::string FormatWindowTable(const Json& report) {
       }
     }
     if (window["void"].get<bool>()) verdict += " (void)";
-    table.push_back({FormatWindowName(window), FormatValue(window["achieved_rate"]),
-                     FormatValue(window["steal_s"]),
-                     std::to_string(window["disk_write_bytes"].get<uint64_t>() / 1'000'000),
-                     verdict});
+    const Json& echo = window["echo"];
+    table.push_back(
+        {FormatWindowName(window), FormatValue(window["achieved_rate"]),
+         FormatValue(window["steal_s"]),
+         std::to_string(window["disk_write_bytes"].get<uint64_t>() / 1'000'000),
+         echo.is_null() ? "-" : FormatValue(echo["p99_ms"]) + " / " + FormatValue(echo["p999_ms"]),
+         verdict});
   }
   return FormatTable(table);
 }
@@ -107,10 +110,13 @@ std::string FormatSection(std::string_view title, const Json& object) {
 
 std::string FormatTextReport(const RunResult& result, const std::set<NodeId>& affected_nodes) {
   const Json report = BuildReport(result, affected_nodes);
+  if (result.options.workload == "echo") return FormatSection("Echo alone", report);
   std::string text = FormatLatencyTable(report) + '\n' + FormatWindowTable(report);
   text += FormatShardGroupTable(report);
   text += FormatSection("Windows", report["window_counts"]);
   text += FormatSection("Workload", report["figures"]);
+  text += FormatSection("Echo", report["echo"]);
+  text += FormatSection("Echo alone", report["echo_baseline"]);
   text += FormatSection("Server", report["server"]);
   text += FormatSection("Client library", report["client"]);
   text += FormatSection("Generator", report["generator"]);
@@ -124,7 +130,9 @@ std::string FormatTextReport(const RunResult& result, const std::set<NodeId>& af
       get_text("workload"), get_text("clients"), get_text("duration_s"), get_text("offered_rate"),
       get_text("achieved_rate"), get_text("wrong_answers"), get_text("failed_requests"),
       get_text("longest_stall_ms"), FormatVerdict(report["slo_met"]));
-  if (result.options.round_trip_ms > 0) {
+  if (!report["echo_baseline"].is_null()) {
+    text += " (limits raised for the round trip of the echo)";
+  } else if (result.options.round_trip_ms > 0) {
     text += fmt::format(" (limits raised for a round trip of {} ms)", get_text("round_trip_ms"));
   }
   return text + '\n';

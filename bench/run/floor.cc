@@ -14,18 +14,17 @@
 #include "base/descriptor.h"
 #include "base/errors.h"
 #include "base/host_resources.h"
+#include "bench/echo/echo_server.h"
 #include "bench/measure/cpu_time.h"
 #include "bench/model/random.h"
 
 namespace ridgeway::bench {
 namespace {
 
-constexpr size_t kDatagramBytes = 200;  // About a lookup with its ticket.
-constexpr int kBatchSize = 64;
 constexpr int kClientWindow = 32;  // All windows together fit the default receive buffer.
 constexpr int kReceiveTimeoutMs = 100;
 
-using Datagram = std::array<char, kDatagramBytes>;
+using Datagram = std::array<char, kEchoDatagramBytes>;
 
 TimePoint Now() { return std::chrono::steady_clock::now(); }
 
@@ -75,21 +74,9 @@ struct Cost {
   double cpu_seconds = 0;
 };
 
-Cost RunEchoServer(int descriptor, TimePoint end_time) {
-  std::array<Datagram, kBatchSize> datagrams;
-  std::array<sockaddr_in, kBatchSize> senders;
-  std::array<iovec, kBatchSize> buffers;
-  std::array<mmsghdr, kBatchSize> messages;
-  for (int index = 0; index < kBatchSize; ++index) {
-    buffers[index] = {datagrams[index].data(), kDatagramBytes};
-    messages[index].msg_hdr = {&senders[index], sizeof(sockaddr_in), &buffers[index], 1};
-  }
+Cost MeasureEchoServer(int descriptor, TimePoint end_time) {
   Cost cost{0, -GetThreadCpuSeconds()};
-  while (Now() < end_time) {
-    const int count = recvmmsg(descriptor, messages.data(), kBatchSize, MSG_WAITFORONE, nullptr);
-    if (count > 0)
-      cost.request_count += std::max(sendmmsg(descriptor, messages.data(), count, 0), 0);
-  }
+  cost.request_count = EchoDatagrams(descriptor, end_time);
   cost.cpu_seconds += GetThreadCpuSeconds();
   return cost;
 }
@@ -169,7 +156,7 @@ Result<UdpFloor> MeasureUdpFloor(uint64_t socket_count, Duration duration) {
 
   UdpFloor floor;
   TimePoint end_time = Now() + duration / 2;
-  std::future<Cost> echo = std::async(std::launch::async, RunEchoServer, server, end_time);
+  std::future<Cost> echo = std::async(std::launch::async, MeasureEchoServer, server, end_time);
   floor.round_trip = MeasureRoundTrips(single_client, end_time);
   echo.get();
 
@@ -180,7 +167,7 @@ Result<UdpFloor> MeasureUdpFloor(uint64_t socket_count, Duration duration) {
     client_threads.push_back(std::async(std::launch::async, RunLoadClient, client.poller,
                                         std::cref(client.descriptors), end_time));
   }
-  const Cost server_cost = RunEchoServer(server, end_time);
+  const Cost server_cost = MeasureEchoServer(server, end_time);
   Cost client_cost;
   for (std::future<Cost>& thread : client_threads) {
     const Cost cost = thread.get();

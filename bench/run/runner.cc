@@ -63,7 +63,8 @@ class Runner {
     const bool monitors = placement.generator_index == 0;
     RIDGEWAY_RETURN_IF_ERROR(WaitUntil([&] { return shared_.prepared_count == process_count_; }));
     if (monitors) monitor.Initialize();
-    RIDGEWAY_RETURN_IF_ERROR(SetStartTime(placement.start_time_s));
+    RIDGEWAY_ASSIGN_OR_RETURN(start_time, ChooseStartTime(placement.start_time_s));
+    shared_.start_time_ns = start_time.time_since_epoch().count();
     for (Duration time = 0s;; time = std::min(Now() + kSampleInterval, plan_.duration())) {
       RIDGEWAY_RETURN_IF_ERROR(WaitUntil([&] { return Now() >= time; }));
       if (monitors) monitor.Sample(ToSeconds(Now()));
@@ -99,26 +100,9 @@ class Runner {
 
   Result<std::string> RunSideTask(const SideTask& task) {
     while (shared_.start_time_ns == 0) std::this_thread::sleep_for(kPollInterval);
-    RunResult result{.options = options_, .plan = plan_};
-    result.measurements.phases.resize(plan_.phases.size());
-    result.measurements.client_counters_by_phase.resize(plan_.phases.size());
+    RunResult result = RunResult::CreateEmpty(options_, plan_);
     RIDGEWAY_RETURN_IF_ERROR(task(TimePoint(Duration(shared_.start_time_ns)), result));
     return EncodeRunResult(result);
-  }
-
-  Status SetStartTime(std::optional<double> start_time_s) {
-    Duration delay = kStartDelay;
-    if (start_time_s) {
-      delay = FromSeconds(*start_time_s) - std::chrono::system_clock::now().time_since_epoch();
-      if (delay < kPollInterval) {
-        return MakeArgumentError(
-            "the clients were connected {:.1f} s too late for --start-time; choose a later time, "
-            "and run `ridgeway-bench load` first",
-            ToSeconds(kPollInterval - delay));
-      }
-    }
-    shared_.start_time_ns = (std::chrono::steady_clock::now().time_since_epoch() + delay).count();
-    return Status();
   }
 
   Duration Now() const {
@@ -156,6 +140,20 @@ class Runner {
 };
 
 }  // namespace
+
+Result<TimePoint> ChooseStartTime(std::optional<double> start_time_s) {
+  Duration delay = kStartDelay;
+  if (start_time_s) {
+    delay = FromSeconds(*start_time_s) - std::chrono::system_clock::now().time_since_epoch();
+    if (delay < kPollInterval) {
+      return MakeArgumentError(
+          "the clients were connected {:.1f} s too late for --start-time; choose a later time, "
+          "and run `ridgeway-bench load` first",
+          ToSeconds(kPollInterval - delay));
+    }
+  }
+  return std::chrono::steady_clock::now() + delay;
+}
 
 Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& options,
                                 const Plan& plan, const Placement& placement,

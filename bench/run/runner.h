@@ -17,6 +17,9 @@ using WorkloadFactory = std::function<std::unique_ptr<Workload>(Generator&)>;
 // adds to `result` is merged into the run's result.
 using SideTask = std::function<Status(TimePoint start_time, RunResult& result)>;
 
+// Converts Placement::start_time_s to the monotonic clock. Fails if that time has passed.
+Result<TimePoint> ChooseStartTime(std::optional<double> start_time_s);
+
 // Runs this machine's part of a run: forks the generator processes, starts them at one instant,
 // samples the cluster meanwhile, and merges their measurements.
 Result<RunResult> RunGenerators(const ClientConfig& config, const RunOptions& options,

@@ -250,3 +250,33 @@ def test_usage_error(arguments: list[str]) -> None:
 def test_floor_needs_no_cluster() -> None:
     result = run_program("ridgeway-bench", "floor", "--clients", 50, "--duration", 1, "--json")
     assert all(value > 0 for value in json.loads(result.stdout).values())
+
+
+def test_windows_are_judged_against_the_echo(cluster: LocalCluster, tmp_path: Path) -> None:
+    address = f"127.0.0.1:{cluster.base_port + 1}"  # A metrics port, which has no UDP socket.
+    baseline_path, result_path = tmp_path / "echo.json", tmp_path / "result.json"
+
+    def run_echo(rate: int) -> Any:
+        return run_bench(cluster, "echo", address, "--rate", rate, "--duration", 0.5,
+                         "--threads", 2, "--output", baseline_path)["echo"]
+
+    unanswered = run_echo(1000)
+    assert (unanswered["count"], unanswered["failed"]) == (0, pytest.approx(500, rel=0.3))
+    with subprocess.Popen([get_program_path("ridgeway-bench"), "echo-server", address,
+                           "--threads", "2"]) as server:
+        try:
+            wait_until(lambda: run_echo(1000)["failed"] == 0)
+            report = run_clean_workload(cluster, "lookup", "--echo-servers", address,
+                                        "--output", result_path)
+            merge = ("merge", result_path, "--echo-baseline", baseline_path)
+            judged = run_bench(cluster, *merge)
+            run_echo(500)
+        finally:
+            server.terminate()
+    assert report["echo"]["count"] == pytest.approx(2000, rel=0.2)
+    assert "round_trip_p99_ms" not in report["windows"][0]["echo"]
+    echo = judged["windows"][0]["echo"]
+    assert echo["round_trip_p99_ms"] == pytest.approx(
+        min(echo["p99_ms"], 2 * judged["echo_baseline"]["p99_ms"]), abs=0.002)
+    refusal = run_program("ridgeway-bench", *merge, expected_status=1)
+    assert "echo --rate 1000" in refusal.stderr

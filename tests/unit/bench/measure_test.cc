@@ -21,7 +21,7 @@ Series MakeSeries(uint64_t slow_count, Duration slow_latency) {
 }
 
 bool MeetsBackgroundSlo(const Series& series, RequestKind kind, Duration round_trip = 0s) {
-  return MeetsSlo(series, TrafficClass::kBackground, kind, round_trip);
+  return MeetsSlo(series, TrafficClass::kBackground, kind, {round_trip, round_trip});
 }
 
 RunResult MakeResult(uint64_t generator_index, Duration second_window_latency) {
@@ -91,8 +91,8 @@ TEST(SloTest, SlowNetworkAddsTwoRoundTripsToLookupsAndThreeToWrites) {
 
 TEST(SloTest, CheckpointStartIsLimitedByItsSlowestWrite) {
   constexpr TrafficClass kClass = TrafficClass::kCheckpointStart;
-  EXPECT_TRUE(MeetsSlo(MakeSeries(900, 500ms), kClass, RequestKind::kWrite, 0s));
-  EXPECT_FALSE(MeetsSlo(MakeSeries(1, 501ms), kClass, RequestKind::kWrite, 0s));
+  EXPECT_TRUE(MeetsSlo(MakeSeries(900, 500ms), kClass, RequestKind::kWrite, {}));
+  EXPECT_FALSE(MeetsSlo(MakeSeries(1, 501ms), kClass, RequestKind::kWrite, {}));
 }
 
 TEST(GoodputTest, BacklogDoesNotHideAGapInRecovery) {
@@ -178,6 +178,27 @@ TEST(PlacementTest, ProcessCountFollowsRateCoresAndFileLimit) {
   EXPECT_EQ(ChooseProcessCount(25'000, 1'200'000, 32, 20'000), 16);
   EXPECT_EQ(ChooseProcessCount(2, 1'200'000, 32, 20'000), 2);
   EXPECT_GT(ChooseProcessCount(25'000, 1000, 2, 1024) * 1024, 25'000);
+}
+
+TEST(RoundTripTest, IsTheEchoPercentileUpToTwiceTheBaseline) {
+  Histogram echo;
+  echo.Record(3ms, 995);
+  echo.Record(50ms, 5);
+  Histogram baseline;
+  baseline.Record(4ms);
+  const RoundTrip round_trip = ComputeRoundTrip(echo, baseline);
+  EXPECT_NEAR(ToMilliseconds(round_trip.p99), 3, 0.03);
+  EXPECT_EQ(round_trip.p999, 8ms);
+
+  const auto meets_slo = [&](Duration p99, Duration p999) {
+    Series lookups;
+    lookups.latency.Record(p99, 995);
+    lookups.latency.Record(p999, 5);
+    return MeetsSlo(lookups, TrafficClass::kBackground, RequestKind::kLookup, round_trip);
+  };
+  EXPECT_TRUE(meets_slo(7900us, 36ms));
+  EXPECT_FALSE(meets_slo(8200us, 36ms));
+  EXPECT_FALSE(meets_slo(7900us, 37ms));
 }
 
 }  // namespace
