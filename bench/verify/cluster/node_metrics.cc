@@ -38,10 +38,14 @@ Result<uint64_t> ReadNodeCounter(const NodeDirectory& node, std::string_view nam
   RIDGEWAY_ASSIGN_OR_RETURN(text, ReadConfigString(node.GetConfigPath(), "metrics_address"));
   RIDGEWAY_ASSIGN_OR_RETURN(address, Address::Parse(text));
   RIDGEWAY_ASSIGN_OR_RETURN(page, FetchMetricsPage(address));
-  const std::string prefix = fmt::format("\n{} ", name);
-  const size_t position = page.find(prefix);
-  if (position == std::string::npos) return MakeArgumentError("{} has no metric {}", text, name);
-  return static_cast<uint64_t>(std::strtod(&page[position + prefix.size()], nullptr));
+  const std::string prefix = fmt::format("\n{}{{", name);
+  double sum = 0;
+  for (size_t position = page.find(prefix);
+       (position = page.find(' ', position)) != std::string::npos;
+       position = page.find(prefix, position)) {
+    sum += std::strtod(&page[position], nullptr);
+  }
+  return static_cast<uint64_t>(sum);
 }
 
 }  // namespace ridgeway::verify

@@ -4,7 +4,7 @@
 
 namespace ridgeway::verify {
 
-// Reads the counter `name`, which has no label, from the metrics page of a running local node.
+// Sums the counter `name` over the shards on the metrics page of a running local node.
 Result<uint64_t> ReadNodeCounter(const NodeDirectory& node, std::string_view name);
 
 }  // namespace ridgeway::verify

@@ -166,7 +166,7 @@ Result<uint64_t> TargetCluster::TakeLeaderlessReadCount() {
   for (const NodeDirectory& node : nodes_) {
     RIDGEWAY_ASSIGN_OR_RETURN(pid, GetProcess(node));
     RIDGEWAY_ASSIGN_OR_RETURN(count, ReadNodeCounter(node, "ridgeway_leaderless_reads_total"));
-    growth += count - std::exchange(leaderless_read_counts_[pid], count);
+    growth += count - std::min(count, std::exchange(leaderless_read_counts_[pid], count));
   }
   return growth;
 }

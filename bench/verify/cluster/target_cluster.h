@@ -48,8 +48,8 @@ class TargetCluster {
 
   Result<pb::StatusReply> GetStatus();
 
-  // Returns the growth of ridgeway_leaderless_reads_total since the last call. A node that was
-  // killed in between has lost its part.
+  // Returns the growth of ridgeway_leaderless_reads_total since the last call. A replica that was
+  // killed or removed in between has lost its part.
   Result<uint64_t> TakeLeaderlessReadCount();
 
   // Waits until every node is up, and every group has a leader and all its voters on those nodes.
