@@ -265,7 +265,7 @@ def test_windows_are_judged_against_the_echo(cluster: LocalCluster, tmp_path: Pa
     with subprocess.Popen([get_program_path("ridgeway-bench"), "echo-server", address,
                            "--threads", "2"]) as server:
         try:
-            wait_until(lambda: run_echo(1000)["failed"] == 0)
+            wait_until(lambda: run_echo(1000)["failed"] == 0, "the echo server replies")
             report = run_clean_workload(cluster, "lookup", "--echo-servers", address,
                                         "--output", result_path)
             merge = ("merge", result_path, "--echo-baseline", baseline_path)

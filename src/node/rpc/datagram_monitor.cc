@@ -23,6 +23,7 @@ DatagramMonitor::DatagramMonitor(EventLoop& loop, PeerMessenger& messenger,
     : messenger_(messenger),
       get_peers_(std::move(get_peers)),
       on_state_changed_(std::move(on_state_changed)),
+      next_peer_index_(loop.GenerateRandom()),
       timer_(loop) {}
 
 void DatagramMonitor::OnTimer() {

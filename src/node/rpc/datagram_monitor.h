@@ -54,7 +54,7 @@ class DatagramMonitor {
   std::vector<NodeId> stream_responders_;
   bool has_passing_peer_ = false;
   int failed_round_count_ = 0;
-  size_t next_peer_index_ = 0;
+  size_t next_peer_index_;  // Starts at random, so that not all nodes ping the lowest id.
   Timer timer_;
 };
 
