@@ -35,8 +35,10 @@ Status DatagramQueues::Bind(const Address& address) {
   RIDGEWAY_RETURN_IF_ERROR(AddSocket());
   queues_[kPeerSocketIndex].Assign(kPeerQueue, /*is_for_writes=*/false);
   LogSteeringFailure(AttachSteeringProgram());
-  RIDGEWAY_RETURN_IF_ERROR(AddSocket());
-  if (has_steering_program_) loop_.Unwatch(GetReplySocket().get());
+  while (queues_.size() < kReservedSocketCount) {
+    RIDGEWAY_RETURN_IF_ERROR(AddSocket());
+    if (has_steering_program_) loop_.Unwatch(queues_.back().socket.get());
+  }
   if (const int size_bytes = GetReceiveBufferBytes(GetSharedSocket());
       size_bytes < kSocketBufferBytes) {
     spdlog::warn(
@@ -67,7 +69,7 @@ void DatagramQueues::CloseQueue(GroupId destination) {
 }
 
 Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
-  size_t index = kReplySocketIndex + 1;
+  size_t index = kReservedSocketCount;
   while (index < queues_.size() && queues_[index].destination) ++index;
   if (index == kMaxQueueCount) return {};
   if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());

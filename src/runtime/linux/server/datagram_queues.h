@@ -35,9 +35,10 @@ class DatagramQueues {
   void OpenQueue(GroupId destination);
   void CloseQueue(GroupId destination);
 
-  // Receives nothing, and is not in the epoll set, unless the kernel refused the steering program.
-  // The kernel calls epoll for each datagram that leaves a watched socket.
+  // These two only send. The kernel calls epoll for each datagram that leaves a watched socket, so
+  // they are not watched, unless it refused the steering program. Peers have their own send buffer.
   const Descriptor& GetReplySocket() const { return queues_[kReplySocketIndex].socket; }
+  const Descriptor& GetPeerSendSocket() const { return queues_[kPeerSendSocketIndex].socket; }
 
   // Gets the datagrams for kPeerQueue.
   const Descriptor& GetPeerSocket() const { return queues_[kPeerSocketIndex].socket; }
@@ -49,6 +50,8 @@ class DatagramQueues {
  private:
   static constexpr size_t kPeerSocketIndex = 1;
   static constexpr size_t kReplySocketIndex = 2;
+  static constexpr size_t kPeerSendSocketIndex = 3;
+  static constexpr size_t kReservedSocketCount = 4;
 
   struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
     Queue(DatagramQueues& queues, Descriptor descriptor)

@@ -38,7 +38,7 @@ LinuxPeerNetwork::LinuxPeerNetwork(LinuxEventLoop& loop, HandshakeThread& handsh
       datagrams_(loop, std::bind_front(&LinuxPeerNetwork::DeliverMessage, this)) {}
 
 Status LinuxPeerNetwork::Start(DatagramQueues& queues) {
-  datagrams_.SetSocket(queues.GetPeerSocket());
+  datagrams_.SetSockets(queues.GetPeerSocket(), queues.GetPeerSendSocket());
   return queues.WatchPeerSocket(datagrams_);
 }
 

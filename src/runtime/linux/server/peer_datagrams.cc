@@ -49,18 +49,27 @@ void PeerDatagrams::Session::SendDatagram(PeerDatagramType type, std::string_vie
   char buffer[GetDatagramSize<PeerHeader>(kMaxPeerDatagramBytes)];
   const std::string_view datagram = cipher_.Seal(type, payload, buffer);
   const SocketAddress name = SocketAddress::FromAddress(peer_, owner_.family_);
-  // A datagram that the kernel refuses is lost.
-  sendto(owner_.socket_->get(), datagram.data(), datagram.size(), 0, &name.generic, name.GetSize());
+  const Descriptor& socket = *owner_.send_socket_;
+  const auto send_datagram = [&] {
+    return sendto(socket.get(), datagram.data(), datagram.size(), 0, &name.generic, name.GetSize());
+  };
+  // A datagram that the kernel refuses for another reason is lost.
+  if (send_datagram() < 0 && errno == EMSGSIZE) {
+    SetFragmentationAllowed(socket, true);
+    send_datagram();
+  }
 }
 
-void PeerDatagrams::SetSocket(const Descriptor& socket) {
-  socket_ = &socket;
-  family_ = GetFamily(GetLocalAddress(socket));
+void PeerDatagrams::SetSockets(const Descriptor& receive_socket, const Descriptor& send_socket) {
+  receive_socket_ = &receive_socket;
+  send_socket_ = &send_socket;
+  family_ = GetFamily(GetLocalAddress(send_socket));
+  SetFragmentationAllowed(send_socket, false);
 }
 
 void PeerDatagrams::OnReady(uint32_t /*events*/) {
   for (int batch_index = 0; batch_index < kMaxBatchesPerPoll; ++batch_index) {
-    const size_t count = received_.Receive(*socket_);
+    const size_t count = received_.Receive(*receive_socket_);
     for (size_t index = 0; index < count; ++index) HandleDatagram(received_.GetDatagram(index));
     if (count < kBatchSize) return;
   }

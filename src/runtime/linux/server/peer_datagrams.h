@@ -48,9 +48,9 @@ class PeerDatagrams final : public LinuxEventLoop::Watcher {
   PeerDatagrams(LinuxEventLoop& loop, MessageCallback on_message)
       : loop_(loop), on_message_(std::move(on_message)) {}
 
-  // Required before the first session. `socket` is bound, and outlives this object. The caller
-  // makes this object its watcher.
-  void SetSocket(const Descriptor& socket);
+  // Required before the first session. Both are bound, and outlive this object. The caller makes
+  // this object the watcher of `receive_socket`.
+  void SetSockets(const Descriptor& receive_socket, const Descriptor& send_socket);
 
   uint64_t GetReceivedMessageCount() const { return received_message_count_; }
 
@@ -62,7 +62,8 @@ class PeerDatagrams final : public LinuxEventLoop::Watcher {
 
   LinuxEventLoop& loop_;
   const MessageCallback on_message_;
-  const Descriptor* socket_ = nullptr;
+  const Descriptor* receive_socket_ = nullptr;
+  const Descriptor* send_socket_ = nullptr;
   int family_ = AF_UNSPEC;
   absl::flat_hash_map<PeerSessionId, Session*> sessions_;
   ReceiveBatch received_{kBatchSize, kMaxDatagramBytes};
