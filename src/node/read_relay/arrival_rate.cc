@@ -6,7 +6,6 @@
 namespace ridgeway {
 namespace {
 
-constexpr Duration kLongTimeConstant = 300ms;
 constexpr Duration kLateFrameLifetime = 1s;
 constexpr Duration kMaxStall = 400ms;  // A longer gap is a fall of the rate.
 constexpr int kMaxOfferedRatio = 2;

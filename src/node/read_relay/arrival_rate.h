@@ -18,6 +18,7 @@ inline double GetAveragingGain(Duration elapsed, Duration time_constant) {
 class ArrivalRate {
  public:
   static constexpr Duration kTimeConstant = 50ms;
+  static constexpr Duration kLongTimeConstant = 300ms;
 
   void AddFrame(double weight, TimePoint arrival) {
     count_ += weight;
@@ -28,7 +29,7 @@ class ArrivalRate {
   void Update(TimePoint now, Duration elapsed);
 
   double rate() const { return rate_; }
-  double long_term_rate() const { return long_term_rate_; }  // Over about 300 ms.
+  double long_term_rate() const { return long_term_rate_; }
 
  private:
   double count_ = 0;  // In this interval.

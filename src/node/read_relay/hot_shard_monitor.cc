@@ -12,16 +12,14 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kTickInterval = 10ms;
-constexpr Duration kRateTimeConstant = ArrivalRate::kTimeConstant;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kReviewInterval = 500ms;  // Also the lifetime of a report.
 
-// Multiples of the normal rate: a shard becomes hot above the first, and stays so above the second.
-constexpr double kHotFactor = 1.4;
+// A shard stays hot above this multiple of the normal rate.
 constexpr double kCoolFactor = 1.25;
-constexpr double kHotFractionFactor = 15;  // Three times the typical rate if a fifth are hot.
-// So 1.5 times the normal rate must last for 280 ms, and 2.5 times for 25 ms.
+// 1.5 times the normal rate must last for 280 ms, and 2.5 times for 25 ms.
 constexpr Duration kMinExcessDelay = 20ms;
+constexpr size_t kQueriesPerOverloadedTick = 4;
 
 // In a quiet cluster, a node's load is still normal up to this utilization. The network may
 // saturate before the event loop does, so with a long round trip the frame rate has a limit too.
@@ -44,11 +42,12 @@ constexpr double kMinSpareUtilization = 0.04;
 
 // In units of a frame with one request.
 double GetFrameWeight(std::string_view frame) {
+  constexpr double kWriteWeight = 2;
   constexpr double kPageWeight = 4;
   constexpr double kBytesPerUnit = 2048;
   const auto operation = static_cast<Operation>(frame[0]);
-  const bool is_scan = IsRead(operation) && operation != Operation::kLookup;
-  return (is_scan ? kPageWeight : 1) +
+  const double read_weight = operation == Operation::kLookup ? 1 : kPageWeight;
+  return (IsRead(operation) ? read_weight : kWriteWeight) +
          std::floor(static_cast<double>(frame.size()) / kBytesPerUnit);
 }
 
@@ -109,8 +108,9 @@ void HotShardMonitor::HandleMessage(NodeId sender, HotReadMessage type, ByteRead
 void HotShardMonitor::RunTick() {
   const TimePoint now = loop_.Now();
   cluster_.hot_shards().RemoveExpiredPlans(now);
-  UpdateRates(now);
-  UpdateCapacity();
+  const Duration elapsed = std::max(now - ticked_at_, kTickInterval);
+  UpdateRates(now, elapsed);
+  UpdateCapacity(elapsed);
   peers_.SetLocalLoad({unspread_rate_, unspread_rate_ / capacity_});
   // Spreading empties the queue in the network, which must not end the spreading.
   is_network_slow_ = peers_.round_trip() > kSlowRoundTrip || (is_network_slow_ && hot_count_ > 0);
@@ -126,8 +126,7 @@ void HotShardMonitor::RunTick() {
     StartTicks();
 }
 
-void HotShardMonitor::UpdateRates(TimePoint now) {
-  const Duration elapsed = std::max(now - ticked_at_, kTickInterval);
+void HotShardMonitor::UpdateRates(TimePoint now, Duration elapsed) {
   writes_.Update(now, elapsed);
   cold_rate_ = writes_.rate();
   hot_count_ = 0;
@@ -148,29 +147,30 @@ void HotShardMonitor::UpdateRates(TimePoint now) {
     if (load.hot) ++hot_count_;
   }
   unspread_rate_ = cold_rate_ + hot_rate;
-  const double seconds = ToSeconds(elapsed);
-  const double gain = GetAveragingGain(elapsed, kRateTimeConstant);
-  local_rate_ += gain * (std::exchange(frame_count_, 0) / seconds - local_rate_);
-  utilization_ += gain * (ToSeconds(loop_.GetBusyTime() - busy_time_) / seconds - utilization_);
 }
 
-// The rate divided by the utilization is only a lower bound if the time goes to other work: to
-// fixed costs on a quiet node, and to batches on a replica of a hot shard.
-void HotShardMonitor::UpdateCapacity() {
-  const double sample = local_rate_ / std::max(utilization_, 0.01);
-  if (utilization_ <= kNormalUtilization) {
-    capacity_ = std::max(capacity_, sample);
-    return;
-  }
+// A tick of any length has the same weight, so a stall of the process makes no shard hot.
+double HotShardMonitor::ServedLoad::AddTick(const ServedLoad& tick, Duration time_constant) {
+  const double gain = GetAveragingGain(kTickInterval, time_constant);
+  frame_rate += gain * (tick.frame_rate - frame_rate);
+  utilization += gain * (tick.utilization - utilization);
+  return frame_rate / std::max(utilization, 0.01);
+}
+
+// An estimate is only a lower bound if time goes to other work: to fixed costs on a node that was
+// quiet, and to batches on a replica of a hot shard.
+void HotShardMonitor::UpdateCapacity(Duration elapsed) {
+  const double seconds = ToSeconds(elapsed);
+  const ServedLoad tick{std::exchange(frame_count_, 0) / seconds,
+                        ToSeconds(loop_.GetBusyTime() - busy_time_) / seconds};
+  const double recent_capacity = recent_load_.AddTick(tick, ArrivalRate::kTimeConstant);
+  const double long_term_capacity = long_term_load_.AddTick(tick, kReviewInterval);
   const bool serves_batches =
       std::ranges::any_of(cluster_.hot_shards().plans(), [this](const ReadPlan& plan) {
         return !plan.targets.empty() && replicas_.FindReplica(plan.shard) != nullptr;
       });
-  if (serves_batches && sample < capacity_) return;
-  // It changes slowly, so that a short stall of the process makes no shard hot.
-  capacity_ = std::max(
-      capacity_ + (sample - capacity_) * ToSeconds(kTickInterval) / ToSeconds(kReviewInterval),
-      kMinNormalRate);
+  capacity_ =
+      std::max({serves_batches ? capacity_ : recent_capacity, long_term_capacity, kMinNormalRate});
 }
 
 void HotShardMonitor::ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now) {
@@ -204,6 +204,16 @@ double HotShardMonitor::GetNormalRate() const {
   return std::max(rate, kMinNormalRate);
 }
 
+// Spreading only moves load, so the more shards are spread, the more a further one must stand out.
+// That never applies to a node that is nearly saturated.
+double HotShardMonitor::GetHotRate() const {
+  if (hot_read_rate_ > 0) return hot_read_rate_;
+  const double hot_fraction =
+      static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
+  return std::clamp(kMaxTargetUtilization * capacity_, kHotFactor * normal_rate_,
+                    (kHotFactor + 2 * hot_fraction) * normal_rate_);
+}
+
 // A node should get a fifth more than the normal load. If the round trip is so short that a batch
 // would then have fewer than four reads, it gets more, up to 15% of its capacity.
 ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
@@ -222,41 +232,37 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
   return demand;
 }
 
-// The excess must last for a round trip, in which the samples of a general rise arrive.
 void HotShardMonitor::DetectHotShard(TimePoint now) {
-  const double excess = cold_rate_ / (kHotFactor * normal_rate_) - 1;
-  excess_delay_ = std::clamp(excess_delay_ + FromSeconds(excess * ToSeconds(kTickInterval)), 0ns,
-                             kMinExcessDelay);
-  if (excess <= 0) return overloaded_since_.reset();
-  if (!overloaded_since_) {
-    overloaded_since_ = now;
-    peers_.QuerySeveralPeers();
-  }
-  if (excess_delay_ < kMinExcessDelay ||
-      now - *overloaded_since_ < std::min(peers_.round_trip(), kRateTimeConstant) ||
-      (hot_read_rate_ == 0 && !peers_.IsRiseLocal(*overloaded_since_))) {
-    return;
-  }
-  // Spreading only moves load. The more shards are spread, the more a further one must stand out.
-  const double hot_fraction =
-      static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
-  if (hot_read_rate_ == 0 &&
-      cold_rate_ < kHotFractionFactor * hot_fraction * peers_.GetTypicalLoad().frame_rate)
-    return;
+  const double hot_rate = GetHotRate();
+  const double excess_rate = cold_rate_ - hot_rate;
+  excess_delay_ =
+      std::clamp(excess_delay_ + FromSeconds(excess_rate / hot_rate * ToSeconds(kTickInterval)),
+                 0ns, kMinExcessDelay);
   const auto get_cold_rate = [](const auto& item) {
     return item.second.hot ? 0 : item.second.total_read_rate;
   };
   const auto hottest = std::ranges::max_element(shards_, {}, get_cold_rate);
-  if (hottest == shards_.end() || get_cold_rate(*hottest) < (kHotFactor - 1) * normal_rate_) return;
+  if (excess_delay_ == 0ns || hottest == shards_.end() ||
+      get_cold_rate(*hottest) < (kHotFactor - 1) * normal_rate_) {
+    return overloaded_since_.reset();
+  }
+  if (!overloaded_since_) overloaded_since_ = now;
+  if (hot_read_rate_ == 0 && !peers_.IsRiseLocal(*overloaded_since_)) {
+    return peers_.QueryPeers(kQueriesPerOverloadedTick);
+  }
+  if (excess_delay_ < kMinExcessDelay) return;
   auto& [shard, load] = *hottest;
   RIDGEWAY_COVER("relay.shard_became_hot");
-  spdlog::info("event=hot_shard shard={} reads_per_second={:.0f} normal_per_second={:.0f}", shard,
-               load.total_read_rate, normal_rate_);
+  spdlog::info(
+      "event=hot_shard shard={} reads_per_second={:.0f} normal_per_second={:.0f} "
+      "typical_per_second={:.0f} capacity_per_second={:.0f}",
+      shard, load.total_read_rate, normal_rate_, peers_.GetTypicalLoad().frame_rate, capacity_);
   cold_rate_ -= load.total_read_rate;
   ++hot_count_;
   HotState& hot = load.hot.emplace(HotState{.peak_rate = load.total_read_rate, .reviewed_at = now});
   const double rate = load.total_read_rate;
-  const double rise = std::max(rate - load.reads.long_term_rate(), 0.0);
+  const double rise =
+      std::clamp(rate - load.reads.long_term_rate(), 0.0, std::max(excess_rate, 0.0));
   PublishPlan(shard, hot, std::min(rate + kInitialRiseFactor * rise, kMaxInitialRateFactor * rate),
               now);
 }
@@ -265,7 +271,8 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
 void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now) {
   const double rate = load.total_read_rate;
   hot.peak_rate = std::max(hot.peak_rate, rate);
-  if (rate > kReplanFactor * hot.planned_rate && now >= hot.published_at + kRateTimeConstant) {
+  if (rate > kReplanFactor * hot.planned_rate &&
+      now >= hot.published_at + ArrivalRate::kTimeConstant) {
     return PublishPlan(shard, hot, kReplanFactor * rate, now);
   }
   if (now < hot.reviewed_at + kReviewInterval) return;

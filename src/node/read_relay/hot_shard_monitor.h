@@ -51,13 +51,23 @@ class HotShardMonitor {
     std::optional<HotState> hot;
   };
 
+  // Moving averages of what this node serves.
+  struct ServedLoad {
+    double frame_rate = 0;
+    double utilization = 0;
+
+    // Returns the frame rate at a utilization of 1.
+    double AddTick(const ServedLoad& tick, Duration time_constant);
+  };
+
   void StartTicks();
   void RunTick();
-  void UpdateRates(TimePoint now);
-  void UpdateCapacity();
+  void UpdateRates(TimePoint now, Duration elapsed);
+  void UpdateCapacity(Duration elapsed);
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
   double GetNormalRate() const;
+  double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
 
   void DetectHotShard(TimePoint now);
@@ -81,11 +91,11 @@ class HotShardMonitor {
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 
-  double frame_count_ = 0;    // Served in this tick, retries included.
-  double local_rate_ = 0;     // Of those frames.
+  double frame_count_ = 0;  // Served in this tick, retries included.
+  ServedLoad recent_load_;
+  ServedLoad long_term_load_;
   double unspread_rate_ = 0;  // See NodeLoadSample.
-  double utilization_ = 0;
-  double capacity_;  // The frame rate that would saturate the event loop.
+  double capacity_;           // The frame rate that would saturate the event loop.
   bool is_network_slow_ = false;
   Duration busy_time_{};
 

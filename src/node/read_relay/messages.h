@@ -13,8 +13,8 @@ namespace ridgeway {
 enum class HotReadMessage : uint8_t {
   kBatch = 1,       // Shard, batch id, is_scan; a request frame.
   kBatchReply = 2,  // The same fields; a reply frame. A batch may have several.
-  kLoadQuery = 3,   // The time of the query in ns, and the sender's NodeLoadSample.
-  kLoadAnswer = 4,  // The same fields.
+  kLoadQuery = 3,   // The time of the query in ns, and the sender's average frame rate.
+  kLoadAnswer = 4,  // That time, the sender's NodeLoadSample, and whether it shares the rise.
   kReadRate = 5,    // To a leader: its shard, that shard's rate at the sender, the sender's rate.
   kReadPlans = 6,   // No field; encoded ReadPlans.
 };
@@ -22,7 +22,7 @@ enum class HotReadMessage : uint8_t {
 inline void SendHotReadMessage(PeerMessenger& messenger, NodeId peer, PeerPriority priority,
                                HotReadMessage type, std::initializer_list<uint64_t> fields,
                                std::string_view body = {}) {
-  constexpr size_t kMaxFieldCount = 3;
+  constexpr size_t kMaxFieldCount = 4;
   RIDGEWAY_CHECK(fields.size() <= kMaxFieldCount);
   char header[1 + kMaxFieldCount * kMaxVarintBytes] = {static_cast<char>(type)};
   char* end = header + 1;

@@ -8,14 +8,13 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kSampleCount = 7;
+constexpr size_t kSampleCount = 11;
 constexpr Duration kQueryInterval = 100ms;
 constexpr double kMinFrameRate = 1000;
+constexpr Duration kSampleLifetime = 2 * int{kSampleCount} * kQueryInterval;
+// A load is rising above this multiple of its baseline, so until an ArrivalRate has settled.
 constexpr double kRiseFactor = 1.15;
-constexpr double kGeneralRiseFactor = 1.5;
-constexpr Duration kAverageTimeConstant = 300ms;
-// After a general rise, an ArrivalRate needs this long to tell a stall's backlog from a rise.
-constexpr Duration kSettlingTime = 500ms;
+constexpr Duration kBaselineTimeConstant = 3 * ArrivalRate::kLongTimeConstant;
 constexpr Duration kKnownRateLifetime = 10s;
 
 }  // namespace
@@ -29,57 +28,65 @@ std::vector<NodeId> GetLivePeers(const ClusterMap& map, NodeId local_node) {
 }
 
 void PeerLoadSampler::SetLocalLoad(const NodeLoadSample& load) {
-  local_load_ = load;
   const TimePoint now = loop_.Now();
   const Duration elapsed = now - std::exchange(updated_at_, now);
-  const double median = GetMedianLoad().frame_rate;
+  const double rate = std::exchange(local_load_, load).frame_rate;
   average_frame_rate_ +=
-      GetAveragingGain(elapsed, kAverageTimeConstant) * (median - average_frame_rate_);
-  if (median >= kGeneralRiseFactor * average_frame_rate_) general_rise_at_ = now;
-  const bool has_risen = load.frame_rate > kRiseFactor * queried_frame_rate_;
-  if (!has_risen && now < queried_at_ + kQueryInterval) return;
-  queried_frame_rate_ = load.frame_rate;
-  queried_at_ = now;
-  if (load.frame_rate >= kMinFrameRate) has_risen ? QuerySeveralPeers() : QueryPeers(1);
+      GetAveragingGain(elapsed, ArrivalRate::kLongTimeConstant) * (rate - average_frame_rate_);
+  baseline_frame_rate_ +=
+      GetAveragingGain(elapsed, kBaselineTimeConstant) * (rate - baseline_frame_rate_);
+  std::erase_if(samples_, [&](const PeerSample& sample) {
+    return now - sample.queried_at > kSampleLifetime;
+  });
+  if (load.frame_rate >= kMinFrameRate && now >= queried_at_ + kQueryInterval) QueryPeers(1);
 }
 
-void PeerLoadSampler::QuerySeveralPeers() { QueryPeers(kSampleCount / 2 + 1); }
-
 void PeerLoadSampler::QueryPeers(size_t count) {
-  const TimePoint now = loop_.Now();
+  queried_at_ = loop_.Now();
   std::vector<NodeId> peers = GetLivePeers(map_, messenger_.local_node());
+  peer_count_ = peers.size();
   for (; count > 0 && !peers.empty(); --count) {
     std::swap(peers[loop_.GenerateRandom() % peers.size()], peers.back());
-    SendLoad(peers.back(), HotReadMessage::kLoadQuery, now.time_since_epoch().count());
+    SendHotReadMessage(messenger_, peers.back(), PeerPriority::kDatagram,
+                       HotReadMessage::kLoadQuery,
+                       {static_cast<uint64_t>(queried_at_.time_since_epoch().count()),
+                        static_cast<uint64_t>(average_frame_rate_)});
     peers.pop_back();
   }
 }
 
-void PeerLoadSampler::SendLoad(NodeId peer, HotReadMessage type, uint64_t query_time_ns) {
-  SendHotReadMessage(messenger_, peer, PeerPriority::kDatagram, type,
-                     {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),
-                      static_cast<uint64_t>(local_load_.utilization * 1000)});
+void PeerLoadSampler::HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader) {
+  type == HotReadMessage::kLoadQuery ? AnswerQuery(sender, reader) : RecordAnswer(sender, reader);
 }
 
-void PeerLoadSampler::HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader) {
-  const uint64_t query_time_ns = reader.ReadBoundedVarint(INT64_MAX);
-  const NodeLoadSample load{static_cast<double>(reader.ReadVarint()),
-                            static_cast<double>(reader.ReadVarint()) / 1000};
+// While the load rises everywhere, an ArrivalRate cannot tell the backlog of a stall from a burst.
+// The average then counts the frames since the rise began, to which a stall adds none. The peer's
+// average is the older one, so a slow network errs towards a shared rise.
+void PeerLoadSampler::AnswerQuery(NodeId peer, ByteReader& reader) {
+  const uint64_t query_time_ns = reader.ReadVarint();
+  const auto peer_average_rate = static_cast<double>(reader.ReadVarint());
   if (!reader.ok()) return;
-  RecordFrameRate(sender, load.frame_rate);
-  if (type == HotReadMessage::kLoadQuery) {
-    SendLoad(sender, HotReadMessage::kLoadAnswer, query_time_ns);
-    // In a quiet cluster only the loaded nodes ask, and they are not typical.
-    if (local_load_.frame_rate < kMinFrameRate) return;
-  }
-  sampled_at_ = loop_.Now();
-  std::erase_if(samples_, [&](const PeerSample& sample) { return sample.node == sender; });
+  const bool shares_rise = local_load_.frame_rate > kRiseFactor * baseline_frame_rate_ &&
+                           peer_average_rate < kHotFactor * average_frame_rate_;
+  SendHotReadMessage(
+      messenger_, peer, PeerPriority::kDatagram, HotReadMessage::kLoadAnswer,
+      {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),
+       static_cast<uint64_t>(local_load_.utilization * 1000), shares_rise ? 1U : 0U});
+}
+
+void PeerLoadSampler::RecordAnswer(NodeId peer, ByteReader& reader) {
+  const PeerSample answer{.node = peer,
+                          .queried_at = TimePoint(Duration(reader.ReadBoundedVarint(INT64_MAX))),
+                          .load = {static_cast<double>(reader.ReadVarint()),
+                                   static_cast<double>(reader.ReadVarint()) / 1000},
+                          .shares_rise = reader.ReadBoundedVarint(1) != 0};
+  if (!reader.ok()) return;
+  RecordFrameRate(peer, answer.load.frame_rate);
+  std::erase_if(samples_, [&](const PeerSample& sample) { return sample.node == peer; });
   if (samples_.size() == kSampleCount) samples_.erase(samples_.begin());
-  samples_.push_back({sender, load});
-  if (type == HotReadMessage::kLoadQuery) return;
-  samples_.back().queried_at = TimePoint(Duration(query_time_ns));
+  samples_.push_back(answer);
   // The limit keeps a pause or a queue from raising the estimate much.
-  const Duration sample = std::max(sampled_at_ - samples_.back().queried_at, 1ns);
+  const Duration sample = std::max(loop_.Now() - answer.queried_at, 1ns);
   round_trip_ =
       round_trip_ == 0ns ? sample : (7 * round_trip_ + std::min(sample, 2 * round_trip_)) / 8;
 }
@@ -95,23 +102,14 @@ absl::btree_set<NodeId> PeerLoadSampler::FindLoadedNodes(double frame_rate) {
   return nodes;
 }
 
-NodeLoadSample PeerLoadSampler::GetTypicalLoad() const {
-  const NodeLoadSample median = GetMedianLoad();
-  return {std::max(median.frame_rate, average_frame_rate_), median.utilization};
-}
-
-// Loaded peers announce their own rise. Quiet ones must have been asked since the local one.
 bool PeerLoadSampler::IsRiseLocal(TimePoint since) const {
-  if (GetMedianLoad().frame_rate >= kMinFrameRate) {
-    return loop_.Now() >= general_rise_at_ + kSettlingTime &&
-           loop_.Now() < sampled_at_ + int{kSampleCount} * kQueryInterval;
-  }
-  const auto answer_count = std::ranges::count_if(
-      samples_, [&](const PeerSample& sample) { return sample.queried_at >= since; });
-  return 3 * answer_count > std::ssize(samples_);
+  const size_t vote_count = std::ranges::count_if(samples_, [&](const PeerSample& sample) {
+    return sample.queried_at >= since && !sample.shares_rise;
+  });
+  return vote_count > 0 && 2 * vote_count >= std::min(peer_count_, kSampleCount);
 }
 
-NodeLoadSample PeerLoadSampler::GetMedianLoad() const {
+NodeLoadSample PeerLoadSampler::GetTypicalLoad() const {
   if (samples_.empty()) return {};
   const auto get_median = [this](double NodeLoadSample::*field) {
     std::array<double, kSampleCount> values{};

@@ -10,6 +10,9 @@
 
 namespace ridgeway {
 
+// A load is hot from this multiple of the normal one.
+inline constexpr double kHotFactor = 1.4;
+
 // The load that a node would have if no reads were spread. Spreading does not change it, so the
 // decisions that depend on it do not oscillate.
 struct NodeLoadSample {
@@ -26,13 +29,12 @@ class PeerLoadSampler {
   PeerLoadSampler(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
       : loop_(loop), messenger_(messenger), map_(map) {}
 
-  // Queries one peer now and then, and several if `load` has risen: if it rises on all nodes at
-  // once, each must learn so before it concludes that it is hot. A quiet node sends nothing.
+  // Also queries a peer at intervals, unless this node is quiet.
   void SetLocalLoad(const NodeLoadSample& load);
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
 
-  void QuerySeveralPeers();
+  void QueryPeers(size_t count);
 
   // For a sample that is not from a random peer.
   void RecordFrameRate(NodeId node, double frame_rate) {
@@ -42,10 +44,11 @@ class PeerLoadSampler {
   // Returns the nodes whose recent sample exceeds `frame_rate`.
   absl::btree_set<NodeId> FindLoadedNodes(double frame_rate);
 
-  // Follows a rise of the median at once, and a fall slowly.
+  // The median of the recent samples.
   NodeLoadSample GetTypicalLoad() const;
 
-  // Returns true if the other nodes have not shared a local rise that began at `since`.
+  // Returns true if half of the sampled peers were queried since `since`, and did not share the
+  // rise of this node's load.
   bool IsRiseLocal(TimePoint since) const;
 
   Duration round_trip() const { return round_trip_; }
@@ -53,26 +56,26 @@ class PeerLoadSampler {
  private:
   struct PeerSample {
     NodeId node = kNoNode;
+    TimePoint queried_at;
     NodeLoadSample load;
-    TimePoint queried_at;  // Zero unless this node asked for it.
+    bool shares_rise = false;
   };
 
-  NodeLoadSample GetMedianLoad() const;
-  void QueryPeers(size_t count);
-  void SendLoad(NodeId peer, HotReadMessage type, uint64_t query_time_ns);
+  void AnswerQuery(NodeId peer, ByteReader& reader);
+  void RecordAnswer(NodeId peer, ByteReader& reader);
 
   EventLoop& loop_;
   PeerMessenger& messenger_;
   const ClusterMap& map_;
   NodeLoadSample local_load_;
-  double queried_frame_rate_ = 0;  // The local one at `queried_at_`.
+  // Moving averages of this node until `updated_at_`. The baseline is the slower one.
+  double average_frame_rate_ = 0;
+  double baseline_frame_rate_ = 0;
+  TimePoint updated_at_;
   TimePoint queried_at_;
-  TimePoint sampled_at_;
+  size_t peer_count_ = 0;
   std::vector<PeerSample> samples_;  // Of distinct nodes, oldest first.
   absl::btree_map<NodeId, std::pair<double, TimePoint>> known_rates_;
-  double average_frame_rate_ = 0;  // Of the median, until `updated_at_`.
-  TimePoint updated_at_;
-  TimePoint general_rise_at_;
   Duration round_trip_{};
 };
 

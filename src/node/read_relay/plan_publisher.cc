@@ -32,6 +32,9 @@ std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
     if (absl::c_linear_search(group->observed().voters(), node)) targets.push_back(node);
     if (!absl::c_linear_search(replicas, node)) relays.push_back(node);
   }
+  // A loaded follower still serves batches and replicates the writes, so relays take its reads.
+  const auto is_loaded = [&](NodeId node) { return loaded_nodes.contains(node); };
+  if (!absl::c_all_of(relays, is_loaded)) std::erase_if(targets, is_loaded);
   demand.follower_count = targets.size();
   demand.max_relay_count = std::min(relays.size(), ReadPlan::kMaxTargetCount - targets.size());
   const ReadDivision division = DivideReads(demand);

@@ -15,7 +15,7 @@ class PlanPublisher {
   PlanPublisher(EventLoop& loop, PeerMessenger& messenger, MapCopy& cluster);
 
   // Sets the node counts of `demand` itself. Returns the targets that get reads. `loaded_nodes`
-  // become relays only if the others do not suffice.
+  // become targets only if the others do not suffice.
   std::vector<NodeId> PublishPlan(ShardId shard, ReadDemand demand,
                                   const absl::btree_set<NodeId>& excluded_nodes,
                                   const absl::btree_set<NodeId>& loaded_nodes);

@@ -33,13 +33,15 @@ class BurstRun {
     CreateNamespace();
     SlowDownCluster();
     const uint64_t setup_attempt_count = CountAttempts();
-    burst_start_ = simulator_.Now() + kWarmUpTime;
+    const Duration warm_up_time = options_.starts_idle ? 1us : kWarmUpTime;
+    burst_start_ = simulator_.Now() + warm_up_time;
+    PollForReadPlan();
     const TimePoint burst_end = burst_start_ + FromSeconds(options_.burst_s);
     const TimePoint end = burst_end + FromSeconds(options_.recovery_s);
     const auto node_count = static_cast<double>(options_.node_count);
     ScheduleArrival(options_.background_load * node_count, end, &BurstRun::SendBackgroundRequest);
-    simulator_.RunFor(kWarmUpTime);
-    PrintTimelineRow(kWarmUpTime);
+    simulator_.RunFor(warm_up_time);
+    PrintTimelineRow(warm_up_time);
 
     ScheduleArrival(options_.surge_load * node_count, burst_end, &BurstRun::SendBackgroundRequest);
     ScheduleArrival(options_.hot_read_load, burst_end, &BurstRun::SendHotRead);
@@ -175,6 +177,14 @@ class BurstRun {
         ScheduleStall(machine);
       });
     });
+  }
+
+  void PollForReadPlan() {
+    if (cluster_.FindMember(0)->GetMetrics().hot_reads.hot_shard_count > 0) {
+      result_.first_plan_delay = simulator_.Now() - burst_start_;
+      return;
+    }
+    simulator_.Schedule(5ms, [this] { PollForReadPlan(); });
   }
 
   SimulatedLoop& GetNodeLoop(size_t index) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -34,7 +35,8 @@ struct BurstOptions {
   double surge_load = 0;          // More background traffic, for each node.
   BurstLoss loss = BurstLoss::kNone;
   double burst_s = 2;
-  double recovery_s = 2;  // Background traffic goes on for this long after the burst.
+  double recovery_s = 2;     // Background traffic goes on for this long after the burst.
+  bool starts_idle = false;  // Background traffic starts together with the burst.
   bool prints_timeline = false;
 };
 
@@ -69,6 +71,8 @@ struct BurstResult {
   uint64_t relayed_read_count = 0;
   uint64_t attempt_count = 0;
   uint64_t timeout_count = 0;
+  // From the start of the burst until the first node has a read plan.
+  std::optional<Duration> first_plan_delay;
 };
 
 BurstResult RunBurst(const BurstOptions& options);

@@ -47,6 +47,7 @@ int Main(int argument_count, char** arguments) {
   app.add_option("--surge", options.surge_load, "More mixed load on each node");
   app.add_option("--burst-seconds", options.burst_s);
   app.add_option("--recovery-seconds", options.recovery_s);
+  app.add_flag("--start-idle", options.starts_idle, "Start the background load with the burst");
   app.add_flag("--coverage", prints_coverage, "Print how often each rare branch was reached");
   CLI11_PARSE(app, argument_count, arguments);
 
@@ -62,6 +63,9 @@ int Main(int argument_count, char** arguments) {
       static_cast<double>(result.attempt_count) / static_cast<double>(result.samples.size()),
       static_cast<double>(result.timeout_count) / static_cast<double>(result.samples.size()),
       result.GetDrainTime(FromSeconds(options.burst_s)) / 1ms);
+  if (result.first_plan_delay) {
+    fmt::print("first read plan after {} ms\n", *result.first_plan_delay / 1ms);
+  }
   for (const auto& [name, count] : GetCoverageCounts()) {
     if (prints_coverage && count > 0) fmt::print("{:12} {}\n", count, name);
   }

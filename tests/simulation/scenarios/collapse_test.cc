@@ -43,6 +43,16 @@ TEST(CollapseTest, LostRequestsToManyShardsEndWithinASecond) {
   EXPECT_LT(result.GetDrainTime(250ms) / 1ms, 1000);
 }
 
+TEST(CollapseTest, HotShardIsFoundWhileAllLoadStarts) {
+  const BurstResult result = RunBurst({.background_load = 0.4,
+                                       .hot_read_load = 3,
+                                       .burst_s = 1,
+                                       .recovery_s = 0,
+                                       .starts_idle = true});
+  EXPECT_LT(result.first_plan_delay.value_or(1s) / 1ms, 200);
+  EXPECT_LT(result.Summarize(BurstClass::kHotRead).max / 1ms, 1000);
+}
+
 TEST(CollapseTest, GeneralSurgeNearCapacityStartsNoRelays) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .client_count = 4500,
