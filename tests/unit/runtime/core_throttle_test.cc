@@ -9,11 +9,13 @@ namespace {
 // `busy_time` and a yield takes `yield_time`.
 double MeasureSleepShare(Duration busy_time, Duration yield_time) {
   CoreThrottle throttle;
+  int64_t yield_count = 0;
   Duration total_sleep_time{};
   TimePoint idle_time;
   for (TimePoint now; now < TimePoint() + 1s; now += 50us) {
     if (throttle.IsYieldDue(now)) {
       throttle.OnYielded(now, now + yield_time);
+      throttle.RecordPreemptionCount(++yield_count, now);
       now += yield_time;
     }
     const Duration sleep_time = throttle.TakeSleepTime(now);
@@ -45,6 +47,24 @@ TEST(CoreThrottleTest, YieldIsDueAfterAShortRun) {
   throttle.OnIdleEnded(start);
   EXPECT_FALSE(throttle.IsYieldDue(start + 50us));
   EXPECT_TRUE(throttle.IsYieldDue(start + 150us));
+}
+
+TEST(CoreThrottleTest, YieldsAreFrequentOnlyAfterAPreemption) {
+  CoreThrottle throttle;
+  TimePoint now = TimePoint() + 1s;
+  const auto count_yields = [&](int64_t preemption_count) {
+    int yield_count = 0;
+    for (const TimePoint end_time = now + 100ms; now < end_time; now += 100us) {
+      if (!throttle.IsYieldDue(now)) continue;
+      ++yield_count;
+      throttle.OnYielded(now, now);
+      if (throttle.IsPreemptionCountDue(now)) throttle.RecordPreemptionCount(preemption_count, now);
+    }
+    return yield_count;
+  };
+  EXPECT_EQ(count_yields(/*preemption_count=*/0), 25);
+  EXPECT_EQ(count_yields(/*preemption_count=*/1), 1000);
+  EXPECT_EQ(count_yields(/*preemption_count=*/1), 25);
 }
 
 }  // namespace

@@ -12,8 +12,23 @@ namespace ridgeway {
 // See journal/core-sharing.md.
 class CoreThrottle {
  public:
-  // Returns true if the thread should yield to the others of its priority.
-  bool IsYieldDue(TimePoint now) const { return now - running_since_ >= kYieldInterval; }
+  // Returns true if the thread should yield to the others of its priority. A yield costs over 1 us
+  // even if there are none, so a thread that was not preempted lately yields once in a period.
+  bool IsYieldDue(TimePoint now) const {
+    return now - running_since_ >= kYieldInterval &&
+           (now < contention_end_time_ || IsPreemptionCountDue(now));
+  }
+
+  // If true after a yield, call RecordPreemptionCount.
+  bool IsPreemptionCountDue(TimePoint now) const { return now - counted_at_ >= kPeriod; }
+
+  // `preemption_count` includes the yields that let another thread run.
+  void RecordPreemptionCount(int64_t preemption_count, TimePoint now) {
+    counted_at_ = now;
+    if (std::exchange(preemption_count_, preemption_count) != preemption_count) {
+      contention_end_time_ = now + kContentionTimeout;
+    }
+  }
 
   void OnYielded(TimePoint start, TimePoint end) {
     yielded_time_ += end - start;
@@ -35,6 +50,7 @@ class CoreThrottle {
 
  private:
   static constexpr Duration kYieldInterval = 100us;
+  static constexpr Duration kContentionTimeout = 100ms;
   static constexpr Duration kPeriod = 4ms;
   static constexpr Duration kShortSleep = 50us;
   // If real-time threads take over 95% of a core for a second, the kernel stops them for up to
@@ -44,6 +60,9 @@ class CoreThrottle {
 
   TimePoint busy_since_;
   TimePoint running_since_;
+  TimePoint counted_at_;
+  TimePoint contention_end_time_;
+  int64_t preemption_count_ = 0;
   int64_t period_index_ = 0;
   Duration yielded_time_{};  // In this period.
 };

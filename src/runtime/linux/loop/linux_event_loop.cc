@@ -326,6 +326,9 @@ class EpollEventLoop final : public LinuxEventLoop {
       std::this_thread::yield();
       now = Now();
       throttle_.OnYielded(yield_start, now);
+      if (throttle_.IsPreemptionCountDue(now)) {
+        throttle_.RecordPreemptionCount(GetThreadPreemptionCount(), now);
+      }
     }
     const Duration sleep_time = is_real_time_ ? throttle_.TakeSleepTime(now) : 0ns;
     if (sleep_time == 0ns) return now;

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -104,6 +105,12 @@ void PinToCore(size_t core_index) {
 
 void UnpinFromCore() {
   if (is_any_thread_pinned) sched_setaffinity(0, sizeof(cpu_set_t), &GetProcessCores());
+}
+
+int64_t GetThreadPreemptionCount() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
 }  // namespace ridgeway

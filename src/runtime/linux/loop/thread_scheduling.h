@@ -30,4 +30,7 @@ void PinToCore(size_t core_index);
 // Gives the thread the cores that the process had before any PinToCore.
 void UnpinFromCore();
 
+// Returns how often the calling thread has lost its core while it was runnable.
+int64_t GetThreadPreemptionCount();
+
 }  // namespace ridgeway
