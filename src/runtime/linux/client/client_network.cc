@@ -236,6 +236,8 @@ class LinuxClientTransport final : public ClientTransport,
     }
   }
 
+  void PrefetchReplyState() const override { PrefetchLine(handler_); }
+
   void OnRefused(const Address& node) override {
     if (handler_ != nullptr) handler_->OnUnreachable(node);
   }

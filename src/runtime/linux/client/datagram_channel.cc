@@ -80,6 +80,7 @@ bool DatagramChannel::OpenSocketFor(const Address& node) {
 
 void DatagramChannel::OnReady(uint32_t events) {
   PrefetchBytes(this, sizeof(*this));
+  handler_.PrefetchReplyState();
   Resources& resources = resources_;
   resources.receiver = this;
   if ((events & EPOLLERR) != 0) ReceiveErrors();

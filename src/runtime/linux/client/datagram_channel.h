@@ -31,6 +31,9 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
     virtual ~Handler() = default;
     virtual void OnReply(const Address& node, DatagramType type, std::string_view payload) = 0;
     virtual void OnRefused(const Address& node) = 0;
+
+    // Starts to load the memory that OnReply uses, while the channel reads its socket.
+    virtual void PrefetchReplyState() const {}
   };
 
   DatagramChannel(Resources& resources, Handler& handler)
