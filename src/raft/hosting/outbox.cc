@@ -15,6 +15,10 @@ constexpr size_t kMaxDatagramPacketBytes = kMaxPeerDatagramBytes - 32;
 }  // namespace
 
 void Outbox::Add(NodeId peer, const Message& message) {
+  // A leader that receives nothing steps down, and its pre-vote tells the followers to elect at
+  // once. Its TCP connections get no acknowledgements, so they have stopped sending by then.
+  if (message.type == MessageType::kPreVote)
+    SendAlone({peer, PeerPriority::kDatagramOnly}, message);
   const bool is_datagram = message.HasFlag(kDatagram);
   const Destination destination(peer,
                                 is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
@@ -41,9 +45,13 @@ void Outbox::Flush() {
 }
 
 void Outbox::SendBulk(NodeId peer, const Message& message) {
+  SendAlone({peer, PeerPriority::kBulk}, message);
+}
+
+void Outbox::SendAlone(Destination destination, const Message& message) {
   std::string packet(kHeaderReserveBytes, '\0');
   AppendMessage(message, packet);
-  SendPacket({peer, PeerPriority::kBulk}, packet);
+  SendPacket(destination, packet);
 }
 
 std::string& Outbox::GetPacket(Destination destination) {

@@ -34,6 +34,7 @@ class Outbox {
   using Destination = std::pair<NodeId, PeerPriority>;
 
   std::string& GetPacket(Destination destination);
+  void SendAlone(Destination destination, const Message& message);
   void SendPacket(Destination destination, std::string& packet);
 
   Transport& transport_;

@@ -30,7 +30,7 @@ constexpr std::array kFaultNames = {"Kill",       "Pause",       "CutAll", "CutP
 enum class MembershipStep : uint8_t { kStable, kLearner, kExtraVoter };
 constexpr std::array kStepNames = {"Stable", "Learner", "ExtraVoter"};
 
-bool IsDropped(Fault fault, const Address& node, const Message& message) {
+bool IsDropped(Fault fault, const Address& node, Duration fault_age, const Message& message) {
   if (message.source != node && message.destination != node) return false;
   const bool is_stream =
       message.kind == MessageKind::kUrgentPeer || message.kind == MessageKind::kBulkPeer;
@@ -38,7 +38,8 @@ bool IsDropped(Fault fault, const Address& node, const Message& message) {
     case Fault::kCutPeers:
       return is_stream || message.kind == MessageKind::kPeerDatagram;
     case Fault::kCutInbound:
-      return message.destination == node;
+      // Without acknowledgements, TCP sends no new data after its retransmission timeout.
+      return message.destination == node || (is_stream && fault_age >= 200ms);
     case Fault::kCutOutbound:
       return message.source == node;
     case Fault::kCutUdp:
@@ -58,8 +59,9 @@ class ScopedFault {
     if (fault == Fault::kPause) machine.Pause();
     machine.GetDisk().GetConditions().is_stalled = fault == Fault::kDiskStall;
     test.simulator().GetNetwork().SetFilter(
-        [fault, node = machine.GetAddress()](const Message& message) {
-          return !IsDropped(fault, node, message);
+        [&test, fault, node = machine.GetAddress(),
+         start = test.simulator().Now()](const Message& message) {
+          return !IsDropped(fault, node, test.simulator().Now() - start, message);
         });
   }
 
