@@ -16,6 +16,7 @@ enum AttributeFlag : uint8_t {
 enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
 enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2 };
 enum ReplyFlag : uint8_t {
+  kKeepsSendInterval = 1,
   kHasRetryAfter = 2,
   kHasEntry = 4,
   kHasRoutes = 8,
@@ -203,6 +204,7 @@ void AppendReply(const Reply& reply, std::string& frame) {
       (reply.routes.empty() ? 0 : kHasRoutes) | (reply.payload.empty() ? 0 : kHasPayload) |
       (reply.feed_position != 0 ? kHasFeed : 0) |
       (reply.send_interval_us != 0 ? kHasSendInterval : 0) |
+      (reply.keeps_send_interval ? kKeepsSendInterval : 0) |
       (reply.read_plans.empty() ? 0 : kHasReadPlans));
   frame.append(header, end - header);
   if (reply.retry_after_us != 0) AppendVarint(reply.retry_after_us, frame);
@@ -227,6 +229,7 @@ bool DecodeReply(ByteReader& reader, Reply& reply) {
   reply.retry_after_us = (flags & kHasRetryAfter) ? ReadVarint32(reader) : 0;
   reply.send_interval_us = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
   reply.send_interval_lifetime_ms = (flags & kHasSendInterval) ? ReadVarint32(reader) : 0;
+  reply.keeps_send_interval = (flags & kKeepsSendInterval) != 0;
   reply.entry = (flags & kHasEntry) ? reader.ReadBytes() : std::string_view();
   reply.routes = (flags & kHasRoutes) ? reader.ReadBytes() : std::string_view();
   reply.payload = (flags & kHasPayload) ? reader.ReadBytes() : std::string_view();

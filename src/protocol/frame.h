@@ -184,6 +184,8 @@ struct Reply {
   // them.
   uint32_t send_interval_us = 0;
   uint32_t send_interval_lifetime_ms = 0;
+  // The replica is overloaded by other requests. This reply neither states nor ends an interval.
+  bool keeps_send_interval = false;
   std::string_view entry;    // See DecodeEntry. Empty if absent.
   std::string_view routes;   // A pb::RouteUpdate. Any reply may have one.
   std::string_view payload;  // A page (protocol/page.h), a control reply, or an error message.

@@ -266,7 +266,8 @@ void Dispatcher::ScheduleBacklog(TimePoint now) {
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   if (reply.send_interval_us != 0) outage_.OnOverload(now);
   // A follower knows of its leader's overload only from recent log entries.
-  if (reply.disposition != Disposition::kNotLeader || reply.send_interval_us != 0) {
+  if (reply.send_interval_us != 0 ||
+      (reply.disposition != Disposition::kNotLeader && !reply.keeps_send_interval)) {
     sender_.ApplySendInterval(call, reply, now);
   }
   router_.ApplyFeed(reply);

@@ -144,6 +144,11 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
   if (queue.IsOverloaded(now))
     timeout = std::max(timeout, std::min(2 * queue.send_interval, kMaxQueueTimeout));
   if (call.request.allows_relay) timeout *= 2;  // The relay adds its own round trip.
+  if (call.GetRequestClass() == RequestClass::kLookup && binding.failure_count == 0) {
+    // Earlier hedges would exceed their budget on a network with a heavy tail.
+    const Duration p99 = round_trips_[static_cast<size_t>(RequestClass::kLookup)].GetP99();
+    timeout = std::max(timeout, std::min(p99, kMaxQueueTimeout));
+  }
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
   if (binding.failure_count == 0) return timeout;
 
@@ -178,6 +183,8 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
     if (binding.earns_refund && reply.send_interval_us == 0) budget_.Deposit(binding.cost);
   }
   if (!is_last_attempt && IsRetryId(reply.request_id)) return;
+  // The queue of one overloaded shard must not delay the retransmissions to all shards.
+  if (reply.send_interval_us != 0) return;
 
   // One write that waited for a lock must not delay the retransmission of the next ones. A slow
   // read counts in full: otherwise all clients would hedge every read when the network becomes
@@ -185,8 +192,9 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
   const Duration max_sample = request_class == RequestClass::kWrite
                                   ? GetRetransmissionTimeout(request_class)
                                   : kMaxRetransmissionTimeout;
-  round_trips_[static_cast<size_t>(request_class)].AddSample(
-      std::min(now - (is_last_attempt ? binding.sent_at : binding.first_sent_at), max_sample));
+  Duration sample = now - (is_last_attempt ? binding.sent_at : binding.first_sent_at);
+  if (call.request.allows_relay) sample /= 2;  // The timeout of such a read is doubled.
+  round_trips_[static_cast<size_t>(request_class)].AddSample(std::min(sample, max_sample));
 }
 
 RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {

@@ -56,14 +56,19 @@ class Admission {
 
   // The interval stays in force for one more frame if the reply to the next one is lost. A
   // follower states its leader's delay, for the clients whose writes the leader has dropped.
-  void SetSendInterval(Operation operation, Reply& reply) const {
-    if (reply.disposition == Disposition::kNotOwner) return;  // That load is leaving the shard.
+  // Without `limits_sender`, the request is not part of the overload.
+  void SetSendInterval(Operation operation, Reply& reply, bool limits_sender = true) const {
     // Refusing a listing costs little, and an interval would delay each of its pages.
     if (IsScan(operation)) return;
     Duration interval = queues_[GetQueueIndex(operation)].controller.GetInterval();
     if (reply.disposition == Disposition::kNotLeader && IsWrite(operation) &&
         now_ < leader_delay_expiry_) {
       interval = std::max(interval, leader_delay_);
+    }
+    // The load of a redirected request is leaving the shard.
+    if (!limits_sender || reply.disposition == Disposition::kNotOwner) {
+      reply.keeps_send_interval = interval != Duration::zero();
+      return;
     }
     reply.send_interval_us = static_cast<uint32_t>(interval / 1us);
     reply.send_interval_lifetime_ms = static_cast<uint32_t>(2 * interval / 1ms);

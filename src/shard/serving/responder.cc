@@ -27,7 +27,7 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
                             const Partition* partition, std::string& output, bool limits_sender) {
-  if (limits_sender) admission_.SetSendInterval(request.operation, reply);
+  admission_.SetSendInterval(request.operation, reply, limits_sender);
   if (reply.disposition == Disposition::kOverloaded) {
     ++context_.metrics.shed_count;
     reply.retry_after_us = admission_.GenerateRetryAfterUs();
