@@ -76,12 +76,13 @@ std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
                                share * total_rate / rate >= 2 * kMinShare;
   const bool has_many_names =
       std::popcount(directory.hash_masks[0] | directory.hash_masks[1]) >= kMinNameCount;
-  if (!sample.is_spread && (is_single_burst || is_among_bursts)) {
-    return Estimate{rate, total_rate, has_many_names};
-  }
   const double sustained_rate = std::ranges::min(directory.interval_rates);
-  if (std::min(sustained_rate, rate) < hot_writes_per_second) return std::nullopt;
-  return Estimate{sustained_rate, sustained_rate, has_many_names};
+  const bool is_sustained = std::min(sustained_rate, rate) >= hot_writes_per_second;
+  if (!sample.is_spread && (is_single_burst || is_among_bursts)) {
+    return Estimate{rate, total_rate, has_many_names, is_sustained};
+  }
+  if (!is_sustained) return std::nullopt;
+  return Estimate{sustained_rate, sustained_rate, has_many_names, is_sustained};
 }
 
 WriteBurstDetector::Directory& WriteBurstDetector::AcquireDirectory(const Sample& sample) {

@@ -37,6 +37,7 @@ class WriteBurstDetector {
     double writes_per_second = 0;
     double total_writes_per_second = 0;  // Of all current bursts.
     bool has_many_names = false;         // Otherwise no split can spread the writes.
+    bool is_sustained = false;           // The rate has been high for most of a second.
   };
 
   // Returns an estimate if the directory is hot. A rate is high from `hot_writes_per_second` on.

@@ -21,7 +21,7 @@ FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string
       loop_(dependencies.context.loop),
       path_(std::move(path)),
       start_(loop_.Now()),
-      is_inline_(CanMoveInline(plan.fragments)),
+      is_inline_(CanMoveInline(dependencies.context.state.name_space, path_, plan.fragments)),
       fallback_destinations_(std::move(plan.fallback_destinations)),
       done_(std::move(done)),
       pending_count_(plan.fragments.size()),
@@ -41,11 +41,11 @@ FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string
 }
 
 // A fragment may grow fourfold through the writes that are in the log already.
-bool FragmentHandover::CanMoveInline(const std::vector<Fragment>& fragments) const {
-  const Namespace& name_space = dependencies_.context.state.name_space;
+bool FragmentHandover::CanMoveInline(const Namespace& name_space, std::string_view path,
+                                     const std::vector<Fragment>& fragments) {
   const size_t max_bytes = kMaxInlineBytes / std::max<size_t>(fragments.size(), 4);
   return std::ranges::all_of(fragments, [&](const Fragment& fragment) {
-    const Resolution directory = name_space.Resolve({path_, fragment.range.first});
+    const Resolution directory = name_space.Resolve({path, fragment.range.first});
     return directory.found() &&
            EncodeInlineEntries(name_space.tree(), {directory.directory_key, fragment.range},
                                max_bytes);

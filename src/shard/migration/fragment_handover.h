@@ -33,8 +33,10 @@ class FragmentHandover {
   FragmentHandover(const Dependencies& dependencies, std::string path, FragmentPlan plan,
                    absl::AnyInvocable<void(const Outcome&)> done);
 
+  static bool CanMoveInline(const Namespace& name_space, std::string_view path,
+                            const std::vector<Fragment>& fragments);
+
  private:
-  bool CanMoveInline(const std::vector<Fragment>& fragments) const;
   void Export(const std::vector<Fragment>& fragments);
   void OnExportsBegun(const std::vector<Fragment>& fragments, const pb::ShardReply& reply);
   void OnMigrationDecided(const pb::Route& route, const Status& status);

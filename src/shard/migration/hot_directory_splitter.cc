@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.h"
 #include "base/path.h"
 #include "protocol/request_id.h"
 #include "routing/packed_routes.h"
@@ -15,7 +16,7 @@ constexpr size_t kMaxHandoverCount = 32;
 constexpr Duration kReplanDelay = 100ms;
 // Several reports and status requests fall into this time.
 constexpr Duration kReportLifetime = 4s;
-// A directory that cannot be split is reported from this multiple of the hot rate on.
+// From this multiple of the hot rate on, a directory overloads its node.
 constexpr double kOverloadRateFactor = 3;
 constexpr uint64_t kRouteGapStep = uint64_t{1} << 26;
 constexpr NameHash kMaxSpreadHashCount = kMaxNameHash / 8;
@@ -69,18 +70,39 @@ void HotDirectorySplitter::PlanSplit(std::string_view path,
                                      bool causes_queue) {
   const double rate = estimate.writes_per_second;
   const pb::HotDirectoryHints& hints = hints_.hot_directories();
+  const double overload_rate = kOverloadRateFactor * hints.hot_writes_per_second();
   if (estimate.has_many_names) {
     FragmentPlan plan = PlanFragments({FindLocalRanges(path), FindOwners(path), rate,
                                        estimate.total_writes_per_second, HashPrefix(path)},
                                       hints);
-    if (!plan.fragments.empty()) return SplitDirectory(std::string(path), std::move(plan), rate);
+    const bool is_urgent = causes_queue || estimate.total_writes_per_second >= overload_rate;
+    if (!plan.fragments.empty() &&
+        (is_urgent || IsHoldJustified(path, plan, estimate.is_sustained))) {
+      return SplitDirectory(std::string(path), std::move(plan), rate);
+    }
   }
-  if (causes_queue || rate >= kOverloadRateFactor * hints.hot_writes_per_second()) {
+  if (causes_queue || rate >= overload_rate) {
     ReportOverload(path, estimate.has_many_names ? "no other shard has spare capacity for them"
                                                  : "they go to only a few names");
   }
   handovers_[std::string(path)] = nullptr;
   AllowNextHandover(std::string(path), kReplanDelay);
+}
+
+// For a directory that does not overload its node.
+bool HotDirectorySplitter::IsHoldJustified(std::string_view path, const FragmentPlan& plan,
+                                           bool is_sustained) const {
+  // An open rename needs a commit on each of its shards, and the fragment then needs a third.
+  const bool is_commit_slow =
+      3 * dependencies_.writes.GetCommitLatency(context_.loop.Now()) > Migration::kMaxHoldTime;
+  // An early split saves a large directory no copy, and its burst may be the backlog of a
+  // migration.
+  if (!is_commit_slow && (is_sustained || FragmentHandover::CanMoveInline(context_.state.name_space,
+                                                                          path, plan.fragments))) {
+    return true;
+  }
+  RIDGEWAY_COVER("migration.split_postponed");
+  return false;
 }
 
 std::vector<HashRange> HotDirectorySplitter::FindLocalRanges(std::string_view path) const {

@@ -39,6 +39,7 @@ class HotDirectorySplitter {
   bool CanStartHandover(std::string_view path) const;
   void PlanSplit(std::string_view path, const WriteBurstDetector::Estimate& estimate,
                  bool causes_queue);
+  bool IsHoldJustified(std::string_view path, const FragmentPlan& plan, bool is_sustained) const;
   std::vector<HashRange> FindLocalRanges(std::string_view path) const;
   std::set<ShardId> FindOwners(std::string_view path) const;
   void OnHandoverDone(const std::string& path, double writes_per_second,

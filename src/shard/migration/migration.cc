@@ -170,7 +170,13 @@ void Migration::StartHoldTimer() {
   held_at_ = context_.loop.Now();
   hold_timer_.Start(kMaxHoldTime, [this] {
     RIDGEWAY_COVER("shard.hold_timed_out");
-    Fail(ErrorCode::kUnavailable, "the destination did not prepare during the write hold");
+    const Partition* partition = context_.state.FindExportedPartition(id_.number());
+    const bool has_intent = partition != nullptr && context_.state.HasIntentOn(*partition);
+    Fail(ErrorCode::kUnavailable,
+         fmt::format("{} during the write hold; the source's last commit took {} ms",
+                     has_intent ? "a transaction on the partition did not end"
+                                : "the destination did not prepare",
+                     commands_.commit_latency() / 1ms));
   });
 }
 

@@ -64,6 +64,8 @@ class WriteService {
     return detector_.GetHotDirectories(now);
   }
 
+  Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
+
  private:
   bool IsLogBacklogged() const;
   void ReleaseResults(const Request& request);

@@ -54,6 +54,31 @@ class HotDirectoryScenarioTest : public testing::Test {
     test_.simulator().RunFor(10s);
   }
 
+  // The balancer then calls about 8,000 writes a second hot.
+  void EnableBalancer() {
+    pb::ControlRequest request;
+    request.mutable_set_balancer()->set_enabled(true);
+    ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
+    test_.simulator().RunFor(5s);
+  }
+
+  // Sends 12,000 single creates a second, from enough clients that none is a bulk client.
+  void SendHotCreates(Duration duration) {
+    std::vector<AsyncClient*> clients(200);
+    for (AsyncClient*& client : clients) {
+      client = test_.ReplaceClient();
+      ASSERT_EQ(test_.Lookup(kPath), kOk);
+    }
+    for (const TimePoint end = test_.simulator().Now() + duration; test_.simulator().Now() < end;) {
+      test_.UseClient(clients[++created_count_ % clients.size()]);
+      test_.StartCreate(fmt::format("{}/new-{}", kPath, created_count_));
+      test_.simulator().RunFor(83us);
+    }
+    test_.simulator().RunFor(1s);
+  }
+
+  uint64_t CountMigrations() { return test_.FindLeaderState(kSource)->counters.migrations(); }
+
   Scenario test_;
   size_t created_count_ = 0;
 };
@@ -141,6 +166,30 @@ TEST_F(HotDirectoryScenarioTest, LargeDirectoryIsCopiedWhileItsWritesGoOn) {
   EXPECT_EQ(test_.FindLeaderState(kSource)->counters.migrations(), 0);
   for (const ShardId shard : {3, 4, 5, 6}) WaitForFragments(shard);
   EXPECT_EQ(test_.Walk(kPath).size(), 60'100);
+}
+
+TEST_F(HotDirectoryScenarioTest, ShortBurstSplitsASmallDirectory) {
+  EnableBalancer();
+  SendHotCreates(150ms);
+  EXPECT_GT(CountMigrations(), 0);
+}
+
+TEST_F(HotDirectoryScenarioTest, LargeDirectoryWithinCapacitySplitsOnlyAtASustainedRate) {
+  test_.CreateFiles(kPath, 20'000, /*location_count=*/8);
+  EnableBalancer();
+  ASSERT_EQ(CountMigrations(), 0);
+  SendHotCreates(150ms);
+  EXPECT_EQ(CountMigrations(), 0);
+  SendHotCreates(1300ms);
+  EXPECT_GE(CountMigrations(), 4);
+}
+
+TEST_F(HotDirectoryScenarioTest, SlowCommitsPostponeASplitWithinCapacity) {
+  EnableBalancer();
+  SetRoundTrip(90ms);
+  MeasureCreates(1);
+  SendHotCreates(150ms);
+  EXPECT_EQ(CountMigrations(), 0);
 }
 
 }  // namespace
