@@ -14,12 +14,13 @@ All numbers are from 5 nodes at 20,000 operations/s on a busy host, one run each
 
 | Fault | Slowest write at first | After the changes below |
 | --- | --- | --- |
-| Pause, cut from all, from peers, outbound | 282, 362, 325, 261 ms | Not run again |
+| Pause, cut from all, from peers, outbound | 282, 362, 325, 261 ms | 350, 312, 524, 288 ms, with generators up to 119 ms late |
 | Disk stall, kill | 116, 127 ms | 87 ms; not measured on a quiet host |
 | UDP cut | 2,243 ms | 242 ms |
-| Inbound cut | 446 ms; p99 of its shard 336 ms | 444 ms; p99 235 ms |
+| Inbound cut | 446 ms; p99 of its shard 336 ms | 444 and 475 ms; p99 235 and 252 ms |
 
-No request failed. The goal of 200 ms needs an election timeout below today's 240 ms, which was not tried.
+No request failed. The slowest write of an inbound cut was not traced. The election ends at about 300 ms, and two of the
+client's backoffs after that would explain it. The goal of 200 ms needs an election timeout below today's 240 ms, which was not tried.
 
 ## A log that stopped for good
 

@@ -139,22 +139,34 @@ TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
 TEST_F(RenameFlowControlTest, RefusedRenameCommitsDespiteAWriteQueueOnTheSource) {
   const uint64_t last_intent_id = test_.FindLeaderState(destination_)->last_intent_id;
   const uint64_t replay_count = GetHitCount("call.refused_rename_replayed");
+  test_.ReplaceClient(100ms);  // Times out before the refusal, and so never retries.
   test_.Create("/a/first");
-  AsyncClient* writer = test_.ReplaceClient(100ms);  // Times out, and so never retries.
-  test_.Create("/a/second");
   test_.BlockCallsTo(destination_);
   StartRenames(1, 450ms);
-  test_.UseClient(writer);
-  SetNetwork(15ms);
-  for (int step = 0; step < 100; ++step) {
-    if (step == 10) test_.UnblockCalls();
-    if (GetHitCount("call.refused_rename_replayed") > replay_count) break;
-    for (int index = 0; index < 200; ++index) {
-      test_.StartCreate(fmt::format("/a/queued-{}-{}", step, index), /*location_count=*/30);
-      test_.simulator().RunFor(50us);
-    }
+  // The source commits nothing without its Raft messages, so these writes fill its log window.
+  const Address source = test_.GetLeaderMachine(kSourceShard).GetAddress();
+  bool is_prepare_sent = false;
+  test_.simulator().GetNetwork().SetFilter([&](const Message& message) {
+    std::string_view body = message.bytes;
+    if (message.source != source || message.kind == MessageKind::kClientReply) return true;
+    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+    return !is_prepare_sent || !envelope || envelope->channel != PeerChannel::kRaft;
+  });
+  SetDestinationDiskLatency(50ms);
+  const raft::Group& destination = *test_.cluster()
+                                        .FindMember(test_.GetLeaderIndex(destination_))
+                                        ->replicas()
+                                        .host()
+                                        .FindGroup(destination_);
+  is_prepare_sent =
+      test_.simulator().RunUntil([&] { return destination.GetUnappliedBytes() > 0; }, 1500ms);
+  for (int index = 0; index < 2000; ++index) {
+    test_.ReplaceClient();
+    test_.StartCreate(fmt::format("/a/queued-{}", index), /*location_count=*/30);
   }
-  SetNetwork(1ms);
+  test_.simulator().RunFor(120ms);
+  test_.UnblockCalls();
+  SetDestinationDiskLatency(1ms);
   test_.simulator().RunFor(5s);
   EXPECT_EQ(GetHitCount("call.refused_rename_replayed") - replay_count, 1);
   EXPECT_EQ(test_.Lookup("/b/0"), kOk);
