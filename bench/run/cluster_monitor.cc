@@ -134,12 +134,12 @@ void ClusterMonitor::RecordRoutes(const pb::RouteUpdate& page, ClusterInterval& 
     PartitionHistory& history =
         partitions_[{route.directory_id(), route.first_hash(), route.last_hash()}];
     if (history.shard == route.shard()) continue;
-    const auto departure = history.departure_times_s_by_shard.find(route.shard());
-    if (departure != history.departure_times_s_by_shard.end() &&
-        interval.end_s - departure->second < kReturnWindowS) {
+    const auto migration = history.migration_times_s_by_shard.find(route.shard());
+    if (migration != history.migration_times_s_by_shard.end() &&
+        interval.end_s - migration->second < kReturnWindowS) {
       ++interval.counters["partition_returns"];
     }
-    history.departure_times_s_by_shard[std::exchange(history.shard, route.shard())] =
+    history.migration_times_s_by_shard[std::exchange(history.shard, route.shard())] =
         interval.end_s;
   }
 }

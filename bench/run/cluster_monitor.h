@@ -34,7 +34,7 @@ class ClusterMonitor {
 
   struct PartitionHistory {
     uint32_t shard = 0;
-    std::map<uint32_t, double> departure_times_s_by_shard;
+    std::map<uint32_t, double> migration_times_s_by_shard;
   };
 
   void SampleNodes(ClusterInterval& interval);

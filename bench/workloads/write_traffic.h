@@ -10,7 +10,7 @@ Random MakeTokenSource(const Generator& generator, TrafficClass traffic_class, u
 
 // Sends the writes of one traffic class into the directories of the namespace, and checks their
 // answers. `time` is the scheduled send time. A removal or rename picks a random entry that this
-// object created, and its creator sends it; if there is none, a creation takes its turn.
+// object created, and its creator sends it; if there is none, a creation replaces it.
 class WriteTraffic {
  public:
   // Objects of one class and process need different values of `stream`.

@@ -66,7 +66,8 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   return id;
 }
 
-// A node whose clock was set back has lower sequences from then on, and is heard after a silence.
+// A node whose clock was set back has lower sequences from then on, and is accepted after a
+// timeout.
 bool NodeTracker::IsOvertaken(const pb::NodeReport& report) const {
   const auto last = last_sequences_.find(report.node());
   return last != last_sequences_.end() && report.sequence() < last->second &&
@@ -175,16 +176,16 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
 
 std::vector<NodeId> NodeTracker::DetectUnresponsiveNodes() {
   const Duration interval = GetReportInterval(editor_.map().nodes().size());
-  // If this process was paused, the silence was its own.
+  // If this process was paused, the missing reports say nothing about the nodes.
   if (loop_.Now() - last_check_ > kMaxCheckGap * interval) listening_since_ = loop_.Now();
   last_check_ = loop_.Now();
   std::vector<NodeId> unresponsive_nodes;
   for (const auto& [id, node] : editor_.map().nodes()) {
     if (!node.up()) continue;
-    const Duration silence = GetUnresponsiveDuration(id);
-    if (silence > kDownTimeout * interval) {
-      MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(silence)));
-    } else if (silence > kProbeTimeout * interval) {
+    const Duration unresponsive_duration = GetUnresponsiveDuration(id);
+    if (unresponsive_duration > kDownTimeout * interval) {
+      MarkDown(node, fmt::format("no report for {:.1f} s", ToSeconds(unresponsive_duration)));
+    } else if (unresponsive_duration > kProbeTimeout * interval) {
       unresponsive_nodes.push_back(id);
     }
   }

@@ -13,7 +13,7 @@
 namespace ridgeway::raft {
 namespace {
 
-// Followers exchange no messages, so each reports its disk stamp to all members this often. That
+// Followers exchange no messages, so each reports its disk version to all members this often. That
 // also keeps open the connections that an election needs.
 constexpr uint64_t kTicksPerDiskVersion = 5;
 
@@ -22,7 +22,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   using HostContext::HostContext;
 
   Status Restore(RecoveredLog recovered) {
-    RIDGEWAY_RETURN_IF_ERROR(witness.Restore(recovered));
+    RIDGEWAY_RETURN_IF_ERROR(rollback_detector.Restore(recovered));
     return directory_.Restore(std::move(recovered.groups));
   }
 
@@ -106,7 +106,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
 void HostImpl::Start() {
   log->SetHandler(this);
-  witness.SaveIfDue();
+  rollback_detector.SaveIfDue();
   directory_.StartRecoveredReplicas();
   tick_time_ = loop.Now();
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
@@ -117,7 +117,7 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
   ByteReader reader(message);
   if (reader.ReadFixed<uint8_t>() != kPacketVersion) reader.Fail();
   const DiskVersion disk_version = ReadDiskVersion(reader);
-  if (reader.ok()) witness.RecordDiskVersion(sender, disk_version);
+  if (reader.ok()) rollback_detector.RecordDiskVersion(sender, disk_version);
   while (!reader.empty()) {
     const Message decoded = ReadMessage(reader);
     if (!reader.ok()) break;
@@ -167,7 +167,7 @@ size_t HostImpl::CountGroupsLedWith(NodeId peer) const {
 }
 
 void HostImpl::ReportRollback() {
-  if (!witness.RecordOwnRollback()) return;
+  if (!rollback_detector.RecordOwnRollback()) return;
   RIDGEWAY_COVER("raft.rollback_detected");
   spdlog::warn("event=old_disk_detected node={} action=[recovering every replica]", node);
   for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
@@ -256,7 +256,7 @@ void HostImpl::Tick() {
     replica.Tick(std::ranges::binary_search(pinning_groups, id));
   }
   snapshot_scheduler_.Tick(pinning_groups);
-  witness.SaveIfDue();
+  rollback_detector.SaveIfDue();
   if (++tick_count_ % kTicksPerDiskVersion == 0) SendDiskVersions();
   if (is_stopping) AdvanceHandover();
 }

@@ -23,7 +23,7 @@ constexpr uint32_t GetListenPort(uint16_t base_port, uint32_t node_number) {
 // Fails unless the ports of `node_count` nodes are valid port numbers.
 Status CheckPortRange(uint16_t base_port, uint32_t node_count);
 
-// The nodes below one directory. Holds a lock on it, so that concurrent commands take turns.
+// The nodes below one directory. Holds a lock on it, which serializes concurrent commands.
 class NodeSet {
  public:
   // `directory` must exist.

@@ -27,7 +27,7 @@ class OutageDetector {
                    now - unresponsive_since_ >= GetMinOutageDuration(now);
   }
 
-  // A reply has stated an overload, so a silence may be a queue.
+  // A reply has stated an overload, so a missing reply may only be queued.
   void OnOverload(TimePoint now) { cooldown_end_ = now + kCooldownDuration; }
 
   // Returns true if this frame ends an outage.

@@ -21,7 +21,7 @@ constexpr Duration kMaxRetransmissionTimeout = 2s;
 // measured timeout does not double, or three lost datagrams on a slow network would cost a second.
 constexpr Duration kInitialBackoffTimeout = 20ms;
 
-// A shorter silence is a failover or a queue, about which not all clients may ask at once.
+// A shorter outage is a failover or a queue, about which not all clients may ask at once.
 constexpr Duration kMinUnresponsiveDuration = 500ms;
 
 void RecordFailure(Call& call, bool needs_token) {
@@ -107,7 +107,7 @@ Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoin
   return hot_target.value_or(ChooseReplica(replicas, binding.tried_replicas, random, now));
 }
 
-// All clients leave a slow leader together, and must not all turn to the same follower.
+// All clients leave a slow leader together, and must not all switch to the same follower.
 const Address& RetryPolicy::ChooseReplica(const ReplicaSet& replicas,
                                           ReplicaSet::Mask tried_replicas, uint64_t random,
                                           TimePoint now) const {

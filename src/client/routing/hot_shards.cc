@@ -45,7 +45,7 @@ std::optional<Address> HotShards::ChooseFromPlans(ShardId shard, EventLoop& loop
 }
 
 // A client that reads almost only hot shards is one of many that read the same paths in the same
-// order. They all turn to the next shard at once, before any reply can tell them that it is hot. So
+// order. They all move to the next shard at once, before any reply can tell them that it is hot. So
 // its first reads of another shard use the targets of the last one.
 // Each prediction that stays unconfirmed quadruples the consecutive hot reads that the next needs.
 const ReadPlan* HotShards::PredictPlan(ShardId shard) {

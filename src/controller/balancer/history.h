@@ -89,7 +89,7 @@ struct BalancerHistory {
   uint64_t last_action_id = 0;
   // By directory id and first hash. Its iteration order must not affect a decision.
   absl::node_hash_map<std::pair<EntryId, NameHash>, PartitionHistory> partitions;
-  std::map<EntryId, std::vector<MigrationRecord>> departures;
+  std::map<EntryId, std::vector<MigrationRecord>> migration_records;
   std::list<PlannedMove> moves;
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;

@@ -34,7 +34,7 @@ void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
 
 void RecordMigration(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
   partition.history->load_frozen_until = round.now() + kLoadFreezeTime;
-  round.history().departures[partition.route->directory_id()].push_back(
+  round.history().migration_records[partition.route->directory_id()].push_back(
       {move.range, move.source, round.now()});
 }
 
@@ -75,12 +75,12 @@ void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partiti
 
 void TrackPlannedMoves(PlanningRound& round) {
   BalancerHistory& history = round.history();
-  for (auto& [directory_id, departures] : history.departures) {
-    std::erase_if(departures, [&](const MigrationRecord& departure) {
-      return round.now() - departure.time >= round.options().return_delay;
+  for (auto& [directory_id, migration_records] : history.migration_records) {
+    std::erase_if(migration_records, [&](const MigrationRecord& record) {
+      return round.now() - record.time >= round.options().return_delay;
     });
   }
-  std::erase_if(history.departures, [](const auto& item) { return item.second.empty(); });
+  std::erase_if(history.migration_records, [](const auto& item) { return item.second.empty(); });
   history.moves.remove_if([&](PlannedMove& move) { return !UpdateMove(round, move); });
 
   round.model().SumUsage();

@@ -47,19 +47,19 @@ bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usa
 bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range,
                                     const Shard& shard) const {
   const EntryId directory_id = partition.route->directory_id();
-  const auto is_recent = [&](const pb::DepartedPartition& departure) {
-    return departure.directory_id() == directory_id &&
-           range.Overlaps({departure.first_hash(), departure.last_hash()}) &&
-           departure.age_ms() * 1ms < options_.return_delay;
+  const auto is_recent = [&](const pb::DepartedPartition& record) {
+    return record.directory_id() == directory_id &&
+           range.Overlaps({record.first_hash(), record.last_hash()}) &&
+           record.age_ms() * 1ms < options_.return_delay;
   };
   // The shard's report survives a failover of the controller, but it can lag behind the history.
   if (shard.report != nullptr && std::ranges::any_of(shard.report->departures(), is_recent)) {
     return true;
   }
-  const auto found = history_.departures.find(directory_id);
-  return found != history_.departures.end() &&
-         std::ranges::any_of(found->second, [&](const MigrationRecord& departure) {
-           return departure.shard == shard.id && departure.range.Overlaps(range);
+  const auto found = history_.migration_records.find(directory_id);
+  return found != history_.migration_records.end() &&
+         std::ranges::any_of(found->second, [&](const MigrationRecord& record) {
+           return record.shard == shard.id && record.range.Overlaps(range);
          });
 }
 

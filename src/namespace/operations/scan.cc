@@ -7,8 +7,8 @@
 namespace ridgeway {
 namespace {
 
-// A page ends after the entry that passes either limit, which keeps one turn near 100 us. With the
-// largest entry and a route correction, the reply stays below kMaxReplyFrameBytes.
+// A page ends after the entry that passes either limit, which keeps one time slice near 100 us.
+// With the largest entry and a route correction, the reply stays below kMaxReplyFrameBytes.
 constexpr size_t kPageBytes = 24 << 10;
 constexpr size_t kMaxVisitedCount = 2048;
 // The client prefixes each item of a page with the request's path.

@@ -36,7 +36,8 @@ RelayTree::Level RelayTree::FindLevel(size_t position) const {
   return level;
 }
 
-// A level's nodes are dealt to the level above in turn, which keeps the subtrees equal in size.
+// A level's nodes are assigned round-robin to the level above, which keeps the subtrees equal in
+// size.
 std::vector<NodeId> RelayTree::GetChildren(NodeId node) const {
   size_t first_position = 0;
   size_t stride = 1;

@@ -92,8 +92,8 @@ void RelayQueue::SendBatch() {
                      batch.reads.frame());
 }
 
-// Replicas take turns, but one that is slow or silent gets no more batches than the others have in
-// flight.
+// Replicas are chosen round-robin, but a slow or unresponsive one gets no more batches than the
+// others have in flight.
 NodeId RelayQueue::ChooseReplica() {
   const ClusterMap& map = context_.cluster.map();
   const pb::GroupRecord* group = map.FindGroup(shard_);

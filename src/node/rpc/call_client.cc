@@ -247,7 +247,7 @@ void CallClient::SendProbes(Destination& destination) {
   }
 }
 
-// If a call of the lane `priority` is overdue, asks about all of them and returns true.
+// If a call with `priority` is overdue, asks about all of them and returns true.
 bool CallClient::ProbeOverdueCalls(Destination& destination, PeerPriority priority) {
   const TimePoint now = loop_.Now();
   const NodeId leader = GetPresumedLeader(destination.group);

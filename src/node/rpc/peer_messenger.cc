@@ -10,7 +10,7 @@ namespace {
 // Larger node messages are maps, and must not delay heartbeats.
 constexpr size_t kMaxUrgentNodeMessageBytes = 64 << 10;
 
-PeerPriority ChooseLane(const std::string& body) {
+PeerPriority ChoosePriority(const std::string& body) {
   return body.size() > kMaxUrgentNodeMessageBytes ? PeerPriority::kBulk : PeerPriority::kUrgent;
 }
 
@@ -40,12 +40,12 @@ void PeerMessenger::BroadcastNodeMessage(const std::vector<NodeId>& peers,
                                          const pb::NodeMessage& message) {
   const std::string body = message.SerializeAsString();
   for (const NodeId peer : peers)
-    SendOnChannel(peer, ChooseLane(body), PeerChannel::kNode, {}, body);
+    SendOnChannel(peer, ChoosePriority(body), PeerChannel::kNode, {}, body);
 }
 
 void PeerMessenger::SendNodeMessage(const Address& address, const pb::NodeMessage& message) {
   const std::string body = message.SerializeAsString();
-  Transmit(address, kNoNode, ChooseLane(body), PeerChannel::kNode, {}, body);
+  Transmit(address, kNoNode, ChoosePriority(body), PeerChannel::kNode, {}, body);
 }
 
 void PeerMessenger::Transmit(const Address& address, NodeId receiver, PeerPriority priority,

@@ -69,7 +69,7 @@ bool Election::DecidePreVote(NodeId candidate, const Message& request) {
   if (request.sequence - 1 > state_.term) state_.BecomeFollower(request.sequence - 1);
   if (state_.is_recovering) return false;
   if (!IsUpToDate(request.position)) {
-    // The candidate cannot win, so this replica need not wait for its turn.
+    // The candidate cannot win, so this replica need not wait for its campaign slot.
     if (state_.role == Role::kFollower && state_.CanCampaign()) ScheduleCampaign({});
     return false;
   }
@@ -198,8 +198,8 @@ uint64_t Election::GetCampaignTerm() const {
   return std::max(state_.term, state_.metadata.abstention_term) + 1;
 }
 
-// Gives each voter but the previous leader its own turn. The order differs between groups, which
-// spreads the leaderships of a failed node.
+// Gives each voter but the previous leader its own campaign slot. The order differs between groups,
+// which spreads the leaderships of a failed node.
 Duration Election::GetStaggerDelay() const {
   size_t candidate_count = 0;
   size_t rank = 0;

@@ -9,7 +9,7 @@ namespace ridgeway::raft {
 // Every replica starts with a disk that may be old, and counts toward no quorum until one of these
 // holds:
 //
-// 1. Its disk epoch is unchanged, and no witness that it reaches (at least one) saw a later state.
+// 1. Its disk epoch is unchanged, and no peer that it reaches (at least one) saw a later state.
 //    It has then forgotten nothing.
 // 2. Every other voter has reported its term and its last position. Their maxima bound what this
 //    replica may have voted for and acknowledged.

@@ -31,7 +31,7 @@ struct Conditions {
   bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
   bool is_batching = false;  // The event loop is under load, so further messages follow soon.
 
-  // Until this time silence proves nothing, since the local event loop itself was delayed.
+  // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
 };
 

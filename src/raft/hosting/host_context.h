@@ -18,8 +18,8 @@ class HostContext {
         node(host_options.node),
         options(host_options.raft),
         log(std::move(shared_log)),
-        witness(loop, *log),
-        outbox(transport, witness) {}
+        rollback_detector(loop, *log),
+        outbox(transport, rollback_detector) {}
   virtual ~HostContext() = default;
 
   // Flushes the replica of `group`, and then the outbox, later in this loop iteration.
@@ -48,7 +48,7 @@ class HostContext {
   const NodeId node;
   const Options options;
   const std::unique_ptr<SharedLog> log;
-  RollbackDetector witness;
+  RollbackDetector rollback_detector;
   Outbox outbox;
 
   bool is_stopping = false;

@@ -27,8 +27,8 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   void HandleMessage(NodeId sender, const Message& message);
   void Tick(bool is_pinning);
 
-  // Applies one turn of entries, reports to the state machine and sends what is due. Returns the
-  // time of the next flush, unless an input comes first.
+  // Applies entries for one time slice, reports to the state machine and sends what is due. Returns
+  // the time of the next flush, unless an input comes first.
   TimePoint Flush();
 
   // Starts the confirmation of the reads since the last call. The result is that of Flush.

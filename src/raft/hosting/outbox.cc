@@ -63,7 +63,7 @@ std::string& Outbox::GetPacket(Destination destination) {
   return packet;
 }
 
-// The header is written last, so that its stamp covers every acknowledgement in the packet.
+// The header is written last, so that its disk version covers every acknowledgement in the packet.
 void Outbox::SendPacket(Destination destination, std::string& packet) {
   header_.clear();
   AppendFixed(kPacketVersion, header_);

@@ -17,8 +17,8 @@ inline constexpr uint8_t kPacketVersion = 1;
 // Coalesces the messages of all groups into one packet for each peer, priority and flush.
 class Outbox {
  public:
-  Outbox(Transport& transport, const RollbackDetector& witness)
-      : transport_(transport), rollback_detector_(witness) {}
+  Outbox(Transport& transport, const RollbackDetector& rollback_detector)
+      : transport_(transport), rollback_detector_(rollback_detector) {}
 
   void Add(NodeId peer, const Message& message);
 

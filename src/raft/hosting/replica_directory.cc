@@ -32,13 +32,13 @@ Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup>&& groups) {
 void ReplicaDirectory::StartRecoveredReplicas() {
   for (const GroupId id : std::exchange(uncleared_tombstones_, {})) host_.log->Reset(id, 0, 0);
   // Nothing else uses the scan executor yet, so two snapshots load at a time.
-  bool uses_scan_lane = false;
+  bool uses_scan_executor = false;
   for (auto& [id, group] : std::exchange(recovered_groups_, {})) {
     HostedReplica& replica = replicas_.try_emplace(id, host_, id, group).first->second;
     group = {};
-    replica.GetSnapshots().Load(uses_scan_lane ? BackgroundExecutor::kScan
-                                               : BackgroundExecutor::kRecovery);
-    uses_scan_lane = !uses_scan_lane;
+    replica.GetSnapshots().Load(uses_scan_executor ? BackgroundExecutor::kScan
+                                                   : BackgroundExecutor::kRecovery);
+    uses_scan_executor = !uses_scan_executor;
   }
 }
 
@@ -74,7 +74,8 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
 }
 
 HostedReplica& ReplicaDirectory::CreateReplica(GroupId id, NodeId creator) {
-  PersistentState persistent{.metadata = {.trusted_epoch = host_.witness.GetFirstEpoch()}};
+  PersistentState persistent{
+      .metadata = {.trusted_epoch = host_.rollback_detector.GetFirstEpoch()}};
   if (auto tombstone = tombstones_.extract(id)) {
     RIDGEWAY_COVER("raft.replica_added_again");
     persistent = std::move(tombstone.mapped());
@@ -102,11 +103,11 @@ bool ReplicaDirectory::ShouldCreateReplica(const Message& message) const {
 
 void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version,
                                            const Message& query) {
-  Message reply{
-      .type = MessageType::kRecoveryReply,
-      .flags = GetFlagIf(host_.witness.HasRolledBack(sender, disk_version), kRollbackSeen),
-      .group = query.group,
-      .nonce = query.nonce};
+  Message reply{.type = MessageType::kRecoveryReply,
+                .flags = GetFlagIf(host_.rollback_detector.HasRolledBack(sender, disk_version),
+                                   kRollbackSeen),
+                .group = query.group,
+                .nonce = query.nonce};
   KnownPosition newest;
   if (const HostedReplica* replica = FindReplica(query.group)) {
     reply.term = replica->GetTerm();

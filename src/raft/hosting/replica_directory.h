@@ -26,7 +26,7 @@ class ReplicaDirectory {
   // See Host::BootstrapGroup.
   void Bootstrap(GroupId id, const std::vector<NodeId>& voters);
 
-  // `stamp` is from the packet that carried `message`.
+  // `disk_version` is from the packet that carried `message`.
   void HandleMessage(NodeId sender, const DiskVersion& disk_version, const Message& message);
 
  private:

@@ -35,7 +35,7 @@ class ReplicaEnvironment : public Environment {
     }
   }
 
-  uint64_t GetDiskEpoch() const final { return host_.witness.GetEpoch(); }
+  uint64_t GetDiskEpoch() const final { return host_.rollback_detector.GetEpoch(); }
   void ReportRollback() final { host_.ReportRollback(); }
 
  protected:

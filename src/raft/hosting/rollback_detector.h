@@ -10,7 +10,7 @@
 
 namespace ridgeway::raft {
 
-// How far a node's disk has advanced. Every packet starts with its sender's stamp, so a peer that
+// How far a node's disk has advanced. Every packet starts with its sender's version, so a peer that
 // has received a vote or an acknowledgement has also witnessed the sync behind it.
 struct DiskVersion {
   uint64_t boot_nonce = 0;
@@ -23,7 +23,7 @@ struct DiskVersion {
 void AppendDiskVersion(const DiskVersion& disk_version, std::string& output);
 DiskVersion ReadDiskVersion(ByteReader& reader);
 
-// Keeps the evidence that a disk has gone back in time: for this node, and as a witness for its
+// Keeps the evidence that a disk has gone back in time: for this node, and for its
 // peers. The evidence is the node metadata of the shared log.
 class RollbackDetector {
  public:
@@ -54,7 +54,7 @@ class RollbackDetector {
 
  private:
   struct Peer {
-    // The newest stamp of each of the last few boots, whose packets may arrive interleaved.
+    // The newest version of each of the last few boots, whose packets may arrive interleaved.
     std::vector<DiskVersion> boots;
     uint64_t unsaved_commit_count = 0;
   };

@@ -8,8 +8,8 @@
 namespace ridgeway::raft {
 
 // Starts the due snapshots of a node's replicas, one at a time and in round-robin order. Nodes on
-// one storage device also take turns. Each tick renews the device lock, so a paused node loses it.
-// An overdue snapshot waits for the lock only on a nearly full disk, and for a limited time.
+// one storage device also share a lock. Each tick renews the device lock, so a paused node loses
+// it. An overdue snapshot waits for the lock only on a nearly full disk, and for a limited time.
 class SnapshotScheduler {
  public:
   SnapshotScheduler(HostContext& host, ReplicaDirectory& directory)

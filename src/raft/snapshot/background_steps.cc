@@ -15,7 +15,7 @@ void BackgroundSteps::Run(Step step, Callback done, absl::AnyInvocable<Duration(
 
 void BackgroundSteps::QueueStep(const std::shared_ptr<Job>& job) {
   loop_.RunInBackground(
-      lane_, [job] { job->has_more = job->step(); }, guard_.Wrap([this, job] {
+      executor_, [job] { job->has_more = job->step(); }, guard_.Wrap([this, job] {
         if (!job->has_more.ok() || !*job->has_more) return job->done(job->has_more.status());
         if (!job->get_delay) return QueueStep(job);
         loop_.StartTimer(job->get_delay(), guard_.Wrap([this, job] { QueueStep(job); }));

@@ -15,7 +15,8 @@ class BackgroundSteps {
   using Step = absl::AnyInvocable<Result<bool>()>;
   using Callback = absl::AnyInvocable<void(const Status&)>;
 
-  BackgroundSteps(EventLoop& loop, BackgroundExecutor executor) : loop_(loop), lane_(executor) {}
+  BackgroundSteps(EventLoop& loop, BackgroundExecutor executor)
+      : loop_(loop), executor_(executor) {}
 
   // Runs `done` on the loop after the last step or the first error. It may destroy this object.
   // `get_delay`, if set, is called on the loop and returns the time to wait before the next step.
@@ -27,7 +28,7 @@ class BackgroundSteps {
   void QueueStep(const std::shared_ptr<Job>& job);
 
   EventLoop& loop_;
-  const BackgroundExecutor lane_;
+  const BackgroundExecutor executor_;
   CallbackGuard guard_;
 };
 

@@ -17,9 +17,9 @@ struct ShardCaller::RoutedCall {
 };
 
 void ShardCaller::Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
-                       ShardReplyCallback done, PeerPriority lane) {
+                       ShardReplyCallback done, PeerPriority priority) {
   context_.node.caller.Call(
-      shard, request.SerializeAsString(), lane, timeout,
+      shard, request.SerializeAsString(), priority, timeout,
       guard_.Wrap([done = std::move(done)](const Result<std::string_view>& bytes) mutable {
         pb::ShardReply reply;
         if (!bytes.ok() || !reply.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {

@@ -17,7 +17,7 @@ class ShardCaller {
   explicit ShardCaller(const ShardContext& context) : context_(context), locator_(context) {}
 
   void Call(ShardId shard, const pb::ShardRequest& request, Duration timeout,
-            ShardReplyCallback done, PeerPriority lane = PeerPriority::kUrgent);
+            ShardReplyCallback done, PeerPriority priority = PeerPriority::kUrgent);
 
   // Best effort: a participant that misses this learns of the abort from its own status query.
   void SendAbort(ShardId shard, const pb::TransactionId& transaction);

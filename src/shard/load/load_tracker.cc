@@ -160,11 +160,11 @@ void LoadTracker::DecayRates() {
 
 void LoadTracker::ObserveMigration(const pb::Route& route) {
   if (migration_records_.size() == kMaxMigrationRecordCount) migration_records_.pop_front();
-  pb::DepartedPartition departure;
-  departure.set_directory_id(route.directory_id());
-  departure.set_first_hash(route.first_hash());
-  departure.set_last_hash(route.last_hash());
-  migration_records_.emplace_back(context_.loop.Now(), std::move(departure));
+  pb::DepartedPartition record;
+  record.set_directory_id(route.directory_id());
+  record.set_first_hash(route.first_hash());
+  record.set_last_hash(route.last_hash());
+  migration_records_.emplace_back(context_.loop.Now(), std::move(record));
 }
 
 void LoadTracker::SetHints(const pb::BalancerHints& hints) {
@@ -194,13 +194,13 @@ void LoadTracker::AddMigrationRecords(pb::ShardLoad& report) {
   std::erase_if(migration_records_,
                 [now](const auto& item) { return now - item.first >= kMigrationRecordLifetime; });
   if (!context_.group.IsLeader()) return;
-  for (auto& [time, departure] : migration_records_) {
-    departure.set_age_ms((now - time) / 1ms);
-    *report.add_departures() = departure;
+  for (auto& [time, record] : migration_records_) {
+    record.set_age_ms((now - time) / 1ms);
+    *report.add_departures() = record;
   }
 }
 
-// Reports the hottest partitions first. If not all of the others fit, they take turns.
+// Reports the hottest partitions first. If not all of the others fit, they rotate.
 void LoadTracker::AddPartitions(pb::ShardLoad& report) {
   const bool is_leader = context_.group.IsLeader();
   if (!is_leader && partitions_.empty()) return;
@@ -215,9 +215,10 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
   }
   std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) { return item.first.cpu; });
   if (ranked.size() > kMaxReportedPartitionCount) {
-    constexpr size_t kTurnSize = kMaxReportedPartitionCount / 2;
-    const auto first = ranked.begin() + kTurnSize;
-    next_partition_index_ = (next_partition_index_ + kTurnSize) % (ranked.size() - kTurnSize);
+    constexpr size_t kRotatingPartitionCount = kMaxReportedPartitionCount / 2;
+    const auto first = ranked.begin() + kRotatingPartitionCount;
+    next_partition_index_ = (next_partition_index_ + kRotatingPartitionCount) %
+                            (ranked.size() - kRotatingPartitionCount);
     std::rotate(first, first + next_partition_index_, ranked.end());
     ranked.resize(kMaxReportedPartitionCount);
   }

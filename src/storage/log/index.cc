@@ -5,7 +5,7 @@
 namespace ridgeway::wal {
 namespace {
 
-// Each extent costs one disk read, and the lane has other work.
+// Each extent costs one disk read, and the executor has other work.
 constexpr size_t kMaxExtentsPerRead = 1024;
 
 void ClipFront(LogIndex first_index, Extent& extent) {

@@ -179,8 +179,8 @@ TEST_P(BalancerTest, ReadHotDirectoryIsSplitAndTopShowsIt) {
   EXPECT_GT(top.partitions(0).entry_count(), 0);
 }
 
-TEST_P(BalancerTest, ShardReportsDeparturesForAMinuteAcrossAFailover) {
-  const auto count_departures = [this] {
+TEST_P(BalancerTest, ShardReportsMigrationRecordsForAMinuteAcrossAFailover) {
+  const auto count_migration_records = [this] {
     ClusterMember& leader = *cluster_->FindMember(GetLeaderIndex(kFirstShard));
     return leader.replicas().FindReplica(kFirstShard)->CreateLoadReport().departures_size();
   };
@@ -188,10 +188,10 @@ TEST_P(BalancerTest, ShardReportsDeparturesForAMinuteAcrossAFailover) {
   ASSERT_TRUE(Split("/moved", kNodeCount).ok());
   cluster_->StopNode(GetLeaderIndex(kFirstShard));
   simulator_.RunFor(50s);
-  EXPECT_EQ(count_departures(), kNodeCount - 1);
+  EXPECT_EQ(count_migration_records(), kNodeCount - 1);
   // The replica that replaces the stopped one replays the log, so its minute starts later.
   simulator_.RunFor(60s);
-  EXPECT_EQ(count_departures(), 0);
+  EXPECT_EQ(count_migration_records(), 0);
 }
 
 TEST_P(BalancerTest, NothingHappensWhileItIsOff) {

@@ -72,7 +72,7 @@ void TraceCluster::SplitHotDirectory(const std::string& path, double writes_per_
   for (const Fragment& fragment : plan.fragments) request.add_cut_hashes(fragment.range.first);
   Split(source, request);
   for (const Fragment& fragment : plan.fragments) {
-    PutPartition(path, fragment.range, fragment.shard).departures[source] = now_;
+    PutPartition(path, fragment.range, fragment.shard).migration_times[source] = now_;
   }
   pb::HotDirectorySplit& split = *unreported_loads_[source].add_hot_splits();
   split.set_path(path);
@@ -185,7 +185,7 @@ void TraceCluster::Split(ShardId shard, const pb::SplitRequest& request) {
     const HashRange range = GetRange(low.route);
     if (range.first == cut || low.route.shard() != shard) continue;
     PutPartition(request.path(), {range.first, cut - 1}, shard);
-    PutPartition(request.path(), {cut, range.last}, shard).departures = low.departures;
+    PutPartition(request.path(), {cut, range.last}, shard).migration_times = low.migration_times;
     ReassignCells(std::exchange(low.cell_indexes, {}));
   }
 }
@@ -228,12 +228,12 @@ void TraceCluster::FinishMigrations() {
   std::erase_if(migrations_, [this](const Migration& migration) {
     if (migration.end > now_) return false;
     Partition& partition = partitions_.at(migration.partition);
-    const auto departure = partition.departures.find(migration.destination);
+    const auto record = partition.migration_times.find(migration.destination);
     result_.return_count +=
-        departure != partition.departures.end() && now_ - departure->second < 60s;
+        record != partition.migration_times.end() && now_ - record->second < 60s;
     ++result_.move_count;
     result_.last_move_time = now_ - replay_start_;
-    partition.departures[partition.route.shard()] = now_;
+    partition.migration_times[partition.route.shard()] = now_;
     partition.route.set_shard(migration.destination);
     partition.route.set_version(++version_);
     FinishAction(migration.action_id, true);
@@ -303,13 +303,13 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
 
 void TraceCluster::DescribeMigrations(const Partition& partition,
                                       std::map<ShardId, pb::ShardLoad>& loads) const {
-  for (const auto& [shard, time] : partition.departures) {
+  for (const auto& [shard, time] : partition.migration_times) {
     if (now_ - time >= 60s) continue;
-    pb::DepartedPartition& departure = *loads[shard].add_departures();
-    departure.set_directory_id(partition.route.directory_id());
-    departure.set_first_hash(partition.route.first_hash());
-    departure.set_last_hash(partition.route.last_hash());
-    departure.set_age_ms((now_ - time) / 1ms);
+    pb::DepartedPartition& record = *loads[shard].add_departures();
+    record.set_directory_id(partition.route.directory_id());
+    record.set_first_hash(partition.route.first_hash());
+    record.set_last_hash(partition.route.last_hash());
+    record.set_age_ms((now_ - time) / 1ms);
   }
 }
 

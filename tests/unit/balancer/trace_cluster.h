@@ -29,7 +29,7 @@ class TraceCluster {
   struct Partition {
     pb::Route route;
     std::vector<size_t> cell_indexes;
-    std::map<ShardId, TimePoint> departures;
+    std::map<ShardId, TimePoint> migration_times;
     TimePoint measurement_time;  // Earlier reports have no entry count for it.
   };
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;

@@ -65,7 +65,7 @@ TEST_F(NestingTest, RandomRenamesAreRefusedOnlyNearTheLimitAndNeverPassIt) {
   EXPECT_GT(refusal_count, 5);
 }
 
-TEST_F(NestingTest, DirectoriesThatTakeTurnsAsTheParentAreNeverRefused) {
+TEST_F(NestingTest, DirectoriesThatAlternateAsTheParentAreNeverRefused) {
   const std::string below_first = CreateChain("/first", 15) + "/second";
   const std::string below_second = CreateChain("/second", 15) + "/first";
   for (int round = 0; round < 50; ++round) {

@@ -377,7 +377,7 @@ TEST_F(HostTest, FollowerBehindTheCompactedLogGetsASnapshot) {
   EXPECT_EQ(cluster.GetStatus(3, kGroup).snapshot_count, 1);
 }
 
-TEST_F(HostTest, SnapshotTransferStartsAgainAfterALongOutageOfTheBulkLane) {
+TEST_F(HostTest, SnapshotTransferStartsAgainAfterALongOutageOfTheBulkConnection) {
   cluster.GetMachine(3).Kill();
   WriteUntilCompacted();
   cluster.GetNetwork().SetFilter([](const simulation::Message& message) {
@@ -421,7 +421,7 @@ TEST_F(HostTest, RestoredCopyDoesNotVote) {
   ExpectNoProgressUntilFirstNodeReturns();
 }
 
-TEST_F(HostTest, WitnessedRollbackDoesNotVoteEvenAfterASecondRestart) {
+TEST_F(HostTest, DetectedRollbackDoesNotVoteEvenAfterASecondRestart) {
   GetDisk(2).RollBack(CommitWithoutThirdNode());
   StartNode(2);
   RunFor(1s);

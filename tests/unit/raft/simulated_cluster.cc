@@ -35,8 +35,8 @@ class SimulatedCluster::Node final : private Transport,
   std::map<GroupId, CheckedMachine> machines;
 
  private:
-  void Send(NodeId peer, PeerPriority lane, std::string_view message) override {
-    process_.GetPeerNetwork().Send(cluster_.GetAddress(peer), lane, {}, message);
+  void Send(NodeId peer, PeerPriority priority, std::string_view message) override {
+    process_.GetPeerNetwork().Send(cluster_.GetAddress(peer), priority, {}, message);
   }
 
   void OnPeerMessage(const Address& sender, std::string_view message) override {

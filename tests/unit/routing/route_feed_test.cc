@@ -56,7 +56,7 @@ TEST(RouteFeedTest, RepeatsAnAnnouncedRouteUntilTheMapHasIt) {
   EXPECT_FALSE(feed.HasChanges(position));
 }
 
-TEST(RouteFeedTest, ManyAnnouncementsTakeTurnsAndExpire) {
+TEST(RouteFeedTest, ManyAnnouncementsRotateAndExpire) {
   RouteFeed feed;
   uint64_t position = feed.GetEndPosition();
   for (ShardId shard = 1; shard <= 60; ++shard) {

@@ -62,7 +62,7 @@ TEST_F(LinuxEventLoopTest, StaleTimerIdCancelsNothing) {
   EXPECT_TRUE(WaitForEvents(2));
 }
 
-TEST_F(LinuxEventLoopTest, LaneKeepsItsOrderAndDoesNotWaitForAnother) {
+TEST_F(LinuxEventLoopTest, ExecutorKeepsItsOrderAndDoesNotWaitForAnother) {
   std::promise<void> log_done;
   loop->RunInBackground(
       BackgroundExecutor::kBulk, [&] { log_done.get_future().wait(); }, RecordEvent("bulk 1"));
@@ -74,7 +74,7 @@ TEST_F(LinuxEventLoopTest, LaneKeepsItsOrderAndDoesNotWaitForAnother) {
   EXPECT_THAT(events, ElementsAre("bulk 1", "bulk 2"));
 }
 
-TEST_F(LinuxEventLoopTest, RecoveryWorkKeepsTheOrderOfTheBulkLaneOnAnotherThread) {
+TEST_F(LinuxEventLoopTest, RecoveryWorkKeepsTheOrderOfTheBulkExecutorOnAnotherThread) {
   constexpr size_t kJobCount = 300;
   std::vector<size_t> order;
   std::set<std::thread::id> threads;

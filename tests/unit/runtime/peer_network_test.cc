@@ -11,8 +11,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 void SendMessage(TestNode& sender, const TestNode& receiver, std::string_view body,
-                 PeerPriority lane = PeerPriority::kUrgent) {
-  sender.endpoint->GetPeerNetwork().Send(receiver.address, lane, "", body);
+                 PeerPriority priority = PeerPriority::kUrgent) {
+  sender.endpoint->GetPeerNetwork().Send(receiver.address, priority, "", body);
 }
 
 TEST_F(PeerNetworkTest, MessagesArriveInOrderAndRepliesShareTheConnection) {

@@ -178,7 +178,7 @@ TEST_F(ShardStateTest, UnknownSnapshotBlockKindIsAVersionMismatch) {
   EXPECT_EQ(loader->AddBlock("").code(), ErrorCode::kCorruption);
 }
 
-// The write was in the log, or parked, before its leader knew of the fence.
+// The write was in the log, or queued, before its leader knew of the fence.
 TEST_F(ShardStateTest, FenceSurvivesASnapshotAndRefusesOnlyTheWritesThatItCovers) {
   Write(Operation::kMkdir, "/a");
   pb::Fence fence;

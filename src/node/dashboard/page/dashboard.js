@@ -13,7 +13,7 @@ const MIN_TIMELINE_SPAN_US = 60e6;
 const TIMELINE_UNIT_US = 10e6;
 const MIN_HEAT_SCALE_CORES = 0.01;
 const HEAT_COLORS = [[38, 50, 78], [98, 58, 130], [196, 72, 104], [246, 138, 62], [253, 226, 110]];
-const LANES = [
+const EVENT_CATEGORIES = [
   {label: "Splits", color: "#6cb2ff", pattern: /split/},
   {label: "Migrations", color: "#f6a04d", pattern: /migrate/},
   {label: "Merges", color: "#56c98a", pattern: /merge/},
@@ -43,7 +43,8 @@ const formatDateTime = (us) => `${formatDate(us)} ${formatTime(us)}`;
 const formatGibibytes = (bytes) => bytes === null ? "–" : `${(bytes / 2 ** 30).toFixed(2)} GiB`;
 const renderChildren = (id, children) => patchChildren(getElement(id), children);
 const findShard = (id) => snapshot.shards[id - 1];
-const getLane = (event) => LANES.find((lane) => lane.pattern.test(event.kind)) ?? LANES.at(-1);
+const getCategory = (event) =>
+  EVENT_CATEGORIES.find((category) => category.pattern.test(event.kind)) ?? EVENT_CATEGORIES.at(-1);
 
 function createSwatch(color) {
   const swatch = createElement("i", "swatch");
@@ -272,7 +273,7 @@ function renderEvents() {
                 {disabled: end === matches.length, value: matches[end]?.sequence});
   renderTable("events", [
     ["Time", "text", (event) => event.dateTime],
-    ["Kind", "text", (event) => [createSwatch(getLane(event).color), event.kind]],
+    ["Kind", "text", (event) => [createSwatch(getCategory(event).color), event.kind]],
     ["Action", "long", (event) => event.description],
     ["Reason", "long", (event) => event.reason],
   ], matches.slice(first, end), "sequence");
@@ -285,20 +286,21 @@ function renderTimeline(matches) {
   // Age is on a logarithmic scale, so that a recent burst is not reduced to one mark.
   const axisLength = Math.log1p(spanUs / TIMELINE_UNIT_US);
   const createMark = (event) => {
-    const mark = createSwatch(getLane(event).color);
+    const mark = createSwatch(getCategory(event).color);
     const ageUs = Math.max(endUs - event.wall_time_us, 0);
     mark.style.right = `${100 * Math.log1p(ageUs / TIMELINE_UNIT_US) / axisLength}%`;
     const tooltip = `${event.dateTime} ${event.kind}\n${event.description}\n${event.reason}`;
     return setData(mark, {key: event.sequence, tooltip});
   };
-  const createLane = (label, className, children) =>
-    createElement("div", "lane", createElement("span", "", label),
+  const createTimelineRow = (label, className, children) =>
+    createElement("div", "timeline-row", createElement("span", "", label),
                   createElement("div", className, ...children));
   const formatTick = (us) => formatDate(us) === formatDate(endUs) ? formatTime(us) : formatDate(us);
   renderChildren("timeline", [
-    ...LANES.map((lane) => createLane(
-      lane.label, "track", matches.filter((event) => getLane(event) === lane).map(createMark))),
-    createLane("", "axis", [1, 0.75, 0.5, 0.25, 0].map((position) => createElement(
+    ...EVENT_CATEGORIES.map((category) => createTimelineRow(
+      category.label, "track",
+      matches.filter((event) => getCategory(event) === category).map(createMark))),
+    createTimelineRow("", "axis", [1, 0.75, 0.5, 0.25, 0].map((position) => createElement(
       "span", "", formatTick(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength)))))]);
 }
 

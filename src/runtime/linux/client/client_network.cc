@@ -27,10 +27,10 @@ constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxLockHoldTime = 500ms;
 constexpr Duration kMaxSharedFetchWait = 5s;
 
-// Far below the usage limits of AES-GCM, even if each request draws a whole train.
+// Far below the usage limits of AES-GCM, even if each request gets a reply of the maximum size.
 constexpr uint32_t kMaxDatagramsPerTicket = 1 << 24;
 
-// One lost datagram of an otherwise idle client is no silence.
+// One lost datagram of an otherwise idle client does not make a node unresponsive.
 constexpr uint32_t kMinUnansweredDatagramCount = 3;
 
 struct SharedState {

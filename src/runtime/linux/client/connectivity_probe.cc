@@ -96,7 +96,7 @@ void ConnectivityProbe::OnReply(const Address& /*node*/, DatagramType /*type*/,
   RecordResult(/*is_blocked=*/false);
 }
 
-// A firewall may refuse datagrams too, so a refusal counts as silence.
+// A firewall may refuse datagrams too, so a refusal counts as no response.
 void ConnectivityProbe::OnRefused(const Address& /*node*/) {}
 
 void ConnectivityProbe::RecordResult(bool is_blocked) {

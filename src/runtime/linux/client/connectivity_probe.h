@@ -13,7 +13,7 @@ namespace ridgeway {
 // Finds out why datagrams get no reply, with the cheapest test first:
 //
 //   1. A bare TCP connect fails: the node or the network is down. Nothing changes.
-//   2. A ping is answered: the silence is over. Nothing changes.
+//   2. A ping is answered: the node is responsive again. Nothing changes.
 //   3. A ping with a new ticket is answered: the old tickets are obsolete, if their key differs.
 //   4. Otherwise UDP is blocked, and frames to the node go over TCP until it answers a later ping.
 //      If no other node has replied during the test either, so do the frames to all nodes.

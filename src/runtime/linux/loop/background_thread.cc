@@ -11,7 +11,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr std::array kLaneNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan"};
+constexpr std::array kThreadNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan"};
 
 }  // namespace
 
@@ -34,7 +34,7 @@ std::thread StartThread(const char* name, Task body, bool inherits_affinity) {
 BackgroundThread::BackgroundThread(LinuxEventLoop& loop, BackgroundExecutor executor)
     : loop_(loop),
       thread_(StartThread(
-          kLaneNames[static_cast<size_t>(executor)], [this, executor] { RunJobs(executor); },
+          kThreadNames[static_cast<size_t>(executor)], [this, executor] { RunJobs(executor); },
           executor == BackgroundExecutor::kLog && IsRealTimeThread())) {}
 
 BackgroundThread::~BackgroundThread() {

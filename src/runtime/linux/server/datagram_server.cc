@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxWaitingFrameCount = 1024;
 
-// The kernel stamps datagrams with the wall clock. This bounds the effect of a clock step.
+// The kernel timestamps datagrams with the wall clock. This bounds the effect of a clock step.
 constexpr Duration kMaxQueueDelay = 10s;
 
 // The content of ClientOrigin::session.
@@ -130,12 +130,12 @@ void DatagramServer::EnqueueFrame(WaitingFrame frame) {
 }
 
 void DatagramServer::ReleaseWaitingFrames(const AccessControl::KnownCredential& credential) {
-  std::erase_if(waiting_frames_, [&](const WaitingFrame& parked) {
-    if (parked.credential_id != credential.id) return false;
-    ClientOrigin origin = parked.origin;
+  std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
+    if (waiting.credential_id != credential.id) return false;
+    ClientOrigin origin = waiting.origin;
     credential.AttachTo(origin);
     if (!credential.is_revoked) {
-      handler_.OnClientFrame(parked.destination, origin, parked.frame, parked.arrival);
+      handler_.OnClientFrame(waiting.destination, origin, waiting.frame, waiting.arrival);
     }
     return true;
   });
@@ -157,9 +157,9 @@ ClientOrigin DatagramServer::CreateOrigin(size_t index, const SecretKey& session
 }
 
 TimePoint DatagramServer::GetArrivalTime(size_t index) {
-  const auto stamp = received_.FindControl<timespec>(index, SOL_SOCKET, SCM_TIMESTAMPNS);
-  if (!stamp) return batch_time_;
-  const Duration delay = batch_wall_time_ - stamp->tv_sec * 1s - stamp->tv_nsec * 1ns;
+  const auto timestamp = received_.FindControl<timespec>(index, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!timestamp) return batch_time_;
+  const Duration delay = batch_wall_time_ - timestamp->tv_sec * 1s - timestamp->tv_nsec * 1ns;
   return batch_time_ - std::clamp(delay, 0ns, kMaxQueueDelay);
 }
 

@@ -42,7 +42,7 @@ Status LinuxPeerNetwork::Start(DatagramQueues& queues) {
   return queues.WatchPeerSocket(datagrams_);
 }
 
-void LinuxPeerNetwork::Send(const Address& peer, PeerPriority lane, std::string_view header,
+void LinuxPeerNetwork::Send(const Address& peer, PeerPriority priority, std::string_view header,
                             std::string_view body) {
   if (header.size() + body.size() > kMaxPeerMessageBytes) {
     spdlog::error("event=peer_message_too_large peer={} bytes={} limit_bytes={}", peer.ToString(),
@@ -51,16 +51,16 @@ void LinuxPeerNetwork::Send(const Address& peer, PeerPriority lane, std::string_
     return;
   }
   if (peer == local_address_) return SendLocally(header, body);
-  if (lane == PeerPriority::kDatagramOnly) {
+  if (priority == PeerPriority::kDatagramOnly) {
     Connection* const connection = links_[{peer, PeerPriority::kUrgent}].connection;
     if (connection != nullptr) connection->datagrams->SendMessageUnconditionally(header, body);
     return;
   }
-  if (lane == PeerPriority::kDatagram) {
+  if (priority == PeerPriority::kDatagram) {
     if (SendDatagram(peer, header, body)) return;
-    lane = PeerPriority::kUrgent;
+    priority = PeerPriority::kUrgent;
   }
-  const LinkKey key(peer, lane);
+  const LinkKey key(peer, priority);
   Link& link = links_[key];
   TlsConnection* const tls = link.connection == nullptr ? nullptr : link.connection->tls.get();
   if ((tls != nullptr ? tls->GetQueuedBytes() : link.backlog.GetBytes().size()) >=
@@ -183,9 +183,9 @@ void LinuxPeerNetwork::Connection::OnMessage(TlsConnection& /*connection*/,
   if (key) return network.DeliverMessage(Address(key->first), message);
   ByteReader reader(message);
   const auto peer = reader.ReadFixed<Address>();
-  const auto lane = reader.ReadFixed<PeerPriority>();
-  if (!reader.ok() || lane > PeerPriority::kBulk) return network.RemoveConnection(*this);
-  network.BindConnection(*this, {peer, lane});
+  const auto priority = reader.ReadFixed<PeerPriority>();
+  if (!reader.ok() || priority > PeerPriority::kBulk) return network.RemoveConnection(*this);
+  network.BindConnection(*this, {peer, priority});
 }
 
 void LinuxPeerNetwork::Connection::OnClosed(TlsConnection& /*connection*/,

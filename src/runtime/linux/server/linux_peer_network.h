@@ -14,9 +14,9 @@
 
 namespace ridgeway {
 
-// Both nodes of a pair send on one connection for each lane, so that TCP acknowledgements ride on
-// replies. The dialer's first message names its advertised address and the lane. The connection of
-// the urgent lane also provides the keys for datagrams.
+// Both nodes of a pair send on one connection for each priority, so that TCP acknowledgements ride
+// on replies. The dialer's first message names its advertised address and the priority. The urgent
+// connection also provides the keys for datagrams.
 class LinuxPeerNetwork final : public PeerNetwork {
  public:
   // `on_revoked` is called when a peer refuses this node's certificate as revoked.
@@ -28,7 +28,7 @@ class LinuxPeerNetwork final : public PeerNetwork {
   Status Start(DatagramQueues& queues);
 
   void SetHandler(Handler* handler) override { handler_ = handler; }
-  void Send(const Address& peer, PeerPriority lane, std::string_view header,
+  void Send(const Address& peer, PeerPriority priority, std::string_view header,
             std::string_view body) override;
 
   void AdoptAcceptedConnection(std::unique_ptr<TlsConnection> connection);
@@ -57,7 +57,8 @@ class LinuxPeerNetwork final : public PeerNetwork {
     TimePoint established_at;
   };
 
-  // The way to one peer on one lane. A connection that it no longer uses is read until it is idle.
+  // The link to one peer for one priority. A connection that it no longer uses is read until it is
+  // idle.
   struct Link {
     Connection* connection = nullptr;
     OutputMessageBuffer backlog;  // While there is no connection.
