@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
-#include <algorithm>
-
+#include "simulation/scenarios/open_loop_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
@@ -10,7 +9,7 @@ namespace {
 constexpr ShardId kShard = 2;
 
 // Sends creates to the leader of kShard at a fixed interval, and ignores its flow control.
-class OpenLoopWriter final : private ClientTransport::Handler {
+class OpenLoopWriter final : public OpenLoopClient {
  public:
   struct Options {
     std::string directory;
@@ -21,32 +20,26 @@ class OpenLoopWriter final : private ClientTransport::Handler {
   };
 
   OpenLoopWriter(Scenario& test, Options options)
-      : options_(std::move(options)),
-        process_(test.simulator().AddMachine().Start()),
-        transport_(process_.CreateClientTransport()),
-        timer_(process_.GetLoop()),
-        node_(test.GetLeaderMachine(kShard).GetAddress()),
-        client_id_(process_.GetLoop().GenerateRandom()) {
-    transport_->SetHandler(this);
+      : OpenLoopClient(test, test.GetLeaderMachine(kShard).GetAddress(), kShard),
+        options_(std::move(options)),
+        timer_(GetLoop()),
+        client_id_(GetLoop().GenerateRandom()) {
     SendFrame();
   }
 
   size_t created_count() const { return created_count_; }
   size_t refused_count() const { return refused_count_; }
-  Duration max_latency() const { return max_latency_; }
 
  private:
-  Duration GetTime() { return process_.GetLoop().Now().time_since_epoch(); }
-
   // Each write has a client of its own.
   void AppendCreate(std::string& frame) {
     const std::string path = fmt::format("{}/{}", options_.directory, ++sent_count_);
     AppendRequest({.operation = Operation::kCreate,
-                   .request_id = static_cast<uint64_t>(GetTime().count()),
+                   .request_id = GenerateRequestId(),
                    .timeout_ms = 10'000,
                    .path = path,
                    .write_id = {.client = {client_id_, sent_count_},
-                                .issued_at_us = process_.GetLoop().GetWallTimeNs() / 1000}},
+                                .issued_at_us = GetLoop().GetWallTimeNs() / 1000}},
                   frame);
   }
 
@@ -54,34 +47,24 @@ class OpenLoopWriter final : private ClientTransport::Handler {
     std::string frame;
     for (size_t index = 0; index < options_.writes_per_frame; ++index) AppendCreate(frame);
     for (size_t attempt = 0; attempt < options_.attempt_count; ++attempt) {
-      transport_->Send(node_, kShard, frame, ClientTransport::Delivery::kDatagram);
+      SendDatagram(frame);
     }
     if (sent_count_ < options_.write_count)
       timer_.Start(options_.interval, [this] { SendFrame(); });
   }
 
-  void OnFrame(const Address& /*node*/, std::string_view frame) override {
-    Reply reply;
-    for (ByteReader reader(frame); !reader.empty() && DecodeReply(reader, reply);) {
-      if (reply.disposition == Disposition::kOverloaded) ++refused_count_;
-      if (!reply.entry.empty()) ++created_count_;
-      max_latency_ = std::max(max_latency_, GetTime() - Duration(reply.request_id));
-    }
+  void OnReply(const Reply& reply) override {
+    if (reply.disposition == Disposition::kOverloaded) ++refused_count_;
+    if (!reply.entry.empty()) ++created_count_;
+    RecordLatency(reply);
   }
 
-  void OnUnreachable(const Address& /*node*/) override {}
-  void OnAuthenticationFailure(const Address& /*node*/, const Status& /*error*/) override {}
-
   const Options options_;
-  Process& process_;
-  const std::unique_ptr<ClientTransport> transport_;
   Timer timer_;
-  const Address node_;
   const uint64_t client_id_;
   size_t sent_count_ = 0;
   size_t created_count_ = 0;
   size_t refused_count_ = 0;
-  Duration max_latency_{};
 };
 
 void SetDiskLatency(Scenario& test, Duration latency) {

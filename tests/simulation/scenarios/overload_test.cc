@@ -1,62 +1,40 @@
-#include <algorithm>
-
+#include "simulation/scenarios/open_loop_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
 namespace {
 
 // Sends lookups of one path to one replica at a fixed interval, and never repeats one.
-class OpenLoopReader final : private ClientTransport::Handler {
+class OpenLoopReader final : public OpenLoopClient {
  public:
   OpenLoopReader(Scenario& test, const Address& node, ShardId shard, Duration interval)
-      : process_(test.simulator().AddMachine().Start()),
-        transport_(process_.CreateClientTransport()),
-        timer_(process_.GetLoop()),
-        node_(node),
-        shard_(shard),
-        interval_(interval) {
-    transport_->SetHandler(this);
+      : OpenLoopClient(test, node, shard), timer_(GetLoop()), shard_(shard), interval_(interval) {
     SendLookup();
   }
 
   static std::string GetPath(ShardId shard) { return "/shard-" + std::to_string(shard); }
 
   size_t answer_count() const { return answer_count_; }
-  Duration max_latency() const { return max_latency_; }
 
  private:
-  Duration GetTime() { return process_.GetLoop().Now().time_since_epoch(); }
-
   void SendLookup() {
     std::string frame;
-    AppendRequest({.request_id = static_cast<uint64_t>(GetTime().count()),
-                   .timeout_ms = 10'000,
-                   .path = GetPath(shard_)},
-                  frame);
-    transport_->Send(node_, shard_, frame, ClientTransport::Delivery::kDatagram);
+    AppendRequest(
+        {.request_id = GenerateRequestId(), .timeout_ms = 10'000, .path = GetPath(shard_)}, frame);
+    SendDatagram(frame);
     timer_.Start(interval_, [this] { SendLookup(); });
   }
 
-  void OnFrame(const Address& /*node*/, std::string_view frame) override {
-    Reply reply;
-    for (ByteReader reader(frame); !reader.empty() && DecodeReply(reader, reply);) {
-      if (reply.entry.empty()) continue;
-      ++answer_count_;
-      max_latency_ = std::max(max_latency_, GetTime() - Duration(reply.request_id));
-    }
+  void OnReply(const Reply& reply) override {
+    if (reply.entry.empty()) return;
+    ++answer_count_;
+    RecordLatency(reply);
   }
 
-  void OnUnreachable(const Address& /*node*/) override {}
-  void OnAuthenticationFailure(const Address& /*node*/, const Status& /*error*/) override {}
-
-  Process& process_;
-  const std::unique_ptr<ClientTransport> transport_;
   Timer timer_;
-  const Address node_;
   const ShardId shard_;
   const Duration interval_;
   size_t answer_count_ = 0;
-  Duration max_latency_{};
 };
 
 // A simulated lookup costs 9 us, so a node serves about 110,000 a second. Two of its shards get
