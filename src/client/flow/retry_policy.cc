@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "client/flow/backoff.h"
+#include "runtime/receive_queue.h"
 
 namespace ridgeway {
 namespace {
@@ -12,8 +13,10 @@ constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 5
 constexpr Duration kStreamTimeoutSlack = 250ms;
 // Exceeds the delay at which an overloaded node drops requests.
 constexpr Duration kMaxQueueTimeout = 300ms;
-// This long after its timeout, a lookup without a hedge counts as lost.
-constexpr Duration kHedgePeriod = 60ms;
+// This long after its timeout, a lookup has left any node's queue, and so counts as lost. An
+// earlier retry would often win the race and get its refund, so that no budget would limit such
+// copies.
+constexpr Duration kHedgePeriod = ReceiveQueue::kMaxQueueDelay;
 constexpr Duration kUnmeasuredRoundTrip = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
 
@@ -183,8 +186,6 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
     if (binding.earns_refund && reply.send_interval_us == 0) budget_.Deposit(binding.cost);
   }
   if (!is_last_attempt && IsRetryId(reply.request_id)) return;
-  // The queue of one overloaded shard must not delay the retransmissions to all shards.
-  if (reply.send_interval_us != 0) return;
 
   // One write that waited for a lock must not delay the retransmission of the next ones. A slow
   // read counts in full: otherwise all clients would hedge every read when the network becomes
@@ -202,20 +203,25 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   const RequestClass request_class = call.GetRequestClass();
   RecordFailure(call, /*needs_token=*/true);
   SendQueue& queue = binding.channel->GetQueue(request_class);
-  // A lookup's first timeout is so short that it is no evidence of a loss.
-  const bool is_lost = ++binding.timeout_count > 1 || request_class != RequestClass::kLookup;
-  if (is_lost) queue.window.OnCongestion(binding.sent_at, now);
-  const Duration retry_delay = is_lost ? 0ms : kHedgePeriod;
+  ++binding.timeout_count;
+  // A lookup's first timeouts are so short that they are no evidence of a loss.
+  const Duration retry_delay = request_class != RequestClass::kLookup ? 0ms
+                               : binding.timeout_count == 1
+                                   ? kHedgePeriod
+                                   : binding.first_sent_at + kHedgePeriod - now;
+  const bool is_lost = retry_delay <= 0ms;
+  if (is_lost || binding.timeout_count > 1) queue.window.OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
     binding.target = Call::Target::kPreferred;
     return {retry_delay};
   }
+  // A suspicion moves reads to followers, where they cost more, so the hedge budget limits it too.
+  if (!is_lost && !TryChargeHedge(call, now)) return {retry_delay};
+  binding.needs_token = is_lost;
   const Duration unresponsive_duration = breakers_.OnFailure(binding.node, now);
-  binding.needs_token = is_lost || !TryChargeHedge(call, now);
-  return {.delay = binding.needs_token ? retry_delay : 0ms,
-          .rechecks_route =
+  return {.rechecks_route =
               binding.timeout_count > 1 &&
               now - binding.first_sent_at >=
                   kMinUnresponsiveDuration + loop_.GenerateDuration(3 * kMinUnresponsiveDuration),

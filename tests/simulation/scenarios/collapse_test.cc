@@ -53,6 +53,16 @@ TEST(CollapseTest, HotShardIsFoundWhileAllLoadStarts) {
   EXPECT_LT(result.Summarize(BurstClass::kHotRead).max / 1ms, 1000);
 }
 
+TEST(CollapseTest, QueueOfOneShardNearCapacityAddsFewAttempts) {
+  const BurstResult result = RunBurst({.node_count = 16,
+                                       .round_trip_ms = 0.2,
+                                       .background_load = 0.65,
+                                       .hot_read_load = 0.24,
+                                       .burst_s = 1,
+                                       .recovery_s = 0});
+  EXPECT_LT(result.attempt_count, result.samples.size() * 105 / 100);
+}
+
 TEST(CollapseTest, GeneralSurgeNearCapacityStartsNoRelays) {
   const BurstResult result = RunBurst({.node_count = 16,
                                        .client_count = 4500,

@@ -278,16 +278,6 @@ TEST_F(ClientRetryTest, ReplyForAColdPathKeepsTheSendInterval) {
   EXPECT_GT(MeasureCreate("/2/next"), 60ms);
 }
 
-TEST_F(ClientRetryTest, QueueOfAnOverloadedShardDelaysNoHedgeToAnother) {
-  cluster_.send_interval = 100ms;
-  network_.GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
-  for (int index = 0; index < 20; ++index) ASSERT_TRUE(Lookup("/2").ok());
-  cluster_.send_interval = {};
-  network_.GetConditions() = {};
-  DropRequests(1);
-  EXPECT_LT(MeasureLookup("/3"), 6ms);
-}
-
 TEST_F(ClientRetryTest, UnsentCallFollowsARouteChange) {
   cluster_.send_interval = 1s;
   ASSERT_TRUE(Create("/2/f").ok());
