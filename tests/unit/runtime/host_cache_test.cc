@@ -88,6 +88,19 @@ TEST_F(HostCacheTest, RecordStaysInMemoryUnlessTheDirectoryIsPrivate) {
   expect_unused("symbolic link");
 }
 
+TEST_F(HostCacheTest, RemovesOnlyItsOwnOldFiles) {
+  OpenCache()->Store("name", "value");
+  const fs::path record_path = fs::directory_iterator(GetPrivateDirectory())->path();
+  const fs::path foreign_path = GetPrivateDirectory() / "identity";
+  std::ofstream(foreign_path) << "data";
+  for (const fs::path& path : {record_path, foreign_path}) {
+    fs::last_write_time(path, fs::last_write_time(path) - 48h);
+  }
+  ASSERT_NE(OpenCache()->TryLock(1h), nullptr);
+  EXPECT_FALSE(fs::exists(record_path));
+  EXPECT_TRUE(fs::exists(foreign_path));
+}
+
 TEST_F(HostCacheTest, LockExcludesOthersForALimitedTime) {
   std::unique_ptr<HostCache::Lock> lock = OpenCache()->TryLock(1h);
   ASSERT_NE(lock, nullptr);
@@ -144,9 +157,14 @@ TEST_F(HostCacheTest, WorkerLearnsOfARevokedNodeWithTheTicket) {
   TestClient& worker = StartWorker();
   ASSERT_EQ(Call(worker, node.address, "second"), "second");
   EXPECT_EQ(node.endpoint->GetStatistics().handshake_count, 1U);
-  worker.transport->Send(revoked.address, 1, "third", ClientTransport::Delivery::kStream);
-  ASSERT_TRUE(WaitUntil([&] { return !worker.authentication_error.ok(); }));
-  EXPECT_THAT(worker.authentication_error.message(), HasSubstr("its certificate is revoked"));
+  // The second has not needed a ticket.
+  for (TestClient* client : {&worker, &StartWorker()}) {
+    client->transport->Send(revoked.address, 1, "third", ClientTransport::Delivery::kStream);
+    ASSERT_TRUE(WaitUntil([&] {
+      return !client->authentication_error.ok() || std::ranges::count(client->frames, "third") > 0;
+    }));
+    EXPECT_THAT(client->authentication_error.message(), HasSubstr("its certificate is revoked"));
+  }
 }
 
 TEST_F(HostCacheTest, TicketFromBeforeARevocationIsNeitherLoadedNorStored) {

@@ -90,6 +90,7 @@ class LinuxClientTransport final : public ClientTransport,
             Delivery delivery) override {
     if (delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
         shared_.force_tcp || shared_.probe.CheckUdpBlocked(node)) {
+      LoadRevokedNodesOnce();
       return streams_.SendFrame(node, destination, frame);
     }
     const TimePoint now = shared_.loop.Now();
@@ -157,6 +158,13 @@ class LinuxClientTransport final : public ClientTransport,
     poll_timer_.Start(kMinPollInterval + (now - waiting_since_) / 8,
                       [this, node] { FetchTicket(node, shared_.loop.Now()); });
     return true;
+  }
+
+  // With the host's routes, the first connection may go to any node, before a ticket is needed.
+  void LoadRevokedNodesOnce() {
+    if (host_cache_ && !std::exchange(has_loaded_revoked_nodes_, true)) {
+      LoadSharedTicket(*host_cache_, shared_.context.verifier());
+    }
   }
 
   bool AdoptSharedTicket() {
@@ -270,6 +278,7 @@ class LinuxClientTransport final : public ClientTransport,
   std::vector<HeldFrame> held_frames_;
   std::vector<Address> ticket_sources_;
   const std::shared_ptr<HostCache> host_cache_;
+  bool has_loaded_revoked_nodes_ = false;
   std::unique_ptr<HostCache::Lock> fetch_lock_;
   TimePoint waiting_since_ = TimePoint::max();  // For the fetch of another client of the host.
   Timer poll_timer_{shared_.loop};

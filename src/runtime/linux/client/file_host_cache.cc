@@ -86,13 +86,20 @@ bool ReplaceFile(const Descriptor& directory, const std::string& name, std::stri
   return false;
 }
 
+// The user may have another use for a directory with the same name.
+bool IsCacheFileName(std::string_view name) {
+  constexpr size_t kPrefixLength = 2 * sizeof(KeyLabel);
+  return name.find_first_not_of("0123456789abcdef") == kPrefixLength && name[kPrefixLength] == '-';
+}
+
 void RemoveOldFiles(const Descriptor& directory) {
   dirent** entries = nullptr;
   const int entry_count = scandirat(directory.get(), ".", &entries, nullptr, nullptr);
   for (int index = 0; index < entry_count; ++index) {
     const char* const name = entries[index]->d_name;
     struct stat attributes {};
-    if (fstatat(directory.get(), name, &attributes, AT_SYMLINK_NOFOLLOW) == 0 &&
+    if (IsCacheFileName(name) &&
+        fstatat(directory.get(), name, &attributes, AT_SYMLINK_NOFOLLOW) == 0 &&
         GetFileAge(attributes) > kMaxFileAge && GetFileAge(attributes) != Duration::max()) {
       unlinkat(directory.get(), name, 0);
     }
