@@ -61,7 +61,8 @@ void InvariantChecker::CheckReplicas() {
     }
     const LogIndex index = group.GetAppliedIndex();
     if (std::exchange(audited_indexes_[{shard, node_index}], index) == index) return;
-    if (index == 0) return;  // The replica may have dropped its state to load a snapshot.
+    // The replica may have dropped its state to load a snapshot.
+    if (index == 0 && replica.state().name_space.partitions().size() == 0) return;
     const pb::ShardAudit audit = AuditShard(ShardImage(replica.state()));
     violations_.insert(violations_.end(), audit.problems().begin(), audit.problems().end());
     if (digests_.try_emplace({shard, index}, audit.digest()).first->second != audit.digest()) {

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/coverage.h"
 #include "simulation/faults/seed_run.h"
 
@@ -26,12 +29,21 @@ TEST(SeedTest, OneSeedGivesOneRun) {
   }
 }
 
+// The branches on which an answer or the replicated state depends.
+bool IsRequiredMark(std::string_view name) {
+  constexpr auto kPrefixes = std::to_array<std::string_view>(
+      {"shard.", "namespace.", "call.resent_after_loss", "migration.large_directory_split",
+       "raft.append_arrived_early", "raft.entries_from_follower",
+       "raft.log_confirmed_without_leader", "raft.log_replayed_from_disk",
+       "raft.state_dropped_for_snapshot", "relay.deduplicated", "relay.redirected"});
+  return std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
 TEST(SeedTest, ReachesEveryMarkedBranchOfTransactionsAndMigration) {
   const auto find_unreached_mark = [] {
     for (const auto& [name, count] : GetCoverageCounts()) {
-      if (count == 0 && (name.starts_with("shard.") || name.starts_with("namespace.") ||
-                         name == "relay.deduplicated" || name == "relay.redirected"))
-        return name;
+      if (count == 0 && IsRequiredMark(name)) return name;
     }
     return std::string();
   };
