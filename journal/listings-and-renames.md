@@ -20,3 +20,10 @@ lives for 3 ms there.
 | End the page before the first child in doubt | Built. Such a page waits for nothing, and the next one for at most one child |
 
 A listing takes one more round trip for each child in doubt that it passes.
+
+## Walks
+
+That rule did not help a walk of an ancestor: its "one child" was the whole subtree, with all its intents. In the simulator, with 500
+renames a second into `/b/job/output` and a round trip of 15 ms, a walk of `/b` took 3.6 s, until the renames stopped. A page of a walk
+now leaves a continuation for each subdirectory with an intent below it, as it does for a delegated one. That costs one round trip for
+each level.

@@ -20,10 +20,12 @@ constexpr size_t kDirectoryCost = 4;
 
 class PageScanner {
  public:
-  PageScanner(const Namespace& name_space, const Request& request, std::string& page)
+  PageScanner(const Namespace& name_space, const Request& request, std::string& page,
+              std::span<const NameHash> deferred_hashes)
       : name_space_(name_space),
         request_(request),
         page_(page),
+        deferred_hashes_(deferred_hashes),
         remaining_entry_count_(request.max_entry_count == 0 ? SIZE_MAX : request.max_entry_count) {}
 
   // Scans the directory `path_` from `cursor` up to `last_hash`. Returns false if the page filled
@@ -96,11 +98,17 @@ class PageScanner {
     }
   }
 
+  bool IsDeferred(std::string_view name) const {
+    return path_.empty() && !deferred_hashes_.empty() &&
+           std::ranges::binary_search(deferred_hashes_, HashName(name_space_.hash_seed(), name));
+  }
+
   void VisitSubdirectory(std::string_view name, const StoredEntry& entry) {
+    const bool is_deferred = entry.delegated || IsDeferred(name);
     const size_t parent_size = path_.size();
     path_.append(path_.empty() ? "" : "/").append(name);
     const ScanCursor cursor{.directory_id = entry.attributes.id};
-    if (entry.delegated || IsFull() || path_.size() > kMaxRelativePathBytes) {
+    if (is_deferred || IsFull() || path_.size() > kMaxRelativePathBytes) {
       AppendPageContinuation(path_, cursor, page_);
     } else {
       visited_count_ += kDirectoryCost;
@@ -114,6 +122,7 @@ class PageScanner {
   const Namespace& name_space_;
   const Request& request_;
   std::string& page_;
+  const std::span<const NameHash> deferred_hashes_;
   std::string path_;  // Relative to the request's path.
   bool is_path_current_ = true;
   size_t remaining_entry_count_;
@@ -125,11 +134,12 @@ class PageScanner {
 }  // namespace
 
 size_t ScanPage(const Namespace& name_space, const EntryRange& directory, EntryId directory_id,
-                const Request& request, std::string& page) {
+                const Request& request, std::string& page,
+                std::span<const NameHash> deferred_hashes) {
   ScanCursor cursor = request.cursor;
   cursor.directory_id = directory_id;
   const NameHash last_hash = std::min(cursor.last_hash, directory.range.last);
-  PageScanner scanner(name_space, request, page);
+  PageScanner scanner(name_space, request, page, deferred_hashes);
   if (scanner.ScanDirectory(directory.directory, cursor, last_hash) &&
       last_hash < cursor.last_hash) {
     AppendPageContinuation("", {directory_id, last_hash + 1, "", cursor.last_hash}, page);

@@ -15,6 +15,12 @@ size_t GetMemoryBytes(const InDoubtReads::Read& read) {
          read.intent_ids.size() * sizeof(uint64_t);
 }
 
+// A local decision resolves the local intents in the same log entry.
+bool IsInDoubt(const pb::Intent& intent, ShardId local_shard) {
+  return intent.transaction().coordinator() != local_shard &&
+         intent.subtree().action() != pb::SubtreeIntent::PIN;
+}
+
 }  // namespace
 
 InDoubtReads::InDoubtReads(const ShardContext& context, StatusResolver& resolver,
@@ -24,15 +30,29 @@ InDoubtReads::InDoubtReads(const ShardContext& context, StatusResolver& resolver
 void InDoubtReads::VisitIntents(const Request& request, IntentVisitor visitor) const {
   const ShardState& state = context_.state;
   const auto visit_lock = [&](const pb::Intent& intent, std::string_view lock_path) {
-    // A local decision resolves the local intents in the same log entry.
-    if (intent.transaction().coordinator() == state.shard() ||
-        intent.subtree().action() == pb::SubtreeIntent::PIN) {
-      return;
-    }
+    if (!IsInDoubt(intent, state.shard())) return;
     if (lock_path.size() <= request.path.size()) return visitor(intent, std::nullopt);
     visitor(intent, GetFragmentHash(state.name_space.hash_seed(), {lock_path}, request.path));
   };
-  state.intents.VisitLocks(request.path, GetReadScope(request.operation), visit_lock);
+  const bool is_lookup = request.operation == Operation::kLookup;
+  state.intents.VisitLocks(request.path, is_lookup ? LockScope::kPath : LockScope::kChildren,
+                           visit_lock);
+}
+
+std::vector<NameHash> InDoubtReads::FindDeferredHashes(const Request& request) const {
+  const ShardState& state = context_.state;
+  std::vector<NameHash> hashes;
+  if (request.operation != Operation::kWalk || IsBugInjected("walk_ignores_nested_intents")) {
+    return hashes;
+  }
+  const auto visit_lock = [&](const pb::Intent& intent, std::string_view lock_path) {
+    if (IsInDoubt(intent, state.shard()) && lock_path.size() > request.path.size()) {
+      hashes.push_back(GetFragmentHash(state.name_space.hash_seed(), {lock_path}, request.path));
+    }
+  };
+  state.intents.VisitLocks(request.path, LockScope::kSubtree, visit_lock);
+  std::ranges::sort(hashes);
+  return hashes;
 }
 
 NameHash InDoubtReads::FindLastPageHash(const Request& request) const {

@@ -38,6 +38,10 @@ class InDoubtReads {
   // all of them it would wait for ever in a directory that keeps receiving renames.
   NameHash FindLastPageHash(const Request& request) const;
 
+  // Returns the sorted hashes of the children at or below which an intent is in doubt, if `request`
+  // is a walk. Its page must not enter them: the other methods see only the intents of children.
+  std::vector<NameHash> FindDeferredHashes(const Request& request) const;
+
   // Returns the intents that could change the answer to `request`. `page_hashes` selects the
   // children that the answer covers, if it is a page.
   std::vector<uint64_t> FindIntents(const Request& request, bool is_owned,
@@ -55,7 +59,7 @@ class InDoubtReads {
   };
   using ReadMap = std::map<uint64_t, WaitingRead>;
 
-  // The hash is that of the child of `request.path` at or below which the lock is, if any.
+  // The hash is that of the child of `request.path` that is locked, if any.
   using IntentVisitor = absl::FunctionRef<void(const pb::Intent&, std::optional<NameHash>)>;
 
   void VisitIntents(const Request& request, IntentVisitor visitor) const;

@@ -219,7 +219,8 @@ void ReadService::ServeScan(const Read& read) {
       directory.range.last = std::min(
           {directory.range.last, cursor.last_hash, in_doubt_reads_.FindLastPageHash(read.request)});
       page_hashes = HashRange{cursor.hash, directory.range.last};
-      ScanPage(name_space, directory, resolution.directory_id, read.request, payload_);
+      ScanPage(name_space, directory, resolution.directory_id, read.request, payload_,
+               in_doubt_reads_.FindDeferredHashes(read.request));
       reply.payload = payload_;
     }
   }

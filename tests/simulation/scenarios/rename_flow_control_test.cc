@@ -238,28 +238,51 @@ TEST_F(RenameFlowControlTest, MigrationOfTheDestinationAbortsNoRename) {
   EXPECT_EQ(GetAbortCount(), 0);
 }
 
-// Some intent of the directory is unresolved at every instant.
-TEST_F(RenameFlowControlTest, ListingEndsWhileRenamesKeepArriving) {
-  constexpr size_t kFileCount = 50;
-  test_.CreateFiles("/b", kFileCount);
-  SetNetwork(15ms);
-  std::vector<Future> renames;
-  for (int index = 0; index < 2000; ++index) {
-    test_.simulator().Schedule(index * 2ms, [&, index] {
-      renames.push_back(
-          test_.StartRename(fmt::format("/a/{}", index), fmt::format("/b/{}", index)));
-    });
+class ScanDuringRenamesTest : public RenameFlowControlTest {
+ protected:
+  // Some intent of `directory` is unresolved at every instant.
+  void ExpectScanToEnd(const std::string& directory,
+                       std::unique_ptr<AsyncScan> (Scenario::*start_scan)(const std::string&)) {
+    constexpr size_t kFileCount = 50;
+    test_.CreateFiles(directory, kFileCount);
+    SetNetwork(15ms);
+    std::vector<Future> renames;
+    for (int index = 0; index < 2000; ++index) {
+      test_.simulator().Schedule(index * 2ms, [&, index] {
+        renames.push_back(
+            test_.StartRename(fmt::format("/a/{}", index), fmt::format("{}/{}", directory, index)));
+      });
+    }
+    test_.simulator().RunFor(500ms);
+    const size_t renamed_count =
+        std::ranges::count_if(renames, [](const Future& rename) { return *rename == kOk; });
+    const TimePoint start_time = test_.simulator().Now();
+    const std::multiset<std::string> names = test_.ReadAll(*(test_.*start_scan)("/b"), [] {});
+    EXPECT_LT((test_.simulator().Now() - start_time) / 1ms, 1500);
+    EXPECT_GE(names.size(), kFileCount + renamed_count);
+    EXPECT_EQ(std::ranges::adjacent_find(names), names.end());
+    test_.simulator().RunFor(4s);
+    for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
   }
-  test_.simulator().RunFor(500ms);
-  const size_t renamed_count =
-      std::ranges::count_if(renames, [](const Future& rename) { return *rename == kOk; });
-  const TimePoint start_time = test_.simulator().Now();
-  const std::multiset<std::string> names = test_.ReadAll(*test_.StartList("/b"), [] {});
-  EXPECT_LT((test_.simulator().Now() - start_time) / 1ms, 1500);
-  EXPECT_GE(names.size(), kFileCount + renamed_count);
-  EXPECT_EQ(std::ranges::adjacent_find(names), names.end());
-  test_.simulator().RunFor(4s);
-  for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
+};
+
+TEST_F(ScanDuringRenamesTest, ListingEnds) { ExpectScanToEnd("/b", &Scenario::StartList); }
+
+// The destination learns the decision after the client does.
+TEST_F(ScanDuringRenamesTest, WalkOfAnAncestorShowsEachAcknowledgedRename) {
+  test_.Mkdir("/b/job");
+  SetDestinationDiskLatency(50ms);
+  for (size_t index = 0; index < 5; ++index) {
+    const std::string path = fmt::format("/b/job/{}", index);
+    ASSERT_EQ(test_.Wait(test_.StartRename(fmt::format("/a/{}", index), path)), kOk);
+    EXPECT_EQ(test_.Walk("/b").count(path), 1);
+  }
+}
+
+TEST_F(ScanDuringRenamesTest, WalkOfAnAncestorEnds) {
+  test_.Mkdir("/b/job");
+  test_.Mkdir("/b/job/output");
+  ExpectScanToEnd("/b/job/output", &Scenario::StartWalk);
 }
 
 }  // namespace
