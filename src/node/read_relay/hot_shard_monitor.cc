@@ -308,9 +308,11 @@ void HotShardMonitor::PublishPlan(ShardId shard, HotState& hot, double read_rate
   absl::btree_set<NodeId> excluded_nodes;
   for (const auto& [node, time] : hot.silent_targets) excluded_nodes.insert(node);
   ReadDemand demand = CreateDemand(read_rate);
-  // Reads that are only assumed must not return a larger share to the leader.
-  demand.spare_rate_per_node *=
+  // Reads that are only assumed neither return a larger share to the leader, nor fill a batch.
+  const double assumed_factor =
       std::max(read_rate / std::max(shards_[shard].total_read_rate, 1.0), 1.0);
+  demand.spare_rate_per_node *= assumed_factor;
+  demand.min_rate_per_relay *= assumed_factor;
   hot.targets =
       publisher_.PublishPlan(shard, demand, excluded_nodes,
                              peers_.FindLoadedNodes(normal_rate_ + demand.rate_per_node / 2));
