@@ -35,6 +35,7 @@ void ArrivalRate::Update(TimePoint now, Duration elapsed) {
 
   const double gain = GetAveragingGain(elapsed, kTimeConstant);
   frames_per_second_ += gain * (sent_count / seconds - frames_per_second_);
+  received_per_second_ += gain * (count / seconds - received_per_second_);
   arrival_time_per_second_ += gain * (arrival_seconds / seconds - arrival_time_per_second_);
   rate_ = frames_per_second_ / arrival_time_per_second_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 
@@ -29,6 +30,12 @@ class ArrivalRate {
   void Update(TimePoint now, Duration elapsed);
 
   double rate() const { return rate_; }
+  // Omits late frames, which clients may have sent to another node instead.
+  double GetReceivedRate() const {
+    return std::min(rate_, received_per_second_ / arrival_time_per_second_);
+  }
+  // For each second of the loop's time, so its integral is the number of frames.
+  double served_rate() const { return received_per_second_; }
   double long_term_rate() const { return long_term_rate_; }
 
  private:
@@ -39,6 +46,7 @@ class ArrivalRate {
 
   // Moving averages, for each second of the loop's time.
   double frames_per_second_ = 0;
+  double received_per_second_ = 0;
   double arrival_time_per_second_ = 1;
 
   double rate_ = 0;

@@ -15,7 +15,8 @@ constexpr Duration kTickInterval = 10ms;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kReviewInterval = 500ms;  // Also the lifetime of a report.
 
-// A shard stays hot above this multiple of the normal rate.
+// Multiples of the normal rate: a shard becomes hot above the first, and stays so above the second.
+constexpr double kHotFactor = 1.4;
 constexpr double kCoolFactor = 1.25;
 // 1.5 times the normal rate must last for 280 ms, and 2.5 times for 25 ms.
 constexpr Duration kMinExcessDelay = 20ms;
@@ -109,9 +110,8 @@ void HotShardMonitor::RunTick() {
   const TimePoint now = loop_.Now();
   cluster_.hot_shards().RemoveExpiredPlans(now);
   const Duration elapsed = std::max(now - ticked_at_, kTickInterval);
-  UpdateRates(now, elapsed);
   UpdateCapacity(elapsed);
-  peers_.SetLocalLoad({unspread_rate_, unspread_rate_ / capacity_});
+  UpdateRates(now, elapsed);
   // Spreading empties the queue in the network, which must not end the spreading.
   is_network_slow_ = peers_.round_trip() > kSlowRoundTrip || (is_network_slow_ && hot_count_ > 0);
   normal_rate_ = GetNormalRate();
@@ -131,6 +131,7 @@ void HotShardMonitor::UpdateRates(TimePoint now, Duration elapsed) {
   cold_rate_ = writes_.rate();
   hot_count_ = 0;
   double hot_rate = 0;
+  double served_rate = writes_.served_rate();
   for (auto& [shard, load] : shards_) {
     load.reads.Update(now, elapsed);
     absl::erase_if(load.reports,
@@ -141,12 +142,16 @@ void HotShardMonitor::UpdateRates(TimePoint now, Duration elapsed) {
       ReportRate(shard, load, leader, now);
       continue;
     }
-    load.total_read_rate = load.reads.rate();
-    for (const auto& [node, report] : load.reports) load.total_read_rate += report.rate;
+    double reported_rate = 0;
+    for (const auto& [node, report] : load.reports) reported_rate += report.rate;
+    load.total_read_rate =
+        std::max(load.reads.GetReceivedRate() + reported_rate, load.reads.rate());
+    served_rate += load.reads.served_rate() + reported_rate;
     (load.hot ? hot_rate : cold_rate_) += load.total_read_rate;
     if (load.hot) ++hot_count_;
   }
-  unspread_rate_ = cold_rate_ + hot_rate;
+  const double rate = cold_rate_ + hot_rate;
+  peers_.SetLocalLoad({rate, rate / capacity_}, served_rate);
 }
 
 // A tick of any length has the same weight, so a stall of the process makes no shard hot.
@@ -175,14 +180,17 @@ void HotShardMonitor::UpdateCapacity(Duration elapsed) {
 
 void HotShardMonitor::ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now) {
   // Hedges and stale leaders put a few reads of any shard on other nodes.
-  const bool is_significant = load.reads.rate() > normal_rate_ / 10;
-  if (!is_significant && cluster_.hot_shards().FindPlan(shard) == nullptr) return;
-  const bool has_doubled = is_significant && load.reads.rate() > 2 * load.sent_report.rate;
+  const double rate = load.reads.GetReceivedRate();
+  const bool is_significant = rate > normal_rate_ / 10;
+  if (std::max(rate, load.sent_report.rate) <= normal_rate_ / 10 &&
+      cluster_.hot_shards().FindPlan(shard) == nullptr)
+    return;
+  const bool has_doubled = is_significant && rate > 2 * load.sent_report.rate;
   if (!has_doubled && now < load.sent_report.time + kReportInterval) return;
-  load.sent_report = {load.reads.rate(), now};
+  load.sent_report = {rate, now};
   SendHotReadMessage(
       messenger_, leader, PeerPriority::kDatagram, HotReadMessage::kReadRate,
-      {shard, static_cast<uint64_t>(load.reads.rate()), static_cast<uint64_t>(unspread_rate_)});
+      {shard, static_cast<uint64_t>(rate), static_cast<uint64_t>(peers_.local_load().frame_rate)});
 }
 
 NodeId HotShardMonitor::FindLeader(ShardId shard) const {
@@ -205,13 +213,14 @@ double HotShardMonitor::GetNormalRate() const {
 }
 
 // Spreading only moves load, so the more shards are spread, the more a further one must stand out.
-// That never applies to a node that is nearly saturated.
+// That never applies to a node that is nearly saturated while a typical one is not.
 double HotShardMonitor::GetHotRate() const {
   if (hot_read_rate_ > 0) return hot_read_rate_;
   const double hot_fraction =
       static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
-  return std::clamp(kMaxTargetUtilization * capacity_, kHotFactor * normal_rate_,
-                    (kHotFactor + 2 * hot_fraction) * normal_rate_);
+  const double rate = (kHotFactor + 4 * hot_fraction) * normal_rate_;
+  if (kHotFactor * peers_.GetTypicalLoad().utilization > 1) return rate;
+  return std::clamp(kMaxTargetUtilization * capacity_, kHotFactor * normal_rate_, rate);
 }
 
 // A node should get a fifth more than the normal load. If the round trip is so short that a batch
@@ -228,6 +237,7 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
   demand.spare_rate_per_node =
       capacity_ *
       std::max(kMaxTargetUtilization - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
+  demand.max_rate_per_follower = std::min(normal_rate_ / 2, demand.spare_rate_per_node);
   demand.peer_headroom = std::max(normal_rate_ - peers_.GetTypicalLoad().frame_rate, 0.0);
   return demand;
 }

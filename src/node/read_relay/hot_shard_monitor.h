@@ -94,8 +94,7 @@ class HotShardMonitor {
   double frame_count_ = 0;  // Served in this tick, retries included.
   ServedLoad recent_load_;
   ServedLoad long_term_load_;
-  double unspread_rate_ = 0;  // See NodeLoadSample.
-  double capacity_;           // The frame rate that would saturate the event loop.
+  double capacity_;  // The frame rate that would saturate the event loop.
   bool is_network_slow_ = false;
   Duration busy_time_{};
 

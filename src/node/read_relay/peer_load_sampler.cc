@@ -15,6 +15,7 @@ constexpr Duration kSampleLifetime = 2 * int{kSampleCount} * kQueryInterval;
 // A load is rising above this multiple of its baseline, so until an ArrivalRate has settled.
 constexpr double kRiseFactor = 1.15;
 constexpr Duration kBaselineTimeConstant = 3 * ArrivalRate::kLongTimeConstant;
+constexpr double kLocalRiseFactor = 1.3;
 constexpr Duration kKnownRateLifetime = 10s;
 
 }  // namespace
@@ -27,10 +28,11 @@ std::vector<NodeId> GetLivePeers(const ClusterMap& map, NodeId local_node) {
   return peers;
 }
 
-void PeerLoadSampler::SetLocalLoad(const NodeLoadSample& load) {
+void PeerLoadSampler::SetLocalLoad(const NodeLoadSample& load, double served_rate) {
   const TimePoint now = loop_.Now();
   const Duration elapsed = now - std::exchange(updated_at_, now);
-  const double rate = std::exchange(local_load_, load).frame_rate;
+  const double rate = std::exchange(served_rate_, served_rate);
+  local_load_ = load;
   average_frame_rate_ +=
       GetAveragingGain(elapsed, ArrivalRate::kLongTimeConstant) * (rate - average_frame_rate_);
   baseline_frame_rate_ +=
@@ -67,7 +69,7 @@ void PeerLoadSampler::AnswerQuery(NodeId peer, ByteReader& reader) {
   const auto peer_average_rate = static_cast<double>(reader.ReadVarint());
   if (!reader.ok()) return;
   const bool shares_rise = local_load_.frame_rate > kRiseFactor * baseline_frame_rate_ &&
-                           peer_average_rate < kHotFactor * average_frame_rate_;
+                           peer_average_rate < kLocalRiseFactor * average_frame_rate_;
   SendHotReadMessage(
       messenger_, peer, PeerPriority::kDatagram, HotReadMessage::kLoadAnswer,
       {query_time_ns, static_cast<uint64_t>(local_load_.frame_rate),

@@ -10,9 +10,6 @@
 
 namespace ridgeway {
 
-// A load is hot from this multiple of the normal one.
-inline constexpr double kHotFactor = 1.4;
-
 // The load that a node would have if no reads were spread. Spreading does not change it, so the
 // decisions that depend on it do not oscillate.
 struct NodeLoadSample {
@@ -29,8 +26,9 @@ class PeerLoadSampler {
   PeerLoadSampler(EventLoop& loop, PeerMessenger& messenger, const ClusterMap& map)
       : loop_(loop), messenger_(messenger), map_(map) {}
 
-  // Also queries a peer at intervals, unless this node is quiet.
-  void SetLocalLoad(const NodeLoadSample& load);
+  // Also queries a peer at intervals, unless this node is quiet. `served_rate` is
+  // `load.frame_rate` without the corrections for queues and stalls.
+  void SetLocalLoad(const NodeLoadSample& load, double served_rate);
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
 
@@ -51,6 +49,7 @@ class PeerLoadSampler {
   // rise of this node's load.
   bool IsRiseLocal(TimePoint since) const;
 
+  const NodeLoadSample& local_load() const { return local_load_; }
   Duration round_trip() const { return round_trip_; }
 
  private:
@@ -68,7 +67,8 @@ class PeerLoadSampler {
   PeerMessenger& messenger_;
   const ClusterMap& map_;
   NodeLoadSample local_load_;
-  // Moving averages of this node until `updated_at_`. The baseline is the slower one.
+  double served_rate_ = 0;
+  // Its moving averages until `updated_at_`. The baseline is the slower one.
   double average_frame_rate_ = 0;
   double baseline_frame_rate_ = 0;
   TimePoint updated_at_;

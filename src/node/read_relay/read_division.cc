@@ -20,8 +20,11 @@ ReadDivision DivideReads(const ReadDemand& demand) {
   const double replica_count = follower_count + 1;
   const double rate_per_node = std::min(demand.rate_per_node, demand.spare_rate_per_node);
   const double moved_rate = std::min(excess, demand.read_rate + rate_per_node);
+  const bool do_replicas_suffice = excess <= replica_count * demand.max_rate_per_follower;
   const size_t max_relay_count =
-      demand.spare_rate_per_node < demand.min_rate_per_relay ? 0 : demand.max_relay_count;
+      do_replicas_suffice || demand.spare_rate_per_node < demand.min_rate_per_relay
+          ? 0
+          : demand.max_relay_count;
   const double relay_count =
       std::clamp(std::ceil((moved_rate / rate_per_node - replica_count) / (1 - kBatchedReadCost)),
                  0.0, static_cast<double>(max_relay_count));

@@ -17,7 +17,8 @@ struct ReadDemand {
   double spare_rate_per_node = std::numeric_limits<double>::infinity();
   // Below this, a relay's batches are so small that they save the replicas nothing.
   double min_rate_per_relay = 0;
-  double peer_headroom = 0;  // How far a typical node is below the normal load.
+  double peer_headroom = 0;          // How far a typical node is below the normal load.
+  double max_rate_per_follower = 0;  // Replaces `rate_per_node` if no relay is needed then.
 };
 
 struct ReadDivision {

@@ -37,6 +37,12 @@ TEST_F(ArrivalRateTest, BacklogOfAStalledNetworkIsNoRise) {
   EXPECT_LT(RunIntervals(5, 400), 13'000);
 }
 
+TEST_F(ArrivalRateTest, ReceivedRateOmitsLateFrames) {
+  RunIntervals(15, 0);
+  EXPECT_GT(rate_.rate(), 9000);
+  EXPECT_LT(rate_.GetReceivedRate(), 1000);
+}
+
 TEST_F(ArrivalRateTest, GrowingQueueShowsTheOfferedRate) {
   EXPECT_NEAR(RunIntervals(30, 100, 5ms), 20'000, 1000);
 }

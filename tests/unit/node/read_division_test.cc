@@ -17,6 +17,15 @@ TEST(ReadDivisionTest, SmallExcessNeedsOnlyFollowers) {
   EXPECT_DOUBLE_EQ(division.follower_fraction, 0.25);
 }
 
+TEST(ReadDivisionTest, FollowersTakeMoreIfThatAvoidsRelays) {
+  ReadDemand demand{50'000, 20'000, 4000, 2, 100};
+  demand.max_rate_per_follower = 10'000;
+  EXPECT_EQ(DivideReads(demand).relay_count, 0U);
+  EXPECT_DOUBLE_EQ(DivideReads(demand).follower_fraction, 0.4);
+  demand.read_rate = 51'000;
+  EXPECT_GT(DivideReads(demand).relay_count, 0U);
+}
+
 TEST(ReadDivisionTest, RelayCountFollowsTheRate) {
   for (const double read_rate : {60e3, 120e3, 300e3}) {
     const ReadDivision division = DivideRate(read_rate, 100);
