@@ -85,6 +85,7 @@ struct NodeHistory {
 };
 
 struct BalancerHistory {
+  TimePoint first_round;
   std::optional<TimePoint> last_round;
   uint64_t last_action_id = 0;
   // By directory id and first hash. Its iteration order must not affect a decision.

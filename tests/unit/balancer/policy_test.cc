@@ -129,6 +129,24 @@ TEST_P(PolicyTest, ShardsThatNeverReportNeitherLowerTheSizeCapNorStopSplits) {
   EXPECT_GT(cluster_.Replay(growth, 5s).split_count, 0);
 }
 
+// All load is on the partitions that have just moved to a new node.
+TEST_P(PolicyTest, NewLeaderKeepsTheCooldownsOfRecentMoves) {
+  cluster_.AddNode();
+  ASSERT_GT(cluster_.Replay(KeepUnchanged, 5s).move_count, 1);
+  std::vector<size_t> hot_indexes;
+  for (const auto& [key, partition] : cluster_.partitions()) {
+    if (partition.route.shard() != kNodeCount + 1) continue;
+    std::ranges::copy(partition.cell_indexes, std::back_inserter(hot_indexes));
+  }
+  const Trace trace = [&](Duration, std::vector<Cell>& cells) {
+    for (const size_t index : hot_indexes) cells[index].cpu = 1.0 / hot_indexes.size();
+  };
+  cluster_.ReplacePolicy(BalancerOptions());
+  const Duration interval = cluster_.Replay(trace, 30s).min_move_interval;
+  EXPECT_GE(interval / 1s, BalancerOptions().min_cooldown / 1s);
+  EXPECT_LT(interval / 1s, 30);
+}
+
 TEST_P(PolicyTest, NewNodeReceivesItsShareOfTheEntries) {
   cluster_.AddNode();
   const ReplayResult result = cluster_.Replay(KeepUnchanged, 30s);

@@ -231,6 +231,10 @@ void TraceCluster::FinishMigrations() {
     const auto record = partition.migration_times.find(migration.destination);
     result_.return_count +=
         record != partition.migration_times.end() && now_ - record->second < 60s;
+    if (partition.last_move) {
+      result_.min_move_interval = std::min(result_.min_move_interval, now_ - *partition.last_move);
+    }
+    partition.last_move = now_;
     ++result_.move_count;
     result_.last_move_time = now_ - replay_start_;
     partition.migration_times[partition.route.shard()] = now_;

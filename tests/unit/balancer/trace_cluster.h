@@ -17,6 +17,7 @@ struct ReplayResult {
   size_t merge_count = 0;
   size_t leader_change_count = 0;
   size_t return_count = 0;  // Moves to a shard that the partition left in the last 60 s.
+  Duration min_move_interval = Duration::max();  // Between two moves of one partition.
   size_t refused_move_count = 0;
   Duration last_move_time{};
   double mean_imbalance = 0;  // Of the busiest node's load to the mean, over the steps.
@@ -30,6 +31,7 @@ class TraceCluster {
     pb::Route route;
     std::vector<size_t> cell_indexes;
     std::map<ShardId, TimePoint> migration_times;
+    std::optional<TimePoint> last_move;
     TimePoint measurement_time;  // Earlier reports have no entry count for it.
   };
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;
