@@ -72,3 +72,19 @@ fall as a shard fills, a merge joins up to 32 fragments, and the partition limit
 The load rule answered a read hot spot of 30 s by copying up to 400,000 entries. It now applies the break-even rule of ski rental: it copies
 once the gain, over the time that the overload has lasted, would have paid for the copy. Only the copy is charged, because the overload delay
 already covers the redirects. In the trace test, a hot shard with partitions of that size moves nothing for 20 s and is balanced after 80 s.
+
+That rule does little for partitions of 50,000 entries, whose copy is repaid within the 3 s of the overload delay: `peak` on 160 hosts made 143 moves for load
+in 40 s. Charging the redirects too left two trace tests above 1.25 times the mean, and was reverted. Waiting out a hot spot of 30 s
+conflicts with balancing a steady skew in 30 s.
+
+## Existing directories near the threshold
+
+In the same run two existing directories split 4.4 and 8.3 s after they became popular. The logs suggest that neither was detected late:
+
+- The first had 5,150 writes/s, about the threshold. Its handover took 687 ms, and 16 of 32 holds timed out. That fits commits of about 220 ms on replicas
+  that were saturated with listings: an open rename needs such a commit to end, so only fragments without one moved in time. No log confirms this,
+  so the error now says whether a transaction was open, and how long a commit took.
+- The second split began 25 ms after the balancer had moved the directory, so its 9,360 writes/s were probably the backlog of that hold.
+
+A split that is not urgent now waits while commits are slow, and needs a sustained rate if the directory is large. A separate timeout for the
+open renames would have broken the promise of a hold of 250 ms.

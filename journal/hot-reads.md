@@ -70,6 +70,38 @@ every cold read of a steady 16:1 mix; now an unconfirmed prediction quadruples t
 Not solved: a step from no load to 600,000 a second has nothing to predict from. Its slowest read takes 1.9 s, and latency is normal
 after 2 s, although no node is saturated after the first 750 ms.
 
+## A hot shard while all load starts
+
+On 160 hosts the first plan came 815 ms after `peak` started, and the last after 1.7 s. No shard could become hot until 500 ms after a general
+rise. And with 25 hot shards a further one needed 2.3 times the typical rate, nearly a node's capacity. `--start-idle` reproduces the first.
+
+Now each queried peer says whether it shares the rise. That replaced the settling time, the wait for one round trip, the queries on every
+rise, the slow fall of the median, and unsolicited samples, which came mostly from loaded nodes. The client changed between these rows.
+
+| Detector | `--hot-read 3 --background 0.4 --start-idle`: first plan, slowest hot read | False hot shards at an even 0.75 with stalls |
+| --- | --- | --- |
+| Before | 914; 1,590 | 0 in 9 runs |
+| Votes | 209 to 284; 851 | 0 in 2 runs |
+| Capacity as a ratio of two moving averages | 124 to 134; 609 | 7 in 6 runs |
+| A rise lasts three times as long as an `ArrivalRate` needs to settle | 119 to 139; 783 | 1 in 6 runs; 9 in 2 longer runs on a later base |
+| Votes compare served frames; diverted reads count once | 114 to 119; 616 | 3 in 4 runs |
+
+The last has none at 0.55 with stalls. The old capacity kept its peak from the first round trip, when frames had been received but not answered.
+It was twice too high, which delayed detection and hid false positives in the simulator. During a stall, the leader counted reads as late while its
+followers reported the same reads.
+
+| Rejected | Gain | Cost |
+| --- | --- | --- |
+| Capacity follows each tick that has a standing queue | None | 3 to 4 false hot shards a run |
+| Hot from 1.1 times with a standing queue of 150 ms that peers lack | None at 88% CPU: hedges gave the peers queues too | 4 to 8 a run |
+| An offered rate of up to 4 times the served one | About 80 ms at a background of 0.65 | 6 in 4 runs |
+
+Not solved: a busy node cannot serve much more than its peers. So in the 2 s after a general rise, `--background 0.65 --hot-read 2` needs 140 to
+435 ms, and `--background 0.62 --hot-read 0.6 --round-trip-ms 0.2` 0.3 to 1.1 s. Later the second needs 200 ms.
+
+That run also had 49,525 batch timeouts, with 1.4 unanswered reads each where a batch had 12. They were probably the listings that never ended at
+rename intents. Answering their clients would not help: a client's own timeout is much shorter than the batch's.
+
 ## Checks
 
 With `relay_joins_batch_in_flight`, 3 of 274 seeds of the fault simulator fail, the first at seed 8. They pass without it.

@@ -36,9 +36,8 @@ constexpr double kInitialRiseFactor = 6;
 constexpr double kMaxInitialRateFactor = 4;
 constexpr double kReplanFactor = 1.25;
 
-// Spreading costs CPU time, so it fills other nodes only up to this utilization. A loop that is
-// always busy still has a little capacity left, because its batches grow with the load.
-constexpr double kMaxTargetUtilization = 0.9;
+// A loop that is always busy still has a little capacity left, because its batches grow with the
+// load.
 constexpr double kMinSpareUtilization = 0.04;
 
 // In units of a frame with one request.
@@ -220,7 +219,7 @@ double HotShardMonitor::GetHotRate() const {
       static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
   const double rate = (kHotFactor + 4 * hot_fraction) * normal_rate_;
   if (kHotFactor * peers_.GetTypicalLoad().utilization > 1) return rate;
-  return std::clamp(kMaxTargetUtilization * capacity_, kHotFactor * normal_rate_, rate);
+  return std::clamp(capacity_, kHotFactor * normal_rate_, rate);
 }
 
 // A node should get a fifth more than the normal load. If the round trip is so short that a batch
@@ -235,8 +234,7 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
   demand.rate_per_node = std::max(demand.rate_per_node, std::min(4 * batch_rate, 0.15 * capacity_));
   demand.min_rate_per_relay = std::min(2 * batch_rate, demand.rate_per_node);
   demand.spare_rate_per_node =
-      capacity_ *
-      std::max(kMaxTargetUtilization - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
+      capacity_ * std::max(1 - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
   demand.max_rate_per_follower = std::min(normal_rate_ / 2, demand.spare_rate_per_node);
   demand.peer_headroom = std::max(normal_rate_ - peers_.GetTypicalLoad().frame_rate, 0.0);
   return demand;
