@@ -31,13 +31,15 @@ Duration GetMaxGap(double writes_per_second) {
 }  // namespace
 
 void WriteBurstDetector::Directory::AddSample(const Sample& sample, Duration max_gap,
-                                              double half_write_count) {
+                                              double new_min_write_count) {
   const Duration gap = sample.arrival - last.time;
   last = {sample.arrival, last.write_count + kSamplePeriod, sample.request_count};
+  const bool is_new_burst = gap > max_gap || min_write_count == 0;
+  if (is_new_burst || new_min_write_count < min_write_count) min_write_count = new_min_write_count;
   if (gap > max_gap) {
     start = midpoint = last;
     hash_masks = {};
-  } else if (last.write_count - midpoint.write_count >= half_write_count) {
+  } else if (last.write_count - midpoint.write_count >= min_write_count) {
     start = std::exchange(midpoint, last);
     hash_masks = {hash_masks[1], 0};
   }
@@ -63,7 +65,8 @@ std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
   const double rate = directory.GetWindowRate();
   // The product includes the writes that are queued behind the sample.
   if (directory.CountWindowWrites() < kMinObservedWriteCount ||
-      rate * ToSeconds(std::max(sample.now - directory.start.time, kMinWindow)) < min_write_count) {
+      rate * ToSeconds(std::max(sample.now - directory.start.time, kMinWindow)) <
+          directory.min_write_count) {
     return std::nullopt;
   }
 

@@ -44,8 +44,8 @@ class WriteBurstDetector {
   // For a burst, an eighth of that is enough if all bursts together have twice as much.
   std::optional<Estimate> AddSample(const Sample& sample, double hot_writes_per_second);
 
-  // Forgets the writes of `directory`. Each recent split raises the number of writes that the next
-  // one needs, so a series of bursts that end before a split can help stops causing splits.
+  // Forgets the writes of `directory`. Each recent split raises the number of writes that a later
+  // burst needs, so a series of bursts that end before a split can help stops causing splits.
   void RecordSplit(std::string_view directory, TimePoint now);
 
  private:
@@ -63,11 +63,12 @@ class WriteBurstDetector {
     Position midpoint;
     Position last;
     std::array<uint64_t, 2> hash_masks{};  // Of each half: one bit for each hash modulo 64.
+    double min_write_count = 0;  // Of a half. The splits of concurrent bursts do not raise it.
     // Consecutive intervals, which include the gaps.
     Position interval_start;
     std::array<double, 2> interval_rates{};
 
-    void AddSample(const Sample& sample, Duration max_gap, double half_write_count);
+    void AddSample(const Sample& sample, Duration max_gap, double new_min_write_count);
     double CountWindowWrites() const { return last.write_count - start.write_count; }
     double GetWindowRate() const;
   };
