@@ -29,7 +29,42 @@ All figures are single runs. Simulated ones have 6 nodes of about 5,000 datagram
 
 With a paused leader the slowest lookup takes 8 ms. An old route to a shard that does not answer costs 31 ms, for a write too.
 
-## Unsolved: batches
+## Tails on a slow network
+
+`ridgeway-simulate-burst --stall-ms 100 --round-trip-ms 25 --clients 700 --delayed-share 0.02`, slowest request. The main cause was not the
+empty budget itself: a queue without tokens slept until its forced retry, for up to 3.75 s, although replies had refilled the budget. Now
+replies wake the waiting queues in turn, and hedges have their own budget.
+
+| Burst | Before | After |
+| --- | --- | --- |
+| `--checkpoint 4 --hot-read 3`, 1 s | 2.3 s | 1.15 s |
+| `--checkpoint 8 --hot-read 8`, 1 s | 3.1 s | 2.1 s |
+| `--loss clients`, 0.25 s | 4.0 s | 0.9 s |
+| `--loss shard`, 1 s | 1.8 s | 1.5 s |
+| `--loss node`, 2 s | 0.9 s | 1.0 s |
+| `--loss clients`, 2 s (the outage backlog is spread on purpose) | 5.9 s | 5.4 s |
+
+| Option | Result |
+| --- | --- |
+| Hedges at the p99 (kept) | In a surge, 1.05 attempts for each request instead of 1.17 |
+| A lookup without a hedge is retried after 60 ms | Near capacity, 1.19 attempts instead of 1.07: the copy wins the race and is refunded. With 200 ms for all early copies (kept), 1.036 |
+| Every first timeout suspects the node | With the 200 ms, p99 69 ms after a surge at 90%. If only hedged ones do (kept), 6 ms |
+| Replies with a send interval are not measured | One shard no longer raised all timeouts to 500 ms, but near capacity 1.31 attempts, and a collapse on real nodes. Reverted, so that inflation remains |
+| Send intervals of at most 300 ms, a slower integral term, retries that ignore the interval, a backoff that doubles only to 200 ms | No gain beyond the noise of two seeds |
+
+## The backlog of an overload
+
+Requests that start 2 to 3 s after three times the capacity, p50 / p99, simulated. Normal latency is still not reached.
+
+| Step | Result |
+| --- | --- |
+| A flag in the request id lets replicas refuse overdue reads at 5 ms | Alone, nothing: listings 39 ms / 7.1 s |
+| Overdue calls use only the upper half of the budget | Listings 52 / 555 ms |
+| They have their own list, take no window slot, and retries fill their frames (they held 3 calls) | Listings 18 / 112 ms; batches of 30 clients from 720 ms / 7.3 s to 365 ms / 1.2 s |
+| The pages after an overdue page are overdue | Listings of 4 fragments from 1.3 / 6.9 s to 0.6 / 1.7 s |
+| No overdue lookups under a send interval (dropped) | No gain |
+
+## Earlier attempts at batches
 
 A batch needs all of its datagrams, so random drops spoil nearly every batch. With 5,000 real clients at 3x for 10 s, even one window a second
 from each exceeds the capacity. Of the paths that started 2 to 4 s afterwards, this share failed:

@@ -4,10 +4,13 @@
 
 namespace ridgeway {
 
-// The only bits of Request::request_id that a node reads. They are 0 in a call's first attempt. An
-// overloaded replica refuses the retries of listings first, so that a backlog gets only its spare
-// capacity.
+// The only bits of Request::request_id that a node reads. They are 0 in a call's first attempt,
+// unless it is overdue.
 inline constexpr uint64_t kRequestIdAttemptMask = 0b11110;
+
+// The call has used much of its timeout. A replica refuses such work first, so that the backlog of
+// an overload gets only the spare capacity.
+inline constexpr uint64_t kRequestIdOverdueFlag = 0b10000;
 
 constexpr bool IsRetryId(uint64_t request_id) { return (request_id & kRequestIdAttemptMask) != 0; }
 

@@ -55,6 +55,7 @@ struct Call {
     bool earns_refund = false;           // That attempt was a retry. An answer shows its need.
     bool holds_window_slot = false;      // From an attempt until a reply. A timeout keeps the slot.
     Target target = Target::kPreferred;  // Of the attempt in flight, or else of the next one.
+    bool is_overdue = false;             // At the last attempt. See kRequestIdOverdueFlag.
     bool checks_space = false;           // The attempts are kCheckSpace, and not the create itself.
     bool waits_for_space = false;        // The last reply was kOverloaded with no_space.
     Address node;                        // Of the last attempt.
@@ -67,6 +68,7 @@ struct Call {
     bool has_queried_route = false;
     bool has_confirmed_route = false;
     bool has_checked_space = false;
+    bool was_offline = false;  // An outage explains the age of the call, and not an overload.
     uint32_t redirect_count = 0;
     TimePoint started_at;
     TimePoint wake_at;
@@ -76,6 +78,11 @@ struct Call {
   RequestClass GetRequestClass() const {
     if (request.operation == Operation::kLookup) return RequestClass::kLookup;
     return IsWrite(request.operation) ? RequestClass::kWrite : RequestClass::kScan;
+  }
+
+  // An older call yields to newer ones. An import may queue seconds of writes without any overload.
+  Duration GetOverdueAge(Duration timeout) const {
+    return timeout / (GetRequestClass() == RequestClass::kWrite ? 3 : 7);
   }
 
   bool IsNextPage() const { return request.cursor.directory_id != 0; }
@@ -88,6 +95,7 @@ struct Call {
   std::string path;
   std::string argument;  // The destination of a rename, or the name in a cursor.
   bool prefers_stream = false;
+  bool continues_overdue_work = false;  // The call is overdue from its start.
   Completion done;
   ResultCallback<Entry> entry_callback;  // For `done`: capturing it would cost an allocation.
 
@@ -122,8 +130,8 @@ class CallPool {
 
   // Returns the id of the call's last attempt.
   static uint64_t GetRequestId(const Call& call) {
-    return (call.binding.serial << kSlotBitCount | call.slot) << kSlotShift | GetAttemptNumber(call)
-                                                                                  << 1;
+    return (call.binding.serial << kSlotBitCount | call.slot) << kSlotShift |
+           GetAttemptNumber(call) << 1 | (call.binding.is_overdue ? kRequestIdOverdueFlag : 0);
   }
 
   bool IsFull() const { return free_calls_.empty() && calls_.size() == kMaxCallCount; }
@@ -138,7 +146,8 @@ class CallPool {
  private:
   static constexpr int kSlotShift = 5;
   static constexpr int kSlotBitCount = 22;
-  static constexpr uint32_t kMaxAttemptNumber = kRequestIdAttemptMask >> 1;
+  static constexpr uint32_t kMaxAttemptNumber =
+      (kRequestIdAttemptMask & ~kRequestIdOverdueFlag) >> 1;
   static constexpr size_t kMaxCallCount = size_t{1} << kSlotBitCount;
   static constexpr uint64_t kMaxSerial = UINT64_MAX >> (kSlotShift + kSlotBitCount);
 

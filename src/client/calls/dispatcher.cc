@@ -116,10 +116,10 @@ void Dispatcher::ConfirmRoute(Call& write) {
   writes->second.push_back(write);
   write.progress.state = State::kAwaitingRoute;
   scheduler_.timer().ScheduleCall(write, GetDeadline(write));
+  write.progress.has_confirmed_route = true;
   if (!is_first) return;
 
   RIDGEWAY_COVER("client.confirms_stale_route");
-  write.progress.has_confirmed_route = true;
   Call& lookup = *CreateCall(Operation::kLookup);
   lookup.path = write.path;
   lookup.request.path = lookup.path;
@@ -141,19 +141,24 @@ void Dispatcher::DispatchCalls(CallQueue& calls) {
 
 void Dispatcher::RerouteUnsentCalls() {
   sender_.VisitBlockedQueues([this](SendQueue& queue) {
-    size_t unmoved_count = 0;
-    for (auto next = queue.unsent_calls.begin();
-         next != queue.unsent_calls.end() && unmoved_count < kMaxUnmovedCallCount;) {
-      Call& call = *next++;
-      router_.ChooseRoute(call);
-      ++unmoved_count;
-      if (call.progress.route.route.shard == call.binding.channel->shard) continue;
-      RIDGEWAY_COVER("client.reroutes_unsent_call");
-      unmoved_count = 0;
-      SuspendCall(call);
-      BindCall(call);
-    }
+    RerouteUnsentCalls(queue.unsent_calls);
+    RerouteUnsentCalls(queue.overdue_calls);
   });
+}
+
+void Dispatcher::RerouteUnsentCalls(CallQueue& calls) {
+  size_t unmoved_count = 0;
+  for (auto next = calls.begin(); next != calls.end() && unmoved_count < kMaxUnmovedCallCount;) {
+    Call& call = *next++;
+    ++unmoved_count;
+    if (call.binding.attempt_count > 0) continue;
+    router_.ChooseRoute(call);
+    if (call.progress.route.route.shard == call.binding.channel->shard) continue;
+    RIDGEWAY_COVER("client.reroutes_unsent_call");
+    unmoved_count = 0;
+    SuspendCall(call);
+    BindCall(call);
+  }
 }
 
 void Dispatcher::OnQueryDone() {
@@ -252,6 +257,7 @@ void Dispatcher::ScheduleBacklog(TimePoint now) {
   for (Call* call : calls) {
     const bool is_recent = now - call->progress.started_at < kMinBacklogAge;
     sender_.ReleaseWindowSlot(*call);
+    call->progress.was_offline = true;
     call->binding.needs_token = false;  // The earlier attempts have not reached a node.
     call->binding.target = Call::Target::kPreferred;
     RetryCall(*call, is_recent

@@ -42,6 +42,7 @@ class Dispatcher : private ClientTransport::Handler {
   // `call.done` never runs inside this call.
   void StartCall(Call& call);
 
+  Duration timeout() const { return timeout_; }
   ControlCaller& control() { return control_; }
   HotShards& hot_shards() { return policy_.hot_shards(); }
 
@@ -67,6 +68,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnQueryDone();
   void ConfirmRoute(Call& write);
   void RerouteUnsentCalls();
+  void RerouteUnsentCalls(CallQueue& calls);
   void OnTimeout(Call& call);
   void OnAttemptLost(Call& call, const RetryPolicy::Decision& decision);
   void ApplyDecision(Call& call, const RetryPolicy::Decision& decision);

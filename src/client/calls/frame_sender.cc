@@ -13,10 +13,11 @@ using Delivery = ClientTransport::Delivery;
 constexpr size_t kMinStreamCallCount = 96;
 constexpr size_t kMaxStreamBatchBytes = 16 << 10;
 
-// The minimum rate of retries, for all queues of a client together: one frame of this many calls
-// after at least this interval.
-constexpr size_t kForcedRetryCallCount = 12;
+// The minimum rate of retries, for all queues of a client together, is one frame in this interval.
 constexpr Duration kMinForcedRetryInterval = 125ms;
+
+// Exceeds the encoded size of a typical request without its path.
+constexpr size_t kRequestOverheadBytes = 64;
 
 // A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
 // drains at twice the rate at which it arrived, for 40% more load.
@@ -48,27 +49,28 @@ FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, R
       // Late replies to a former client on the same address must not match.
       last_serial_(loop_.GenerateRandom() % (1 << 22)) {}
 
-// An import may queue seconds of writes without any overload.
 bool FrameSender::IsOverdue(const Call& call, TimePoint now) const {
-  const int divisor = call.GetRequestClass() == RequestClass::kWrite ? 3 : 7;
-  return now - call.progress.started_at > call_timeout_ / divisor;
+  return call.continues_overdue_work ||
+         now - call.progress.started_at > call.GetOverdueAge(call_timeout_);
 }
 
 // In a long overload the oldest call is always about to expire, and every later one would wait as
 // long. So overdue calls wait behind the retries, and need tokens as those do.
-void FrameSender::DeferOverdueCalls(SendQueue& queue, TimePoint now) {
-  while (!queue.unsent_calls.empty() && IsOverdue(queue.unsent_calls.front(), now)) {
-    Call& call = queue.unsent_calls.front();
-    queue.unsent_calls.pop_front();
-    call.binding.needs_token = true;
-    queue.retries.push_back(call);
+void FrameSender::DeferOverdueCalls(const Flush& flush) {
+  SendQueue& queue = flush.queue;
+  if (flush.request_class == RequestClass::kWrite && !queue.IsOverloaded(flush.now)) return;
+  for (CallQueue* const calls : {&queue.retries, &queue.unsent_calls}) {
+    while (!calls->empty() && IsOverdue(calls->front(), flush.now)) {
+      Call& call = calls->front();
+      if (call.binding.attempt_count > 0 && !call.binding.needs_token) break;
+      if (call.progress.was_offline && !queue.IsOverloaded(flush.now)) break;
+      RIDGEWAY_COVER("client.defers_overdue_call");
+      calls->pop_front();
+      call.binding.needs_token = true;
+      if (std::exchange(call.binding.holds_window_slot, false)) queue.window.Release();
+      queue.overdue_calls.push_back(call);
+    }
   }
-}
-
-bool FrameSender::OvertakesRetries(const Call& call, const CallQueue& retries) const {
-  const TimePoint now = loop_.Now();
-  return !retries.empty() && retries.front().binding.needs_token &&
-         IsOverdue(retries.back(), now) && !IsOverdue(call, now);
 }
 
 void FrameSender::EnqueueCall(Call& call) {
@@ -76,9 +78,8 @@ void FrameSender::EnqueueCall(Call& call) {
   SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   const bool is_retry = binding.attempt_count > 0;
   CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
-  const bool goes_first =
-      is_retry ? !binding.needs_token || OvertakesRetries(call, calls) : call.IsNextPage();
-  if (is_retry && calls.empty()) queue.has_forced_retry = false;
+  const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
+  if (is_retry && !queue.HasRetries()) queue.has_forced_retry = false;
   calls.insert(goes_first ? calls.begin() : calls.end(), call);
   call.progress.state = Call::State::kQueued;
   scheduler_.timer().ScheduleCall(call, call.progress.started_at + call_timeout_);
@@ -154,9 +155,9 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
   if (now < send_at && !follows_hint) {
     RIDGEWAY_COVER("client.waits_for_send_interval");
     ScheduleFlush(channel, request_class, send_at);
-  } else if (!queue.window.IsFull() || !queue.retries.empty()) {
+  } else if (!queue.window.IsFull() || queue.HasRetries()) {
     Flush flush{channel, request_class, queue, now};
-    if (queue.IsOverloaded(now)) DeferOverdueCalls(queue, now);
+    DeferOverdueCalls(flush);
     SendFirstAttempts(flush);
     SendRetries(flush);
     SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
@@ -179,7 +180,7 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
          retries.front().binding.needs_token && !IsOverdue(retries.front(), flush.now) &&
          !flush.queue.window.IsFull()) {
     AddAttempt(flush, retries.front(),
-               {node, is_bulk_work ? Delivery::kStream : Delivery::kDatagram});
+               {node, is_sustained ? Delivery::kStream : Delivery::kDatagram});
   }
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
@@ -201,47 +202,58 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
 // Retries use datagrams, in case the node has no room for another connection.
 void FrameSender::SendRetries(Flush& flush) {
   SendQueue& queue = flush.queue;
-  if (queue.retries.empty()) return;
-  size_t forced_call_count = 0;
-  if (std::exchange(queue.has_forced_retry, false)) {
-    // One call is enough to test a shard that refuses work.
-    const bool is_costly = flush.request_class == RequestClass::kScan ||
-                           queue.retries.front().binding.timeout_count == 0;
-    forced_call_count = is_costly ? 1 : kForcedRetryCallCount;
-  }
+  if (!queue.HasRetries()) return;
+  bool is_forced = std::exchange(queue.has_forced_retry, false);
+  // A frame is filled even beyond the balance. Otherwise each refund would send a frame of one
+  // call.
+  bool fills_frame = false;
+  bool has_tokens = false;
   const uint64_t random = loop_.GenerateRandom();
   const std::optional<Address> shared_node =
       scheduler_.frame_buffer().empty() ? std::nullopt : std::optional(flush.frame.node);
-  while (!queue.retries.empty()) {
-    Call& call = queue.retries.front();
+  while (queue.HasRetries()) {
+    Call& call = queue.GetNextRetry();
     Call::Binding& binding = call.binding;
     const Address node = shared_node && binding.target == Call::Target::kPreferred
                              ? *shared_node
                              : policy_.ChooseRetryNode(call, random, flush.now);
-    const bool has_tokens = policy_.HasRetryTokens(node, flush.now);
-    if (binding.needs_token && !has_tokens) {
-      if (forced_call_count == 0) break;
-      --forced_call_count;
+    const bool fits_frame =
+        fills_frame && node == flush.frame.node &&
+        scheduler_.frame_buffer().size() + call.path.size() + kRequestOverheadBytes <=
+            kMaxDatagramFrameBytes;
+    if (!binding.needs_token) {
+      AddAttempt(flush, call, {node, Delivery::kDatagram});
+      continue;
     }
-    const float cost = AddAttempt(flush, call, {node, Delivery::kDatagram});
-    if (!binding.needs_token) continue;
+    if (!fits_frame) {
+      has_tokens = policy_.HasRetryTokens(node, /*is_overdue=*/queue.retries.empty(), flush.now);
+      if (!has_tokens && !std::exchange(is_forced, false)) break;
+      // One call is enough to test a shard that refuses work.
+      fills_frame =
+          flush.request_class != RequestClass::kScan && (has_tokens || binding.timeout_count > 0);
+    }
+    const bool uses_stream = binding.attempt_count == 0 && call.prefers_stream &&
+                             flush.channel.replicas.GetMask(node) != 0;
+    const float cost =
+        AddAttempt(flush, call, {node, uses_stream ? Delivery::kStream : Delivery::kDatagram});
+    if (fits_frame && cost == RetryBudget::kFrameCost) fills_frame = false;
     if (has_tokens) policy_.budget().Withdraw(cost);
     // An answer to a forced retry earns the refund too, which restarts an empty budget.
     binding.cost = cost;
     binding.earns_refund = true;
   }
-  if (queue.retries.empty()) return;
+  if (!queue.HasRetries()) return;
   RIDGEWAY_COVER("client.retry_budget_exhausted");
   if (!queue.token_wait_hook.is_linked()) token_waiters_.push_back(queue);
-  ScheduleForcedRetry(flush.now - queue.retries.front().progress.started_at);
+  ScheduleForcedRetry(flush.now - queue.GetNextRetry().progress.started_at);
 }
 
 SendQueue* FrameSender::FlushNextTokenWaiter() {
   while (!token_waiters_.empty()) {
     SendQueue& queue = token_waiters_.front();
     token_waiters_.pop_front();
-    if (queue.retries.empty()) continue;
-    const Call& call = queue.retries.front();
+    if (!queue.HasRetries()) continue;
+    const Call& call = queue.GetNextRetry();
     RequestFlush(*call.binding.channel, call.GetRequestClass());
     return &queue;
   }
@@ -256,13 +268,19 @@ void FrameSender::ScheduleForcedRetry(Duration failure_duration) {
     SendQueue* const queue = FlushNextTokenWaiter();
     if (queue == nullptr) return;
     queue->has_forced_retry = true;
-    ScheduleForcedRetry(loop_.Now() - queue->retries.front().progress.started_at);
+    ScheduleForcedRetry(loop_.Now() - queue->GetNextRetry().progress.started_at);
   }));
 }
 
 float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
   call.queue_hook.unlink();
-  if (!std::exchange(call.binding.holds_window_slot, true)) flush.queue.window.Acquire();
+  Call::Binding& binding = call.binding;
+  binding.is_overdue = binding.needs_token && flush.request_class != RequestClass::kWrite &&
+                       IsOverdue(call, flush.now);
+  // The budget limits overdue reads, so they leave the window to newer ones.
+  if (!binding.is_overdue && !std::exchange(binding.holds_window_slot, true)) {
+    flush.queue.window.Acquire();
+  }
   flush.queue.sent_at = flush.now;
   const std::string& buffer = scheduler_.frame_buffer();
   const size_t previous_bytes = buffer.size();

@@ -78,8 +78,7 @@ class FrameSender {
 
   void ScheduleFlush(ShardChannel& channel, RequestClass request_class, TimePoint flush_at);
   bool IsOverdue(const Call& call, TimePoint now) const;
-  void DeferOverdueCalls(SendQueue& queue, TimePoint now);
-  bool OvertakesRetries(const Call& call, const CallQueue& retries) const;
+  void DeferOverdueCalls(const Flush& flush);
   void RemoveUnblockedQueues();
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);

@@ -12,13 +12,16 @@ namespace ridgeway {
 
 // The calls of one request class that wait to be sent to one shard, and what they wait for.
 struct alignas(kCacheLineBytes) SendQueue {
-  bool IsEmpty() const { return unsent_calls.empty() && retries.empty(); }
+  bool IsEmpty() const { return unsent_calls.empty() && !HasRetries(); }
+  bool HasRetries() const { return !retries.empty() || !overdue_calls.empty(); }
+  Call& GetNextRetry() { return retries.empty() ? overdue_calls.front() : retries.front(); }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
 
   CongestionWindow window;
   CallQueue unsent_calls;
-  CallQueue retries;  // Those that need no token of the retry budget come first.
-  CallQueue backlog;  // From an outage, oldest first. They share the frames of new calls.
+  CallQueue retries;        // Those that need no token of the retry budget come first.
+  CallQueue overdue_calls;  // Sent or not. They count as retries, and follow all others.
+  CallQueue backlog;        // From an outage, oldest first. They share the frames of new calls.
   TimePoint sent_at;
   TimePoint send_interval_expiry;
   Duration send_interval{};  // Reply::send_interval_us, with jitter.

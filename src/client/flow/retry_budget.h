@@ -25,7 +25,7 @@ class RetryBudget {
     return tokens_ > capacity_ * reserved_share;
   }
 
-  // Requires HasTokens. The balance may become negative by less than `cost`.
+  // The balance may become negative.
   void Withdraw(float cost) { tokens_ -= cost; }
   void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, capacity_); }
   void OnAttemptAnswered(float cost) { Deposit(cost * ratio_); }

@@ -83,7 +83,8 @@ RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_wor
   Target target{hot_target.value_or(
       ChooseReplica(call.binding.channel->replicas, 0, loop_.GenerateRandom(), now))};
   if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&
-      breakers_.IsProbeDue(preferred, now) && HasRetryTokens(preferred, now)) {
+      breakers_.IsProbeDue(preferred, now) &&
+      HasRetryTokens(preferred, /*is_overdue=*/false, now)) {
     RIDGEWAY_COVER("client.probes_suspected_node");
     budget_.Withdraw(RetryBudget::kFrameCost);
     breakers_.OnFailure(preferred, now);  // Until it answers the probe.

@@ -46,10 +46,10 @@ class RetryPolicy {
   Duration GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                                   TimePoint now);
 
-  // Retries to suspected nodes get only the upper half of the budget, so that a shard that is down
-  // leaves tokens for the others.
-  bool HasRetryTokens(const Address& node, TimePoint now) {
-    return budget_.HasTokens(now, breakers_.IsSuspected(node, now) ? 0.5F : 0.0F);
+  // Retries to suspected nodes and overdue calls get only the upper half of the budget, so that a
+  // shard that is down, or a backlog, leaves tokens for the other calls.
+  bool HasRetryTokens(const Address& node, bool is_overdue, TimePoint now) {
+    return budget_.HasTokens(now, is_overdue || breakers_.IsSuspected(node, now) ? 0.5F : 0.0F);
   }
 
   // For each reply of a shard, also one whose call has ended.

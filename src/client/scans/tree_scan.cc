@@ -96,6 +96,16 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
                                       datagram_page_count_ + 1);
   }
 
+  // Otherwise each overdue page that a shard admits would add several pages of the highest
+  // priority.
+  void RecordPageLatency(const Call& call) {
+    const TimePoint now = core_.loop().Now();
+    const Duration overdue_age = call.GetOverdueAge(core_.dispatcher().timeout());
+    if (now - call.progress.started_at > overdue_age && !call.progress.was_offline) {
+      overdue_until_ = now + overdue_age;
+    }
+  }
+
   void RequestPages() {
     const size_t max_page_count = GetMaxPageCount();
     while (HasRanges() && call_count_ + pages_.size() < max_page_count) {
@@ -118,9 +128,11 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
       call.request.max_entry_count = std::min<uint64_t>(request_.limit - entry_count_, UINT32_MAX);
     }
     call.prefers_stream = call_count_++ > 0 && UsesStreams();
+    call.continues_overdue_work = core_.loop().Now() < overdue_until_;
     call.done = [self = shared_from_this(), range = std::move(range)](Call& call,
                                                                       const Reply& reply) mutable {
       --self->call_count_;
+      self->RecordPageLatency(call);
       if (self->error_.ok()) self->error_ = self->HandleReply(std::move(range), call, reply);
       self->RequestPages();
       self->DeliverResult();
@@ -192,6 +204,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   ClientCore& core_;
+  TimePoint overdue_until_;
   const ScanRequest request_;
   std::string root_path_;
   EntryId root_id_ = 0;  // Set by the first page of a walk.

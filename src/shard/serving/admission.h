@@ -35,17 +35,21 @@ class Admission {
   }
 
   // For a frame with a few lookups or writes, a refusal costs as much as the answer, so only costly
-  // frames are refused. Of listings, retries are refused first, so that a backlog gets only the
-  // spare capacity, and next pages last, because their earlier pages would be wasted.
+  // frames are refused. Overdue reads and retries of new listings are refused first, so that a
+  // backlog gets only the spare capacity. Other next pages are refused last, because their earlier
+  // pages would be wasted.
   bool ShouldShed(std::string_view frame, Duration delay) {
     if (delay <= kTargetDelay || !IsCostly(frame)) return false;
     ByteReader reader(frame);
     Request request;
     if (!DecodeRequest(reader, request)) return false;
-    if (request.cursor.directory_id != 0) return delay > kMaxQueueDelay;
     const bool is_standing = GetQueue(request.operation).GetStandingDelay(now_) > kTargetDelay;
-    if (!IsScan(request.operation) || !IsRetryId(request.request_id)) {
-      return is_standing && delay > kMaxQueueDelay / 2;
+    const bool is_next_page = request.cursor.directory_id != 0;
+    const bool is_backlog =
+        (request.request_id & kRequestIdOverdueFlag) != 0 ||
+        (IsScan(request.operation) && !is_next_page && IsRetryId(request.request_id));
+    if (!is_backlog) {
+      return is_next_page ? delay > kMaxQueueDelay : is_standing && delay > kMaxQueueDelay / 2;
     }
     // The standing delay is known only after an interval, in which a backlog would refill the
     // queue.

@@ -13,12 +13,19 @@ enum class Workload : uint8_t { kLookup, kWrite };
 constexpr size_t kFileCount = 100;
 constexpr double kLookupCapacity = 30'000;
 
+void ReadAllPages(AsyncScan& scan, const Completion& done) {
+  scan.ReadPage([&scan, done](const Result<EntryPage>& page) {
+    if (!page.ok() || page->empty()) return done(page.ok());
+    ReadAllPages(scan, done);
+  });
+}
+
 // Clients of the directory /a, which is on shard 2.
 class FlowControlTest : public testing::Test {
  protected:
-  FlowControlTest() {
+  explicit FlowControlTest(size_t location_count = 0) : location_count_(location_count) {
     test_.MkdirOnShard("/a", 2);
-    test_.CreateFiles("/a", kFileCount);
+    test_.CreateFiles("/a", kFileCount, location_count_);
     test_.simulator().RunFor(1s);
   }
 
@@ -27,7 +34,7 @@ class FlowControlTest : public testing::Test {
     for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
       if (shard == 2) continue;
       test_.MkdirOnShard(directories_.emplace_back(fmt::format("/{}", shard)), shard);
-      test_.CreateFiles(directories_.back(), kFileCount);
+      test_.CreateFiles(directories_.back(), kFileCount, location_count_);
     }
     test_.simulator().RunFor(1s);
   }
@@ -52,17 +59,33 @@ class FlowControlTest : public testing::Test {
     EXPECT_EQ(load.Summarize(normal_at).failed_count, 0);
   }
 
+  // `capacity` is the rate of such requests that the cluster serves.
+  void ExpectNewRequestsOvertakeBacklog(double capacity,
+                                        const OpenLoopLoad::RequestStarter& start_request) {
+    OpenLoopLoad load(test_, 200);
+    test_.simulator().GetCpuCosts() = {.client_frame = 45us, .client_reply = 145us, .byte = 500ns};
+    load.OfferRequests(start_request, 3 * capacity, 3s);
+    load.OfferRequests(start_request, 0.5 * capacity, 2s);
+    const Summary summary = load.Summarize(load.OfferRequests(start_request, 0.5 * capacity, 1s));
+    EXPECT_EQ(summary.failed_count, 0);
+    EXPECT_LT(summary.p50_ms, 600);
+  }
+
+  const std::string& ChooseDirectory() {
+    return directories_[test_.simulator().GetRandom().GenerateBelow(directories_.size())];
+  }
+
   OpenLoopLoad::RequestStarter MakeStarter(Workload workload) {
     return [this, workload](AsyncClient& client, const Completion& done) {
       const auto report_result = [done](const auto& result) { done(result.ok()); };
-      const std::string& directory =
-          directories_[test_.simulator().GetRandom().GenerateBelow(directories_.size())];
+      const std::string& directory = ChooseDirectory();
       if (workload == Workload::kLookup)
         return client.Lookup(directory + "/file-0", {}, report_result);
       client.Create(fmt::format("{}/new-{}", directory, ++created_count_), {}, report_result);
     };
   }
 
+  const size_t location_count_;
   Scenario test_;
   std::vector<std::string> directories_{"/a"};
   size_t created_count_ = 0;
@@ -89,6 +112,29 @@ TEST_F(FlowControlTest, LookupsRecoverFromAnOverload) {
 
 TEST_F(FlowControlTest, WritesRecoverFromAnOverload) {
   ExpectRecoveryFromOverload(Workload::kWrite, kLookupCapacity / 2);
+}
+
+class BacklogTest : public FlowControlTest {
+ protected:
+  BacklogTest() : FlowControlTest(/*location_count=*/50) {}
+};
+
+TEST_F(BacklogTest, NewListingsOvertakeTheBacklogOfAnOverload) {
+  AddDirectoryOnEachShard();
+  for (const std::string& directory : directories_) test_.Split(directory, 4);
+  std::vector<std::unique_ptr<AsyncScan>> scans;
+  ExpectNewRequestsOvertakeBacklog(650, [&](AsyncClient& client, const Completion& done) {
+    ReadAllPages(*scans.emplace_back(client.List(ChooseDirectory())), done);
+  });
+}
+
+TEST_F(BacklogTest, NewBatchesOvertakeTheBacklogOfAnOverload) {
+  AddDirectoryOnEachShard();
+  ExpectNewRequestsOvertakeBacklog(500, [&](AsyncClient& client, const Completion& done) {
+    client.LookupMany(
+        std::vector<std::string>(100, ChooseDirectory() + "/file-0"), {},
+        [done](const auto& entries) { done(std::ranges::all_of(entries, &Result<Entry>::ok)); });
+  });
 }
 
 TEST_F(FlowControlTest, QuietClientReadsWithin30MillisecondsWhileItsLeaderIsPaused) {
