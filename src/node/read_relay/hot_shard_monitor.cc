@@ -212,13 +212,14 @@ double HotShardMonitor::GetNormalRate() const {
 }
 
 // Spreading only moves load, so the more shards are spread, the more a further one must stand out.
-// That never applies to a node that is nearly saturated while a typical one is not.
+// That never applies to a node that is saturated while a typical one is not.
 double HotShardMonitor::GetHotRate() const {
   if (hot_read_rate_ > 0) return hot_read_rate_;
   const double hot_fraction =
       static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
-  const double rate = (kHotFactor + 4 * hot_fraction) * normal_rate_;
-  if (kHotFactor * peers_.GetTypicalLoad().utilization > 1) return rate;
+  const NodeLoadSample typical = peers_.GetTypicalLoad();
+  const double rate = kHotFactor * normal_rate_ + 4 * hot_fraction * typical.frame_rate;
+  if (kHotFactor * typical.utilization > 1) return rate;
   return std::clamp(capacity_, kHotFactor * normal_rate_, rate);
 }
 
@@ -265,12 +266,13 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
       "event=hot_shard shard={} reads_per_second={:.0f} normal_per_second={:.0f} "
       "typical_per_second={:.0f} capacity_per_second={:.0f}",
       shard, load.total_read_rate, normal_rate_, peers_.GetTypicalLoad().frame_rate, capacity_);
+  const double max_rise =
+      std::max(cold_rate_ - kHotFactor * peers_.GetTypicalLoad().frame_rate, 0.0);
   cold_rate_ -= load.total_read_rate;
   ++hot_count_;
   HotState& hot = load.hot.emplace(HotState{.peak_rate = load.total_read_rate, .reviewed_at = now});
   const double rate = load.total_read_rate;
-  const double rise =
-      std::clamp(rate - load.reads.long_term_rate(), 0.0, std::max(excess_rate, 0.0));
+  const double rise = std::clamp(rate - load.reads.long_term_rate(), 0.0, max_rise);
   PublishPlan(shard, hot, std::min(rate + kInitialRiseFactor * rise, kMaxInitialRateFactor * rate),
               now);
 }
