@@ -68,6 +68,34 @@ def assign_workload(workload: str, *operations: Operation) -> list[Operation]:
     return [replace(operation, workload=workload) for operation in operations]
 
 
+def make_counters(name: str, **counts: int) -> Operation:
+    return make_operation("counters", name, 0, 5000, details=counts)
+
+
+RELAYING = [make_counters("relay", relayed_reads_total=1), make_operation("relay_only", "", 0, 500)]
+OVERLOAD = [make_counters("overload", shed_requests_total=1),
+            make_operation("overloaded_migrate", "/flat/0", 5, 100)]
+# The workload of each check of a mechanism, and the evidence that the mechanism was used.
+REGISTER_CHECKS = {
+    "P2 reads without the leader": ("follower",
+                                    [make_counters("follower", leaderless_reads_total=1)]),
+    "P2 relayed reads": ("relay", RELAYING)}
+FILE_CHECKS = {
+    "P4 writes under overload": ("overload", OVERLOAD),
+    "listings during renames": ("publish",
+                                [make_counters("publish", committed_transactions_total=1)]),
+    "hot split under faults": ("hot_split", [
+        make_operation("one_step_split", "/flat/0", 0),
+        make_operation("split_fault", "/flat/0", 0, details={"open_transactions": 1})])}
+SLOW_UPDATE = replace(UPDATE, returned_ns=500 * MILLISECOND_NS)
+REGISTER_CASES = [
+    (UPDATE, make_lookup(PATH, 40, UPDATED_FILE), make_lookup(PATH, 40, FILE)),
+    (UPDATE, make_lookup(PATH, 20, FILE), make_lookup(PATH, 20, UPDATED_FILE)),
+    (UPDATE, make_lookup(PATH, 20, FILE), make_lookup(PATH, 20, None)),
+    (UPDATE, make_scan("list", (PATH, UPDATED_FILE)), make_scan("list", (PATH, FILE))),
+    (UPDATE, make_scan("list", (PATH, UPDATED_FILE)), make_scan("list")),
+    (SLOW_UPDATE, make_lookup(PATH, 190, FILE), make_lookup(PATH, 210, FILE))]
+
 # Each case is a check, a common prefix, a correct last operation, and a doctored one.
 CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     ("P1 durability", [CREATE], make_scan("final_walk", (PATH, FILE)), make_scan("final_walk")),
@@ -161,6 +189,29 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
           ("service without the controller", "majority", "ok", "unavailable"),
           ("recovery from damaged disks", "disk", "ok", "failed"),
           ("recovery and admin check", "recovery", "ok", "failed"))],
+    *[(name,
+       evidence + assign_workload(workload, CREATE, update, make_lookup(PATH, 200, UPDATED_FILE)),
+       replace(correct, workload=workload), replace(doctored, workload=workload))
+      for name, (workload, evidence) in REGISTER_CHECKS.items()
+      for update, correct, doctored in REGISTER_CASES],
+    *[(name, evidence + assign_workload(workload, CREATE),
+       make_scan("list", (PATH, FILE), workload=workload), replace(doctored, workload=workload))
+      for name, (workload, evidence) in FILE_CHECKS.items()
+      for doctored in (make_scan("list"), make_scan("list", result="unavailable"),
+                       make_lookup(PATH, 20, None))],
+    ("listings and walks", [make_operation("mkdir", PATH, 10, token=74), RENAME],
+     make_scan("list", (RENAMED_PATH, DIRECTORY)), make_scan("list")),
+    ("P4 delay under overload",
+     [*OVERLOAD, make_operation("client_counters", PATH, 0, details={"overloaded_count": 1})],
+     replace(SLOW_WRITE, workload="overload"),
+     replace(SLOW_WRITE, workload="overload", path=OTHER_PATH)),
+    ("P4 delay under overload", OVERLOAD, replace(OVERLOAD[1], details={"max_write_pause_ms": 500}),
+     replace(OVERLOAD[1], details={"max_write_pause_ms": 501})),
+    *[(name, evidence, make_probe(workload, "permission_denied", "permission_denied"),
+       make_probe(workload, "permission_denied", "ok"))
+      for name, workload, evidence in (
+          ("grants on relays", "relay_grants", RELAYING),
+          ("host cache", "host_cache", [make_counters("host_cache")]))],
 ]
 
 
@@ -178,6 +229,14 @@ def test_every_check_has_doctored_history() -> None:
 @pytest.mark.parametrize("name", CHECKS)
 def test_empty_history_is_inconclusive(name: str) -> None:
     assert CHECKS[name]([]).status == "inconclusive"
+
+
+@pytest.mark.parametrize("name", REGISTER_CHECKS | FILE_CHECKS)
+def test_unused_mechanism_is_inconclusive(name: str) -> None:
+    workload, evidence = (REGISTER_CHECKS | FILE_CHECKS)[name]
+    operations = assign_workload(workload, CREATE, make_scan("list", (PATH, FILE)))
+    assert CHECKS[name](evidence + operations).status == "passed"
+    assert CHECKS[name](evidence[1:] + operations).status == "inconclusive"
 
 
 def test_slow_write_during_control_stall_is_inconclusive() -> None:

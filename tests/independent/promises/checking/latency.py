@@ -23,9 +23,14 @@ def check_migration_delay(history: list[Operation]) -> Verdict:
                   and each.path.startswith(FLAT_ROOT) and any(map(each.is_within, rounds))]
     writes = [each for each in history if each.kind in WRITE_KINDS and each.workload == "rename"
               and any(fault.invoked_ns <= each.invoked_ns <= fault.returned_ns for fault in rounds)]
+    return judge_write_delays(history, len(migrations), writes)
+
+
+def judge_write_delays(history: list[Operation], migration_count: int,
+                       writes: list[Operation]) -> Verdict:
     stalls = [each for each in history if each.kind == "stall"]
     longest_ms = max(map(get_duration_ns, writes), default=0) // MILLISECOND_NS
-    verdict = Verdict(len(migrations), f"migrations, {len(writes)} writes, longest {longest_ms} ms")
+    verdict = Verdict(migration_count, f"migrations, {len(writes)} writes, longest {longest_ms} ms")
     for write in writes:
         if get_duration_ns(write) > MAX_WRITE_DELAY_NS:
             stall_ns = max((get_duration_ns(each) for each in stalls if each.overlaps(write)),

@@ -23,13 +23,17 @@ class Lifetime:
     latest_end_ns: float = math.inf
 
 
+def is_in_flat_directory(path: str) -> bool:
+    return path.startswith(FLAT_ROOT) and path.count("/") == 3
+
+
 def compute_lifetimes(history: list[Operation]) -> dict[str, Lifetime]:
     lifetimes: dict[str, Lifetime] = defaultdict(Lifetime)
     for write in history:
         if not write.may_have_applied or not write.path.startswith(FLAT_ROOT):
             continue
         latest_ns = write.returned_ns if write.result == "ok" else math.inf
-        if write.kind == "create":
+        if write.kind == "create" or write.kind == "mkdir" and is_in_flat_directory(write.path):
             lifetimes[write.path] = Lifetime(write.token, write.invoked_ns, latest_ns)
         elif write.kind in ("rename", "delete"):
             source = lifetimes[write.path]
@@ -40,14 +44,14 @@ def compute_lifetimes(history: list[Operation]) -> dict[str, Lifetime]:
     return dict(lifetimes)
 
 
-def list_flat_files(scan: Operation) -> list[str]:
+def list_flat_paths(scan: Operation) -> list[str]:
     return [path for path, entry in scan.entries
-            if entry.type == "file" and path.startswith(FLAT_ROOT)]
+            if entry.type == "file" and path.startswith(FLAT_ROOT) or is_in_flat_directory(path)]
 
 
 def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime]) -> Iterator[str]:
     """An entry that kept its path appears once, and each entry existed during the scan."""
-    counts = Counter(list_flat_files(scan))
+    counts = Counter(list_flat_paths(scan))
     server = scan.details.get("server")
     for path, count in counts.items():
         lifetime = lifetimes.get(path, Lifetime())
@@ -63,6 +67,8 @@ def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime]) -> Ite
             yield f"unexpected error of {scan}"
         return
     root = scan.path.rstrip("/")
+    if root and not root.startswith(FLAT_ROOT):
+        return  # No path below `root` has a lifetime.
     for path, lifetime in lifetimes.items():
         if (lifetime.latest_start_ns < scan.invoked_ns and path not in counts
                 and lifetime.earliest_end_ns > scan.returned_ns and is_at_or_below(path, root)
@@ -79,7 +85,7 @@ def check_scans(history: list[Operation], kinds: tuple[str, ...]) -> Verdict:
 
 def find_cut_violations(backup: Operation, lifetimes: dict[str, Lifetime]) -> Iterator[str]:
     """Intersects the intervals in which the cut can lie, over the paths of all shards."""
-    paths = set(list_flat_files(backup))
+    paths = set(list_flat_paths(backup))
     lower_bounds: list[tuple[float, str]] = [(backup.invoked_ns, "the invocation")]
     upper_bounds: list[tuple[float, str]] = [(backup.returned_ns, "the return")]
     for path in paths:

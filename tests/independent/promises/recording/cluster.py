@@ -1,9 +1,13 @@
 """A local cluster whose nodes are children of this process."""
 
+import http.client
 import json
+import re
 import signal
 import subprocess
 import time
+from collections import defaultdict
+from contextlib import closing
 from pathlib import Path
 from typing import Any, Iterable
 
@@ -63,6 +67,25 @@ class Cluster:
         path.write_text(f"{setting}\n{self.config.read_text()}")
         return path
 
+    def read_metrics(self, nodes: Iterable[int]) -> dict[str, float]:
+        """Returns each metric's sum over `nodes` and labels, without the prefix `ridgeway_`."""
+        sums: dict[str, float] = defaultdict(float)
+        for node in nodes:
+            with closing(http.client.HTTPConnection("127.0.0.1", get_node_port(node) + 1,
+                                                    timeout=RECOVERY_TIMEOUT_S)) as connection:
+                connection.request("GET", "/metrics")
+                text = connection.getresponse().read().decode()
+            for name, value in re.findall(r"^ridgeway_(\w+).* (\S+)$", text, re.MULTILINE):
+                sums[name] += float(value)
+        return sums
+
+    def restart_with_setting(self, setting: str) -> None:
+        """Adds the line `setting` to each node's configuration."""
+        self.stop_nodes(self.nodes)
+        for path in self.directory.glob("node-*/node.toml"):
+            path.write_text(f"{setting}\n{path.read_text()}")
+        self.start_nodes(self.nodes)
+
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}" / "data"
 
@@ -88,6 +111,13 @@ class Cluster:
                 raise ClusterError(f"node-{node} exited with status {status} after SIGTERM")
 
     def wait_until_settled(self) -> dict[int, list[int]]:
+        return self._wait_for_status("settled")
+
+    def wait_until_serving(self) -> dict[int, list[int]]:
+        """Does not wait for leaderships to return, which takes a minute after repeated faults."""
+        return self._wait_for_status("serving")
+
+    def _wait_for_status(self, flag: str) -> dict[int, list[int]]:
         """Returns the nodes of each group, its leader first. Group 0 is the controller."""
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         while True:
@@ -95,11 +125,11 @@ class Cluster:
             try:
                 status = self.run_command("status", "--timeout", 2)
             except CommandError as error:
-                status = {"settled": False, "error": str(error)}
-            if status["settled"] and (placement := self._parse_placement(status)):
+                status = {flag: False, "error": str(error)}
+            if status[flag] and (placement := self._parse_placement(status)):
                 return placement
             if time.monotonic() > deadline:
-                raise ClusterError(f"not settled after {RECOVERY_TIMEOUT_S} s: {status}")
+                raise ClusterError(f"not {flag} after {RECOVERY_TIMEOUT_S} s: {status}")
             time.sleep(0.1)
 
     def _parse_placement(self, status: Any) -> dict[int, list[int]]:

@@ -4,7 +4,7 @@ import multiprocessing
 import time
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
 from ..history import DEFAULT_TIMEOUT_S, HistoryWriter, Operation
 from .client import RecordingClient
@@ -46,3 +46,14 @@ class Context:
         finally:
             operation.returned_ns = operation.returned_ns or time.monotonic_ns()
             self.writer.append(operation)
+
+    @contextmanager
+    def record_counters(self, name: str, nodes: Sequence[int] = ()) -> Iterator[None]:
+        """Records the increase of each counter of `nodes`, by default all, during the block."""
+        before = self.cluster.read_metrics(nodes or self.cluster.nodes)
+        start_ns = time.monotonic_ns()
+        yield
+        after = self.cluster.read_metrics(nodes or self.cluster.nodes)
+        self.writer.append(Operation("counters", name, start_ns, time.monotonic_ns(), details={
+            metric: value - before[metric] for metric, value in after.items()
+            if metric.endswith("_total") and value > before[metric]}))

@@ -2,10 +2,11 @@
 
 import multiprocessing
 import random
+import time
 
 from ..checking.scans import FLAT_ROOT
 from ..history import SERVER_COUNT
-from .client import RecordingClient
+from .client import RecordingClient, generate_token
 from .context import RENAME_WRITER_COUNT, Context
 
 FLAT_DIRECTORIES = [f"{FLAT_ROOT}/{index}" for index in range(6)]
@@ -45,6 +46,21 @@ def run_rename_reader(context: Context) -> None:
         key, *paths = get_file_paths(writer_index, max(0, context.file_indexes[writer_index] - age))
         for path in paths * 2:
             random.choice(clients).call("lookup", path, key)
+
+
+def run_file_writer(context: Context, workload: str, source_directory: str,
+                    destination_directory: str, interval_s: float = 0) -> None:
+    """Creates and renames new files, reads either name with another client, and deletes some."""
+    writer, reader = (context.open_client(workload) for _ in range(2))
+    while not context.is_stopping.value:
+        key = f"{generate_token():x}"
+        source, destination = f"{source_directory}/{key}", f"{destination_directory}/{key}-renamed"
+        if writer.call("create", source, key).result == "ok":
+            is_renamed = writer.call("rename", source, key, destination).result == "ok"
+            reader.call("lookup", random.choice((source, destination)), key)
+            if is_renamed and random.random() < 0.3:
+                writer.call("delete", destination, key)
+        time.sleep(interval_s)
 
 
 def run_batch_client(context: Context) -> None:

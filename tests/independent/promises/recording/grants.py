@@ -1,6 +1,7 @@
 """A client with restricted credentials, and their revocation."""
 
 import time
+from pathlib import Path
 
 from ..history import TIMEOUT_RESULTS
 from .client import RecordingClient
@@ -12,13 +13,16 @@ WRITABLE, READABLE, FORBIDDEN = GRANT_DIRECTORIES = ("/grant", "/read-only", "/g
 REVOCATION_DELAY_S = 2.0  # The documents state no bound.
 
 
-def issue_credentials(context: Context) -> None:
+def issue_credentials(context: Context, name: str = "restricted", writable: str = WRITABLE,
+                      readable: str = READABLE) -> Path:
+    """Returns the client configuration. The credentials are beside it, with the suffix .pem."""
+    config = context.directory / f"{name}.toml"
     seeds = [f"--seed=127.0.0.1:{get_node_port(node)}" for node in context.cluster.nodes]
     context.cluster.run_command(
         "credentials", "issue", "--ca", context.cluster.directory / "credentials/ca.pem",
-        "--name", "restricted", "--write", WRITABLE, "--read", READABLE, *seeds,
-        "--output", context.directory / "restricted.pem",
-        "--client-config", context.directory / "restricted.toml")
+        "--name", name, "--write", writable, "--read", readable, *seeds,
+        "--output", config.with_suffix(".pem"), "--client-config", config)
+    return config
 
 
 def open_restricted_client(context: Context, workload: str, timeout_s: float) -> RecordingClient:

@@ -10,6 +10,7 @@ from typing import Iterable
 
 BASE_PORT = 29000
 BASE_GROUP_ID = 62000
+READER = 100  # The source of a link from the processes that called join_reader_group.
 CLONE_NEWNET = 0x40000000
 SIOCSIFFLAGS = 0x8914
 IFF_UP = 1
@@ -17,6 +18,11 @@ IFF_UP = 1
 
 def get_node_port(node: int) -> int:
     return BASE_PORT + 2 * (node - 1)
+
+
+def join_reader_group() -> None:
+    """Marks the packets of the sockets that this process opens from now on as READER's."""
+    os.setgid(BASE_GROUP_ID + READER)
 
 
 class PrivateNetwork:
@@ -28,7 +34,7 @@ class PrivateNetwork:
 
     def __init__(self, node_count: int) -> None:
         self._marking_rules = [f"meta skgid {BASE_GROUP_ID + node} meta mark set {node}"
-                               for node in range(1, node_count + 1)]
+                               for node in (*range(1, node_count + 1), READER)]
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
             code = ctypes.get_errno()
             raise OSError(code, f"unshare(CLONE_NEWNET), which needs root: {os.strerror(code)}")

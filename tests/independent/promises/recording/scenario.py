@@ -1,6 +1,7 @@
 """The phases of a run."""
 
 import itertools
+import os
 import sys
 import time
 import traceback
@@ -13,15 +14,20 @@ from .context import Context
 from .faults import DISK_FAULTS, FAULTS, FaultInjector
 from .flat_workloads import BATCH_DIRECTORY, FLAT_DIRECTORIES
 from .grants import GRANT_DIRECTORIES, issue_credentials, record_revocation
+from .host_cache import record_host_cache
+from .hot_splits import record_hot_splits
 from .isolation import IsolationExperiment
 from .long_paths import create_long_path
 from .network import PrivateNetwork
+from .overload import record_overloaded_migrations
 from .probes import get_probe_directory
+from .publishing import record_publishing
+from .replica_reads import record_follower_reads, record_relayed_reads
 from .retries import RetryExperiment
 from .root_changes import record_root_changes
 from .sessions import record_fsspec_without_majority, record_key_rotation, record_paused_seeds
 from .tree_workload import create_trees
-from .workers import run_workers
+from .workers import list_process_workers, run_workers
 
 CLUSTER_SIZE = 5
 MUST_SUCCEED = {"allowed_results": ["ok"]}
@@ -43,7 +49,7 @@ def record_fault_rounds(context: Context, injector: FaultInjector, duration_s: f
     create_trees(context, client, 0)
     issue_credentials(context)
     start = time.monotonic()
-    with run_workers(context):
+    with run_workers(context, list_process_workers()):
         for round_index, name in enumerate(itertools.cycle(FAULTS), start=1):
             print(f"{time.monotonic() - start:5.0f} s: {name}", file=sys.stderr)
             with context.record_interval("fault", name, workload="recovery", details=MUST_SUCCEED):
@@ -78,6 +84,18 @@ def record_client_experiments(context: Context, network: PrivateNetwork) -> None
     record_fsspec_without_majority(context)
 
 
+def record_load_experiments(context: Context, network: PrivateNetwork) -> None:
+    context.cluster.wait_until_settled()
+    context.cluster.run_command("admin", "balancer", "off")  # Keeps each directory on its shard.
+    record_follower_reads(context, network)
+    record_relayed_reads(context, network)
+    record_publishing(context, network)
+    record_host_cache(context)
+    record_overloaded_migrations(context)
+    context.cluster.run_command("admin", "balancer", "on")
+    record_hot_splits(context, network)
+
+
 def record_restore(context: Context) -> None:
     with Cluster(context.directory / "restored-cluster", 3) as cluster:
         cluster.wait_until_settled()
@@ -87,6 +105,7 @@ def record_restore(context: Context) -> None:
 
 def record_history(directory: Path, duration_s: float, seed: int) -> None:
     """Writes the history into `directory`. A run that aborts is recorded as a failed recovery."""
+    os.environ["RIDGEWAY_CACHE_DIRECTORY"] = str(directory)
     network = PrivateNetwork(CLUSTER_SIZE)
     context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE))
     with context.record_interval("run", workload="recovery", details=MUST_SUCCEED) as run:
@@ -98,6 +117,7 @@ def record_history(directory: Path, duration_s: float, seed: int) -> None:
                 record_final_state(context)
                 IsolationExperiment(context).record_windows()
                 record_client_experiments(context, network)
+                record_load_experiments(context, network)
             record_restore(context)
         except (ClusterError, CommandError, OSError) as error:
             traceback.print_exc()

@@ -48,9 +48,11 @@ def run_threads(context: Context, workers: list[Worker]) -> None:
 
 
 @contextmanager
-def run_workers(context: Context) -> Iterator[None]:
+def run_workers(context: Context, process_workers: list[list[Worker]]) -> Iterator[None]:
+    """Runs a process for each item of `process_workers`, with a thread for each worker."""
+    context.is_stopping.value = False
     processes = [multiprocessing.Process(target=run_threads, args=(context, workers))
-                 for workers in list_process_workers()]
+                 for workers in process_workers]
     for process in processes:
         process.start()
     try:
