@@ -29,6 +29,7 @@ makes the window void.
 | 49d1ef1 | 20 | 0.96 / 579 / 1,007 / 2,878 | 109 | 1.051 | 22.7, 20.3 | 100 | 0.2 |
 | 87a6a44 | 20 | 197 / 1,653 / 2,886 / 9,055 | 856 | 1.177 | 24.8, 22.8 | 860 | 1.2 |
 | a3abc67 | 20 | 1.1 / 262 / 688 / 2,010 | 56 | 1.029 | 23.5, 21.1 | 40 | 4.3 |
+| d058e35 | 20 | 0.99 / 357 / 893 / 2,917 | 56 | 1.031 | 23.0, 20.8 | 37 | 1.2 |
 | f4cb190, `--rate 450000` | 20 | 1.3 / 13 / 67 / 307 | 15 | 1.011 | 26.8, 22.8 | 2.7 | 48 |
 
 The step from no load builds a queue on 8 to 15 nodes. 0d4e733 drains it in 1.2 s, and 49d1ef1 had queues for 7 s. The collapse at
@@ -57,6 +58,7 @@ hold lookups in the clients.
 | f4cb190 | 18 | 268, 750 | 1.0 / 1.5 / 4.3 / 25 | 1.3 / 359 / 747 / 2,110 | 0.3 |
 | 49d1ef1 | 12 | 319, 863 | 1.0 / 1.5 / 1.9 / 2.8 | 1.3 / 591 / 952 / 2,312 | 0.2 |
 | a3abc67 | 12 | 394, 838 | 1.0 / 1.7 / 3.3 / 5.2 | 1.6 / 1,053 / 1,711 / 4,040 | 0.9 |
+| d058e35 | 12 | 373, 826 | 1.0 / 1.6 / 3.1 / 5.0 | 1.3 / 726 / 1,124 / 2,904 | 0.2 |
 | Experiment A | 12 | 380, 780 | 1.1 / 3.6 / 5.7 / 13 | 1.7 / 621 / 990 / 2,366 | 15 |
 | Experiment C | 12 | 357, 650 | 0.92 / 1.8 / 2.8 / 4.5 | 1.2 / 155 / 321 / 1,208 | 1.8 |
 
