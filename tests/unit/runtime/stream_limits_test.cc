@@ -1,4 +1,7 @@
+#include <algorithm>
 #include <list>
+#include <set>
+#include <thread>
 
 #include "protocol/frame.h"
 #include "unit/runtime/loopback.h"
@@ -7,6 +10,17 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxBufferBytes = 4 << 20;
+
+// Uses a whole time slice for each frame.
+struct SlowFrameHandler final : ClientPort::Handler {
+  void OnClientFrame(GroupId /*destination*/, const ClientOrigin& origin,
+                     std::string_view /*frame*/, TimePoint /*arrival*/) override {
+    connection_ids.push_back(origin.connection_id);
+    std::this_thread::sleep_for(kSliceLength);
+  }
+
+  std::vector<uint64_t> connection_ids;  // One for each frame; 0 for a datagram.
+};
 
 class StreamLimitsTest : public LoopbackTest {
  protected:
@@ -87,6 +101,75 @@ TEST_F(StreamLimitsTest, LargestBuffersAreClosedAtTheLimit) {
   }
   EXPECT_EQ(GetStatistics().client_connection_count, 1U);
   EXPECT_LT(GetStatistics().client_buffer_bytes, kMaxReplyFrameBytes);
+}
+
+class StreamFloodTest : public StreamLimitsTest {
+ protected:
+  static constexpr size_t kConnectionCount = 12;
+  static constexpr size_t kFramesPerConnection = 3;
+  static constexpr size_t kFrameCount = kConnectionCount * kFramesPerConnection;
+  static constexpr size_t kFrameBytes = 15'000;  // One frame ends in each TLS record.
+
+  // Queues kFrameCount frames in the node's sockets. The node's loop has read none on return.
+  void SendFlood() {
+    for (size_t count = 0; count < kConnectionCount; ++count) ConnectPausedClient();
+    node_->endpoint->GetClientPort().SetHandler(&handler_);
+    for (PausedClient& paused : paused_clients_) {
+      for (size_t count = 0; count < kFramesPerConnection; ++count) {
+        paused.client.transport->Send(node_->address, 1, MakePattern(kFrameBytes),
+                                      ClientTransport::Delivery::kStream);
+      }
+      paused.loop->RunOnce(0s);
+    }
+  }
+
+  bool WaitForFrames(size_t frame_count) {
+    return WaitUntil([&] { return handler_.connection_ids.size() >= frame_count; });
+  }
+
+  SlowFrameHandler handler_;
+};
+
+TEST_F(StreamFloodTest, LoopPollsAfterEachSlice) {
+  SendFlood();
+  for (size_t frame_count = 1; frame_count <= kFrameCount; ++frame_count) {
+    ASSERT_TRUE(WaitForFrames(frame_count));
+    ASSERT_EQ(handler_.connection_ids.size(), frame_count);
+  }
+}
+
+TEST_F(StreamFloodTest, DatagramDoesNotWaitForTheConnections) {
+  TestClient& client = StartClient({.credentials = MakeClientOptions().credentials});
+  ASSERT_EQ(Call(client, node_->address, "fetches a ticket"), "fetches a ticket");
+  SendFlood();
+  client.SendDatagram(node_->address, "datagram");
+  ASSERT_TRUE(WaitForFrames(kFrameCount + 1));
+  const std::vector<uint64_t>& ids = handler_.connection_ids;
+  EXPECT_EQ(std::count(ids.begin(), ids.begin() + kConnectionCount, 0U), 1);
+}
+
+TEST_F(StreamFloodTest, ConnectionsAreReadRoundRobin) {
+  SendFlood();
+  ASSERT_TRUE(WaitForFrames(kFrameCount));
+  const std::vector<uint64_t>& ids = handler_.connection_ids;
+  EXPECT_EQ(std::set(ids.begin(), ids.begin() + kConnectionCount).size(), kConnectionCount);
+}
+
+TEST_F(StreamFloodTest, DrainedConnectionsReceiveAgain) {
+  SendFlood();
+  ASSERT_TRUE(WaitForFrames(kFrameCount));
+  for (PausedClient& paused : paused_clients_) {
+    paused.client.transport->Send(node_->address, 1, "next", ClientTransport::Delivery::kStream);
+    paused.loop->RunOnce(0s);
+  }
+  EXPECT_TRUE(WaitForFrames(kFrameCount + kConnectionCount));
+}
+
+TEST_F(StreamFloodTest, ConnectionsThatCloseWithUnreadFramesAreRemoved) {
+  SendFlood();
+  ASSERT_TRUE(WaitForFrames(2));
+  paused_clients_.clear();
+  EXPECT_TRUE(WaitUntil([&] { return GetStatistics().client_connection_count == 0; }));
 }
 
 TEST(NodeEndpointOptionsTest, ConnectionsLeaveDescriptorsForFilesAndPeers) {

@@ -81,7 +81,7 @@ void TlsConnection::Attach(LinuxEventLoop& loop, Handler& handler) {
   handler_ = &handler;
   read_state_->is_attached = true;
   // The handshake may have read ahead, and epoll does not report those bytes.
-  timer_.emplace(loop).Start(0s, [this] { ReadMessages(); });
+  timer_.emplace(loop).Start(0s, [this] { OnReadable(); });
   WatchSocket(EPOLLIN);
 }
 
@@ -125,7 +125,9 @@ void TlsConnection::NotifyClose() {
 void TlsConnection::OnReady(uint32_t events) {
   if (!is_established_) return ContinueHandshake();
   if ((events & EPOLLOUT) != 0) ScheduleFlush();
-  if (events != EPOLLOUT) ReadMessages();
+  // Only a repeated event removes EPOLLIN, so a read before the next poll costs no epoll_ctl.
+  if (is_read_deferred_) return UpdateWatchedEvents();
+  if (events != EPOLLOUT) OnReadable();
 }
 
 void TlsConnection::ContinueHandshake() {
@@ -149,25 +151,49 @@ void TlsConnection::ContinueHandshake() {
   handler_->OnEstablished(*this);
 }
 
-void TlsConnection::ReadMessages() {
+void TlsConnection::OnReadable() {
+  was_active_ = true;
+  is_read_deferred_ = is_read_deferred_ || handler_->DeferRead();
+  if (!is_read_deferred_ && ReadMessages(SIZE_MAX) == ReadResult::kHasMore) {
+    timer_->Start(0s, [this] { OnReadable(); });
+  }
+}
+
+bool TlsConnection::ContinueDeferredRead() {
+  RIDGEWAY_CHECK(is_read_deferred_);
+  const ReadResult result = ReadMessages(kMaxRecordBytes);
+  if (result == ReadResult::kDrained) {
+    is_read_deferred_ = false;
+    if ((watched_events_ & EPOLLIN) == 0) UpdateWatchedEvents();
+  }
+  return result == ReadResult::kHasMore;
+}
+
+// Stops after the record that reaches `max_bytes`.
+TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
   const std::shared_ptr<ReadState> state = read_state_;
   was_active_ = true;
-  for (size_t count = 0; count < kMaxRecordsPerIteration; ++count) {
+  size_t read_bytes = 0;
+  for (size_t count = 0; count < kMaxRecordsPerIteration && read_bytes < max_bytes; ++count) {
     ClearErrorQueue();
     char* const buffer = state->input.Reserve(kMaxRecordBytes);
     handler_->OnBuffersChanged();
     const int size = SSL_read(session_.get(), buffer, kMaxRecordBytes);
     if (size <= 0) {
       const int ssl_error = SSL_get_error(session_.get(), size);
-      if (!IsRetryable(ssl_error)) Fail(DescribeFailure(ssl_error));
-      return;
+      if (IsRetryable(ssl_error)) return ReadResult::kDrained;
+      Fail(DescribeFailure(ssl_error));
+      return ReadResult::kDetached;
     }
     state->input.Commit(size);
-    if (!DispatchMessages(*state)) return;
+    read_bytes += size;
+    if (!DispatchMessages(*state)) return ReadResult::kDetached;
     // Epoll is level-triggered, so no recv is needed to learn that the socket is drained.
-    if (static_cast<size_t>(size) < kMaxRecordBytes && SSL_has_pending(session_.get()) == 0) return;
+    if (static_cast<size_t>(size) < kMaxRecordBytes && SSL_has_pending(session_.get()) == 0) {
+      return ReadResult::kDrained;
+    }
   }
-  timer_->Start(0s, [this] { ReadMessages(); });
+  return ReadResult::kHasMore;
 }
 
 // Returns false if the connection was detached or destroyed.
@@ -211,7 +237,14 @@ void TlsConnection::WriteOutput() {
     }
   }
   handler_->OnBuffersChanged();
+  UpdateWatchedEvents();
+}
+
+void TlsConnection::UpdateWatchedEvents() {
   if (GetQueuedBytes() > backpressure_bytes_) return WatchSocket(EPOLLOUT);
+  // Sockets with deferred reads would fill every poll. EPOLLHUP and EPOLLERR cannot be masked, but
+  // EPOLLET reports them only once.
+  if (is_read_deferred_) return WatchSocket(GetQueuedBytes() > 0 ? EPOLLOUT : EPOLLET);
   WatchSocket(GetQueuedBytes() > 0 ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 

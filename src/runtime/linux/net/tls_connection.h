@@ -18,7 +18,8 @@ namespace ridgeway {
 // unless NotifyClose was called.
 class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventLoop::Flusher {
  public:
-  // Each callback may destroy or detach the connection. None runs inside a call of a method.
+  // Each callback may destroy or detach the connection. None runs inside a call of a method, except
+  // ContinueDeferredRead.
   class Handler {
    public:
     virtual ~Handler() = default;
@@ -27,6 +28,10 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
 
     // `message` is valid during the call, even if the connection is destroyed.
     virtual void OnMessage(TlsConnection& /*connection*/, std::string_view /*message*/) {}
+
+    // Input may be available. Returns false to have it read at once. A handler that returns true
+    // calls ContinueDeferredRead later. This callback must not destroy or detach the connection.
+    virtual bool DeferRead() { return false; }
 
     // GetBufferBytes may have changed. This callback must not destroy or detach the connection.
     virtual void OnBuffersChanged() {}
@@ -68,6 +73,10 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   // Reads no messages while more than `max_queued_bytes` wait to be sent.
   void SetBackpressureLimit(size_t max_queued_bytes) { backpressure_bytes_ = max_queued_bytes; }
 
+  // Reads about one full TLS record, and dispatches the complete messages. Returns true if the
+  // caller must call it again. After false, the connection may have been destroyed.
+  bool ContinueDeferredRead();
+
   // The memory that the input and output buffers have allocated.
   size_t GetBufferBytes() const { return read_state_->input.GetCapacity() + output_.GetCapacity(); }
 
@@ -87,13 +96,18 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
     bool is_attached = true;
   };
 
+  // After kDetached, the connection may have been destroyed.
+  enum class ReadResult : uint8_t { kDrained, kHasMore, kDetached };
+
   void OnReady(uint32_t events) override;
   void Flush() override;
   void ContinueHandshake();
-  void ReadMessages();
+  void OnReadable();
+  ReadResult ReadMessages(size_t max_bytes);
   bool DispatchMessages(ReadState& state);
   void WriteOutput();
   void ScheduleFlush();
+  void UpdateWatchedEvents();
   void WatchSocket(uint32_t events);
   ConnectionError DescribeFailure(int ssl_error) const;
   void Fail(const ConnectionError& error);
@@ -112,6 +126,7 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   uint32_t watched_events_ = 0;
   bool is_established_ = false;
   bool is_flush_requested_ = false;
+  bool is_read_deferred_ = false;
   bool was_active_ = true;
 };
 

@@ -49,6 +49,18 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
   SendRevokedNodes(connection);
 }
 
+bool StreamServer::ReadSlice() {
+  do {
+    const uint64_t id = readable_connection_ids_.front();
+    readable_connection_ids_.pop_front();
+    const auto position = connections_.find(id);
+    if (position != connections_.end() && position->second.tls->ContinueDeferredRead()) {
+      readable_connection_ids_.push_back(id);
+    }
+  } while (!readable_connection_ids_.empty() && loop_.HasSliceTimeLeft());
+  return !readable_connection_ids_.empty();
+}
+
 void StreamServer::SetRevokedNodes(const std::vector<SerialNumber>& serials) {
   std::string body;
   for (const SerialNumber serial : serials) AppendFixed(serial, body);
@@ -114,6 +126,12 @@ void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_cou
   }
   statistics_.issued_ticket_count += ticket_count;
   SendStreamMessage(*connection.tls, {StreamHeader::Type::kTickets}, body);
+}
+
+bool StreamServer::Connection::DeferRead() {
+  server.readable_connection_ids_.push_back(origin.connection_id);
+  server.read_job_.Wake();
+  return true;
 }
 
 void StreamServer::Connection::OnBuffersChanged() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "runtime/client_port.h"
@@ -12,6 +13,8 @@
 namespace ridgeway {
 
 // The TCP half of a node's ClientPort: frames and ticket requests.
+//
+// One Job reads the connections round robin, so a flood delays neither datagrams nor peer messages.
 //
 // The buffers of all connections share NodeEndpointOptions::max_client_buffer_bytes. A connection
 // is congested when its queued replies exceed a share of the unused part of that limit, so each
@@ -45,6 +48,7 @@ class StreamServer {
     Connection(StreamServer& owner, const AccessControl::KnownCredential& known_credential)
         : server(owner), credential(known_credential) {}
     ~Connection() override { server.buffer_bytes_ -= buffer_bytes; }
+    bool DeferRead() override;
     void OnBuffersChanged() override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
     void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
@@ -57,6 +61,7 @@ class StreamServer {
     size_t buffer_bytes = 0;  // Its part of `server.buffer_bytes_`.
   };
 
+  bool ReadSlice();
   void SendRevokedNodes(const Connection& connection) const;
   void SendTickets(const Connection& connection, uint32_t ticket_count);
   void ReclaimBuffers();
@@ -74,6 +79,9 @@ class StreamServer {
   absl::node_hash_map<uint64_t, Connection> connections_;
   uint64_t next_connection_id_ = 1;
   std::string revoked_nodes_body_;
+  std::deque<uint64_t> readable_connection_ids_;  // No duplicates. May name closed connections.
+  Job read_job_{loop_.GetScheduler(), WorkClass::kReceive, kNodeService,
+                [this] { return ReadSlice(); }};
 };
 
 }  // namespace ridgeway
