@@ -49,7 +49,8 @@ def list_flat_paths(scan: Operation) -> list[str]:
             if entry.type == "file" and path.startswith(FLAT_ROOT) or is_in_flat_directory(path)]
 
 
-def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime]) -> Iterator[str]:
+def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime],
+                         paths_below_root: list[str]) -> Iterator[str]:
     """An entry that kept its path appears once, and each entry existed during the scan."""
     counts = Counter(list_flat_paths(scan))
     server = scan.details.get("server")
@@ -66,12 +67,10 @@ def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime]) -> Ite
         if scan.result != "unavailable":
             yield f"unexpected error of {scan}"
         return
-    root = scan.path.rstrip("/")
-    if root and not root.startswith(FLAT_ROOT):
-        return  # No path below `root` has a lifetime.
-    for path, lifetime in lifetimes.items():
+    for path in paths_below_root:
+        lifetime = lifetimes[path]
         if (lifetime.latest_start_ns < scan.invoked_ns and path not in counts
-                and lifetime.earliest_end_ns > scan.returned_ns and is_at_or_below(path, root)
+                and lifetime.earliest_end_ns > scan.returned_ns
                 and server in (None, lifetime.creation_token % SERVER_COUNT)):
             yield f"{path} is missing from {scan}"
 
@@ -79,8 +78,11 @@ def find_scan_violations(scan: Operation, lifetimes: dict[str, Lifetime]) -> Ite
 def check_scans(history: list[Operation], kinds: tuple[str, ...]) -> Verdict:
     lifetimes = compute_lifetimes(history)
     scans = [each for each in history if each.kind in kinds]
+    paths_by_root = {root: [path for path in lifetimes if is_at_or_below(path, root.rstrip("/"))]
+                     for root in {scan.path for scan in scans}}
     return Verdict(sum(len(scan.entries) for scan in scans), f"entries in {len(scans)} scans",
-                   [text for scan in scans for text in find_scan_violations(scan, lifetimes)])
+                   [text for scan in scans
+                    for text in find_scan_violations(scan, lifetimes, paths_by_root[scan.path])])
 
 
 def find_cut_violations(backup: Operation, lifetimes: dict[str, Lifetime]) -> Iterator[str]:
