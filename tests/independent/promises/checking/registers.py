@@ -25,7 +25,8 @@ def find_register_violations(operations: list[Operation]) -> Iterator[str]:
             observations[path].append((operation, entry))
     for path, items in observations.items():
         return_times_ns = [operation.returned_ns for operation, _ in items]
-        max_versions = [0, *itertools.accumulate((entry.version for _, entry in items), max)]
+        versions = [entry.version for _, entry in items]
+        max_versions: list[int] = list(itertools.accumulate(versions, max, initial=0))
         for operation, entry in items:
             write = writes.get((path, entry.write_token))
             if not write or write.invoked_ns > operation.returned_ns or write.entry not in (
