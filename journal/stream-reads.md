@@ -26,3 +26,14 @@ The checker's overload scenario, with 5 nodes and all clients on 3 cores of a sh
 | Shed requests | 75,537, 106,142, 105,349 | 172, 5,498, 496 |
 
 The excess now waits in the TCP buffers, where the replica does not see its delay.
+
+## Open: bulk writes are probably slower
+
+All runs had 3 nodes on a busy host, where runs of one program differ by a factor of two or more.
+
+- `ridgeway-bench load`: the median time rose by 11%, 25% and 9% in series of 8, 7 and 5 pairs, and fell by 25% in one of 2 pairs.
+- 19 simultaneous pairs, throughput after / before: `create_many` 0.82 (0.58 to 1.19), `lookup_many` 1.14 (0.64 to 1.77). In the alternating
+  series of 5 to 8 pairs, the ratio of the medians was 0.44 to 0.89 for `create_many` and 0.39 to 1.00 for `lookup_many`.
+- Reading 16 records instead of one from each connection did not help (5 runs).
+
+The cause is not known. Log syncs of a load rose by 8%. A larger share for the job was not tried.
