@@ -39,6 +39,7 @@ class HotShardMonitor {
     double peak_rate = 0;  // Since `reviewed_at`.
     TimePoint published_at;
     TimePoint reviewed_at;
+    TimePoint shrinks_at;  // Until then the plan keeps its size, after a saturation.
     std::vector<NodeId> targets;
     absl::btree_map<NodeId, TimePoint> silent_targets;  // With the time of their exclusion.
   };
@@ -66,6 +67,7 @@ class HotShardMonitor {
   void UpdateCapacity(Duration elapsed);
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
+  bool IsOnlySaturatedNode(ShardId shard, TimePoint now) const;
   double GetNormalRate() const;
   double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
