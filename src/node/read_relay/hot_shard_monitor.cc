@@ -40,6 +40,7 @@ constexpr double kReplanFactor = 1.25;
 // queue then decides instead: the plan doubles, up to a multiple of the normal rate.
 constexpr Duration kSaturatedQueueDelay = 50ms;
 constexpr double kMaxAssumedRateFactor = 12;
+constexpr Duration kSaturationHoldDuration = 3 * kReviewInterval;
 
 // A loop that is always busy still has a little capacity left, because its batches grow with the
 // load.
@@ -248,10 +249,13 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
 
 void HotShardMonitor::DetectHotShard(TimePoint now) {
   const double hot_rate = GetHotRate();
-  const bool is_saturated = std::ranges::any_of(shards_, [&](const auto& item) {
-    return !item.second.hot && item.second.total_read_rate > 0 &&
-           IsOnlySaturatedNode(item.first, now);
-  });
+  // After a cluster-wide overload, the last node to drain its backlog has no hot shard.
+  if (ArePeersBusy()) peers_busy_expiry_ = now + ReadPlan::kLifetime;
+  const bool is_saturated =
+      now >= peers_busy_expiry_ && std::ranges::any_of(shards_, [&](const auto& item) {
+        return !item.second.hot && item.second.total_read_rate > 0 &&
+               IsOnlySaturatedNode(item.first, now);
+      });
   // A saturation counts as an excess of a tenth, so it must last for 200 ms.
   const double excess_rate =
       std::max(cold_rate_ - hot_rate, is_saturated ? hot_rate / 10 : -hot_rate);
@@ -291,7 +295,11 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
 bool HotShardMonitor::IsOnlySaturatedNode(ShardId shard, TimePoint now) const {
   const Replica* replica = replicas_.FindReplica(shard);
   return replica != nullptr && replica->GetStandingLookupDelay(now) > kSaturatedQueueDelay &&
-         kHotFactor * peers_.GetTypicalLoad().utilization < 1;
+         !ArePeersBusy();
+}
+
+bool HotShardMonitor::ArePeersBusy() const {
+  return kHotFactor * peers_.GetTypicalLoad().utilization >= 1;
 }
 
 // A plan grows at once, and shrinks by at most half in each review.
@@ -303,10 +311,11 @@ void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, 
     return PublishPlan(shard, hot, kReplanFactor * rate, now);
   }
   if (IsOnlySaturatedNode(shard, now)) {
-    hot.shrinks_at = now + ReadPlan::kLifetime;
+    hot.shrinks_at = std::max(hot.shrinks_at, now + kSaturationHoldDuration);
     if (now >= hot.published_at + kReportInterval &&
         2 * hot.planned_rate <= kMaxAssumedRateFactor * normal_rate_) {
       RIDGEWAY_COVER("relay.plan_grows_for_queue");
+      hot.shrinks_at = now + ReadPlan::kLifetime;  // The measured rate has proved too low.
       return PublishPlan(shard, hot, 2 * hot.planned_rate, now);
     }
   }

@@ -68,6 +68,7 @@ class HotShardMonitor {
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
   bool IsOnlySaturatedNode(ShardId shard, TimePoint now) const;
+  bool ArePeersBusy() const;
   double GetNormalRate() const;
   double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
@@ -90,6 +91,7 @@ class HotShardMonitor {
   double cold_rate_ = 0;    // Writes, and the reads of the led shards that are not hot.
   double normal_rate_ = 0;  // See GetNormalRate.
   size_t hot_count_ = 0;
+  TimePoint peers_busy_expiry_;
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 
