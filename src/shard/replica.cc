@@ -257,10 +257,6 @@ void Replica::SetBalancerHints(const pb::BalancerHints& hints) {
   components_->load.SetHints(hints);
 }
 
-Duration Replica::GetStandingLookupDelay(TimePoint now) const {
-  return components_->admission.GetQueue(Operation::kLookup).GetStandingDelay(now);
-}
-
 const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
 
 const ShardState& Replica::state() const { return components_->state; }

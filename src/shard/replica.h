@@ -55,9 +55,6 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // place of its own. Does nothing on a follower.
   void SplitHotDirectory(const std::string& path, const FragmentPlan& plan);
 
-  // The least time that lookups have recently waited in the socket and in the replica.
-  Duration GetStandingLookupDelay(TimePoint now) const;
-
   const ReplicaMetrics& metrics() const;
 
   // For inspection and invariant checks.

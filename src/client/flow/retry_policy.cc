@@ -97,11 +97,6 @@ Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoin
   const Call::Binding& binding = call.binding;
   const ReplicaSet& replicas = binding.channel->replicas;
   const Address& leader = replicas.GetLeader();
-  // A retry of a hot read must not add to the replicas' overload. Every third one still goes to a
-  // replica, in case the plan is out of date.
-  if (binding.failure_count % 3 != 0) {
-    if (const auto hot_target = ChooseOtherHotTarget(call, binding.node, now)) return *hot_target;
-  }
   if (binding.target == Call::Target::kLeader || IsLeaderOverloaded(call, now)) return leader;
   if (binding.target == Call::Target::kPreferred) return ChooseReplica(replicas, 0, random, now);
   // A write that the leader has not answered goes to a follower, which knows whether the leader is
@@ -110,7 +105,10 @@ Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoin
       !breakers_.IsSuspected(leader, now)) {
     return leader;
   }
-  return ChooseReplica(replicas, binding.tried_replicas, random, now);
+  // The first hedge of a hot read must not return to the overloaded replicas.
+  const std::optional<Address> hot_target =
+      binding.failure_count == 1 ? ChooseOtherHotTarget(call, binding.node, now) : std::nullopt;
+  return hot_target.value_or(ChooseReplica(replicas, binding.tried_replicas, random, now));
 }
 
 // All clients leave a slow leader together, and must not all switch to the same follower.

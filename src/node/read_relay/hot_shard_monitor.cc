@@ -36,12 +36,6 @@ constexpr double kInitialRiseFactor = 6;
 constexpr double kMaxInitialRateFactor = 4;
 constexpr double kReplanFactor = 1.25;
 
-// The rates omit dropped datagrams and retries, so a saturated replica measures too few reads. Its
-// queue then decides instead: the plan doubles, up to a multiple of the normal rate.
-constexpr Duration kSaturatedQueueDelay = 50ms;
-constexpr double kMaxAssumedRateFactor = 12;
-constexpr Duration kSaturationHoldDuration = 3 * kReviewInterval;
-
 // A loop that is always busy still has a little capacity left, because its batches grow with the
 // load.
 constexpr double kMinSpareUtilization = 0.04;
@@ -249,16 +243,7 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
 
 void HotShardMonitor::DetectHotShard(TimePoint now) {
   const double hot_rate = GetHotRate();
-  // After a cluster-wide overload, the last node to drain its backlog has no hot shard.
-  if (ArePeersBusy()) peers_busy_expiry_ = now + ReadPlan::kLifetime;
-  const bool is_saturated =
-      now >= peers_busy_expiry_ && std::ranges::any_of(shards_, [&](const auto& item) {
-        return !item.second.hot && item.second.total_read_rate > 0 &&
-               IsOnlySaturatedNode(item.first, now);
-      });
-  // A saturation counts as an excess of a tenth, so it must last for 200 ms.
-  const double excess_rate =
-      std::max(cold_rate_ - hot_rate, is_saturated ? hot_rate / 10 : -hot_rate);
+  const double excess_rate = cold_rate_ - hot_rate;
   excess_delay_ =
       std::clamp(excess_delay_ + FromSeconds(excess_rate / hot_rate * ToSeconds(kTickInterval)),
                  0ns, kMinExcessDelay);
@@ -292,16 +277,6 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
               now);
 }
 
-bool HotShardMonitor::IsOnlySaturatedNode(ShardId shard, TimePoint now) const {
-  const Replica* replica = replicas_.FindReplica(shard);
-  return replica != nullptr && replica->GetStandingLookupDelay(now) > kSaturatedQueueDelay &&
-         !ArePeersBusy();
-}
-
-bool HotShardMonitor::ArePeersBusy() const {
-  return kHotFactor * peers_.GetTypicalLoad().utilization >= 1;
-}
-
 // A plan grows at once, and shrinks by at most half in each review.
 void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now) {
   const double rate = load.total_read_rate;
@@ -310,19 +285,9 @@ void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, 
       now >= hot.published_at + ArrivalRate::kTimeConstant) {
     return PublishPlan(shard, hot, kReplanFactor * rate, now);
   }
-  if (IsOnlySaturatedNode(shard, now)) {
-    hot.shrinks_at = std::max(hot.shrinks_at, now + kSaturationHoldDuration);
-    if (now >= hot.published_at + kReportInterval &&
-        2 * hot.planned_rate <= kMaxAssumedRateFactor * normal_rate_) {
-      RIDGEWAY_COVER("relay.plan_grows_for_queue");
-      hot.shrinks_at = now + ReadPlan::kLifetime;  // The measured rate has proved too low.
-      return PublishPlan(shard, hot, 2 * hot.planned_rate, now);
-    }
-  }
   if (now < hot.reviewed_at + kReviewInterval) return;
   hot.reviewed_at = now;
-  const double peak_rate =
-      std::max(std::exchange(hot.peak_rate, 0), now < hot.shrinks_at ? hot.planned_rate : 0);
+  const double peak_rate = std::exchange(hot.peak_rate, 0);
   if (peak_rate + std::min(cold_rate_, normal_rate_) < kCoolFactor * normal_rate_) {
     RIDGEWAY_COVER("relay.plan_withdrawn");
     spdlog::info("event=hot_shard_ended shard={}", shard);

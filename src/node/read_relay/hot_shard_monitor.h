@@ -39,7 +39,6 @@ class HotShardMonitor {
     double peak_rate = 0;  // Since `reviewed_at`.
     TimePoint published_at;
     TimePoint reviewed_at;
-    TimePoint shrinks_at;  // Until then the plan keeps its size, after a saturation.
     std::vector<NodeId> targets;
     absl::btree_map<NodeId, TimePoint> silent_targets;  // With the time of their exclusion.
   };
@@ -67,8 +66,6 @@ class HotShardMonitor {
   void UpdateCapacity(Duration elapsed);
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
   NodeId FindLeader(ShardId shard) const;
-  bool IsOnlySaturatedNode(ShardId shard, TimePoint now) const;
-  bool ArePeersBusy() const;
   double GetNormalRate() const;
   double GetHotRate() const;
   ReadDemand CreateDemand(double read_rate) const;
@@ -91,7 +88,6 @@ class HotShardMonitor {
   double cold_rate_ = 0;    // Writes, and the reads of the led shards that are not hot.
   double normal_rate_ = 0;  // See GetNormalRate.
   size_t hot_count_ = 0;
-  TimePoint peers_busy_expiry_;
   std::optional<TimePoint> overloaded_since_;
   Duration excess_delay_{};  // Since then, of a queue that is served at the hot rate.
 

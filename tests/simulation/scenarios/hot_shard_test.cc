@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "base/coverage.h"
 #include "client/client_factory.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -92,16 +91,6 @@ TEST_F(HotShardTest, PlanIsStableWhileTheLoadLastsAndEndsAfterIt) {
 
   RunLookups(2, 1000, 1600ms);
   EXPECT_EQ(SumMetric(&HotReadMetrics::hot_shard_count), 0U);
-}
-
-TEST_F(HotShardTest, PlanGrowsWhileItsLeaderIsSaturated) {
-  RunLookups(2, 3000, 3s);
-  const uint64_t growth_count = GetCoverageCounts().at("relay.plan_grows_for_queue");
-  // The read rate is constant, so only the leader's queue indicates the overload.
-  test_.simulator().GetCpuCosts().client_reply *= 9;
-  RunLookups(2, 3000, 2s);
-  EXPECT_GT(GetCoverageCounts().at("relay.plan_grows_for_queue"), growth_count);
-  EXPECT_LT(RunLookups(2, 3000, 2s) / 1ms, 30);
 }
 
 TEST_F(HotShardTest, MoveOfAllClientsToAnotherShardBuildsNoQueue) {
