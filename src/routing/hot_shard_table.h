@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -67,6 +68,24 @@ class HotShardTable {
   std::vector<ReadPlan> plans_;
   HotShardDigest digest_{};
   TimePoint next_expiry_ = TimePoint::max();
+};
+
+// Limits the plans in a sender's replies to kMeanBytesPerReply. Clients never catch up with many
+// plans that keep changing, and several datagrams of them in every reply would overload all nodes.
+class PlanBudget {
+ public:
+  static constexpr size_t kMeanBytesPerReply = 512;
+
+  // Call it once for each reply that could carry plans.
+  bool AdmitReply() {
+    debt_bytes_ -= std::min(debt_bytes_, kMeanBytesPerReply);
+    return debt_bytes_ == 0;
+  }
+
+  void ChargeBytes(size_t plan_bytes) { debt_bytes_ += plan_bytes; }
+
+ private:
+  size_t debt_bytes_ = 0;
 };
 
 }  // namespace ridgeway

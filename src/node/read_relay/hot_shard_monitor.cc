@@ -36,8 +36,9 @@ constexpr double kInitialRiseFactor = 6;
 constexpr double kMaxInitialRateFactor = 4;
 constexpr double kReplanFactor = 1.25;
 
-// A loop that is always busy still has a little capacity left, because its batches grow with the
-// load.
+// Spreading costs CPU time, so it fills other nodes only up to this utilization. A loop that is
+// always busy still has a little capacity left, because its batches grow with the load.
+constexpr double kMaxTargetUtilization = 0.9;
 constexpr double kMinSpareUtilization = 0.04;
 
 // In units of a frame with one request.
@@ -212,15 +213,14 @@ double HotShardMonitor::GetNormalRate() const {
 }
 
 // Spreading only moves load, so the more shards are spread, the more a further one must stand out.
-// That never applies to a node that is saturated while a typical one is not.
+// That never applies to a node that is nearly saturated while a typical one is not.
 double HotShardMonitor::GetHotRate() const {
   if (hot_read_rate_ > 0) return hot_read_rate_;
   const double hot_fraction =
       static_cast<double>(CountHotShards()) / std::max(cluster_.map().GetShardCount(), 1U);
-  const NodeLoadSample typical = peers_.GetTypicalLoad();
-  const double rate = kHotFactor * normal_rate_ + 4 * hot_fraction * typical.frame_rate;
-  if (kHotFactor * typical.utilization > 1) return rate;
-  return std::clamp(capacity_, kHotFactor * normal_rate_, rate);
+  const double rate = (kHotFactor + 4 * hot_fraction) * normal_rate_;
+  if (kHotFactor * peers_.GetTypicalLoad().utilization > 1) return rate;
+  return std::clamp(kMaxTargetUtilization * capacity_, kHotFactor * normal_rate_, rate);
 }
 
 // A node should get a fifth more than the normal load. If the round trip is so short that a batch
@@ -235,7 +235,8 @@ ReadDemand HotShardMonitor::CreateDemand(double read_rate) const {
   demand.rate_per_node = std::max(demand.rate_per_node, std::min(4 * batch_rate, 0.15 * capacity_));
   demand.min_rate_per_relay = std::min(2 * batch_rate, demand.rate_per_node);
   demand.spare_rate_per_node =
-      capacity_ * std::max(1 - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
+      capacity_ *
+      std::max(kMaxTargetUtilization - peers_.GetTypicalLoad().utilization, kMinSpareUtilization);
   demand.max_rate_per_follower = std::min(normal_rate_ / 2, demand.spare_rate_per_node);
   demand.peer_headroom = std::max(normal_rate_ - peers_.GetTypicalLoad().frame_rate, 0.0);
   return demand;
@@ -266,13 +267,12 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
       "event=hot_shard shard={} reads_per_second={:.0f} normal_per_second={:.0f} "
       "typical_per_second={:.0f} capacity_per_second={:.0f}",
       shard, load.total_read_rate, normal_rate_, peers_.GetTypicalLoad().frame_rate, capacity_);
-  const double max_rise =
-      std::max(cold_rate_ - kHotFactor * peers_.GetTypicalLoad().frame_rate, 0.0);
   cold_rate_ -= load.total_read_rate;
   ++hot_count_;
   HotState& hot = load.hot.emplace(HotState{.peak_rate = load.total_read_rate, .reviewed_at = now});
   const double rate = load.total_read_rate;
-  const double rise = std::clamp(rate - load.reads.long_term_rate(), 0.0, max_rise);
+  const double rise =
+      std::clamp(rate - load.reads.long_term_rate(), 0.0, std::max(excess_rate, 0.0));
   PublishPlan(shard, hot, std::min(rate + kInitialRiseFactor * rise, kMaxInitialRateFactor * rate),
               now);
 }

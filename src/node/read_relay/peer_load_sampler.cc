@@ -31,9 +31,7 @@ std::vector<NodeId> GetLivePeers(const ClusterMap& map, NodeId local_node) {
 void PeerLoadSampler::SetLocalLoad(const NodeLoadSample& load, double served_rate) {
   const TimePoint now = loop_.Now();
   const Duration elapsed = now - std::exchange(updated_at_, now);
-  // A saturated node cannot serve much more than its peers, so most of its estimate counts too.
-  const double rate =
-      std::exchange(served_rate_, std::max(served_rate, load.frame_rate / kLocalRiseFactor));
+  const double rate = std::exchange(served_rate_, served_rate);
   local_load_ = load;
   average_frame_rate_ +=
       GetAveragingGain(elapsed, ArrivalRate::kLongTimeConstant) * (rate - average_frame_rate_);

@@ -45,10 +45,12 @@ void ReplySender::EncodeReply(const ClientOrigin& origin, const Request& request
   // A relay gets the plans from their leaders.
   if (!hot_shards.plans().empty() && IsRead(request.operation) &&
       origin.principal->role != Role::kNode &&
-      reply.routes.size() + reply.payload.size() < kMaxReplyFrameBytes / 2) {
+      reply.routes.size() + reply.payload.size() < kMaxReplyFrameBytes / 2 &&
+      plan_budget_.AdmitReply()) {
     read_plans_.clear();
     hot_shards.AppendMissingPlans(request.hot_shard_digest, loop_.GenerateRandom(), loop_.Now(),
                                   read_plans_);
+    plan_budget_.ChargeBytes(read_plans_.size());
     reply.read_plans = read_plans_;
   }
   AppendReply(reply, output);

@@ -40,6 +40,7 @@ class ReplySender {
   ClientOrigin origin_;
   std::string frame_;
   std::string feed_routes_;
+  PlanBudget plan_budget_;
   std::string read_plans_;
   DeferredTask flush_task_{loop_, [this] { Flush(); }};
 };

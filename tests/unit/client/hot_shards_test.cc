@@ -106,5 +106,20 @@ TEST_F(HotShardsTest, WrongPredictionIsNotRepeatedUntilOneIsConfirmed) {
   EXPECT_EQ(count_relayed_reads(3), 8);
 }
 
+TEST(PlanBudgetTest, SmallPlansGoInEveryReplyAndLargeOnesInProportion) {
+  const auto count_admitted_replies = [](size_t plan_bytes) {
+    PlanBudget budget;
+    int admitted_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      if (!budget.AdmitReply()) continue;
+      budget.ChargeBytes(plan_bytes);
+      ++admitted_count;
+    }
+    return admitted_count;
+  };
+  EXPECT_EQ(count_admitted_replies(PlanBudget::kMeanBytesPerReply), 100);
+  EXPECT_EQ(count_admitted_replies(5 * PlanBudget::kMeanBytesPerReply), 20);
+}
+
 }  // namespace
 }  // namespace ridgeway
