@@ -103,3 +103,86 @@ These have 32,000 workers, and the local cluster's default seeds.
 | `rebuild` | 0.81 / 2.2 / 7.4 / 27 | 13 | 110 |
 
 In `pause`, the shards without a replica on the node had a p99 of 252 ms. The cause was not traced.
+
+## Experiment B in the simulator
+
+None of these variants was merged or benchmarked.
+
+| Variant | p99 in `ClusterAt90PercentRecoversFromASurge`, limit 20 ms | Other tests |
+| --- | --- | --- |
+| Spread each shard with a send interval for 5 s; lookup timeout slack 15 ms | 238 | Three `ClientRetryTest` cases take 16 ms, with limits of 6 and 7 |
+| The same spread alone | 270 | |
+| Spread for 5, 1 or 0.3 s; hedges 12 ms later for 5 s after a send interval | 453, 489, 45 | |
+| Those later hedges alone | Passes | |
+| Those later hedges; spread only the last shard with a send interval, for 5 s | Passes | The existing client, flow control and hot shard tests pass |
+
+All ran on top of the growth of read plans on saturation (f701677), which 5fbb251 reverted. That change also raised the p99 of
+`LookupsRecoverFromAnOverload` to 706 ms, with a limit of 3.6. The test passed without its rule that a queue makes a shard hot.
+
+The last variant is this patch:
+
+```diff
+--- a/src/client/flow/retry_policy.cc
++++ b/src/client/flow/retry_policy.cc
+@@ -28,4 +28,10 @@ constexpr Duration kInitialBackoffTimeout = 20ms;
+ constexpr Duration kMinUnresponsiveDuration = 500ms;
+
++// How long a send interval for lookups affects the client's reads. A client of a large cluster
++// sends a shard its next lookup only seconds later.
++constexpr Duration kCongestionLifetime = 5s;
++// Exceeds the short queues of a cluster near its capacity, which hedges would lengthen.
++constexpr Duration kCongestedHedgeDelay = 12ms;
++
+ void RecordFailure(Call& call, bool needs_token) {
+   Call::Binding& binding = call.binding;
+@@ -59,10 +65,12 @@ Address RetryPolicy::ChoosePreferredNode(const Call& call, bool is_bulk_work, Ti
+   const Address& leader = channel.replicas.GetLeader();
+   if (call.GetRequestClass() == RequestClass::kWrite) return leader;
+-  if (!is_bulk_work && CanUseRelay(call)) {
+-    return hot_shards_.ChooseReadTarget(channel.shard, loop_).value_or(leader);
++  bool uses_followers = channel.shard == congested_shard_ && now < congestion_expiry_;
++  if (is_bulk_work || !CanUseRelay(call)) {
++    uses_followers |= hot_shards_.IsHot(channel.shard, now);
++  } else if (const auto hot_target = hot_shards_.ChooseReadTarget(channel.shard, loop_)) {
++    return *hot_target;
+   }
+   const ReplicaSet::Addresses& replicas = channel.replicas.addresses();
+-  return hot_shards_.IsHot(channel.shard, now) ? replicas[loop_.GenerateRandom() % replicas.size()]
+-                                               : leader;
++  return uses_followers ? replicas[loop_.GenerateRandom() % replicas.size()] : leader;
+ }
+
+@@ -155,4 +163,5 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
+     const Duration p99 = round_trips_[static_cast<size_t>(RequestClass::kLookup)].GetP99();
+     timeout = std::max(timeout, std::min(p99, kMaxQueueTimeout));
++    if (now < congestion_expiry_) timeout += kCongestedHedgeDelay;
+   }
+   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
+@@ -182,4 +191,8 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
+   const RequestClass request_class = call.GetRequestClass();
+   binding.channel->GetQueue(request_class).window.OnAnswer();
++  if (request_class == RequestClass::kLookup && reply.send_interval_us != 0) {
++    congested_shard_ = binding.channel->shard;
++    congestion_expiry_ = now + kCongestionLifetime;
++  }
+   const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
+   if (is_last_attempt) {
+--- a/src/client/flow/retry_policy.h
++++ b/src/client/flow/retry_policy.h
+@@ -80,5 +80,5 @@ class RetryPolicy {
+
+  private:
+-  // Returns the leader, or for a read of a hot shard possibly a follower or a relay.
++  // Returns the leader, or for a read of a hot or congested shard possibly another node.
+   Address ChoosePreferredNode(const Call& call, bool is_bulk_work, TimePoint now);
+
+@@ -103,4 +103,8 @@ class RetryPolicy {
+   // they get no refund, and none of the tokens that a lost request needs.
+   RetryBudget hedge_budget_{/*capacity=*/4, /*ratio=*/0.02F};
++  // The last shard that stated a send interval for lookups. Only its reads are spread: a follower
++  // read costs more, so spreading all shards would keep a busy cluster above its capacity.
++  ShardId congested_shard_ = 0;
++  TimePoint congestion_expiry_;
+   CircuitBreakers breakers_;
+   HotShards hot_shards_;
+```
