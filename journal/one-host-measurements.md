@@ -186,3 +186,21 @@ The last variant is this patch:
    CircuitBreakers breakers_;
    HotShards hot_shards_;
 ```
+
+## 4677b40 against 0d4e733
+
+Three alternating runs each, with the method above, 8 s after the load, and `--duration 20`. The run at 600,000/s followed the one at
+450,000/s on the same cluster. The first run of each commit had over 1 s of steal time in every window. No request failed.
+
+| Commit | Rate | Lookup p99 | Slowest lookup | Write p99 | Node µs | Windows in the SLO, of 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0d4e733 | 450,000 | 2.9, 1.4, 1.5 | 36, 12, 34 | 11, 7.5, 9.6 | 27.5, 25.5, 25.6 | 3 |
+| 4677b40 | 450,000 | 81, 2.9, 41 | 909, 816, 974 | 18, 10, 7.4 | 28.7, 26.4, 26.5 | 3 |
+| 0d4e733 | 600,000 | 403, 2.2, 2.1 | 4,721, 113, 40 | 193, 7.4, 7.3 | 23.9, 20.7, 21.0 | 2 |
+| 4677b40 | 600,000 | 868, 169, 74 | 4,061, 2,088, 1,363 | 137, 10, 7.6 | 23.8, 21.6, 21.7 | 0 |
+
+The load took 14.1, 13.9 and 10.6 s before, and 15.5, 11.0 and 12.4 s now, so reading connections from a job shows no cost here.
+
+On 4677b40 alone, `isolation` with 33 times a shard's load raised the lookup p99 of shards on the same nodes 4.2, 1.5 and 1.7 times,
+and that of new clients 3.6, 2.1 and 1.9 times. `blip --rate 420000 --duration 18` had 4,252, 1,041 and 2,928 failed requests, although
+its cut of 6 s is shorter than the timeout. The cause was not traced.
