@@ -203,3 +203,17 @@ at most two heartbeats, 80 ms. That an io_uring commit survives a power loss res
   unlimited time, so eviction needs a reference count on the path of every request. Only the cluster's CA can add to that number.
 - A client's first create on a shard that logs only removals waits, and ends with `outcome_unknown`. `no_space` would be a wrong answer,
   because a duplicate of the datagram can be applied later; see [the options](resource-limits.md#refusing-a-create-without-a-log-entry).
+
+## Follower reads, relays, hot splits and the host cache
+
+A model that wrote none of these mechanisms added checks for each, and for P4 under overload. On 3d0ed17 they found that a flood over
+TCP starved all datagrams of a node; see [stream reads](stream-reads.md).
+
+| Check on 4677b40 | Result |
+| --- | --- |
+| `tests/independent/run --seed 2` | All 40 promises passed, over 472,540 operations |
+| `ridgeway-bench verify --nodes 5 --faults all --duration 200 --seed 82` | Passed |
+| `ridgeway-simulate --first-seed 8000000 --seeds 8000` | Passed |
+
+One run on a slightly earlier commit ended early, because a node exited on signal 1. The end of its log shows no error, and the sender
+of the signal was not traced.
