@@ -199,3 +199,6 @@ that the loop skipped this request while it had no write in progress. That expla
 
 The flag is gone. A commit now interrupts the loop's thread once; that cost was not measured. The unit test finds the old fault in about
 one run of six.
+
+A poll every 10 ms had been added for the same fault. It and the eventfd are gone too: the loop watches the ring's own descriptor, which is
+level-triggered and readable exactly while a completion waits.

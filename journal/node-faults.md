@@ -29,7 +29,8 @@ could not vote. Its ring showed 32,339 submissions and 32,338 completions, and a
 2 x 32,338 + 1: the kernel had signalled the deferred work, but no completion came of it. Writing to the eventfd from a
 debugger completed the write at once. Why the first event yielded nothing is not known; the loop dispatches every event.
 
-A level-triggered eventfd would spin during a real stall. So the writer now also polls every 10 ms while a write is in flight.
+A level-triggered eventfd would spin during a real stall. So the writer also polled every 10 ms while a write was in flight, until
+[the cause](io-uring.md#a-lost-completion) was removed.
 
 ## Blocked UDP
 

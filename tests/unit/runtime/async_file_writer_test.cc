@@ -63,12 +63,6 @@ TEST_F(AsyncFileWriterTest, DataIsSyncedAtCompletion) {
   EXPECT_EQ(TruncateAndCountDirtyBytes(), 0);
 }
 
-TEST_F(AsyncFileWriterTest, WriteCompletesWithoutItsEvent) {
-  loop_->Unwatch(writer_->completion_event().get());
-  WriteAndWait();
-  WriteAndWait();
-}
-
 // This is the kind of write that io_uring would otherwise start inside the submitting call.
 TEST_F(AsyncFileWriterTest, LoopThreadDoesNotIssueADirectOverwrite) {
   if (!HasDirectIo(path_)) GTEST_SKIP() << "the file system has no direct I/O";

@@ -3,7 +3,6 @@
 #include <liburing.h>
 #include <sched.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -14,8 +13,6 @@
 
 namespace ridgeway {
 namespace {
-
-constexpr Duration kPollInterval = 10ms;
 
 // A seccomp filter may answer a system call with SIGSYS instead of an error, as systemd's does by
 // default. So a child process makes each call first, with arguments for which it has no effect.
@@ -40,20 +37,15 @@ bool IsIoUringPermitted() {
 AsyncFileWriter::AsyncFileWriter(LinuxEventLoop& loop) : loop_(loop) {}
 
 std::unique_ptr<AsyncFileWriter> AsyncFileWriter::Create(LinuxEventLoop& loop) {
-  // IORING_SETUP_DEFER_TASKRUN would save the loop's thread an interrupt for each write. But then
-  // the eventfd announces pending work instead of a completion, and sometimes fails to.
+  // IORING_SETUP_DEFER_TASKRUN would save the loop's thread an interrupt for each write, but it
+  // loses wake-ups. See journal/io-uring.md.
   constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER;
   auto ring = std::make_unique<io_uring>();
   if (!IsIoUringPermitted() || io_uring_queue_init(1, ring.get(), kFlags) != 0) return nullptr;
   std::unique_ptr<AsyncFileWriter> writer(new AsyncFileWriter(loop));
   writer->ring_ = std::move(ring);
-  writer->completion_event_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  const int event = writer->completion_event_.get();
-  // Edge-triggered: each completion is an event, so the counter never has to be read.
-  if (io_uring_register_eventfd(writer->ring_.get(), event) != 0 ||
-      !loop.Watch(event, EPOLLIN | EPOLLET, writer.get()).ok()) {
-    return nullptr;
-  }
+  // The ring is readable for as long as it holds a completion.
+  if (!loop.Watch(writer->ring_->ring_fd, EPOLLIN, writer.get()).ok()) return nullptr;
   return writer;
 }
 
@@ -75,20 +67,8 @@ bool AsyncFileWriter::StartWrite(int descriptor, uint64_t offset, std::span<cons
   if (!is_worker_on_loop_core_.has_value()) is_worker_on_loop_core_ = PinWorkerToLoopCore();
   if (io_uring_submit(ring_.get()) != 1) return false;
   done_ = std::move(done);
-  SchedulePoll();
   if (*is_worker_on_loop_core_) sched_yield();
   return true;
-}
-
-// The kernel signals deferred work only once. If that event yields no completion, no other follows,
-// and the log would wait forever. See journal/node-faults.md.
-void AsyncFileWriter::SchedulePoll() {
-  if (!done_ || std::exchange(is_poll_scheduled_, true)) return;
-  loop_.StartTimer(kPollInterval, [this] {
-    is_poll_scheduled_ = false;
-    OnReady(EPOLLIN);
-    SchedulePoll();
-  });
 }
 
 // The worker inherits the loop's priority, so on a host whose cores all run real-time loops it

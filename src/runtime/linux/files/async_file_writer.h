@@ -30,21 +30,16 @@ class AsyncFileWriter final : private LinuxEventLoop::Watcher {
   // false, and drops `done`, if nothing started.
   bool StartWrite(int descriptor, uint64_t offset, std::span<const char> data, Callback done);
 
-  const Descriptor& completion_event() const { return completion_event_; }  // For tests.
-
  private:
   explicit AsyncFileWriter(LinuxEventLoop& loop);
 
   void OnReady(uint32_t events) override;
-  void SchedulePoll();
   bool PinWorkerToLoopCore();
 
   LinuxEventLoop& loop_;
   std::unique_ptr<io_uring> ring_;
-  Descriptor completion_event_;
   Callback done_;
   std::optional<bool> is_worker_on_loop_core_;  // Set at the first write, when the loop is pinned.
-  bool is_poll_scheduled_ = false;
 };
 
 }  // namespace ridgeway
