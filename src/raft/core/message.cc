@@ -8,6 +8,8 @@ namespace {
 // No real term or index reaches this value, so arithmetic on accepted ones cannot overflow.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
+constexpr size_t kMaxMessageHeaderBytes = 11 * kMaxVarintBytes;
+
 bool HasValidEntries(const Message& message) {
   uint64_t previous_term = message.position.term;
   for (ByteReader reader(message.payload); !reader.empty();) {
@@ -21,7 +23,7 @@ bool HasValidEntries(const Message& message) {
 }  // namespace
 
 void AppendMessage(const Message& message, std::string& output) {
-  char buffer[11 * kMaxVarintBytes];
+  char buffer[kMaxMessageHeaderBytes];
   char* end = buffer;
   for (const uint64_t field :
        {static_cast<uint64_t>(message.type), uint64_t{message.flags}, uint64_t{message.group},
@@ -31,6 +33,10 @@ void AppendMessage(const Message& message, std::string& output) {
   }
   output.append(buffer, end - buffer);
   output.append(message.payload);
+}
+
+size_t GetMaxEncodedBytes(const Message& message) {
+  return kMaxMessageHeaderBytes + message.payload.size();
 }
 
 Message ReadMessage(ByteReader& reader) {

@@ -64,7 +64,7 @@ enum MessageFlag : uint16_t {
   kTransfer = 1 << 5,        // kPreVote, kVote: the leader asked for this campaign.
   kRollbackSeen = 1 << 6,    // kRecoveryReply: the sender saw a later state of the receiver's disk.
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
-  kDatagram = 1 << 8,        // Travels as a datagram. So does the reply to a message for reads.
+  kDatagram = 1 << 8,        // A datagram, if it fits. So is the reply to a message for reads.
   kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
@@ -99,6 +99,7 @@ struct EntryView {
 };
 
 void AppendMessage(const Message& message, std::string& output);
+size_t GetMaxEncodedBytes(const Message& message);
 
 // Fails `reader` if the message, or an entry of a kAppend, is malformed.
 Message ReadMessage(ByteReader& reader);

@@ -8,9 +8,6 @@ namespace {
 // A batch of this size is worth a message of its own.
 constexpr size_t kFullBatchBytes = 32 << 10;
 
-// Leaves room in a datagram for the headers and for a confirmation request.
-constexpr size_t kMaxDatagramPayloadBytes = 1000;
-
 }  // namespace
 
 Progress* Replicator::FindFollower(NodeId node) {
@@ -81,7 +78,6 @@ void Replicator::SendCachedEntries(Progress& follower) {
 bool Replicator::ShouldSendDatagram(const Progress& follower) const {
   return state_.conditions.is_batching && !follower.is_reply_needed &&
          follower.next_index > follower.resend_index &&
-         payload_.size() <= kMaxDatagramPayloadBytes &&
          follower.inflights.GetBytes() < kFullBatchBytes / 2;
 }
 

@@ -19,21 +19,18 @@ void Outbox::Add(NodeId peer, const Message& message) {
   // once. Its TCP connections get no acknowledgements, so they have stopped sending by then.
   if (message.type == MessageType::kPreVote)
     SendAlone({peer, PeerPriority::kDatagramOnly}, message);
-  const bool is_datagram = message.HasFlag(kDatagram);
+  const size_t message_bytes = GetMaxEncodedBytes(message);
+  const bool is_datagram =
+      message.HasFlag(kDatagram) && kHeaderReserveBytes + message_bytes <= kMaxDatagramPacketBytes;
   const Destination destination(peer,
                                 is_datagram ? PeerPriority::kDatagram : PeerPriority::kUrgent);
   std::string& packet = GetPacket(destination);
-  const size_t earlier_bytes = packet.size();
-  AppendMessage(message, packet);
-  if (is_datagram && packet.size() > kMaxDatagramPacketBytes &&
-      earlier_bytes > kHeaderReserveBytes) {
-    // A larger packet would take the connection, where later datagrams overtake it.
-    packet.resize(earlier_bytes);
+  if (is_datagram && packet.size() + message_bytes > kMaxDatagramPacketBytes) {
     SendPacket(destination, packet);
-    AppendMessage(message, GetPacket(destination));
-  } else if (packet.size() >= kFullPacketBytes) {
-    SendPacket(destination, packet);
+    packet.resize(kHeaderReserveBytes);
   }
+  AppendMessage(message, packet);
+  if (packet.size() >= kFullPacketBytes) SendPacket(destination, packet);
 }
 
 void Outbox::Flush() {
