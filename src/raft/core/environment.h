@@ -26,6 +26,9 @@ class Environment {
   virtual LogSequence WriteMetadata(const GroupMetadata& metadata) = 0;
   virtual void WriteBase(LogPosition base, bool keeps_later_entries) = 0;
 
+  // Makes the earlier writes durable without waiting for further ones.
+  virtual void SyncWritesNow() = 0;
+
   // Reads entries that have left the cache, for Replicator::SendLoadedEntries.
   virtual void LoadEntries(NodeId peer, LogIndex first_index, LogIndex last_index) = 0;
 

@@ -24,6 +24,7 @@ void Follower::ProcessAppend(const Message& append) {
     return Reject(append);
   }
   AppendEntries(append);
+  if (append.HasFlag(kSyncRequested)) state_.environment.SyncWritesNow();
   session.is_reply_due |= append.HasFlag(kReplyRequested);
   LearnCommitIndex(append.commit_index);
 }

@@ -54,7 +54,6 @@ void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
   }
   UpdateConditions();
   UpdateConsensus().HandleMessage(sender, message);
-  if (message.HasFlag(kSyncRequested)) GetHost().log->CommitNow();
   if (IsLeader() && FindStartedLeader() == nullptr) ReportLeadership();
 }
 

@@ -43,6 +43,19 @@ TEST(ConsensusTest, EntryCommitsOnlyWhenAMajorityHasSyncedIt) {
   EXPECT_EQ(group.GetState(1).commit_index, 3);
 }
 
+TEST(ConsensusTest, AppendThatOvertakesAnotherKeepsItsSyncRequest) {
+  CoreGroup group(3);
+  HoldMessagesTo(group, 2);
+  Propose(group, 1, "a");
+  group.GetLeader(1).Propose("b");
+  group.GetLeader(1).GetReplicator().RequestSync();
+  group.Settle();
+  std::vector<Envelope> appends = group.TakeUndelivered();
+  std::ranges::reverse(appends);
+  DeliverAll(group, appends);
+  EXPECT_EQ(group.GetSyncRequestIndex(2), group.GetState(1).log.GetLastIndex());
+}
+
 // A restarted node has a matching log long before it has replayed it.
 TEST(ConsensusTest, LeadershipIsNotTransferredToAFollowerThatIsBehindInApply) {
   CoreGroup group(3, {.max_candidate_backlog_bytes = 1000});

@@ -49,6 +49,7 @@ class CoreGroup::Node final : public Environment {
     return ++sequence_;
   }
 
+  void SyncWritesNow() override { sync_request_index = disk.entries.size(); }
   void WriteBase(LogPosition /*base*/, bool /*keeps_later_entries*/) override { ADD_FAILURE(); }
   void LoadEntries(NodeId /*peer*/, LogIndex /*first*/, LogIndex /*last*/) override {
     ADD_FAILURE();
@@ -59,6 +60,7 @@ class CoreGroup::Node final : public Environment {
 
   PersistentState disk;
   uint64_t disk_epoch = 0;
+  LogIndex sync_request_index = 0;
   bool is_disk_stalled = false;
   bool is_apply_stalled = false;
   std::unique_ptr<Consensus> consensus;
@@ -151,6 +153,10 @@ void CoreGroup::Tick(NodeId node) {
   AdvanceTime(options_.tick_interval, node);
   GetConsensus(node).Tick();
   Settle();
+}
+
+LogIndex CoreGroup::GetSyncRequestIndex(NodeId node) const {
+  return nodes_.at(node - 1)->sync_request_index;
 }
 
 PersistentState CoreGroup::CopyDisk(NodeId node) { return nodes_.at(node - 1)->disk; }

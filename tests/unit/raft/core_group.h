@@ -51,6 +51,9 @@ class CoreGroup {
   // Advances the time by one tick interval, ticks `node`, and settles.
   void Tick(NodeId node);
 
+  // The last index of the log of `node` at its latest call of Environment::SyncWritesNow.
+  LogIndex GetSyncRequestIndex(NodeId node) const;
+
   PersistentState CopyDisk(NodeId node);
 
   // Restarts `node` from `disk`. A copy has a new disk epoch.
