@@ -40,14 +40,14 @@ double GetLargeFragmentSize(PlanningRound& round) {
   return std::max(round.model().size_cap(), kMinLargeFragmentSize);
 }
 
-// A directory with a fragment for each node gains nothing from more of them, and each further
-// fragment of a checkpoint enlarges its redirects, its rename and its removal.
+// A directory with a fragment for each node but its source gains nothing from more of them, and
+// each further fragment of a checkpoint enlarges its redirects, its rename and its removal.
 bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
   const double max_entry_count = partition.history->origin == PartitionOrigin::kLoadSplit
                                      ? round.options().max_size_cap
                                      : GetLargeFragmentSize(round);
   return partition.usage().entry_count <= max_entry_count &&
-         round.model().FindFragments(partition.path()).size() >=
+         round.model().FindFragments(partition.path()).size() + 1 >=
              round.model().max_fragment_count() &&
          std::ranges::all_of(partition.report->size_split(), [&](const pb::SplitPiece& piece) {
            return piece.path() == partition.path();

@@ -7,11 +7,9 @@ namespace ridgeway {
 namespace {
 
 constexpr double kHashCount = kMaxNameHash + 1.0;
-constexpr double kMinFragmentCount = 4;
+constexpr size_t kMinFragmentCount = 4;
 // Of a destination's spare capacity. Its node also applies the writes of two other fragments.
 constexpr double kSpareCapacityFraction = 1.0 / 8;
-// A saturated node does not see the requests that wait in the network, or that were dropped there.
-constexpr double kSaturatedRateFactor = 4;
 
 double CountHashes(HashRange range) { return range.last - range.first + 1.0; }
 
@@ -23,6 +21,8 @@ std::vector<ShardId> SelectDestinations(const FragmentProblem& problem, double l
   if (shards.empty()) return {};
   std::rotate(shards.begin(), shards.begin() + problem.path_hash % shards.size(), shards.end());
   std::erase_if(shards, [&](ShardId shard) { return problem.owners.contains(shard); });
+  // Unless every owner gets a destination, the busiest one stays as busy.
+  if (local_hash_count * shards.size() < kHashCount) return {};
   const auto get_position = [&](double hash) {
     return shards.begin() + std::llround(hash / kHashCount * shards.size());
   };
@@ -30,13 +30,13 @@ std::vector<ShardId> SelectDestinations(const FragmentProblem& problem, double l
   return {get_position(first_hash), get_position(first_hash + local_hash_count)};
 }
 
-size_t ChooseFragmentCount(const FragmentProblem& problem, const pb::HotDirectoryHints& hints) {
+size_t ChooseFragmentCount(const FragmentProblem& problem, double local_hash_count,
+                           const pb::HotDirectoryHints& hints) {
   const double spare_rate = std::max<double>(hints.spare_writes_per_second(), 1);
-  const bool may_be_saturated = problem.total_writes_per_second > spare_rate / 2;
-  const double offered_rate =
-      problem.writes_per_second * (may_be_saturated ? kSaturatedRateFactor : 1);
-  return std::clamp<double>(std::ceil(offered_rate / (kSpareCapacityFraction * spare_rate)),
-                            kMinFragmentCount, kMaxFragmentsPerSplit);
+  const double count = problem.writes_per_second
+                           ? *problem.writes_per_second / (kSpareCapacityFraction * spare_rate)
+                           : kMaxFragmentsPerSplit * local_hash_count / kHashCount;
+  return std::clamp<double>(std::ceil(count), kMinFragmentCount, kMaxFragmentsPerSplit);
 }
 
 std::vector<HashRange> CutRanges(const std::vector<HashRange>& ranges, double hashes_per_fragment) {
@@ -62,10 +62,12 @@ FragmentPlan PlanFragments(const FragmentProblem& problem, const pb::HotDirector
   double hash_count = 0;
   for (const HashRange range : problem.local_ranges) hash_count += CountHashes(range);
   const std::vector<ShardId> destinations = SelectDestinations(problem, hash_count, hints);
-  const size_t count = std::min(ChooseFragmentCount(problem, hints), destinations.size() + 1);
-  // After the first split the source has a backlog, so it keeps nothing if it has the choice.
+  // After the first split the source must redirect most clients once. The writes of a fragment that
+  // it kept would wait in the same queue.
   const size_t kept_count =
-      problem.local_ranges[0].IsFull() && count <= destinations.size() ? 0 : 1;
+      problem.local_ranges[0].IsFull() && destinations.size() >= kMinFragmentCount ? 0 : 1;
+  const size_t count =
+      std::min(ChooseFragmentCount(problem, hash_count, hints), destinations.size() + kept_count);
 
   FragmentPlan plan;
   const std::vector<HashRange> pieces = CutRanges(problem.local_ranges, hash_count / count);

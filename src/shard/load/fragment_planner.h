@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -15,8 +16,8 @@ inline constexpr size_t kMaxFragmentsPerSplit = 32;
 struct FragmentProblem {
   std::vector<HashRange> local_ranges;  // Ascending, and not adjacent.
   std::set<ShardId> owners;             // The shards that have a part of it, this one included.
-  double writes_per_second = 0;         // To `local_ranges`.
-  double total_writes_per_second = 0;   // To all hot directories of this shard.
+  // To `local_ranges`. Absent at the start of a burst, whose final rate is unknown.
+  std::optional<double> writes_per_second;
   uint64_t path_hash = 0;
 };
 
@@ -26,7 +27,8 @@ struct FragmentPlan {
 };
 
 // Cuts the local ranges into equal fragments that each take a small part of a destination's spare
-// capacity. The plan has no fragment if `hints` has no destination that lacks the directory.
+// capacity. Without a rate, the whole directory gets kMaxFragmentsPerSplit. The plan has no
+// fragment if `hints` has no destination that lacks the directory.
 FragmentPlan PlanFragments(const FragmentProblem& problem, const pb::HotDirectoryHints& hints);
 
 }  // namespace ridgeway

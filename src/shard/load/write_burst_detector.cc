@@ -44,11 +44,20 @@ void WriteBurstDetector::Directory::AddSample(const Sample& sample, Duration max
     hash_masks = {hash_masks[1], 0};
   }
   hash_masks[1] |= uint64_t{1} << sample.hash % 64;
+  min_delay = std::min(min_delay, sample.now - sample.arrival + sample.log_delay);
   if (const Duration elapsed = last.time - interval_start.time; elapsed >= kInterval) {
-    interval_rates = {interval_rates[1],
-                      (last.write_count - interval_start.write_count) / ToSeconds(elapsed)};
+    const double rate = (last.write_count - interval_start.write_count) / ToSeconds(elapsed);
+    const bool causes_queue = rate * ToSeconds(min_delay) >= kMinObservedWriteCount &&
+                              GetShare(interval_start) >= 2 * kMinShare;
+    intervals = {intervals[1], {rate, causes_queue}};
     interval_start = last;
+    min_delay = Duration::max();
   }
+}
+
+double WriteBurstDetector::Directory::GetShare(const Position& begin) const {
+  return static_cast<double>(last.write_count - begin.write_count) /
+         std::max<uint64_t>(last.request_count - begin.request_count, 1);
 }
 
 double WriteBurstDetector::Directory::GetWindowRate() const {
@@ -71,21 +80,21 @@ std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
   }
 
   const double total_rate = std::max(rate, SumWindowRates(sample.arrival, min_rate));
-  const double share = directory.CountWindowWrites() /
-                       std::max<uint64_t>(sample.request_count - directory.start.request_count, 1);
-  const bool is_single_burst = (rate >= hot_writes_per_second && share >= kMinShare) ||
-                               (sample.causes_queue && share >= 2 * kMinShare);
+  const double share = directory.GetShare(directory.start);
+  const bool is_single_burst = rate >= hot_writes_per_second && share >= kMinShare;
   const bool is_among_bursts = rate >= min_rate && total_rate >= 2 * hot_writes_per_second &&
                                share * total_rate / rate >= 2 * kMinShare;
   const bool has_many_names =
       std::popcount(directory.hash_masks[0] | directory.hash_masks[1]) >= kMinNameCount;
-  const double sustained_rate = std::ranges::min(directory.interval_rates);
-  const bool is_sustained = std::min(sustained_rate, rate) >= hot_writes_per_second;
+  const auto& [first, second] = directory.intervals;
+  const double sustained_rate = std::min(first.writes_per_second, second.writes_per_second);
+  const bool causes_queue = !sample.is_spread && first.causes_queue && second.causes_queue;
+  const bool is_sustained = std::min(sustained_rate, rate) >= hot_writes_per_second || causes_queue;
   if (!sample.is_spread && (is_single_burst || is_among_bursts)) {
-    return Estimate{rate, total_rate, has_many_names, is_sustained};
+    return Estimate{rate, total_rate, has_many_names, is_sustained, causes_queue};
   }
   if (!is_sustained) return std::nullopt;
-  return Estimate{sustained_rate, sustained_rate, has_many_names, is_sustained};
+  return Estimate{sustained_rate, sustained_rate, has_many_names, is_sustained, causes_queue};
 }
 
 WriteBurstDetector::Directory& WriteBurstDetector::AcquireDirectory(const Sample& sample) {

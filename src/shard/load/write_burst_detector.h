@@ -17,7 +17,7 @@ namespace ridgeway {
 // A burst must be found within a few hundred writes. Over so few, a network that delivers packets
 // in bunches makes any rate look high, but it does not change a directory's share of the requests.
 // So a burst needs both a high rate and a large share. A high rate alone must last for most of a
-// second.
+// second, and so must a large share that causes a standing queue at a lower rate.
 class WriteBurstDetector {
  public:
   // Each sample stands for this number of writes.
@@ -29,15 +29,16 @@ class WriteBurstDetector {
     TimePoint arrival;
     TimePoint now;
     uint64_t request_count = 0;  // All reads and writes of this replica so far.
-    bool is_spread = false;     // The shard has a small part of the directory, so of any burst too.
-    bool causes_queue = false;  // The directory dominates a standing queue of writes.
+    bool is_spread = false;  // The shard has a small part of the directory, so of any burst too.
+    Duration log_delay{};    // How long writes wait for the log, after they were read at `now`.
   };
 
   struct Estimate {
     double writes_per_second = 0;
     double total_writes_per_second = 0;  // Of all current bursts.
     bool has_many_names = false;         // Otherwise no split can spread the writes.
-    bool is_sustained = false;           // The rate has been high for most of a second.
+    bool is_sustained = false;           // The directory has been hot for most of a second.
+    bool causes_queue = false;           // Many of its writes were queued during all that time.
   };
 
   // Returns an estimate if the directory is hot. A rate is high from `hot_writes_per_second` on.
@@ -56,6 +57,11 @@ class WriteBurstDetector {
     uint64_t request_count = 0;
   };
 
+  struct Interval {
+    double writes_per_second = 0;
+    bool causes_queue = false;
+  };
+
   struct Directory {
     std::string path;
     // A sliding window, which drops its older half when it is full, and restarts after a gap.
@@ -66,11 +72,14 @@ class WriteBurstDetector {
     double min_write_count = 0;  // Of a half. The splits of concurrent bursts do not raise it.
     // Consecutive intervals, which include the gaps.
     Position interval_start;
-    std::array<double, 2> interval_rates{};
+    Duration min_delay = Duration::max();  // Since `interval_start`.
+    std::array<Interval, 2> intervals{};
 
     void AddSample(const Sample& sample, Duration max_gap, double new_min_write_count);
     double CountWindowWrites() const { return last.write_count - start.write_count; }
     double GetWindowRate() const;
+    // Of the replica's requests since `begin`.
+    double GetShare(const Position& begin) const;
   };
 
   Directory& AcquireDirectory(const Sample& sample);

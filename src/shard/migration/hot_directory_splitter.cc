@@ -45,8 +45,6 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
   const ReplicaMetrics& metrics = context_.metrics;
   const TimePoint now = context_.loop.Now();
   const bool is_small_fragment = partition.range.last - partition.range.first < kMaxSpreadHashCount;
-  const bool causes_queue = std::ranges::count(dependencies_.writes.GetHotDirectories(now),
-                                               key.directory, &HotDirectory::path) != 0;
   const WriteBurstDetector::Sample sample{
       .directory = key.directory,
       .hash = key.hash,
@@ -54,11 +52,9 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
       .now = now,
       .request_count = metrics.lookup_count + metrics.page_count + metrics.write_count,
       .is_spread = partition.prefix == key.directory && is_small_fragment,
-      .causes_queue = causes_queue};
+      .log_delay = dependencies_.writes.GetQueueDelay()};
   const auto estimate = detector_.AddSample(sample, hot_rate);
-  if (estimate && CanStartHandover(key.directory)) {
-    PlanSplit(key.directory, *estimate, sample.causes_queue);
-  }
+  if (estimate && CanStartHandover(key.directory)) PlanSplit(key.directory, *estimate);
 }
 
 bool HotDirectorySplitter::CanStartHandover(std::string_view path) const {
@@ -66,26 +62,26 @@ bool HotDirectorySplitter::CanStartHandover(std::string_view path) const {
 }
 
 void HotDirectorySplitter::PlanSplit(std::string_view path,
-                                     const WriteBurstDetector::Estimate& estimate,
-                                     bool causes_queue) {
+                                     const WriteBurstDetector::Estimate& estimate) {
   const double rate = estimate.writes_per_second;
   const pb::HotDirectoryHints& hints = hints_.hot_directories();
   const double overload_rate = kOverloadRateFactor * hints.hot_writes_per_second();
   if (estimate.has_many_names) {
-    FragmentPlan plan = PlanFragments({FindLocalRanges(path), FindOwners(path), rate,
-                                       estimate.total_writes_per_second, HashPrefix(path)},
-                                      hints);
-    const bool is_urgent = causes_queue || estimate.total_writes_per_second >= overload_rate;
+    const auto known_rate = estimate.is_sustained ? std::optional(rate) : std::nullopt;
+    FragmentPlan plan = PlanFragments(
+        {FindLocalRanges(path), FindOwners(path), known_rate, HashPrefix(path)}, hints);
+    const bool is_urgent =
+        estimate.causes_queue || estimate.total_writes_per_second >= overload_rate;
     if (!plan.fragments.empty() &&
         (is_urgent || IsHoldJustified(path, plan, estimate.is_sustained))) {
       return SplitDirectory(std::string(path), std::move(plan), rate);
     }
   }
-  if (causes_queue || rate >= overload_rate) {
+  if (estimate.causes_queue || rate >= overload_rate) {
     ReportOverload(path, estimate.has_many_names ? "no other shard has spare capacity for them"
                                                  : "they go to only a few names");
   }
-  handovers_[std::string(path)] = nullptr;
+  AddHandover(std::string(path), nullptr);
   AllowNextHandover(std::string(path), kReplanDelay);
 }
 
@@ -133,9 +129,16 @@ std::set<ShardId> HotDirectorySplitter::FindOwners(std::string_view path) const 
 void HotDirectorySplitter::SplitDirectory(const std::string& path, FragmentPlan plan,
                                           double writes_per_second) {
   if (plan.fragments.empty() || !CanStartHandover(path)) return;
-  handovers_[path] = std::make_unique<FragmentHandover>(
-      dependencies_, path, std::move(plan),
-      std::bind_front(&HotDirectorySplitter::OnHandoverDone, this, path, writes_per_second));
+  AddHandover(path, std::make_unique<FragmentHandover>(
+                        dependencies_, path, std::move(plan),
+                        std::bind_front(&HotDirectorySplitter::OnHandoverDone, this, path,
+                                        writes_per_second)));
+}
+
+void HotDirectorySplitter::AddHandover(const std::string& path,
+                                       std::unique_ptr<FragmentHandover> handover) {
+  handovers_[path] = std::move(handover);
+  dependencies_.writes.AddHotDirectory(path);
 }
 
 void HotDirectorySplitter::OnHandoverDone(const std::string& path, double writes_per_second,
@@ -163,7 +166,10 @@ void HotDirectorySplitter::OnHandoverDone(const std::string& path, double writes
 }
 
 void HotDirectorySplitter::AllowNextHandover(const std::string& path, Duration delay) {
-  context_.loop.StartTimer(delay, guard_.Wrap([this, path] { handovers_.erase(path); }));
+  context_.loop.StartTimer(delay, guard_.Wrap([this, path] {
+    handovers_.erase(path);
+    dependencies_.writes.RemoveHotDirectory(path);
+  }));
 }
 
 void HotDirectorySplitter::AddRecentSplits(pb::ShardLoad& report) {

@@ -37,13 +37,13 @@ class HotDirectorySplitter {
  private:
   void SampleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
   bool CanStartHandover(std::string_view path) const;
-  void PlanSplit(std::string_view path, const WriteBurstDetector::Estimate& estimate,
-                 bool causes_queue);
+  void PlanSplit(std::string_view path, const WriteBurstDetector::Estimate& estimate);
   bool IsHoldJustified(std::string_view path, const FragmentPlan& plan, bool is_sustained) const;
   std::vector<HashRange> FindLocalRanges(std::string_view path) const;
   std::set<ShardId> FindOwners(std::string_view path) const;
   void OnHandoverDone(const std::string& path, double writes_per_second,
                       const FragmentHandover::Outcome& outcome);
+  void AddHandover(const std::string& path, std::unique_ptr<FragmentHandover> handover);
   void AllowNextHandover(const std::string& path, Duration delay);
   void ReportOverload(std::string_view path, std::string_view cause);
 

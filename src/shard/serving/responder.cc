@@ -12,7 +12,8 @@ namespace ridgeway {
 std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& request,
                                     Disposition disposition, const Partition* partition) {
   const Namespace& name_space = context_.state.name_space;
-  pb::RouteUpdate update;
+  pb::RouteUpdate& update = route_update_;
+  update.Clear();
   if (partition != nullptr) {
     *update.add_shard_routes() = partition->GetRoute(name_space.shard());
   } else if (disposition == Disposition::kNotOwner) {

@@ -46,6 +46,7 @@ class Responder {
 
   const ShardContext& context_;
   Admission& admission_;
+  pb::RouteUpdate route_update_;  // Reused, so that a redirect allocates no submessages.
   ReplySender sender_{context_.loop, context_.node.client_port, context_.node.cluster};
 };
 

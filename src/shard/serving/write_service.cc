@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/path.h"
+#include "protocol/request_id.h"
 #include "shard/serving/bulk_write.h"
 #include "shard/state/log_compression.h"
 
@@ -18,6 +19,8 @@ constexpr size_t kMaxLockWaiterBytes = 8 << 20;
 // From a write's arrival, for the log and for locks together. It leaves 100 ms of the promised
 // 500 ms for the commit.
 constexpr Duration kMaxWaitTime = 400ms;
+// A client repeats a write after at least twice its usual latency plus this time.
+constexpr Duration kWriteTimeoutSlack = 30ms;
 // No directory has this name.
 constexpr std::string_view kCommandFlow = "commands";
 // The client of an import has a congestion window, and needs large commits. So bulk writes have a
@@ -85,7 +88,6 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
   const TimePoint now = arrival + delay;
   const int64_t max_issued_at_us =
       context_.node.time.GetIssueTimeUs(arrival) + kMaxClockLead.count();
-  HotDirectoryDetector::Frame observed{.arrival = arrival, .delay = delay};
   for (ByteReader reader(frame); !reader.empty();) {
     std::string_view encoded = reader.remaining();
     if (!responder_.AcceptRequest(origin, /*is_write=*/true, reader, request_)) continue;
@@ -96,6 +98,11 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     encoded.remove_suffix(reader.remaining().size());
     ++context_.metrics.write_count;
     if (delay > std::chrono::milliseconds(request_.timeout_ms)) continue;
+    if (encoded.size() == frame.size() && IsRedirectTooLate(origin, now)) {
+      RIDGEWAY_COVER("shard.redirect_left_to_follower");
+      ++context_.metrics.shed_count;
+      continue;
+    }
     if (request_.operation == Operation::kCheckSpace) {
       const WriteResult result = CheckSpace(request_.path);
       responder_.Send(origin, request_, {.disposition = result.disposition, .error = result.error});
@@ -103,20 +110,20 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
       // This node's issue clock may yet catch up.
       responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
-      if (observed.write_count++ == 0) observed.directory = GetParentPath(request_.path);
       write->is_bulk =
           encoded.size() < frame.size() && IsBulkWrite(request_.write_id, frame.size());
       AdmitWrite(*write, encoded, now);
     }
   }
-  ObserveFrame(observed, now);
 }
 
-void WriteService::ObserveFrame(HotDirectoryDetector::Frame frame, TimePoint now) {
-  // A queue of a few commits is the effect of a slow disk or follower, and the window grows to
-  // absorb it. A longer one shows that the log's throughput is the limit.
-  if (queue_.max_delay() > 4 * window_.GetLatency(now)) frame.delay += queue_.max_delay();
-  detector_.ObserveFrame(frame, now);
+// After a split, thousands of clients need one redirect each. One whose first attempt times out
+// asks a follower, so a late reply would be wasted. Dropping the request costs a fifth as much,
+// which keeps the socket's queue shorter than the timeout of the other directories' writes.
+bool WriteService::IsRedirectTooLate(const ClientOrigin& origin, TimePoint now) const {
+  return socket_delay_ > kWriteTimeoutSlack / 2 + window_.GetLatency(now) &&
+         origin.connection_id == 0 && !IsRetryId(request_.request_id) &&
+         context_.state.IsFenced(request_);
 }
 
 // Returns null if the write needs no further work.
@@ -329,7 +336,8 @@ void WriteService::Answer(PendingWrite& write, const WriteResult& result, const 
   const Reply reply{
       .disposition = result.disposition, .error = result.error, .entry = result.entry};
   const bool limits_sender =
-      IsWrite(request.operation) && (request.path.empty() || !detector_.IsColdPath(request.path));
+      IsWrite(request.operation) && (hot_directories_.empty() || request.path.empty() ||
+                                     hot_directories_.contains(GetParentPath(request.path)));
   if (request.request_id == request_id) {
     responder_.Send(write.origin, request, reply, partition, limits_sender);
   } else {

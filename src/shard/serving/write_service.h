@@ -3,11 +3,11 @@
 #include <boost/circular_buffer.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "shard/coordination/conflict_queue.h"
 #include "shard/coordination/optimistic_renames.h"
-#include "shard/serving/hot_directory_detector.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
 #include "shard/serving/release_batcher.h"
@@ -58,12 +58,11 @@ class WriteService {
   // A queued write is then redirected if an applied fence covers it, and proposed otherwise.
   void ResumeDirectory(std::string_view path) { queue_.Resume(path); }
 
-  // The directories that cause a standing queue, in the socket or before the log, including frozen
-  // ones.
-  std::span<const HotDirectory> GetHotDirectories(TimePoint now) const {
-    return detector_.GetHotDirectories(now);
-  }
+  // While there are hot directories, only the replies to their writes state a send interval.
+  void AddHotDirectory(const std::string& path) { hot_directories_.insert(path); }
+  void RemoveHotDirectory(const std::string& path) { hot_directories_.erase(path); }
 
+  Duration GetQueueDelay() const { return queue_.max_delay(); }
   Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
 
  private:
@@ -71,9 +70,9 @@ class WriteService {
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
   bool StartsSubtreeTransaction(const Request& request) const;
-  void ObserveFrame(HotDirectoryDetector::Frame frame, TimePoint now);
 
   // In these, `request_` is the decoded form of the write.
+  bool IsRedirectTooLate(const ClientOrigin& origin, TimePoint now) const;
   PendingWrite* AcceptWrite(const ClientOrigin& origin, TimePoint arrival);
   bool RedirectIfFenced(PendingWrite& write);
   void AdmitWrite(PendingWrite& write, std::string_view encoded, TimePoint now);
@@ -99,7 +98,7 @@ class WriteService {
   PendingWrites pending_;
   LogWindow window_;
   WriteQueue queue_;
-  HotDirectoryDetector detector_;
+  std::set<std::string, std::less<>> hot_directories_;
   Request request_;
   Duration socket_delay_{};  // Of the last frame.
   std::string compressed_batch_;

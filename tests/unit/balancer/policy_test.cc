@@ -186,14 +186,19 @@ TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
 TEST_P(PolicyTest, WriteHotDirectorySplitsWideAndMergesOnceEmptyAndCold) {
   const std::string path = "/data/3/step-1";
   cluster_.AddCells(MakeDirectoryCells(path));
-  cluster_.SplitHotDirectory(path, 50'000);
+  cluster_.SplitHotDirectory(path);
   cluster_.Replay(MakeDirectoryTrace(1000, 50'000), 1s);
-  const std::vector<double> rates = cluster_.SumByShard(&Cell::write_frames_per_second);
-  EXPECT_THAT(rates, testing::Each(testing::DoubleNear(50'000.0 / kNodeCount, 1)));
+  const std::vector<double> shard_rates = cluster_.SumByShard(&Cell::write_frames_per_second);
+  std::vector<double> rates = shard_rates;
+  EXPECT_EQ(std::erase(rates, 0), 1);  // The source.
+  const double cell_rate = 50'000.0 / MakeDirectoryCells(path).size();
+  EXPECT_THAT(rates, testing::Each(testing::DoubleNear(50'000.0 / (kNodeCount - 1), cell_rate)));
 
   // Its fragments outgrow the size cap, but another split would spread nothing.
-  EXPECT_EQ(CountActions(cluster_.Replay(MakeDirectoryTrace(6e6, 50'000), 10s)), 0);
-  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(6e6, 0), 5min).merge_count, 0);
+  cluster_.Replay(MakeDirectoryTrace(5.6e6, 50'000), 10s);
+  EXPECT_EQ(cluster_.CountFragments(path), kNodeCount - 1);
+  EXPECT_EQ(cluster_.SumByShard(&Cell::write_frames_per_second), shard_rates);
+  EXPECT_EQ(cluster_.Replay(MakeDirectoryTrace(5.6e6, 0), 5min).merge_count, 0);
   cluster_.Replay(MakeDirectoryTrace(0, 0), 15s);
   EXPECT_EQ(cluster_.CountFragments(path), 0);
 }
@@ -253,7 +258,7 @@ TEST(PolicyOnSmallNamespaceTest, MergesKeepUpWithASeriesOfHotDirectories) {
     for (NameHash part = 0; part < 6; ++part) {
       cluster.AddCells({{path, part * (kMaxNameHash / 6) + 100, 0, 200}});
     }
-    cluster.SplitHotDirectory(path, 24'000);
+    cluster.SplitHotDirectory(path);
     cluster.Replay(KeepUnchanged, 250ms);
     max_partition_count = std::max(max_partition_count, cluster.partitions().size());
   }
@@ -264,7 +269,7 @@ TEST(PolicyOnSmallNamespaceTest, ShardsAboveThePartitionLimitStillMerge) {
   TraceCluster cluster(3, {});
   cluster.Replay(KeepUnchanged, 1s);
   for (uint32_t index = 0; index < kMaxPlannedPartitionCount; ++index) {
-    cluster.SplitHotDirectory("/job-" + std::to_string(index), 24'000);
+    cluster.SplitHotDirectory("/job-" + std::to_string(index));
   }
   EXPECT_GT(cluster.Replay(KeepUnchanged, 70s).merge_count, 20);
 }

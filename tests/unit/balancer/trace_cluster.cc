@@ -62,11 +62,10 @@ void TraceCluster::Restart(Duration election_interval, Duration measurement_inte
   }
 }
 
-void TraceCluster::SplitHotDirectory(const std::string& path, double writes_per_second) {
+void TraceCluster::SplitHotDirectory(const std::string& path) {
   const ShardId source = FindOwner(path, 0).route.shard();
   const FragmentPlan plan =
-      PlanFragments({{HashRange()}, {source}, writes_per_second, writes_per_second, random_()},
-                    hints().hot_directories());
+      PlanFragments({{HashRange()}, {source}, std::nullopt, random_()}, hints().hot_directories());
   pb::SplitRequest request;
   request.set_path(path);
   for (const Fragment& fragment : plan.fragments) request.add_cut_hashes(fragment.range.first);

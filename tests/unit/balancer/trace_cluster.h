@@ -55,7 +55,7 @@ class TraceCluster {
 
   void AddCells(const std::vector<Cell>& cells);
   // Does what the leader of its shard does with a write-hot directory that is no boundary.
-  void SplitHotDirectory(const std::string& path, double writes_per_second);
+  void SplitHotDirectory(const std::string& path);
   void AddNode();
   void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }

@@ -28,7 +28,7 @@ class WriteBurstDetectorTest : public testing::Test {
       now_ = std::max(delivery, now_ + to_duration(kPeriod / read_rate));
       const std::string path = std::to_string(first_directory_ + random_() % directory_count);
       if (detector_.AddSample({path, static_cast<NameHash>(random_()), delivery, now_,
-                               request_count_, is_spread_, causes_queue_},
+                               request_count_, is_spread_, log_delay_},
                               kHotRate)) {
         detector_.RecordSplit(path, now_);
         return now_ - start;
@@ -40,7 +40,7 @@ class WriteBurstDetectorTest : public testing::Test {
   Duration bunch_interval_ = 1ns;  // The network delivers packets at multiples of this.
   double write_share_ = 1;
   bool is_spread_ = false;
-  bool causes_queue_ = false;
+  Duration log_delay_{};
   uint64_t request_count_ = 0;
   WriteBurstDetector detector_;
   TimePoint now_ = TimePoint(1h);
@@ -63,7 +63,7 @@ TEST_F(WriteBurstDetectorTest, FindsSeveralDirectoriesButNotAGeneralOverload) {
 }
 
 TEST_F(WriteBurstDetectorTest, BunchedArrivalsOnASaturatedNodeAreNoBurst) {
-  causes_queue_ = true;
+  log_delay_ = 100ms;
   for (const Duration interval : {30ms, 300ms, 2000ms}) {
     bunch_interval_ = interval;
     is_spread_ = false;
@@ -73,6 +73,14 @@ TEST_F(WriteBurstDetectorTest, BunchedArrivalsOnASaturatedNodeAreNoBurst) {
     write_share_ = 1;
     EXPECT_EQ(SendBurst(50'000, 2000), std::nullopt);
   }
+}
+
+TEST_F(WriteBurstDetectorTest, StandingQueueMakesADominantDirectoryHotAtALowRate) {
+  log_delay_ = 20ms;
+  EXPECT_EQ(SendBurst(50'000, 2000), std::nullopt);
+  log_delay_ = 100ms;
+  EXPECT_EQ(SendBurst(50'000, 2000, /*directory_count=*/20), std::nullopt);
+  EXPECT_LT(SendBurst(50'000, 2000).value_or(1h), 1s);
 }
 
 TEST_F(WriteBurstDetectorTest, SustainedRateMakesASmallFragmentHotAtAnyShare) {
