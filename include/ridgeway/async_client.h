@@ -57,7 +57,7 @@ class AsyncClient {
   // Linearizable, unless `options` allows staleness.
   void Lookup(std::string_view path, const LookupOptions& options, ResultCallback<Entry> done);
 
-  // Creates a file. Fails if the name exists or the parent does not.
+  // Creates a file. Fails if the parent does not exist, or if the name does without `replace`.
   void Create(std::string_view path, CreateOptions options, ResultCallback<Entry> done);
 
   void Mkdir(std::string_view path, const MkdirOptions& options, ResultCallback<Entry> done);
@@ -71,6 +71,7 @@ class AsyncClient {
 
   // Deletes a file, and delivers its last entry so that its data can be freed.
   void Delete(std::string_view path, ResultCallback<Entry> done);
+  void Delete(std::string_view path, const DeleteOptions& options, ResultCallback<Entry> done);
 
   void Rmdir(std::string_view path, StatusCallback done);
 
@@ -80,6 +81,7 @@ class AsyncClient {
   // A batch is many independent operations, with one result each, in the order of the input.
   void LookupMany(std::vector<std::string> paths, const LookupOptions& options, BatchCallback done);
   void CreateMany(std::vector<NewFile> files, BatchCallback done);
+  void UpdateMany(std::vector<FileUpdate> updates, BatchCallback done);
   void DeleteMany(std::vector<std::string> paths, BatchCallback done);
 
   // The children of a directory. Nothing is sent before the first ReadPage.
@@ -90,6 +92,11 @@ class AsyncClient {
 
   // Counted on the shards, in parallel.
   void GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done);
+
+  // Delivers up to `limit` locations of the garbage queue, or none if no shard has one to deliver.
+  // Any reader may get them again until the batch is acknowledged. Both need the admin role.
+  void ReadGarbage(size_t limit, ResultCallback<GarbageBatch> done);
+  void AcknowledgeGarbage(const GarbageBatch& batch, StatusCallback done);
 
   const ClientStatistics& GetStatistics() const;
 

@@ -45,18 +45,22 @@ class Client {
   Result<Entry> Update(std::string_view path, UpdateOptions options);
   Result<std::optional<Entry>> Rename(std::string_view source, std::string_view destination,
                                       const RenameOptions& options = {});
-  Result<Entry> Delete(std::string_view path);
+  Result<Entry> Delete(std::string_view path, const DeleteOptions& options = {});
   Status Rmdir(std::string_view path);
   Status RemoveTree(std::string_view path);
 
   std::vector<Result<Entry>> LookupMany(std::vector<std::string> paths,
                                         const LookupOptions& options = {});
   std::vector<Result<Entry>> CreateMany(std::vector<NewFile> files);
+  std::vector<Result<Entry>> UpdateMany(std::vector<FileUpdate> updates);
   std::vector<Result<Entry>> DeleteMany(std::vector<std::string> paths);
 
   std::unique_ptr<Scan> List(std::string_view path, const ListOptions& options = {});
   std::unique_ptr<Scan> Walk(std::string_view path, const WalkOptions& options = {});
   Result<DiskUsage> GetDiskUsage(std::string_view path);
+
+  Result<GarbageBatch> ReadGarbage(size_t limit = 1000);
+  Status AcknowledgeGarbage(const GarbageBatch& batch);
 
   ClientStatistics GetStatistics();
 

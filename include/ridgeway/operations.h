@@ -21,6 +21,7 @@ struct CreateOptions {
   uint64_t size = 0;
   std::vector<Location> locations;
   std::optional<int64_t> mtime_ns;  // Default: the cluster's wall time.
+  bool replace = false;  // Replace an existing file instead of failing. The new file has a new id.
 };
 
 struct MkdirOptions {
@@ -40,6 +41,11 @@ struct UpdateOptions {
 
 struct RenameOptions {
   bool replace = false;  // Replace an existing file or empty directory instead of failing.
+  std::optional<uint64_t> if_version;  // Fail with version_mismatch if the source's differs.
+};
+
+struct DeleteOptions {
+  std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
 };
 
 struct ListOptions {
@@ -54,6 +60,18 @@ struct WalkOptions {
 struct NewFile {
   std::string path;
   CreateOptions options;
+};
+
+// One item of UpdateMany.
+struct FileUpdate {
+  std::string path;
+  UpdateOptions options;
+};
+
+// Locations that no file has any more.
+struct GarbageBatch {
+  std::vector<Location> locations;
+  std::string receipt;  // Opaque. Any client of the cluster can acknowledge the batch with it.
 };
 
 struct NamedEntry {

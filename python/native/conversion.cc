@@ -15,6 +15,30 @@ void RequireCollection(py::handle items, const char* parameter) {
   }
 }
 
+UpdateOptions ToUpdateOptions(const py::dict& fields) {
+  UpdateOptions options;
+  for (const auto& [key, value] : fields) {
+    const auto has_name = [&key = key](const char* name) {
+      return PyUnicode_Check(key.ptr()) && PyUnicode_CompareWithASCIIString(key.ptr(), name) == 0;
+    };
+    if (has_name("locations")) {
+      if (!value.is_none()) options.locations = ToLocations(value);
+    } else if (has_name("if_version")) {
+      options.if_version = ToOptionalUnsigned(value, "if_version");
+    } else if (has_name("size")) {
+      options.size = ToOptionalUnsigned(value, "size");
+    } else if (has_name("mtime_ns")) {
+      if (!value.is_none()) options.mtime_ns = PyLong_AsLongLong(value.ptr());
+      if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+    } else {
+      throw py::type_error(
+          "the keys of an update are size, locations, mtime_ns and if_version, not " +
+          Describe(key));
+    }
+  }
+  return options;
+}
+
 }  // namespace
 
 py::object StealOrRaise(PyObject* object) {
@@ -100,6 +124,20 @@ std::vector<NewFile> ToNewFiles(py::handle files) {
     }
     result.push_back({ToPath(fields[0]).bytes, {.size = ToUnsigned(fields[1], "size")}});
     if (fields.size() == 3) result.back().options.locations = ToLocations(fields[2]);
+  }
+  return result;
+}
+
+std::vector<FileUpdate> ToFileUpdates(py::handle updates) {
+  RequireCollection(updates, "updates");
+  std::vector<FileUpdate> result;
+  for (const py::handle update : updates) {
+    const auto pair = py::reinterpret_borrow<py::sequence>(update);
+    if (!py::isinstance<py::sequence>(update) || py::len(update) != 2 ||
+        !py::isinstance<py::dict>(pair[1])) {
+      throw py::type_error("an update must be a pair (path, dict), not " + Describe(update));
+    }
+    result.push_back({ToPath(pair[0]).bytes, ToUpdateOptions(pair[1])});
   }
   return result;
 }

@@ -40,6 +40,9 @@ std::vector<Location> ToLocations(py::handle locations);
 // Each item is a path, or a tuple (path, size) or (path, size, locations).
 std::vector<NewFile> ToNewFiles(py::handle files);
 
+// Each item is a pair of a path and a dict with the keyword arguments of `update`.
+std::vector<FileUpdate> ToFileUpdates(py::handle updates);
+
 // Returns the OSError for `error`, with `path` as its filename.
 py::object FromError(const Status& error, const Path* path = nullptr);
 [[noreturn]] void RaiseError(const Status& error, const Path* path = nullptr);

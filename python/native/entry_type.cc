@@ -75,8 +75,7 @@ PyObject* FromLocation(const Location& location) {
   return pair;
 }
 
-PyObject* GetLocations(PyObject* self, void* /*closure*/) {
-  const std::vector<Location>& locations = AsEntryObject(self).entry.locations;
+PyObject* CreateLocationList(const std::vector<Location>& locations) {
   auto list = py::reinterpret_steal<py::object>(PyList_New(std::ssize(locations)));
   for (Py_ssize_t index = 0; list && index < std::ssize(locations); ++index) {
     PyObject* const pair = FromLocation(locations[index]);
@@ -84,6 +83,10 @@ PyObject* GetLocations(PyObject* self, void* /*closure*/) {
     PyList_SET_ITEM(list.ptr(), index, pair);
   }
   return list.release().ptr();
+}
+
+PyObject* GetLocations(PyObject* self, void* /*closure*/) {
+  return CreateLocationList(AsEntryObject(self).entry.locations);
 }
 
 EntryObject& CastToEntryObject(py::handle object) {
@@ -173,6 +176,10 @@ void BindEntry(py::module_& module) {
   entry_type = reinterpret_cast<PyTypeObject*>(entry_class.release().ptr());
   py::object location_class = py::module_::import("ridgeway._types").attr("Location");
   location_type = reinterpret_cast<PyTypeObject*>(location_class.release().ptr());
+}
+
+py::object FromLocations(const std::vector<Location>& locations) {
+  return StealOrRaise(CreateLocationList(locations));
 }
 
 py::object FromEntry(Entry entry, const std::optional<Path>& name) {

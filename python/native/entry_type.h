@@ -8,6 +8,7 @@ namespace ridgeway::python {
 
 void BindEntry(py::module_& module);
 
+py::object FromLocations(const std::vector<Location>& locations);
 py::object FromEntry(Entry entry, const std::optional<Path>& name = std::nullopt);
 
 }  // namespace ridgeway::python

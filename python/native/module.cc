@@ -92,9 +92,9 @@ py::object Lookup(Backend& backend, py::handle path_object, double max_staleness
 }
 
 py::object Create(Backend& backend, py::handle path_object, py::handle size, py::handle locations,
-                  std::optional<int64_t> mtime_ns) {
+                  std::optional<int64_t> mtime_ns, bool replace) {
   const CreateOptions options{ToOptionalUnsigned(size, "size").value_or(0), ToLocations(locations),
-                              mtime_ns};
+                              mtime_ns, replace};
   return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
     client.Create(path, options, std::move(done));
   });
@@ -118,12 +118,21 @@ py::object Update(Backend& backend, py::handle path_object, py::handle size, py:
   });
 }
 
-py::object Rename(Backend& backend, py::handle source, py::handle destination, bool replace) {
+py::object Rename(Backend& backend, py::handle source, py::handle destination, bool replace,
+                  py::handle if_version) {
+  const RenameOptions options{replace, ToOptionalUnsigned(if_version, "if_version")};
   return ExecuteOnPath(
       backend, source,
-      [destination = ToPath(destination), replace](auto& client, const auto& path, auto done) {
-        client.Rename(path, destination.bytes, {replace}, std::move(done));
+      [destination = ToPath(destination), options](auto& client, const auto& path, auto done) {
+        client.Rename(path, destination.bytes, options, std::move(done));
       });
+}
+
+py::object Delete(Backend& backend, py::handle path_object, py::handle if_version) {
+  const DeleteOptions options{ToOptionalUnsigned(if_version, "if_version")};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.Delete(path, options, std::move(done));
+  });
 }
 
 // For an operation whose only parameter is a path.
@@ -152,6 +161,31 @@ py::object WriteMany(Backend& backend, py::handle items) {
         return kMakeBatch(client, std::move(items));
       },
       ConvertWrites);
+}
+
+py::object ReadGarbage(Backend& backend, py::handle limit_object) {
+  return backend.Execute([limit = ToUnsigned(limit_object, "limit")](AsyncClient& client,
+                                                                     const Completion& completion) {
+    client.ReadGarbage(limit, [complete = completion.complete](Result<GarbageBatch> result) {
+      complete([result = std::move(result)]() mutable {
+        const GarbageBatch batch = GetValueOrRaise(std::move(result));
+        return py::module_::import("ridgeway._types")
+            .attr("GarbageBatch")(FromLocations(batch.locations), py::bytes(batch.receipt));
+      });
+    });
+  });
+}
+
+py::object AcknowledgeGarbage(Backend& backend, const std::string& receipt) {
+  return backend.Execute([receipt](AsyncClient& client, const Completion& completion) {
+    client.AcknowledgeGarbage({.receipt = receipt},
+                              [complete = completion.complete](const Status& status) {
+                                complete([status]() -> py::object {
+                                  if (!status.ok()) RaiseError(status);
+                                  return py::none();
+                                });
+                              });
+  });
 }
 
 py::object GetStatistics(Backend& backend) {
@@ -188,13 +222,16 @@ PYBIND11_MODULE(_native, module) {
       .def("mkdir", Mkdir)
       .def("update", Update)
       .def("rename", Rename)
-      .def("delete", ExecuteMethod<&AsyncClient::Delete>)
+      .def("delete", Delete)
       .def("rmdir", ExecuteMethod<&AsyncClient::Rmdir>)
       .def("remove_tree", ExecuteMethod<&AsyncClient::RemoveTree>)
       .def("get_disk_usage", ExecuteMethod<&AsyncClient::GetDiskUsage>)
       .def("lookup_many", LookupMany)
       .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)
+      .def("update_many", WriteMany<ToFileUpdates, MakeUpdateBatch>)
       .def("delete_many", WriteMany<ToPaths, MakeDeleteBatch>)
+      .def("read_garbage", ReadGarbage)
+      .def("acknowledge_garbage", AcknowledgeGarbage)
       .def("get_statistics", GetStatistics);
   BindBlockingBackend(module);
   BindAsyncBackend(module);

@@ -9,13 +9,14 @@ from ridgeway._async_client import AsyncClient
 from ridgeway._client import Client
 from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
 from ridgeway._native import Entry, __version__
-from ridgeway._types import DiskUsage, Location, Statistics
+from ridgeway._types import DiskUsage, GarbageBatch, Location, Statistics
 
 __all__ = [
     "AsyncClient",
     "Client",
     "DiskUsage",
     "Entry",
+    "GarbageBatch",
     "Location",
     "OutcomeUnknownError",
     "Statistics",

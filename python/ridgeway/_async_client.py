@@ -9,7 +9,8 @@ from typing import Any, List
 from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
-from ridgeway._types import DiskUsage, Locations, NewFile, Path, Statistics
+from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
+                             Statistics)
 
 
 class _Connection:
@@ -80,8 +81,9 @@ class AsyncClient(BaseClient[_Connection]):
         return await self._run_operation(AsyncBackend.lookup_many, paths, max_staleness or 0)
 
     async def create(self, path: Path, size: int | None = None, locations: Locations = None,
-                     mtime_ns: int | None = None) -> Entry:
-        return await self._run_operation(AsyncBackend.create, path, size, locations, mtime_ns)
+                     mtime_ns: int | None = None, replace: bool = False) -> Entry:
+        return await self._run_operation(AsyncBackend.create, path, size, locations, mtime_ns,
+                                         replace)
 
     async def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
         return await self._run_operation(AsyncBackend.create_many, files)
@@ -95,11 +97,16 @@ class AsyncClient(BaseClient[_Connection]):
         return await self._run_operation(AsyncBackend.update, path, size, locations, mtime_ns,
                                          if_version)
 
-    async def rename(self, source: Path, destination: Path, replace: bool = False) -> Entry | None:
-        return await self._run_operation(AsyncBackend.rename, source, destination, replace)
+    async def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
+        return await self._run_operation(AsyncBackend.update_many, updates)
 
-    async def delete(self, path: Path) -> Entry:
-        return await self._run_operation(AsyncBackend.delete, path)
+    async def rename(self, source: Path, destination: Path, replace: bool = False,
+                     if_version: int | None = None) -> Entry | None:
+        return await self._run_operation(AsyncBackend.rename, source, destination, replace,
+                                         if_version)
+
+    async def delete(self, path: Path, if_version: int | None = None) -> Entry:
+        return await self._run_operation(AsyncBackend.delete, path, if_version)
 
     async def delete_many(self, paths: Iterable[Path]) -> List[Entry | OSError]:
         return await self._run_operation(AsyncBackend.delete_many, paths)
@@ -120,6 +127,12 @@ class AsyncClient(BaseClient[_Connection]):
 
     async def get_disk_usage(self, path: Path) -> DiskUsage:
         return await self._run_operation(AsyncBackend.get_disk_usage, path)
+
+    async def read_garbage(self, limit: int = 1000) -> GarbageBatch:
+        return await self._run_operation(AsyncBackend.read_garbage, limit)
+
+    async def acknowledge_garbage(self, batch: GarbageBatch) -> None:
+        await self._run_operation(AsyncBackend.acknowledge_garbage, batch.receipt)
 
     async def get_statistics(self) -> Statistics:
         return await self._run_operation(AsyncBackend.get_statistics)

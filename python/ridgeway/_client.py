@@ -8,7 +8,8 @@ from typing import Any, List
 from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
-from ridgeway._types import DiskUsage, Locations, NewFile, Path, Statistics
+from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
+                             Statistics)
 
 
 def _iterate_scan(scan: _native.Scan) -> Iterator[Any]:
@@ -42,9 +43,9 @@ class Client(BaseClient[_native.BlockingBackend]):
         return self._get_connection().lookup_many(paths, max_staleness or 0)
 
     def create(self, path: Path, size: int | None = None, locations: Locations = None,
-               mtime_ns: int | None = None) -> Entry:
-        """Creates a file. The name must not exist, and the parent must."""
-        return self._get_connection().create(path, size, locations, mtime_ns)
+               mtime_ns: int | None = None, replace: bool = False) -> Entry:
+        """Creates a file in an existing directory. Only `replace` accepts an existing file."""
+        return self._get_connection().create(path, size, locations, mtime_ns, replace)
 
     def create_many(self, files: Iterable[NewFile]) -> List[Entry | OSError]:
         """Creates independent files, each a path, (path, size) or (path, size, locations).
@@ -63,13 +64,21 @@ class Client(BaseClient[_native.BlockingBackend]):
         """Changes a file and raises its version. A `size` or `locations` of None is kept."""
         return self._get_connection().update(path, size, locations, mtime_ns, if_version)
 
-    def rename(self, source: Path, destination: Path, replace: bool = False) -> Entry | None:
-        """Moves a file or directory atomically, and returns the entry that it replaced."""
-        return self._get_connection().rename(source, destination, replace)
+    def update_many(self, updates: Iterable[FileUpdate]) -> List[Entry | OSError]:
+        """Changes independent files. Each item is a path and a dict of the arguments of `update`.
 
-    def delete(self, path: Path) -> Entry:
+        Returns each file's entry or error, in order; an item's error is not raised.
+        """
+        return self._get_connection().update_many(updates)
+
+    def rename(self, source: Path, destination: Path, replace: bool = False,
+               if_version: int | None = None) -> Entry | None:
+        """Moves a file or directory atomically, and returns the entry that it replaced."""
+        return self._get_connection().rename(source, destination, replace, if_version)
+
+    def delete(self, path: Path, if_version: int | None = None) -> Entry:
         """Deletes a file, and returns its last entry so that its data can be freed."""
-        return self._get_connection().delete(path)
+        return self._get_connection().delete(path, if_version)
 
     def delete_many(self, paths: Iterable[Path]) -> List[Entry | OSError]:
         """Deletes independent files, and returns each one's entry or error, in order."""
@@ -98,6 +107,17 @@ class Client(BaseClient[_native.BlockingBackend]):
     def get_disk_usage(self, path: Path) -> DiskUsage:
         """Counts everything below a directory, on the shards."""
         return self._get_connection().get_disk_usage(path)
+
+    def read_garbage(self, limit: int = 1000) -> GarbageBatch:
+        """Returns up to `limit` locations to free; none if none is waiting. Needs the admin role.
+
+        Any reader may get them again until the batch is acknowledged.
+        """
+        return self._get_connection().read_garbage(limit)
+
+    def acknowledge_garbage(self, batch: GarbageBatch) -> None:
+        """Removes the locations of `batch` from the garbage queue. Safe to repeat."""
+        self._get_connection().acknowledge_garbage(batch.receipt)
 
     def get_statistics(self) -> Statistics:
         """Returns the counts of requests, retries and redirects."""

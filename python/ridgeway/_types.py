@@ -2,11 +2,12 @@
 
 import os
 from collections.abc import Iterable
-from typing import NamedTuple, Optional, Union
+from typing import Any, NamedTuple, Optional, Union
 
 Path = Union[str, bytes, "os.PathLike[str]", "os.PathLike[bytes]"]
 Locations = Optional[Iterable[tuple[int, int]]]
 NewFile = Union[Path, tuple[Path, int], tuple[Path, int, Locations]]
+FileUpdate = tuple[Path, dict[str, Any]]
 
 
 class Location(NamedTuple):
@@ -14,6 +15,13 @@ class Location(NamedTuple):
 
     server: int
     object: int
+
+
+class GarbageBatch(NamedTuple):
+    """Locations that no file has any more. Any client of the cluster can acknowledge the batch."""
+
+    locations: list[Location]
+    receipt: bytes
 
 
 class DiskUsage(NamedTuple):

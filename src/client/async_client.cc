@@ -164,6 +164,7 @@ void AsyncClient::Create(std::string_view path, CreateOptions options, ResultCal
   if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
   (*call)->request.size = options.size;
   (*call)->request.mtime_ns = options.mtime_ns;
+  (*call)->request.replace = options.replace;
   StartEntryWrite(*core_, **call, std::move(done));
 }
 
@@ -196,6 +197,7 @@ void AsyncClient::Rename(std::string_view source, std::string_view destination,
   (*call)->request.destination = (*call)->argument;
   (*call)->request.requires_directory |= HasDirectorySuffix(destination);
   (*call)->request.replace = options.replace;
+  (*call)->request.if_version = options.if_version;
   StartWrite(*core_, **call, [done = std::move(done)](Call& call, const Reply& reply) {
     if (reply.error == ErrorCode::kOk && reply.entry.empty()) return done(std::optional<Entry>());
     Result<Entry> replaced = GetEntryResult(call, reply);
@@ -205,8 +207,14 @@ void AsyncClient::Rename(std::string_view source, std::string_view destination,
 }
 
 void AsyncClient::Delete(std::string_view path, ResultCallback<Entry> done) {
+  Delete(path, {}, std::move(done));
+}
+
+void AsyncClient::Delete(std::string_view path, const DeleteOptions& options,
+                         ResultCallback<Entry> done) {
   const Result<Call*> call = core_->CreateCall(Operation::kDelete, path);
   if (!call.ok()) return core_->DeliverLater(std::move(done), call.status());
+  (*call)->request.if_version = options.if_version;
   StartEntryWrite(*core_, **call, std::move(done));
 }
 
@@ -225,6 +233,10 @@ void AsyncClient::LookupMany(std::vector<std::string> paths, const LookupOptions
 
 void AsyncClient::CreateMany(std::vector<NewFile> files, BatchCallback done) {
   StartBatch(*core_, MakeCreateBatch(*this, std::move(files)), std::move(done));
+}
+
+void AsyncClient::UpdateMany(std::vector<FileUpdate> updates, BatchCallback done) {
+  StartBatch(*core_, MakeUpdateBatch(*this, std::move(updates)), std::move(done));
 }
 
 void AsyncClient::DeleteMany(std::vector<std::string> paths, BatchCallback done) {

@@ -91,9 +91,9 @@ Result<std::optional<Entry>> Client::Rename(std::string_view source, std::string
   });
 }
 
-Result<Entry> Client::Delete(std::string_view path) {
+Result<Entry> Client::Delete(std::string_view path, const DeleteOptions& options) {
   return driver_->Await<Result<Entry>>(
-      [&](AsyncClient& client, const auto& done) { client.Delete(path, done); });
+      [&](AsyncClient& client, const auto& done) { client.Delete(path, options, done); });
 }
 
 Status Client::Rmdir(std::string_view path) {
@@ -117,6 +117,12 @@ BatchResults Client::CreateMany(std::vector<NewFile> files) {
                     [&](AsyncClient& client) { return MakeCreateBatch(client, std::move(files)); });
 }
 
+BatchResults Client::UpdateMany(std::vector<FileUpdate> updates) {
+  return AwaitBatch(*driver_, updates.size(), [&](AsyncClient& client) {
+    return MakeUpdateBatch(client, std::move(updates));
+  });
+}
+
 BatchResults Client::DeleteMany(std::vector<std::string> paths) {
   return AwaitBatch(*driver_, paths.size(),
                     [&](AsyncClient& client) { return MakeDeleteBatch(client, std::move(paths)); });
@@ -135,6 +141,16 @@ std::unique_ptr<Scan> Client::Walk(std::string_view path, const WalkOptions& opt
 Result<DiskUsage> Client::GetDiskUsage(std::string_view path) {
   return driver_->Await<Result<DiskUsage>>(
       [&](AsyncClient& client, const auto& done) { client.GetDiskUsage(path, done); });
+}
+
+Result<GarbageBatch> Client::ReadGarbage(size_t limit) {
+  return driver_->Await<Result<GarbageBatch>>(
+      [&](AsyncClient& client, const auto& done) { client.ReadGarbage(limit, done); });
+}
+
+Status Client::AcknowledgeGarbage(const GarbageBatch& batch) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.AcknowledgeGarbage(batch, done); });
 }
 
 ClientStatistics Client::GetStatistics() {

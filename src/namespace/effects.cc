@@ -1,6 +1,7 @@
 #include "namespace/effects.h"
 
 #include "base/check.h"
+#include "base/injected_bug.h"
 #include "protocol/frame.h"
 
 namespace ridgeway {
@@ -52,7 +53,10 @@ void ReplayEffects(std::string_view effects, EntryStore& store) {
         store.Erase(key);
         break;
       case EffectKind::kDiscard:
-        store.AddGarbage(GarbageKind::kRemoved, {key.directory});
+        // The source has released the locations.
+        store.AddGarbage(IsBugInjected("import_releases_discarded_copy") ? GarbageKind::kReleased
+                                                                         : GarbageKind::kRemoved,
+                         {key.directory});
         break;
     }
   }

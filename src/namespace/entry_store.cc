@@ -1,6 +1,8 @@
 #include "namespace/entry_store.h"
 
 #include "base/check.h"
+#include "base/coverage.h"
+#include "base/injected_bug.h"
 
 namespace ridgeway {
 namespace {
@@ -29,7 +31,9 @@ void EncodeGarbage(const std::vector<EntryRange>& garbage, GarbageList& messages
 EntryStore::EntryStore(const EntryTree& tree, const pb::NamespaceState& state)
     : tree_(tree),
       removed_garbage_(DecodeGarbage(state.removed_garbage())),
-      migrated_garbage_(DecodeGarbage(state.migrated_garbage())) {}
+      migrated_garbage_(DecodeGarbage(state.migrated_garbage())),
+      released_garbage_(DecodeGarbage(state.released_garbage())),
+      garbage_queue_(state.garbage_queue()) {}
 
 std::optional<DirectoryCache::Directory> EntryStore::CacheDirectory(
     const EntryLookup& lookup) const {
@@ -69,18 +73,50 @@ void EntryStore::Erase(const EntryKey& key) {
 
 void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries) {
   if (IsEmpty(entries)) return;
-  (kind == GarbageKind::kRemoved ? removed_garbage_ : migrated_garbage_).push_back(entries);
+  if (kind == GarbageKind::kReleased && garbage_queue_.is_enabled()) {
+    return released_garbage_.push_back(entries);
+  }
+  (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back(entries);
+}
+
+void EntryStore::ReleaseLocations(std::span<const Location> old_locations,
+                                  std::span<const Location> new_locations) {
+  if (!garbage_queue_.is_enabled()) return;
+  if (new_locations.empty() || IsBugInjected("garbage_includes_kept_locations")) {
+    return garbage_queue_.Push(old_locations, tree_);
+  }
+  garbage_queue_.Push(SubtractLocations(old_locations, new_locations), tree_);
+}
+
+size_t EntryStore::ReleaseChildren(const EntryRange& entries, size_t max_cost, size_t& cost) {
+  RIDGEWAY_COVER("garbage.tree_released");
+  std::vector<Location> released;
+  size_t child_count = 0;
+  tree_.Scan({entries.directory, entries.range.first}, entries.range.last,
+             [&](const EntryKey&, const StoredEntry& entry) {
+               const std::vector<Location>& locations = entry.attributes.locations;
+               released.insert(released.end(), locations.begin(), locations.end());
+               cost += locations.size();
+               return cost + ++child_count < max_cost;
+             });
+  garbage_queue_.Push(released, tree_);
+  return child_count;
 }
 
 void EntryStore::Reclaim(size_t max_entry_count) {
-  std::vector<EntryRange>& stack = HasMigratedGarbage() ? migrated_garbage_ : removed_garbage_;
+  std::vector<EntryRange>& stack = HasMigratedGarbage()   ? migrated_garbage_
+                                   : HasReleasedGarbage() ? released_garbage_
+                                                          : removed_garbage_;
   constexpr size_t kDirectoryCost = 8;  // In entries: the descent to a directory's first page.
   size_t cost = 0;
   for (; cost < max_entry_count && !stack.empty(); cost += kDirectoryCost) {
     const size_t index = stack.size() - 1;
     const EntryRange entries = stack[index];
+    const size_t max_count = &stack == &released_garbage_
+                                 ? ReleaseChildren(entries, max_entry_count, cost)
+                                 : max_entry_count - cost;
     const auto [erased_count, is_finished] =
-        tree_.EraseRange(entries.directory, entries.range, max_entry_count - cost,
+        tree_.EraseRange(entries.directory, entries.range, max_count,
                          [&](const EntryKey& key, const StoredEntry& entry) {
                            if (entry.delegated) return;
                            directory_cache_.Invalidate(key);
@@ -94,6 +130,8 @@ void EntryStore::Reclaim(size_t max_entry_count) {
 void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
   EncodeGarbage(removed_garbage_, *state.mutable_removed_garbage());
   EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());
+  EncodeGarbage(released_garbage_, *state.mutable_released_garbage());
+  *state.mutable_garbage_queue() = garbage_queue_.SaveState();
 }
 
 }  // namespace ridgeway

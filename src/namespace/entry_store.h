@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "namespace/directory_cache.h"
+#include "namespace/garbage_queue.h"
 #include "protocol/namespace.pb.h"
 #include "storage/entry_tree.h"
 
@@ -16,7 +17,8 @@ struct EntryRange {
 };
 
 enum class GarbageKind : uint8_t {
-  kRemoved,   // Its directory keys are never used again.
+  kReleased,  // The last copy of its files, whose locations go to the garbage queue.
+  kRemoved,   // A copy that owns no location. Its directory keys are never used again.
   kMigrated,  // Its directory keys are live on another shard, and could migrate here.
 };
 
@@ -27,6 +29,11 @@ class EntryStore {
   EntryStore(const EntryTree& tree, const pb::NamespaceState& state);
 
   const EntryTree& tree() const { return tree_; }
+
+  // Without the records of the garbage queue.
+  uint64_t GetEntryCount() const {
+    return tree_.entry_count() - garbage_queue_.header().record_count();
+  }
 
   const DirectoryCache& directory_cache() const { return directory_cache_; }
 
@@ -42,10 +49,24 @@ class EntryStore {
   // Schedules unreachable entries for Reclaim.
   void AddGarbage(GarbageKind kind, const EntryRange& entries);
   bool HasMigratedGarbage() const { return !migrated_garbage_.empty(); }
-  bool HasGarbage() const { return HasMigratedGarbage() || !removed_garbage_.empty(); }
+  bool HasReleasedGarbage() const { return !released_garbage_.empty(); }
+  bool HasGarbage() const {
+    return HasMigratedGarbage() || HasReleasedGarbage() || !removed_garbage_.empty();
+  }
 
   // Erases up to `max_entry_count` entries of garbage, migrated garbage first.
   void Reclaim(size_t max_entry_count);
+
+  GarbageQueue& garbage_queue() { return garbage_queue_; }
+  const GarbageQueue& garbage_queue() const { return garbage_queue_; }
+
+  // Queues those of `old_locations` that `new_locations` lacks, if the garbage queue is enabled.
+  void ReleaseLocations(std::span<const Location> old_locations,
+                        std::span<const Location> new_locations = {});
+
+  void RemoveQueuedLocations(uint64_t first_sequence, uint64_t end_sequence) {
+    garbage_queue_.Remove(first_sequence, end_sequence, tree_);
+  }
 
   // See EntryTree::Compact. It is not a change of the replicated state.
   bool Compact(size_t max_page_count) { return tree_.Compact(max_page_count); }
@@ -53,10 +74,16 @@ class EntryStore {
   void SaveGarbage(pb::NamespaceState& state) const;
 
  private:
+  // Queues the locations of the first children in `entries`, and adds the cost of that to `cost`.
+  // Returns the number of those children, which the caller must erase.
+  size_t ReleaseChildren(const EntryRange& entries, size_t max_cost, size_t& cost);
+
   EntryTree tree_;
   mutable DirectoryCache directory_cache_;
   std::vector<EntryRange> removed_garbage_;
   std::vector<EntryRange> migrated_garbage_;
+  std::vector<EntryRange> released_garbage_;
+  GarbageQueue garbage_queue_;
 };
 
 }  // namespace ridgeway

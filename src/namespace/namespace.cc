@@ -73,8 +73,8 @@ void Namespace::EraseEntry(const EntrySlot& slot) {
   if (std::string* effects = CountEffect(partition)) AppendEraseEffect(slot.key, *effects);
 }
 
-void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory) {
-  store_.AddGarbage(GarbageKind::kRemoved, {directory});
+void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind) {
+  store_.AddGarbage(kind, {directory});
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
 }
 

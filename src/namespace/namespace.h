@@ -93,9 +93,10 @@ class Namespace {
 
   // Mutations of a live partition. They record effects while it is exported.
   void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry);
-  // Also removes the boundary of a delegated entry. A directory's children stay in the store.
+  // Also removes the boundary of a delegated entry. A directory's children stay in the store, and
+  // a file's locations are not released.
   void EraseEntry(const EntrySlot& slot);
-  void DiscardChildren(Partition& partition, DirectoryKey directory);
+  void DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind);
   // Adds the staged descendants of `directory`, whose entry was just put, to `partition`.
   void AdoptChildren(Partition& partition, DirectoryKey directory);
 

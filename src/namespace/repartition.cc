@@ -1,6 +1,7 @@
 #include "namespace/repartition.h"
 
 #include "base/check.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "namespace/nesting.h"
 
@@ -97,7 +98,9 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
 
 void DestroyPartitions(Namespace& name_space, std::string_view prefix) {
   for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
-    name_space.store().AddGarbage(GarbageKind::kRemoved,
+    name_space.store().AddGarbage(IsBugInjected("destroyed_partition_leaks_locations")
+                                      ? GarbageKind::kRemoved
+                                      : GarbageKind::kReleased,
                                   {partition->directory_key, partition->range});
     name_space.ExtractPartition(*partition);
   }

@@ -36,7 +36,7 @@ void MergeIntoParent(Namespace& name_space, Partition& partition, EntrySlot& slo
 void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
                       std::string_view new_prefix);
 
-// Removes each partition at or below `prefix`, and makes its entries garbage.
+// Removes each partition at or below `prefix`, and releases its entries.
 void DestroyPartitions(Namespace& name_space, std::string_view prefix);
 
 }  // namespace ridgeway

@@ -12,9 +12,10 @@ enum AttributeFlag : uint8_t {
   kHasIfVersion = 4,
   kHasLocations = 8,
   kKeepsMtime = 16,
+  kReplaces = 32,
 };
 enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
-enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2 };
+enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2, kHasSourceVersion = 4 };
 enum ReplyFlag : uint8_t {
   kKeepsSendInterval = 1,
   kHasRetryAfter = 2,
@@ -56,7 +57,7 @@ void AppendAttributes(const Request& request, std::string& frame) {
   frame.push_back(static_cast<char>(
       (request.size ? kHasSize : 0) | (request.mtime_ns ? kHasMtime : 0) |
       (request.if_version ? kHasIfVersion : 0) | (request.has_locations ? kHasLocations : 0) |
-      (request.keeps_mtime ? kKeepsMtime : 0)));
+      (request.keeps_mtime ? kKeepsMtime : 0) | (request.replace ? kReplaces : 0)));
   if (request.size) AppendVarint(*request.size, frame);
   if (request.mtime_ns) AppendFixed(*request.mtime_ns, frame);
   if (request.if_version) AppendVarint(*request.if_version, frame);
@@ -73,6 +74,7 @@ void DecodeAttributes(ByteReader& reader, Request& request) {
       (flags & kHasMtime) ? std::optional(reader.ReadFixed<int64_t>()) : std::nullopt;
   request.if_version = (flags & kHasIfVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
   request.keeps_mtime = (flags & kKeepsMtime) != 0;
+  request.replace = (flags & kReplaces) != 0;
   request.has_locations = (flags & kHasLocations) != 0;
   request.locations.clear();
   if (request.has_locations) DecodeLocations(reader, request.locations);
@@ -98,9 +100,13 @@ void AppendWriteHeader(const Request& request, std::string& frame) {
   AppendVarint(id.sequence, frame);
   AppendVarint(id.sequence - id.lowest_sequence, frame);
   AppendFixed(id.issued_at_us, frame);
-  AppendVarint(
-      (id.obeys_fences ? kObeysFences : 0) | (request.requires_directory ? kRequiresDirectory : 0),
-      frame);
+  // The `if_version` of an update is among its attributes.
+  const bool has_source_version = request.if_version && request.operation != Operation::kUpdate;
+  AppendVarint((id.obeys_fences ? kObeysFences : 0) |
+                   (request.requires_directory ? kRequiresDirectory : 0) |
+                   (has_source_version ? kHasSourceVersion : 0),
+               frame);
+  if (has_source_version) AppendVarint(*request.if_version, frame);
 }
 
 void DecodeWriteHeader(ByteReader& reader, Request& request) {
@@ -109,9 +115,12 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
-  const uint64_t flags = reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory);
+  const uint64_t flags =
+      reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory | kHasSourceVersion);
   id.obeys_fences = (flags & kObeysFences) != 0;
   request.requires_directory = (flags & kRequiresDirectory) != 0;
+  request.if_version =
+      (flags & kHasSourceVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
 }
 
 uint32_t ReadVarint32(ByteReader& reader) {

@@ -136,14 +136,14 @@ struct Request {
   // locations. An absent `mtime_ns` is the leader's wall time, unless an update has `keeps_mtime`.
   std::optional<uint64_t> size;
   std::optional<int64_t> mtime_ns;
-  std::optional<uint64_t> if_version;
+  std::optional<uint64_t> if_version;  // kUpdate, kDelete, and the source of kRename.
   bool keeps_mtime = false;
   bool has_locations = false;
   std::vector<Location> locations;
 
   // kRename.
   std::string_view destination;
-  bool replace = false;
+  bool replace = false;  // kCreate too.
 
   // kList and kWalk.
   ScanCursor cursor;

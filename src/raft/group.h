@@ -53,6 +53,9 @@ class Group {
   // For admission control.
   virtual size_t GetUnappliedBytes() const = 0;
 
+  // The highest index that every voter is known to have on its disk. 0 unless IsLeader.
+  virtual LogIndex GetIndexOnAllVoters() const = 0;
+
   // Returns the ticket of a confirmation round that starts after this call. Works on leaders and
   // followers, and takes constant time. Each ticket is eventually confirmed or failed.
   virtual ReadTicket RequestRead() = 0;

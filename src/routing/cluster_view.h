@@ -18,6 +18,7 @@ class ClusterView {
 
   virtual std::optional<pb::Route> FindRoute(const RouteKey& key) const = 0;
   virtual const RouteFeed& GetRouteFeed() const = 0;
+  virtual ShardId GetShardCount() const = 0;
   virtual const HotShardTable& GetHotShards() const = 0;
 
   // Adds to `update.table_routes` what a client needs for `key`, as far as `principal` may see it.

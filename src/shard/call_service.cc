@@ -115,6 +115,7 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
       (request.has_command() && request.command().kind_case() == pb::ShardCommand::KIND_NOT_SET)) {
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
+  if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
   if (!request.has_command() && (!request.has_admin() || request.admin().has_describe())) {
     // Only a leader knows its open transactions, so the read must not outlive the leadership.
     return read_barrier_.Wait(guard_.Wrap(

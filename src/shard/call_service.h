@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/garbage/garbage_service.h"
 #include "shard/read_barrier.h"
 #include "shard/transaction/coordinator.h"
 
@@ -18,7 +19,8 @@ class CallService {
         conflicts_(conflicts),
         coordinator_(coordinator),
         renames_(renames),
-        writes_(writes) {}
+        writes_(writes),
+        garbage_(context, read_barrier, commands) {}
 
   void HandleCall(std::string_view bytes, raft::CallCallback respond);
 
@@ -38,6 +40,7 @@ class CallService {
   Coordinator& coordinator_;
   const OptimisticRenames& renames_;
   WriteService& writes_;
+  GarbageService garbage_;
   CallbackGuard guard_;
 };
 

@@ -17,6 +17,7 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
       watermark_clock_(watermark_clock),
       hint_updater_(context, commands),
       reclaimer_(context, commands),
+      garbage_timestamper_(context, commands),
       tick_timer_(context.loop),
       watermark_timer_(context.loop) {
   Schedule();
@@ -26,6 +27,7 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
 void Maintenance::Schedule() {
   const ShardState& state = context_.state;
   reclaimer_.ScheduleSteps();
+  garbage_timestamper_.ScheduleTimestamp();
   if (!tick_timer_.IsRunning() && (!state.intents.intents().empty() || hint_updater_.HasWork())) {
     tick_timer_.Start(kTickInterval, [this] { Tick(); });
   }

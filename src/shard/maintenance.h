@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/coordination/status_resolver.h"
+#include "shard/garbage/garbage_timestamper.h"
 #include "shard/migration/hint_updater.h"
 #include "shard/reclaimer.h"
 #include "shard/watermark_clock.h"
@@ -28,6 +29,7 @@ class Maintenance {
   const WatermarkClock& watermark_clock_;
   HintUpdater hint_updater_;
   Reclaimer reclaimer_;
+  GarbageTimestamper garbage_timestamper_;
   uint64_t last_intent_id_at_tick_ = 0;
   TimePoint next_query_time_;
   Timer tick_timer_;

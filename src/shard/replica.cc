@@ -216,7 +216,10 @@ void Replica::DropLargeCuts() {
 pb::ShardSummary Replica::GetSummary() const {
   const ShardState& state = components_->state;
   pb::ShardSummary summary;
-  summary.set_entry_count(state.name_space.tree().entry_count());
+  summary.set_entry_count(state.name_space.store().GetEntryCount());
+  const GarbageQueue& garbage_queue = state.name_space.store().garbage_queue();
+  summary.set_garbage_location_count(garbage_queue.header().location_count());
+  summary.set_is_garbage_suspended(garbage_queue.is_suspended());
   summary.set_memory_bytes(state.name_space.tree().GetMemoryBytes());
   summary.set_retry_bytes(state.retries.GetBytes());
   summary.set_partition_count(state.name_space.partitions().size());

@@ -76,6 +76,13 @@ Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files) {
           }};
 }
 
+Batch MakeUpdateBatch(AsyncClient& client, std::vector<FileUpdate> updates) {
+  return {updates.size(), [&client, updates = std::move(updates)](
+                              size_t index, ResultCallback<Entry> done) mutable {
+            client.Update(updates[index].path, std::move(updates[index].options), std::move(done));
+          }};
+}
+
 Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths) {
   return {paths.size(),
           [&client, paths = std::move(paths)](size_t index, ResultCallback<Entry> done) {

@@ -21,6 +21,7 @@ struct Batch {
 Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
                       const LookupOptions& options);
 Batch MakeCreateBatch(AsyncClient& client, std::vector<NewFile> files);
+Batch MakeUpdateBatch(AsyncClient& client, std::vector<FileUpdate> updates);
 Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths);
 
 // Runs a bounded number of items at a time. `done` never runs inside this call.

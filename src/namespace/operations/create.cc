@@ -6,9 +6,13 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   const bool is_mkdir = request.operation == Operation::kMkdir;
   if (request.requires_directory && !is_mkdir) return Finish(ErrorCode::kIsDirectory);
   Entry& attributes = source_.entry.attributes;
-  if (source_.exists) return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
+  if (source_.exists && (is_mkdir || !request.replace)) {
+    return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
+  }
+  if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
 
+  if (source_.exists) name_space_.store().ReleaseLocations(attributes.locations, request.locations);
   attributes.id = name_space_.AllocateId();
   attributes.type = is_mkdir ? EntryType::kDirectory : EntryType::kFile;
   attributes.size = is_mkdir ? 0 : request.size.value_or(0);

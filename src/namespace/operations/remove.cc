@@ -7,6 +7,7 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
     return Finish(error);
   }
   name_space_.EraseEntry(source_);
+  name_space_.store().ReleaseLocations(source_.entry.attributes.locations);
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }
 
@@ -22,7 +23,7 @@ WriteOutcome WriteExecutor::RemoveDirectory(bool recursive, const WriteEnvironme
     if (partition.HasBoundaryBelow(source_.path)) {
       return StartTransaction(/*delegate_source=*/environment.is_legacy);
     }
-    name_space_.DiscardChildren(partition, children);
+    name_space_.DiscardChildren(partition, children, GarbageKind::kReleased);
   }
   name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk);

@@ -29,6 +29,7 @@ ErrorCode CheckRename(const Namespace& name_space, std::string_view source_path,
 
 WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironment& environment) {
   if (IsRootPath(request.destination)) return Finish(ErrorCode::kInvalidArgument);
+  if (HasVersionMismatch(request)) return Finish(ErrorCode::kVersionMismatch);
   name_space_.FindEntry(request.destination, destination_);
   const bool has_local_children = source_.is_directory() && !source_.is_delegated();
 
@@ -65,6 +66,10 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
 }
 
 WriteOutcome WriteExecutor::RenameLocally() {
+  if (destination_.exists) {
+    name_space_.store().ReleaseLocations(destination_.entry.attributes.locations,
+                                         source_.entry.attributes.locations);
+  }
   name_space_.EraseEntry(source_);
   name_space_.PutEntry(*destination_.parent.partition, destination_.key, source_.entry);
   return Finish(ErrorCode::kOk, destination_.exists ? &destination_.entry.attributes : nullptr);

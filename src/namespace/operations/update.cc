@@ -7,19 +7,23 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
     return Finish(error);
   }
   Entry& attributes = source_.entry.attributes;
-  if (request.if_version &&
-      *request.if_version != GetVersionBase(attributes.id) + attributes.version) {
-    return Finish(ErrorCode::kVersionMismatch);
-  }
-  if (environment.space_exhausted && request.locations.size() > attributes.locations.size()) {
-    return Finish(ErrorCode::kNoSpace);
+  EntryStore& store = name_space_.store();
+  if (environment.space_exhausted) {
+    // A released location keeps its space in the garbage queue.
+    const bool needs_space = store.garbage_queue().is_enabled() &&
+                             !SubtractLocations(request.locations, attributes.locations).empty();
+    if (needs_space || request.locations.size() > attributes.locations.size())
+      return Finish(ErrorCode::kNoSpace);
   }
 
   attributes.size = request.size.value_or(attributes.size);
   attributes.mtime_ns = request.mtime_ns.value_or(request.keeps_mtime ? attributes.mtime_ns
                                                                       : environment.wall_time_ns);
   ++attributes.version;
-  if (request.has_locations) attributes.locations = request.locations;
+  if (request.has_locations) {
+    store.ReleaseLocations(attributes.locations, request.locations);
+    attributes.locations = request.locations;
+  }
   name_space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
   return Finish(ErrorCode::kOk, &attributes);
 }

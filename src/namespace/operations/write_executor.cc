@@ -50,7 +50,7 @@ WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
     case Operation::kMkdir:
       return {.result = {Disposition::kNotOwner}};
     case Operation::kCreate:
-      return {.result = {.error = ErrorCode::kExists}};
+      return {.result = {.error = request.replace ? ErrorCode::kIsDirectory : ErrorCode::kExists}};
     case Operation::kUpdate:
     case Operation::kDelete:
       return {.result = {.error = ErrorCode::kIsDirectory}};
@@ -62,7 +62,14 @@ WriteOutcome WriteExecutor::ExecuteOnRoot(const Request& request) const {
 ErrorCode WriteExecutor::CheckSourceFile(const Request& request) const {
   if (!source_.exists) return ErrorCode::kNotFound;
   if (source_.is_directory()) return ErrorCode::kIsDirectory;
-  return request.requires_directory ? ErrorCode::kNotDirectory : ErrorCode::kOk;
+  if (request.requires_directory) return ErrorCode::kNotDirectory;
+  return HasVersionMismatch(request) ? ErrorCode::kVersionMismatch : ErrorCode::kOk;
+}
+
+bool WriteExecutor::HasVersionMismatch(const Request& request) const {
+  const Entry& attributes = source_.entry.attributes;
+  return request.if_version && source_.exists &&
+         *request.if_version != GetVersionBase(attributes.id) + attributes.version;
 }
 
 std::string_view WriteExecutor::EncodeResultEntry(const Entry& entry) {

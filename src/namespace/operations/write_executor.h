@@ -58,8 +58,9 @@ class WriteExecutor {
   WriteOutcome Rename(const Request& request, const WriteEnvironment& environment);
   WriteOutcome RenameLocally();
 
-  // The error of an operation that needs `source_` to be a file.
+  // The error of an operation that needs `source_` to be a file, with `request.if_version`.
   ErrorCode CheckSourceFile(const Request& request) const;
+  bool HasVersionMismatch(const Request& request) const;
 
   // A legacy write compares and returns the stored counter.
   uint64_t GetVersionBase(EntryId id) const {

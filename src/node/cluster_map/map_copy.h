@@ -41,6 +41,7 @@ class MapCopy final : public ClusterView {
 
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
+  ShardId GetShardCount() const override { return map_.GetShardCount(); }
   const HotShardTable& GetHotShards() const override { return hot_shards_; }
   void AddRoutes(const RouteKey& key, const Principal& principal,
                  pb::RouteUpdate& update) const override {

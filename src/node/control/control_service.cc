@@ -9,6 +9,7 @@
 #include "controller/security_state.h"
 #include "node/control/cluster_status.h"
 #include "node/control/frame_replies.h"
+#include "node/control/garbage_gateway.h"
 #include "node/control/route_service.h"
 #include "node/reporting/top_report.h"
 #include "node/rpc/controller_call.h"
@@ -39,7 +40,7 @@ Duration GetTimeout(const Request& request) {
 }  // namespace
 
 ControlService::ControlService(EventLoop& loop, const Dependencies& dependencies)
-    : dependencies_(dependencies), queries_(loop, kQueryInterval) {}
+    : loop_(loop), dependencies_(dependencies), queries_(loop, kQueryInterval) {}
 
 void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view frame) {
   ByteReader reader(frame);
@@ -94,6 +95,8 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
                                      DoneCallback done) {
+  const GarbageGateway garbage{dependencies_.caller, dependencies_.copy.GetShardCount(),
+                               dependencies_.cluster_id};
   switch (request.kind_case()) {
     case pb::ControlRequest::kStatus:
       return GetStatus(timeout, std::move(done));
@@ -105,6 +108,12 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return FetchSecurityState(timeout, std::move(done));
     case pb::ControlRequest::kRelay:
       return RelayToShard(request.relay(), timeout, std::move(done));
+    case pb::ControlRequest::kGarbage:
+      return garbage.ForwardRequest(request.garbage(), std::move(done));
+    case pb::ControlRequest::kReadGarbage:
+      return garbage.ReadBatch(request.read_garbage(), loop_.GenerateRandom(), std::move(done));
+    case pb::ControlRequest::kAcknowledgeGarbage:
+      return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kMigrate:

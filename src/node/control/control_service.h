@@ -54,6 +54,7 @@ class ControlService {
   void Respond(const ClientOrigin& origin, uint64_t request_id,
                const Result<pb::ControlReply>& result);
 
+  EventLoop& loop_;
   const Dependencies dependencies_;
   PacedQueue queries_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> active_requests_;  // Connection and request.

@@ -91,6 +91,16 @@ void Leader::AdvanceCommitIndex() {
   NotifyRemovedMember();
 }
 
+LogIndex Leader::GetIndexOnAllVoters() const {
+  LogIndex index = state_.log.GetDurableIndex();
+  for (const Progress& follower : replicator_.GetFollowers()) {
+    if (std::ranges::binary_search(state_.GetVoters(), follower.node)) {
+      index = std::min(index, follower.match_index);
+    }
+  }
+  return index;
+}
+
 bool Leader::Tick() {
   const TimePoint now = state_.environment.Now();
   const bool may_suspect = now >= state_.conditions.suspicion_time;

@@ -25,6 +25,8 @@ class Leader {
   // The size of the proposals that wait for the outcome of a transfer.
   size_t GetHeldBytes() const { return held_commands_.size(); }
 
+  LogIndex GetIndexOnAllVoters() const;
+
   // These three have the contracts of Group.
   void Propose(std::string_view command);
   void StepTowardVoters(const std::vector<NodeId>& voters);

@@ -126,6 +126,11 @@ void HostedReplica::OpenProposalBatch() {
   }
 }
 
+LogIndex HostedReplica::GetIndexOnAllVoters() const {
+  const Leader* leader = consensus_.GetLeader();
+  return leader == nullptr ? 0 : leader->GetIndexOnAllVoters();
+}
+
 size_t HostedReplica::GetUnappliedBytes() const {
   const Leader* leader = consensus_.GetLeader();
   // The followers commit without a leader whose disk is stalled.

@@ -48,6 +48,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Status Propose(std::string_view command, ProposalPriority priority) override;
   void OpenProposalBatch() override;
   size_t GetUnappliedBytes() const override;
+  LogIndex GetIndexOnAllVoters() const override;
   ReadTicket RequestRead() override;
   void StepTowardVoters(const std::vector<NodeId>& voters) override;
   void TransferLeadership(NodeId target) override;

@@ -70,6 +70,7 @@ class ShardAuditor {
   }
 
   void CheckEntryCount() {
+    unreachable_count_ += image_.metadata.space().garbage_queue().header().record_count();
     if (audit_.entry_count() + unreachable_count_ == image_.tree.entry_count()) return;
     audit_.add_problems(fmt::format(
         "shard {} stores {} entries, but {} are reachable and {} are staged or garbage",
@@ -138,6 +139,7 @@ pb::ShardAudit AuditShard(const ShardImage& image) {
   }
   for (const pb::GarbageRange& root : name_space.removed_garbage()) auditor.CountUnreachable(root);
   for (const pb::GarbageRange& root : name_space.migrated_garbage()) auditor.CountUnreachable(root);
+  for (const pb::GarbageRange& root : name_space.released_garbage()) auditor.CountUnreachable(root);
   for (const pb::Intent& intent : image.metadata.intents()) {
     *audit.add_intents() = intent.transaction();
     const pb::ImportIntent& staged = GetStaging(intent);

@@ -206,6 +206,7 @@ void Migration::SendInline(const Partition& partition) {
   *staged.mutable_prepared() = partition.ToProtoWithoutBoundaries(destination_);
   staged.set_version_clock(name_space.version_clock());
   staged.set_id_base(name_space.id_base());
+  *staged.mutable_garbage_settings() = name_space.store().garbage_queue().header().settings();
   caller_.Call(destination_, request, kMaxHoldTime, [this](const pb::ShardReply& reply) {
     if (AcceptImportReply(reply)) Commit(*handover_);
   });
@@ -219,6 +220,8 @@ void Migration::SendLastChunk(const Partition& partition) {
   *chunk.mutable_prepare() = partition.ToProtoWithoutBoundaries(destination_);
   chunk.set_version_clock(context_.state.name_space.version_clock());
   chunk.set_id_base(context_.state.name_space.id_base());
+  *chunk.mutable_garbage_settings() =
+      context_.state.name_space.store().garbage_queue().header().settings();
   sender_->Send(std::move(chunk));
 }
 

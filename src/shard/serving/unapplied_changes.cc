@@ -70,6 +70,7 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
     case pb::ShardCommand::kUpdateHints:
     case pb::ShardCommand::kDropForwarding:
     case pb::ShardCommand::kReclaimEntryCount:
+    case pb::ShardCommand::kGarbage:
     case pb::ShardCommand::kReleaseResults:
     case pb::ShardCommand::kWatermarkUs:
     case pb::ShardCommand::kBeginCut:

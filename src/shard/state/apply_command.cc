@@ -91,6 +91,8 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
       state.name_space.store().Reclaim(command.reclaim_entry_count());
       break;
+    case pb::ShardCommand::kGarbage:
+      return ApplyGarbageCommand(state, command.garbage());
     case pb::ShardCommand::kReleaseResults:
       for (const pb::ClientWrite& write : command.release_results().lowest_writes()) {
         state.retries.ReleaseRecords({write.client_high(), write.client_low()}, write.sequence());

@@ -35,6 +35,9 @@ CommandResult ApplyDecide(ShardState& state, const pb::Decide& decide);
 void ApplyFinish(ShardState& state, const pb::Finish& finish);
 WriteResult GetWriteResult(const pb::Decide& decide);
 
+// garbage_commands.cc
+CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command);
+
 // partition_commands.cc
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
 CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& request);

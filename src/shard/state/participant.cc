@@ -223,6 +223,9 @@ CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk) 
     *staged.mutable_prepared() = chunk.prepare();
     staged.set_version_clock(chunk.version_clock());
     state.name_space.RaiseIdBase(chunk.id_base());
+    if (!IsBugInjected("import_omits_garbage_settings")) {
+      state.name_space.store().garbage_queue().Configure(chunk.garbage_settings());
+    }
   }
   EntryStore& store = state.name_space.store();
   store.PutBatch(chunk.entries());

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "shard/state/apply_command.h"
@@ -21,7 +22,10 @@ void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   RIDGEWAY_CHECK(slot.exists);
   name_space.EraseEntry(slot);
   if (slot.is_directory() && !slot.is_delegated()) {
-    name_space.DiscardChildren(*slot.parent.partition, slot.entry.children_key);
+    // A rename has copied the children. A transaction that removes a tree delegates it first.
+    name_space.DiscardChildren(
+        *slot.parent.partition, slot.entry.children_key,
+        IsBugInjected("rename_releases_source") ? GarbageKind::kReleased : GarbageKind::kRemoved);
   }
 }
 
@@ -30,6 +34,12 @@ void CommitDestination(Namespace& name_space, const pb::DestinationIntent& desti
   name_space.FindEntry(destination.path(), slot);
   RIDGEWAY_CHECK(slot.parent.found());
   if (slot.exists) name_space.EraseEntry(slot);
+  if (slot.exists && name_space.store().garbage_queue().is_enabled() &&
+      !IsBugInjected("rename_leaks_replaced_locations")) {
+    RIDGEWAY_COVER("garbage.released_by_transaction");
+    name_space.store().ReleaseLocations(slot.entry.attributes.locations,
+                                        GetMovedEntry(destination.entries()).attributes.locations);
+  }
   name_space.ObserveVersion(destination.version_clock());
   if (destination.records_nesting()) {
     RecordNesting(name_space, *slot.parent.partition, slot.path,
@@ -52,6 +62,7 @@ void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
   if (staged.has_inline_entries()) {
     RIDGEWAY_COVER("shard.inline_import_committed");
     name_space.RaiseIdBase(staged.id_base());
+    name_space.store().garbage_queue().Configure(staged.garbage_settings());
     name_space.store().PutBatch(staged.inline_entries());
   }
   Partition partition = Partition::FromProto(staged.prepared());

@@ -20,6 +20,7 @@ class DiscardingGroup final : public raft::Group {
   }
   void OpenProposalBatch() override {}
   size_t GetUnappliedBytes() const override { return 0; }
+  LogIndex GetIndexOnAllVoters() const override { return 0; }
   raft::ReadTicket RequestRead() override { return 0; }
   void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}
   void TransferLeadership(NodeId /*target*/) override {}

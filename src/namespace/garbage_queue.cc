@@ -1,0 +1,167 @@
+#include "namespace/garbage_queue.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "base/injected_bug.h"
+#include "protocol/garbage_messages.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr size_t kRecordLocationCount = 64;
+constexpr int kMaxSuspensionCount = 64;
+constexpr size_t kMaxReasonBytes = 256;
+
+// A record has the key of its last sequence, so a scan from any of its sequences finds it.
+EntryKey MakeRecordKey(uint64_t sequence, std::string_view name = "g") {
+  return {1 + (sequence >> 32), static_cast<NameHash>(sequence), name};
+}
+
+uint64_t GetSequence(const EntryKey& key) { return (key.directory - 1) << 32 | key.hash; }
+
+bool IsLess(const Location& left, const Location& right) {
+  return std::tie(left.object, left.server) < std::tie(right.object, right.server);
+}
+
+}  // namespace
+
+GarbageQueue::GarbageQueue(const pb::GarbageQueueState& state)
+    : header_(state.header()), tail_(ToLocations(state.tail())) {}
+
+pb::GarbageQueueState GarbageQueue::SaveState() const {
+  pb::GarbageQueueState state;
+  *state.mutable_header() = header_;
+  AppendLocations(tail_, *state.mutable_tail());
+  return state;
+}
+
+void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
+  if (settings.version() > header_.settings().version()) *header_.mutable_settings() = settings;
+}
+
+bool GarbageQueue::Suspend(std::string_view reason) {
+  if (absl::c_linear_search(header_.suspensions(), reason)) return true;
+  if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {
+    return false;
+  }
+  header_.add_suspensions(std::string(reason));
+  return true;
+}
+
+void GarbageQueue::Resume(std::string_view reason) {
+  const auto position = absl::c_find(header_.suspensions(), reason);
+  if (position != header_.suspensions().end()) header_.mutable_suspensions()->erase(position);
+}
+
+void GarbageQueue::AddTimestamp(const pb::GarbageTimestamp& timestamp) {
+  if (header_.timestamps_size() == kMaxTimestampCount) {
+    header_.mutable_timestamps()->DeleteSubrange(0, 1);
+  }
+  *header_.add_timestamps() = timestamp;
+}
+
+uint64_t GarbageQueue::GetDueEnd(int64_t now_us) const {
+  const auto delay_us = static_cast<int64_t>(header_.settings().delay_s() * 1'000'000);
+  if (delay_us == 0 || IsBugInjected("garbage_ignores_delay")) return header_.next_sequence();
+  uint64_t end = header_.deliverable_end();
+  for (const pb::GarbageTimestamp& timestamp : header_.timestamps()) {
+    if (timestamp.time_us() + delay_us <= now_us) end = std::max(end, timestamp.end_sequence());
+  }
+  return end;
+}
+
+void GarbageQueue::RaiseDeliverableEnd(uint64_t end) {
+  RIDGEWAY_CHECK(end <= header_.next_sequence());
+  if (!is_suspended()) header_.set_deliverable_end(std::max(header_.deliverable_end(), end));
+}
+
+void GarbageQueue::Push(std::span<const Location> locations, EntryTree& tree) {
+  header_.set_location_count(header_.location_count() + locations.size());
+  for (const Location& location : locations) {
+    tail_.push_back(location);
+    header_.set_next_sequence(header_.next_sequence() + 1);
+    if (tail_.size() == kRecordLocationCount) FlushTail(tree);
+  }
+}
+
+void GarbageQueue::Remove(uint64_t first, uint64_t end, EntryTree& tree) {
+  end = std::min(end, header_.next_sequence());
+  if (end > GetTailSequence()) FlushTail(tree);
+  std::vector<std::pair<uint64_t, std::vector<Location>>> records;
+  ScanRecords(first, end, tree, [&](uint64_t sequence, std::span<const Location> locations) {
+    records.emplace_back(sequence, std::vector(locations.begin(), locations.end()));
+    return true;
+  });
+  for (const auto& [record_first, locations] : records) {
+    const uint64_t record_end = record_first + locations.size();
+    RIDGEWAY_CHECK(tree.Erase(MakeRecordKey(record_end - 1)).has_value());
+    header_.set_record_count(header_.record_count() - 1);
+    const auto prefix = std::span(locations).first(std::max(first, record_first) - record_first);
+    const auto suffix = std::span(locations).last(record_end - std::min(end, record_end));
+    PutRecord(record_first, prefix, tree);
+    PutRecord(end, suffix, tree);
+    header_.set_location_count(header_.location_count() - locations.size() + prefix.size() +
+                               suffix.size());
+  }
+}
+
+void GarbageQueue::Scan(uint64_t first, uint64_t end, const EntryTree& tree,
+                        RunVisitor visitor) const {
+  end = std::min(end, header_.next_sequence());
+  const auto visit_overlap = [&](uint64_t sequence, std::span<const Location> locations) {
+    const uint64_t overlap_first = std::max(first, sequence);
+    const uint64_t overlap_end = std::min(end, sequence + locations.size());
+    return overlap_first >= overlap_end ||
+           visitor(overlap_first,
+                   locations.subspan(overlap_first - sequence, overlap_end - overlap_first));
+  };
+  if (ScanRecords(first, end, tree, visit_overlap)) visit_overlap(GetTailSequence(), tail_);
+}
+
+bool GarbageQueue::ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree,
+                               RunVisitor visitor) {
+  bool continues = first < end;
+  for (EntryKey start = MakeRecordKey(first, "");
+       continues && start.directory <= MakeRecordKey(end + kRecordLocationCount).directory;
+       start = {start.directory + 1}) {
+    tree.Scan(start, kMaxNameHash, [&](const EntryKey& key, const StoredEntry& record) {
+      const std::vector<Location>& locations = record.attributes.locations;
+      const uint64_t sequence = GetSequence(key) + 1 - locations.size();
+      return continues = sequence < end && visitor(sequence, locations);
+    });
+  }
+  return continues;
+}
+
+void GarbageQueue::PutRecord(uint64_t first, std::span<const Location> locations, EntryTree& tree) {
+  if (locations.empty()) return;
+  const EntryKey key = MakeRecordKey(first + locations.size() - 1);
+  RIDGEWAY_CHECK(key.directory < kRootId);
+  StoredEntry record;
+  record.attributes.locations.assign(locations.begin(), locations.end());
+  tree.Put(key, record);
+  header_.set_record_count(header_.record_count() + 1);
+}
+
+void GarbageQueue::FlushTail(EntryTree& tree) {
+  PutRecord(GetTailSequence(), tail_, tree);
+  tail_.clear();
+}
+
+std::vector<Location> SubtractLocations(std::span<const Location> locations,
+                                        std::span<const Location> excluded) {
+  std::vector<Location> sorted(excluded.begin(), excluded.end());
+  absl::c_sort(sorted, IsLess);
+  std::vector<Location> difference;
+  for (const Location& location : locations) {
+    if (!absl::c_binary_search(sorted, location, IsLess)) difference.push_back(location);
+  }
+  return difference;
+}
+
+}  // namespace ridgeway

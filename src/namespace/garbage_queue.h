@@ -1,0 +1,76 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "protocol/garbage.pb.h"
+#include "storage/entry_tree.h"
+
+namespace ridgeway {
+
+// The locations that a shard's files have released, until a reader acknowledges them.
+// Deterministic.
+//
+// Runs of consecutive locations are records in the shard's entry tree, under directory keys below
+// kRootId. So they share its snapshots, its compaction and its memory account. Each method takes
+// that tree.
+class GarbageQueue {
+ public:
+  // Gets the sequence of `locations[0]`. Returning false ends the scan.
+  using RunVisitor = absl::FunctionRef<bool(uint64_t first, std::span<const Location> locations)>;
+
+  // The leader adds half as many timestamps in one delay.
+  static constexpr int kMaxTimestampCount = 128;
+
+  GarbageQueue() = default;
+  explicit GarbageQueue(const pb::GarbageQueueState& state);
+
+  pb::GarbageQueueState SaveState() const;
+
+  const pb::GarbageQueueHeader& header() const { return header_; }
+  bool is_enabled() const { return header_.settings().enabled(); }
+  bool is_suspended() const { return !header_.suspensions().empty(); }
+
+  // Ignores `settings` unless their version is higher than the present one.
+  void Configure(const pb::GarbageSettings& settings);
+
+  // Returns false if `reason` is too long, or if there are too many others.
+  bool Suspend(std::string_view reason);
+  void Resume(std::string_view reason);
+
+  // Drops the oldest timestamp at the limit, which can only postpone a delivery.
+  void AddTimestamp(const pb::GarbageTimestamp& timestamp);
+
+  // Returns the end of the sequences whose delay has passed at the issue time `now_us`.
+  uint64_t GetDueEnd(int64_t now_us) const;
+
+  // Does nothing while the queue is suspended.
+  void RaiseDeliverableEnd(uint64_t end);
+
+  // Appends `locations`, whether or not the queue is enabled.
+  void Push(std::span<const Location> locations, EntryTree& tree);
+
+  // Removes the locations that remain of the sequences from `first` to before `end`.
+  void Remove(uint64_t first, uint64_t end, EntryTree& tree);
+
+  // Visits those locations in order.
+  void Scan(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor) const;
+
+ private:
+  // Visits the whole records that have one of those sequences.
+  static bool ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor);
+
+  uint64_t GetTailSequence() const { return header_.next_sequence() - tail_.size(); }
+  void PutRecord(uint64_t first, std::span<const Location> locations, EntryTree& tree);
+  void FlushTail(EntryTree& tree);
+
+  pb::GarbageQueueHeader header_;
+  std::vector<Location> tail_;  // Keeps the tree out of the cost of most deletes.
+};
+
+// Returns those of `locations` that `excluded` lacks.
+std::vector<Location> SubtractLocations(std::span<const Location> locations,
+                                        std::span<const Location> excluded);
+
+}  // namespace ridgeway

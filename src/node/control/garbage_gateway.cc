@@ -1,0 +1,207 @@
+#include "node/control/garbage_gateway.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/errors.h"
+#include "controller/call_reply.h"
+#include "protocol/garbage_messages.h"
+#include "protocol/shard.pb.h"
+
+namespace ridgeway {
+namespace {
+
+// A probe and a read fit into one attempt of the client.
+constexpr Duration kShardTimeout = 800ms;
+
+constexpr size_t kMaxRequestBytes = 8 << 10;
+
+// About 1 MiB.
+constexpr uint32_t kMaxBatchLocationCount = 100'000;
+
+// A read asks few shards at first, since one has enough during a backlog.
+constexpr uint32_t kMinWindowSize = 2;
+constexpr uint32_t kMaxWindowSize = 128;
+
+void CallShard(raft::GroupCaller& caller, const pb::GarbageRequest& request,
+               absl::AnyInvocable<void(pb::GarbageReply)> done) {
+  pb::ShardRequest call;
+  *call.mutable_garbage() = request;
+  auto on_reply = [shard = request.shard(),
+                   done = std::move(done)](const Result<std::string_view>& bytes) mutable {
+    Result<pb::GarbageReply> result = ParseCallReply<pb::GarbageReply>(bytes);
+    pb::GarbageReply reply;
+    if (result.ok()) {
+      reply = *std::move(result);
+    } else {
+      reply.set_error(static_cast<uint32_t>(result.code()));
+      reply.set_message(result.status().message());
+    }
+    reply.set_shard(shard);
+    done(std::move(reply));
+  };
+  const bool returns_page = request.read_limit() > 0 || request.has_list_from();
+  caller.Call(request.shard(), call.SerializeAsString(),
+              returns_page ? PeerPriority::kBulk : PeerPriority::kUrgent, kShardTimeout,
+              std::move(on_reply));
+}
+
+void CallShards(raft::GroupCaller& caller, const std::vector<pb::GarbageRequest>& requests,
+                GarbageGateway::Callback done) {
+  if (requests.empty()) return done(pb::ControlReply());
+  struct Progress {
+    pb::ControlReply reply;
+    size_t pending_count;
+    GarbageGateway::Callback done;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{{}, requests.size(), std::move(done)});
+  for (const pb::GarbageRequest& request : requests) {
+    pb::GarbageReply* slot = progress->reply.mutable_garbage()->add_replies();
+    CallShard(caller, request, [progress, slot](pb::GarbageReply reply) {
+      *slot = std::move(reply);
+      if (--progress->pending_count == 0) progress->done(std::move(progress->reply));
+    });
+  }
+}
+
+Status MakeUnknownShardError(ShardId shard) {
+  return Status(ErrorCode::kUnavailable, fmt::format("this node does not know shard {}", shard));
+}
+
+// Probes each shard first, and reserves its part of the limit, so that no read is discarded.
+class BatchReader : public std::enable_shared_from_this<BatchReader> {
+ public:
+  BatchReader(const GarbageGateway& gateway, uint32_t limit, uint32_t first_index,
+              GarbageGateway::Callback done)
+      : gateway_(gateway),
+        first_index_(first_index),
+        unreserved_count_(limit),
+        done_(std::move(done)) {
+    reply_.mutable_garbage_batch()->mutable_receipt()->set_cluster_id(gateway.cluster_id);
+  }
+
+  void Advance() {
+    if (!done_) return;
+    for (; unreserved_count_ > 0 && probed_count_ < gateway_.shard_count &&
+           open_probe_count_ + open_read_count_ < window_size_;
+         ++probed_count_) {
+      ProbeShard(kFirstShard + (first_index_ + probed_count_) % gateway_.shard_count);
+    }
+    if (open_read_count_ > 0 || (open_probe_count_ > 0 && unreserved_count_ > 0)) return;
+    GarbageGateway::Callback done = std::exchange(done_, nullptr);
+    if (reply_.garbage_batch().receipt().ranges().empty() && !failure_.ok()) return done(failure_);
+    done(std::move(reply_));
+  }
+
+ private:
+  void SendRead(ShardId shard, uint32_t limit,
+                absl::AnyInvocable<void(const pb::GarbageReply&)> handler) {
+    pb::GarbageRequest request;
+    request.set_shard(shard);
+    request.set_read_limit(limit);
+    CallShard(gateway_.caller, request,
+              [self = shared_from_this(),
+               handler = std::move(handler)](const pb::GarbageReply& reply) mutable {
+                if (reply.error() != 0) self->failure_ = GetReplyStatus(reply);
+                handler(reply);
+                self->Advance();
+              });
+  }
+
+  void ProbeShard(ShardId shard) {
+    ++open_probe_count_;
+    SendRead(shard, 0, [this](const pb::GarbageReply& reply) {
+      --open_probe_count_;
+      window_size_ = std::min(window_size_ + 2, kMaxWindowSize);
+      const uint32_t count = std::min(reply.deliverable_count(), unreserved_count_);
+      if (count > 0) ReadShard(reply.shard(), count);
+    });
+  }
+
+  void ReadShard(ShardId shard, uint32_t count) {
+    ++open_read_count_;
+    unreserved_count_ -= count;
+    SendRead(shard, count, [this, count](const pb::GarbageReply& reply) {
+      --open_read_count_;
+      unreserved_count_ += count - reply.locations().objects_size();
+      if (reply.ranges().empty()) {
+        // The reservation may have excluded a shard that has locations.
+        if (failure_.ok())
+          failure_ = Status(ErrorCode::kUnavailable, "another reader acknowledged the locations");
+        return;
+      }
+      pb::GarbageBatch& batch = *reply_.mutable_garbage_batch();
+      batch.mutable_locations()->MergeFrom(reply.locations());
+      pb::SequenceRange& range = (*batch.mutable_receipt()->mutable_ranges())[reply.shard()];
+      range.set_first(reply.ranges().begin()->first());
+      range.set_end(reply.ranges().rbegin()->end());
+    });
+  }
+
+  const GarbageGateway gateway_;
+  const uint32_t first_index_;
+  uint32_t unreserved_count_;
+  uint32_t window_size_ = kMinWindowSize;
+  uint32_t probed_count_ = 0;
+  uint32_t open_probe_count_ = 0;
+  uint32_t open_read_count_ = 0;
+  pb::ControlReply reply_;
+  Status failure_;
+  GarbageGateway::Callback done_;
+};
+
+}  // namespace
+
+void GarbageGateway::ForwardRequest(const pb::GarbageRequest& request, Callback done) const {
+  if (request.ByteSizeLong() > kMaxRequestBytes) {
+    return done(MakeArgumentError("the request has {} bytes; the limit is {}",
+                                  request.ByteSizeLong(), kMaxRequestBytes));
+  }
+  const ShardId first = std::max(request.shard(), kFirstShard);
+  if (first > shard_count) return done(MakeUnknownShardError(first));
+  std::vector<pb::GarbageRequest> requests;
+  for (ShardId shard = first; shard <= (request.shard() == 0 ? shard_count : first); ++shard) {
+    requests.emplace_back(request).set_shard(shard);
+  }
+  CallShards(caller, requests,
+             [shard_count = shard_count,
+              done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+               for (const pb::GarbageReply& reply : result->garbage().replies()) {
+                 if (reply.max_known_shard() > shard_count)
+                   return done(MakeUnknownShardError(reply.max_known_shard()));
+               }
+               done(result);
+             });
+}
+
+void GarbageGateway::ReadBatch(uint32_t limit, uint64_t random_bits, Callback done) const {
+  if (limit == 0) return done(MakeArgumentError("limit is 0; it must be positive"));
+  if (shard_count == 0) return done(MakeUnknownShardError(kFirstShard));
+  std::make_shared<BatchReader>(*this, std::min(limit, kMaxBatchLocationCount),
+                                random_bits % shard_count, std::move(done))
+      ->Advance();
+}
+
+void GarbageGateway::AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const {
+  std::vector<pb::GarbageRequest> requests;
+  for (const auto& [shard, range] : receipt.ranges()) {
+    if (receipt.cluster_id() != cluster_id || shard < kFirstShard) {
+      return done(MakeArgumentError("the batch was not read from this cluster"));
+    }
+    if (shard > shard_count) return done(MakeUnknownShardError(shard));
+    pb::GarbageRequest& request = requests.emplace_back();
+    request.set_shard(shard);
+    *request.mutable_command()->mutable_acknowledge() = range;
+  }
+  // The order of a protobuf map is random, and a simulation must be reproducible.
+  std::ranges::sort(requests, {}, &pb::GarbageRequest::shard);
+  CallShards(caller, requests,
+             [done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+               for (const pb::GarbageReply& reply : result->garbage().replies()) {
+                 if (reply.error() != 0) return done(GetReplyStatus(reply));
+               }
+               done(pb::ControlReply());
+             });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "protocol/control.pb.h"
+#include "raft/group_caller.h"
+
+namespace ridgeway {
+
+// Passes a client's garbage requests to the leaders of the shards, and combines their replies.
+struct GarbageGateway {
+  using Callback = absl::AnyInvocable<void(const Result<pb::ControlReply>&)>;
+
+  // A shard that does not answer gets a reply with the error unavailable.
+  void ForwardRequest(const pb::GarbageRequest& request, Callback done) const;
+
+  // Asks the shards in a circle, from the one that `random_bits` selects, until the batch is full.
+  // Fails with unavailable if the batch is empty and a shard did not answer.
+  void ReadBatch(uint32_t limit, uint64_t random_bits, Callback done) const;
+
+  void AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const;
+
+  raft::GroupCaller& caller;
+  ShardId shard_count = 0;
+  uint64_t cluster_id = 0;
+};
+
+}  // namespace ridgeway

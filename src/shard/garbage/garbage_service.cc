@@ -1,0 +1,203 @@
+#include "shard/garbage/garbage_service.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/errors.h"
+#include "base/injected_bug.h"
+#include "protocol/garbage_messages.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kVoterTimeout = 250ms;
+constexpr Duration kVoterPollInterval = 1ms;
+
+uint64_t GetSize(const pb::SequenceRange& range) { return range.end() - range.first(); }
+
+Status CheckCommand(const pb::GarbageCommand& command) {
+  if (command.has_add_timestamp() || command.has_raise_deliverable_end()) {
+    return MakeArgumentError("only a shard's leader proposes this garbage command");
+  }
+  if (command.configure().delay_s() > kMaxGarbageDelaySeconds) {
+    return MakeArgumentError("the delay is {} s; the limit is {} s", command.configure().delay_s(),
+                             kMaxGarbageDelaySeconds);
+  }
+  const auto get_cost = [](const pb::SequenceRange& range) {
+    return std::clamp<uint64_t>(GetSize(range), 1, UINT32_MAX);
+  };
+  uint64_t sequence_count = command.has_acknowledge() ? get_cost(command.acknowledge()) : 0;
+  for (const pb::SequenceRange& range : command.cancel().ranges())
+    sequence_count += get_cost(range);
+  if (sequence_count > kMaxGarbagePageSize ||
+      command.cancel().ranges_size() > kMaxGarbageRangeCount) {
+    return MakeArgumentError("the request exceeds the limit of {} locations in {} ranges",
+                             kMaxGarbagePageSize, kMaxGarbageRangeCount);
+  }
+  return {};
+}
+
+pb::GarbageReply MakeErrorReply(uint32_t error, const std::string& message) {
+  pb::GarbageReply reply;
+  reply.set_error(error);
+  reply.set_message(message);
+  return reply;
+}
+
+void SendReply(const pb::GarbageReply& reply, raft::CallCallback& respond) {
+  respond(std::string_view(reply.SerializeAsString()));
+}
+
+// The node's map may lack a new shard to which an earlier leader sent a partition.
+ShardId FindMaxKnownShard(const ShardContext& context) {
+  ShardId shard = context.node.cluster.GetShardCount();
+  for (const auto& [number, transaction] : context.state.transactions) {
+    shard = std::max(shard, transaction.migration().shard());
+  }
+  for (const auto& [directory_id, forwarding] : context.state.name_space.forwardings()) {
+    for (const Fragment& fragment : forwarding.fragments()) shard = std::max(shard, fragment.shard);
+  }
+  return shard;
+}
+
+}  // namespace
+
+void GarbageService::HandleRequest(const pb::GarbageRequest& request, raft::CallCallback respond) {
+  if (request.has_command()) return RunCommand(request.command(), std::move(respond));
+  read_barrier_.Wait(
+      guard_.Wrap([this, request, respond = std::move(respond)](bool confirmed) mutable {
+        if (!confirmed) return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
+        HandleConfirmedRead(request, std::move(respond));
+      }));
+}
+
+void GarbageService::RunCommand(const pb::GarbageCommand& command, raft::CallCallback respond) {
+  if (const Status status = CheckCommand(command); !status.ok()) {
+    return SendReply(MakeErrorReply(static_cast<uint32_t>(status.code()), status.message()),
+                     respond);
+  }
+  pb::ShardCommand entry;
+  *entry.mutable_garbage() = command;
+  commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
+                        respond = std::move(respond)](const pb::ShardReply& result) mutable {
+    SendReply(needs_status && result.error() == 0
+                  ? DescribeQueue()
+                  : MakeErrorReply(result.error(), result.message()),
+              respond);
+  });
+}
+
+void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
+                                         raft::CallCallback respond) {
+  UpdateReplicatedEnd();
+  if (request.has_list_from()) {
+    return SendReply(ReadPage(FindPage(request.list_from(), queue().header().next_sequence()),
+                              kMaxGarbagePageSize),
+                     respond);
+  }
+  if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
+  if (request.read_limit() == 0) return StartProbe(std::move(respond));
+
+  const pb::GarbageReply reply = ReadPage(FindDeliverablePage(), request.read_limit());
+  if (!reply.ranges().empty()) cursor_ = reply.ranges().rbegin()->end();
+  // New locations must not keep an unacknowledged batch waiting for ever.
+  if (GetSize(FindPage(cursor_, replicated_end_)) == 0) cursor_ = 0;
+  SendReply(reply, respond);
+}
+
+void GarbageService::StartProbe(raft::CallCallback respond) {
+  const bool is_page_full = GetSize(FindDeliverablePage()) == kMaxGarbagePageSize;
+  auto wait = [this, is_page_full, respond = std::move(respond)](const pb::ShardReply&) mutable {
+    probes_.emplace_back(is_page_full ? 0 : queue().header().deliverable_end(), std::move(respond));
+    // The applied index includes the command only after this callback.
+    timer_.Start(0ns, [this] { AnswerProbes(); });
+  };
+  const ClusterTime& time = context_.node.time;
+  const uint64_t due_end =
+      queue().GetDueEnd(time.IsSynchronized() ? time.GetIssueTimeUs(context_.loop.Now()) : 0);
+  if (due_end <= queue().header().deliverable_end() || queue().is_suspended() || is_page_full ||
+      IsVoterOverdue()) {
+    return wait({});
+  }
+  pb::ShardCommand command;
+  command.mutable_garbage()->set_raise_deliverable_end(due_end);
+  commands_.Run(command, std::move(wait));
+}
+
+void GarbageService::AnswerProbes() {
+  UpdateReplicatedEnd();
+  while (!probes_.empty() && (probes_.front().first <= replicated_end_ || IsVoterOverdue())) {
+    if (IsVoterOverdue()) RIDGEWAY_COVER("garbage.delivery_waits_for_voter");
+    raft::CallCallback respond = std::move(probes_.front().second);
+    probes_.pop_front();
+    pb::GarbageReply reply;
+    reply.set_deliverable_count(GetSize(FindDeliverablePage()));
+    SendReply(reply, respond);
+  }
+  if (!probes_.empty()) timer_.Start(kVoterPollInterval, [this] { AnswerProbes(); });
+}
+
+void GarbageService::UpdateReplicatedEnd() {
+  const uint64_t deliverable_end = queue().header().deliverable_end();
+  while (replicated_end_ < deliverable_end) {
+    if (!pending_) {
+      pending_ = {deliverable_end, context_.group.GetAppliedIndex(),
+                  context_.loop.Now() + kVoterTimeout};
+    }
+    if (context_.group.GetIndexOnAllVoters() < pending_->index &&
+        !IsBugInjected("garbage_ignores_lagging_voter")) {
+      return;
+    }
+    replicated_end_ = pending_->end;
+    pending_.reset();
+  }
+}
+
+pb::SequenceRange GarbageService::FindPage(uint64_t first, uint64_t end) const {
+  pb::SequenceRange page;
+  queue().Scan(first, end, context_.state.name_space.tree(),
+               [&](uint64_t sequence, std::span<const Location>) {
+                 page.set_first(sequence);
+                 page.set_end(std::min(end, sequence + kMaxGarbagePageSize));
+                 return false;
+               });
+  return page;
+}
+
+pb::SequenceRange GarbageService::FindDeliverablePage() const {
+  if (queue().is_suspended() && !IsBugInjected("garbage_ignores_suspension")) return {};
+  const pb::SequenceRange page = FindPage(cursor_, replicated_end_);
+  return GetSize(page) > 0 ? page : FindPage(0, replicated_end_);
+}
+
+pb::GarbageReply GarbageService::ReadPage(const pb::SequenceRange& page, size_t limit) const {
+  pb::GarbageReply reply;
+  pb::SequenceRange* range = nullptr;
+  queue().Scan(page.first(), page.end(), context_.state.name_space.tree(),
+               [&](uint64_t sequence, std::span<const Location> locations) {
+                 const size_t count = std::min(locations.size(), limit);
+                 AppendLocations(locations.first(count), *reply.mutable_locations());
+                 if (range == nullptr || range->end() != sequence) {
+                   range = reply.add_ranges();
+                   range->set_first(sequence);
+                 }
+                 range->set_end(sequence + count);
+                 limit -= count;
+                 return limit > 0;
+               });
+  return reply;
+}
+
+pb::GarbageReply GarbageService::DescribeQueue() const {
+  const Namespace& name_space = context_.state.name_space;
+  pb::GarbageReply reply;
+  *reply.mutable_header() = queue().header();
+  reply.mutable_header()->clear_timestamps();
+  reply.set_has_unqueued_trees(name_space.store().HasReleasedGarbage());
+  reply.set_has_partitions(name_space.partitions().size() > 0);
+  reply.set_max_known_shard(FindMaxKnownShard(context_));
+  reply.set_is_waiting_for_voter(IsVoterOverdue());
+  return reply;
+}
+
+}  // namespace ridgeway

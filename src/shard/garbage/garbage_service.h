@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "shard/coordination/command_runner.h"
+#include "shard/read_barrier.h"
+
+namespace ridgeway {
+
+// Answers pb::GarbageRequest on a shard's leader.
+//
+// A probe logs which locations have become deliverable. Reads return them once every voter has that
+// entry, so any survivor of a lost majority knows what may have been freed. Successive reads return
+// successive locations and start again after the last one. So parallel readers share a backlog, and
+// the batch of a failed reader needs no lease.
+class GarbageService {
+ public:
+  GarbageService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands)
+      : context_(context), read_barrier_(read_barrier), commands_(commands), timer_(context.loop) {}
+
+  void HandleRequest(const pb::GarbageRequest& request, raft::CallCallback respond);
+
+ private:
+  // A deliverable end that some voter may lack.
+  struct PendingEnd {
+    uint64_t end = 0;
+    LogIndex index = 0;
+    TimePoint deadline;  // Later probes do not wait for it.
+  };
+
+  const GarbageQueue& queue() const { return context_.state.name_space.store().garbage_queue(); }
+
+  void RunCommand(const pb::GarbageCommand& command, raft::CallCallback respond);
+  void HandleConfirmedRead(const pb::GarbageRequest& request, raft::CallCallback respond);
+  void StartProbe(raft::CallCallback respond);
+  void AnswerProbes();
+  void UpdateReplicatedEnd();
+  bool IsVoterOverdue() const { return pending_ && context_.loop.Now() >= pending_->deadline; }
+
+  // Returns the sequences from the first remaining one at or after `first`, for one page at most.
+  pb::SequenceRange FindPage(uint64_t first, uint64_t end) const;
+  pb::SequenceRange FindDeliverablePage() const;
+  pb::GarbageReply ReadPage(const pb::SequenceRange& page, size_t limit) const;
+  pb::GarbageReply DescribeQueue() const;
+
+  const ShardContext& context_;
+  ReadBarrier& read_barrier_;
+  CommandRunner& commands_;
+  uint64_t replicated_end_ = 0;
+  std::optional<PendingEnd> pending_;
+  uint64_t cursor_ = 0;
+  std::deque<std::pair<uint64_t, raft::CallCallback>> probes_;  // Each with the end that it awaits.
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,40 @@
+#include "shard/garbage/garbage_timestamper.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kMinInterval = 100ms;
+
+const pb::GarbageTimestamp& GetLastTimestamp(const pb::GarbageQueueHeader& header) {
+  return header.timestamps().empty() ? pb::GarbageTimestamp::default_instance()
+                                     : *header.timestamps().rbegin();
+}
+
+}  // namespace
+
+void GarbageTimestamper::ScheduleTimestamp() {
+  const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
+  if (header.settings().delay_s() > 0 && !timer_.IsRunning() && !is_proposed_ &&
+      header.next_sequence() > GetLastTimestamp(header).end_sequence()) {
+    timer_.Start(kMinInterval, [this] { ProposeTimestamp(); });
+  }
+}
+
+void GarbageTimestamper::ProposeTimestamp() {
+  const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
+  const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
+  const auto interval_us = static_cast<int64_t>(header.settings().delay_s() * 1'000'000 /
+                                                (GarbageQueue::kMaxTimestampCount / 2));
+  if (!context_.node.time.IsSynchronized() ||
+      now_us < GetLastTimestamp(header).time_us() + interval_us) {
+    return ScheduleTimestamp();
+  }
+  pb::ShardCommand command;
+  pb::GarbageTimestamp& timestamp = *command.mutable_garbage()->mutable_add_timestamp();
+  timestamp.set_end_sequence(header.next_sequence());
+  timestamp.set_time_us(now_us);
+  is_proposed_ = true;
+  commands_.Run(command, [this](const pb::ShardReply&) { is_proposed_ = false; });
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "shard/coordination/command_runner.h"
+
+namespace ridgeway {
+
+// Logs the times from which the delay of a garbage queue counts. A location gets its timestamp up
+// to 1/64 of the delay after its release, so the queue keeps few of them.
+class GarbageTimestamper {
+ public:
+  GarbageTimestamper(const ShardContext& context, CommandRunner& commands)
+      : context_(context), commands_(commands), timer_(context.loop) {}
+
+  // Called after each log entry.
+  void ScheduleTimestamp();
+
+ private:
+  void ProposeTimestamp();
+
+  const ShardContext& context_;
+  CommandRunner& commands_;
+  bool is_proposed_ = false;
+  Timer timer_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,44 @@
+#include <algorithm>
+
+#include "shard/state/apply_command.h"
+
+namespace ridgeway {
+
+CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command) {
+  EntryStore& store = state.name_space.store();
+  GarbageQueue& queue = store.garbage_queue();
+  switch (command.kind_case()) {
+    case pb::GarbageCommand::kConfigure:
+      queue.Configure(command.configure());
+      break;
+    case pb::GarbageCommand::kSuspend:
+      if (queue.Suspend(command.suspend())) break;
+      return CommandResult::FromError(
+          ErrorCode::kNoSpace,
+          "the garbage queue has too many suspensions, or the reason is too long");
+    case pb::GarbageCommand::kResume:
+      queue.Resume(command.resume());
+      break;
+    case pb::GarbageCommand::kAcknowledge:
+      store.RemoveQueuedLocations(
+          command.acknowledge().first(),
+          std::min(command.acknowledge().end(), queue.header().deliverable_end()));
+      break;
+    case pb::GarbageCommand::kCancel:
+      for (const pb::SequenceRange& range : command.cancel().ranges()) {
+        store.RemoveQueuedLocations(range.first(), range.end());
+      }
+      break;
+    case pb::GarbageCommand::kAddTimestamp:
+      queue.AddTimestamp(command.add_timestamp());
+      break;
+    case pb::GarbageCommand::kRaiseDeliverableEnd:
+      queue.RaiseDeliverableEnd(command.raise_deliverable_end());
+      break;
+    case pb::GarbageCommand::KIND_NOT_SET:
+      break;
+  }
+  return {};
+}
+
+}  // namespace ridgeway
