@@ -162,6 +162,7 @@ void Dispatcher::RerouteUnsentCalls(CallQueue& calls) {
 }
 
 void Dispatcher::OnQueryDone() {
+  policy_.SetNodeCount(control_.GetNodeCount());
   RerouteUnsentCalls();
   CallQueue calls;
   calls.swap(unrouted_calls_);
@@ -274,7 +275,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   // A follower knows of its leader's overload only from recent log entries.
   if (reply.send_interval_us != 0 ||
       (reply.disposition != Disposition::kNotLeader && !reply.keeps_send_interval)) {
-    sender_.ApplySendInterval(call, reply, now);
+    sender_.ApplySendInterval(call, node, reply, now);
   }
   router_.ApplyFeed(reply);
   const bool names_leader =

@@ -112,9 +112,11 @@ void FrameSender::ScheduleFlush(ShardChannel& channel, RequestClass request_clas
                    }));
 }
 
-void FrameSender::ApplySendInterval(const Call& call, const Reply& reply, TimePoint now) {
+void FrameSender::ApplySendInterval(const Call& call, const Address& node, const Reply& reply,
+                                    TimePoint now) {
   SendQueue& queue = call.binding.channel->GetQueue(call.GetRequestClass());
-  const Duration interval = reply.send_interval_us * 1us;
+  const Duration interval =
+      policy_.AcceptSendInterval(call, node, reply.send_interval_us * 1us, now);
   queue.send_interval = interval == Duration::zero()
                             ? interval
                             : interval * 3 / 4 + loop_.GenerateDuration(interval / 2);

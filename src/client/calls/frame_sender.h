@@ -38,7 +38,7 @@ class FrameSender {
   void ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path);
 
   // Replaces the send interval of the call's queue with that of `reply`.
-  void ApplySendInterval(const Call& call, const Reply& reply, TimePoint now);
+  void ApplySendInterval(const Call& call, const Address& node, const Reply& reply, TimePoint now);
 
   void ReleaseWindowSlot(Call& call);
 

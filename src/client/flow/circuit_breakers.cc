@@ -7,9 +7,6 @@
 namespace ridgeway {
 namespace {
 
-// A node that gets neither a request nor a probe for this long is no longer suspected.
-constexpr Duration kSuspicionLifetime = 5s;
-
 // A node that is only slow ends the suspicion sooner, with its late answer.
 constexpr Duration kMinProbeInterval = 200ms;
 

@@ -11,6 +11,9 @@ namespace ridgeway {
 // request, and calls prefer other replicas meanwhile. Only suspected nodes take memory.
 class CircuitBreakers {
  public:
+  // A node that gets neither a request nor a probe for this long is no longer suspected.
+  static constexpr Duration kSuspicionLifetime = 5s;
+
   bool IsSuspected(const Address& node, TimePoint now) const {
     return !suspects_.empty() && FindSuspect(node, now) != nullptr;
   }

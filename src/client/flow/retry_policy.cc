@@ -71,17 +71,47 @@ std::optional<Address> RetryPolicy::ChooseOtherHotTarget(const Call& call, const
   if (!CanUseRelay(call)) return std::nullopt;
   const std::optional<Address> node =
       hot_shards_.ChooseReadTarget(call.binding.channel->shard, loop_, &excluded);
-  return node && !breakers_.IsSuspected(*node, now) ? node : std::nullopt;
+  return node && GetHealth(call, *node, now) == NodeHealth::kHealthy ? node : std::nullopt;
+}
+
+RetryPolicy::NodeHealth RetryPolicy::GetHealth(const Call& call, const Address& node,
+                                               TimePoint now) const {
+  if (breakers_.IsSuspected(node, now)) return NodeHealth::kSuspected;
+  return call.GetRequestClass() != RequestClass::kWrite && slow_nodes_.Contains(node, now)
+             ? NodeHealth::kSlow
+             : NodeHealth::kHealthy;
+}
+
+void RetryPolicy::OnSlowRead(const Address& node, TimePoint now) {
+  constexpr Duration kLifetime = CircuitBreakers::kSuspicionLifetime;
+  slow_nodes_.AddNode(node, node_count_, now, kLifetime / 2 + loop_.GenerateDuration(kLifetime));
+}
+
+Address RetryPolicy::ChooseHealthyNode(const Call& call, const Address& preferred,
+                                       bool is_bulk_work, TimePoint now) {
+  const NodeHealth health = GetHealth(call, preferred, now);
+  if (health == NodeHealth::kHealthy || IsLeaderOverloaded(call, now)) return preferred;
+  if (health == NodeHealth::kSlow) RIDGEWAY_COVER("client.avoids_slow_node");
+  if (!is_bulk_work) {
+    if (const auto hot_target = ChooseOtherHotTarget(call, preferred, now)) return *hot_target;
+  }
+  const Address& replica = ChooseReplica(call, 0, loop_.GenerateRandom(), now);
+  return GetHealth(call, replica, now) < health ? replica : preferred;
+}
+
+Duration RetryPolicy::AcceptSendInterval(const Call& call, const Address& node, Duration interval,
+                                         TimePoint now) {
+  if (interval == Duration::zero() || call.GetRequestClass() != RequestClass::kLookup)
+    return interval;
+  OnSlowRead(node, now);
+  return ChooseHealthyNode(call, node, /*is_bulk_work=*/false, now) == node ? interval
+                                                                            : Duration::zero();
 }
 
 RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now) {
+  slow_nodes_.CountFrame();
   const Address preferred = ChoosePreferredNode(call, is_bulk_work, now);
-  if (!breakers_.IsSuspected(preferred, now) || IsLeaderOverloaded(call, now)) return {preferred};
-
-  const std::optional<Address> hot_target =
-      is_bulk_work ? std::nullopt : ChooseOtherHotTarget(call, preferred, now);
-  Target target{hot_target.value_or(
-      ChooseReplica(call.binding.channel->replicas, 0, loop_.GenerateRandom(), now))};
+  Target target{ChooseHealthyNode(call, preferred, is_bulk_work, now)};
   if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&
       breakers_.IsProbeDue(preferred, now) &&
       HasRetryTokens(preferred, /*is_overdue=*/false, now)) {
@@ -95,29 +125,29 @@ RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_wor
 
 Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoint now) {
   const Call::Binding& binding = call.binding;
-  const ReplicaSet& replicas = binding.channel->replicas;
-  const Address& leader = replicas.GetLeader();
+  const Address& leader = binding.channel->replicas.GetLeader();
   if (binding.target == Call::Target::kLeader || IsLeaderOverloaded(call, now)) return leader;
-  if (binding.target == Call::Target::kPreferred) return ChooseReplica(replicas, 0, random, now);
+  // Retries of a hot read must not collect at the overloaded replicas. Every third one goes there,
+  // in case the relays cannot reach them.
+  if (binding.failure_count % 3 != 0) {
+    if (const auto hot_target = ChooseOtherHotTarget(call, binding.node, now)) return *hot_target;
+  }
+  if (binding.target == Call::Target::kPreferred) return ChooseReplica(call, 0, random, now);
   // A write that the leader has not answered goes to a follower, which knows whether the leader is
   // gone or slow, and whether the write is fenced.
   if (call.GetRequestClass() == RequestClass::kWrite && leader != binding.node &&
       !breakers_.IsSuspected(leader, now)) {
     return leader;
   }
-  // The first hedge of a hot read must not return to the overloaded replicas.
-  const std::optional<Address> hot_target =
-      binding.failure_count == 1 ? ChooseOtherHotTarget(call, binding.node, now) : std::nullopt;
-  return hot_target.value_or(ChooseReplica(replicas, binding.tried_replicas, random, now));
+  return ChooseReplica(call, binding.tried_replicas, random, now);
 }
 
 // All clients leave a slow leader together, and must not all switch to the same follower.
-const Address& RetryPolicy::ChooseReplica(const ReplicaSet& replicas,
-                                          ReplicaSet::Mask tried_replicas, uint64_t random,
-                                          TimePoint now) const {
+const Address& RetryPolicy::ChooseReplica(const Call& call, ReplicaSet::Mask tried_replicas,
+                                          uint64_t random, TimePoint now) const {
+  const ReplicaSet& replicas = call.binding.channel->replicas;
   const auto get_rank = [&](const Address& node) {
-    return std::pair((tried_replicas & replicas.GetMask(node)) != 0,
-                     breakers_.IsSuspected(node, now));
+    return std::pair((tried_replicas & replicas.GetMask(node)) != 0, GetHealth(call, node, now));
   };
   const size_t follower_count = replicas.addresses().size() - 1;
   const Address* best = &replicas.GetLeader();
@@ -167,7 +197,7 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
 bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
   // The reserve is one frame, so a drained budget allows no hedge.
   if (!hedge_budget_.HasTokens(now, /*reserved_share=*/0.25F) ||
-      breakers_.IsSuspected(ChooseRetryNode(call, /*random=*/0, now), now)) {
+      GetHealth(call, ChooseRetryNode(call, /*random=*/0, now), now) != NodeHealth::kHealthy) {
     return false;
   }
   RIDGEWAY_COVER("client.hedged_read");
@@ -213,6 +243,7 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   const bool is_lost = retry_delay <= 0ms;
   if (is_lost || binding.timeout_count > 1) queue.window.OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
+  if (request_class == RequestClass::kLookup) OnSlowRead(binding.node, now);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
     binding.target = Call::Target::kPreferred;
@@ -273,7 +304,11 @@ RetryPolicy::Decision RetryPolicy::OnOverloaded(Call& call, const Reply& reply, 
   Call::Binding& binding = call.binding;
   binding.timeout_count = 0;
   RecordFailure(call, /*needs_token=*/true);
-  if (call.GetRequestClass() == RequestClass::kWrite) binding.target = Call::Target::kLeader;
+  if (call.GetRequestClass() == RequestClass::kWrite) {
+    binding.target = Call::Target::kLeader;
+  } else {
+    OnSlowRead(binding.node, now);
+  }
   binding.channel->GetQueue(call.GetRequestClass()).window.OnCongestion(binding.sent_at, now);
   return {reply.retry_after_us * 1us + GenerateBackoff(now - binding.first_sent_at)};
 }

@@ -7,6 +7,7 @@
 #include "client/flow/circuit_breakers.h"
 #include "client/flow/retry_budget.h"
 #include "client/flow/round_trip_estimator.h"
+#include "client/flow/slow_nodes.h"
 #include "client/routing/hot_shards.h"
 #include "runtime/client_transport.h"
 #include "runtime/event_loop.h"
@@ -58,6 +59,13 @@ class RetryPolicy {
     if (reply.disposition == Disposition::kAnswered) breakers_.OnAnswer(node, now);
   }
 
+  void SetNodeCount(size_t node_count) { node_count_ = node_count; }
+
+  // Returns the `interval` that `node` has stated, or 0 if later lookups can use another node
+  // instead of waiting.
+  Duration AcceptSendInterval(const Call& call, const Address& node, Duration interval,
+                              TimePoint now);
+
   void OnFinalReply(const Call& call, const Reply& reply, TimePoint now);
 
   // Each is for the failure of the call's last attempt, and sets Call::Binding::target and
@@ -72,6 +80,7 @@ class RetryPolicy {
   // that they cause are no reason for hedges.
   void OnOutageEnded(TimePoint now) {
     breakers_ = {};
+    slow_nodes_ = {};
     budget_.Drain(now);
     hedge_budget_.Drain(now);
   }
@@ -79,17 +88,28 @@ class RetryPolicy {
   Duration GenerateBackoff(Duration failure_duration);
 
  private:
+  enum class NodeHealth : uint8_t { kHealthy, kSlow, kSuspected };
+
+  // A node is slow only for reads.
+  NodeHealth GetHealth(const Call& call, const Address& node, TimePoint now) const;
+
+  void OnSlowRead(const Address& node, TimePoint now);
+
+  // Returns `preferred`, unless a healthier node can serve `call`.
+  Address ChooseHealthyNode(const Call& call, const Address& preferred, bool is_bulk_work,
+                            TimePoint now);
+
   // Returns the leader, or for a read of a hot shard possibly a follower or a relay.
   Address ChoosePreferredNode(const Call& call, bool is_bulk_work, TimePoint now);
 
-  // Returns an unsuspected follower or relay other than `excluded`, if `call` reads a hot shard.
+  // Returns a healthy follower or relay other than `excluded`, if `call` reads a hot shard.
   std::optional<Address> ChooseOtherHotTarget(const Call& call, const Address& excluded,
                                               TimePoint now);
 
-  // Returns the first of: a replica that is neither tried nor suspected, one that is not tried, one
-  // that is not suspected. The leader goes before its followers.
-  const Address& ChooseReplica(const ReplicaSet& replicas, ReplicaSet::Mask tried_replicas,
-                               uint64_t random, TimePoint now) const;
+  // Returns the healthiest of the replicas that are not tried, or else of all. The leader goes
+  // before its followers.
+  const Address& ChooseReplica(const Call& call, ReplicaSet::Mask tried_replicas, uint64_t random,
+                               TimePoint now) const;
 
   // Returns false if the budget or the suspicions allow no hedge of `call`.
   bool TryChargeHedge(const Call& call, TimePoint now);
@@ -103,6 +123,8 @@ class RetryPolicy {
   // they get no refund, and none of the tokens that a lost request needs.
   RetryBudget hedge_budget_{/*capacity=*/4, /*ratio=*/0.02F};
   CircuitBreakers breakers_;
+  SlowNodes slow_nodes_;
+  size_t node_count_ = 0;
   HotShards hot_shards_;
 };
 

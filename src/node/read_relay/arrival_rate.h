@@ -37,6 +37,7 @@ class ArrivalRate {
   // For each second of the loop's time, so its integral is the number of frames.
   double served_rate() const { return received_per_second_; }
   double long_term_rate() const { return long_term_rate_; }
+  Duration queue_delay() const { return queue_delay_; }
 
  private:
   double count_ = 0;  // In this interval.

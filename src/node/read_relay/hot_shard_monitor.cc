@@ -280,7 +280,9 @@ void HotShardMonitor::DetectHotShard(TimePoint now) {
 // A plan grows at once, and shrinks by at most half in each review.
 void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, TimePoint now) {
   const double rate = load.total_read_rate;
-  hot.peak_rate = std::max(hot.peak_rate, rate);
+  // With a long queue, `rate` omits dropped frames and retries, so it cannot show a lower demand.
+  const bool has_long_queue = load.reads.queue_delay() > ArrivalRate::kTimeConstant;
+  hot.peak_rate = std::max({hot.peak_rate, rate, has_long_queue ? hot.planned_rate : 0});
   if (rate > kReplanFactor * hot.planned_rate &&
       now >= hot.published_at + ArrivalRate::kTimeConstant) {
     return PublishPlan(shard, hot, kReplanFactor * rate, now);

@@ -268,6 +268,34 @@ TEST_F(ClientRetryTest, SendIntervalMakesCallsShareFramesUntilItIsWithdrawn) {
   EXPECT_LT(MeasureLookup("/2"), 1ms);
 }
 
+TEST_F(ClientRetryTest, LookupsLeaveTheOnlyOverloadedReplicaInsteadOfWaiting) {
+  cluster_.script = [this](const FakeCluster::Attempt& attempt, Reply& /*reply*/) {
+    cluster_.send_interval = attempt.node == 4 ? 500ms : 0ms;
+    return false;
+  };
+  ASSERT_TRUE(Lookup("/2").ok());
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_LT(MeasureLookup("/2"), 1ms);
+    simulator_.RunFor(20ms);
+  }
+  EXPECT_EQ(CountNodeAttempts(4), 1);
+  EXPECT_NEAR(CountNodeAttempts(5), 50, 20);
+}
+
+TEST_F(ClientRetryTest, ReadsAvoidALateNodeForSomeSecondsAndWritesDoNot) {
+  cluster_.GetMachine(4).Pause();
+  ASSERT_TRUE(Lookup("/2").ok());
+  cluster_.GetMachine(4).Resume();
+  simulator_.RunFor(10ms);
+  ASSERT_TRUE(Lookup("/2").ok());
+  EXPECT_NE(cluster_.attempts.back().node, 4);
+  ASSERT_TRUE(Create("/2/f").ok());
+  EXPECT_EQ(client_->GetStatistics().not_leader_count, 0);
+  simulator_.RunFor(8s);
+  ASSERT_TRUE(Lookup("/2").ok());
+  EXPECT_EQ(cluster_.attempts.back().node, 4);
+}
+
 TEST_F(ClientRetryTest, ReplyForAColdPathKeepsTheSendInterval) {
   cluster_.send_interval = 100ms;
   ASSERT_TRUE(Create("/2/hot").ok());
