@@ -2,10 +2,10 @@
 
 int main(int argument_count, char** arguments) {
   using namespace ridgeway;
-  return RunCommandLine(
-      {"ridgeway",
-       "Ridgeway: a replicated metadata service.",
-       {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddStatusCommand,
-        AddTopCommand, AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}},
-      argument_count, arguments);
+  return RunCommandLine({"ridgeway",
+                         "Ridgeway: a replicated metadata service.",
+                         {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands,
+                          AddGarbageCommands, AddStatusCommand, AddTopCommand, AddAdminCommands,
+                          AddCredentialCommands, AddDeploymentCommands}},
+                        argument_count, arguments);
 }

@@ -8,6 +8,7 @@ void AddEntryCommands(Command& root);       // lookup, create, update, mv, rm, m
 void AddScanCommands(Command& root);        // ls, find, du, export
 void AddImportCommand(Command& root);       // import
 void AddBackupCommands(Command& root);      // backup, restore
+void AddGarbageCommands(Command& root);     // garbage
 void AddStatusCommand(Command& root);       // status
 void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin

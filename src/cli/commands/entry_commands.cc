@@ -53,7 +53,8 @@ Status RunCreate(Session& session, const EntryArguments& arguments) {
   const UpdateOptions& attributes = arguments.attributes;
   const CreateOptions options{.size = attributes.size.value_or(0),
                               .locations = attributes.locations.value_or(std::vector<Location>()),
-                              .mtime_ns = attributes.mtime_ns};
+                              .mtime_ns = attributes.mtime_ns,
+                              .replace = arguments.replace};
   return PrintWriteResult(session, arguments.path, client->Create(arguments.path, options));
 }
 
@@ -73,16 +74,18 @@ Status RunMkdir(Session& session, const EntryArguments& arguments) {
 Status RunRename(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(destination, NormalizePath(arguments.destination));
-  RIDGEWAY_ASSIGN_OR_RETURN(replaced, client->Rename(arguments.path, arguments.destination,
-                                                     {.replace = arguments.replace}));
+  RIDGEWAY_ASSIGN_OR_RETURN(replaced,
+                            client->Rename(arguments.path, arguments.destination,
+                                           {arguments.replace, arguments.attributes.if_version}));
   return session.PrintResult(fmt::format(
       R"({{"replaced": {}}})", replaced ? FormatEntryJson(destination, *replaced) : "null"));
 }
 
 Status RunRemove(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  const Result<Entry> deleted = client->Delete(arguments.path);
-  if (!arguments.recursive || deleted.code() != ErrorCode::kIsDirectory) {
+  const Result<Entry> deleted = client->Delete(arguments.path, {arguments.attributes.if_version});
+  if (!arguments.recursive || arguments.attributes.if_version ||
+      deleted.code() != ErrorCode::kIsDirectory) {
     return PrintWriteResult(session, arguments.path, deleted);
   }
   RIDGEWAY_RETURN_IF_ERROR(client->RemoveTree(arguments.path));
@@ -117,15 +120,20 @@ void AddEntryCommands(Command& root) {
   };
   add_command("lookup", "Print an entry", RunLookup);
   Command create = add_command("create", "Create a file; its parent must exist", RunCreate);
-  AddAttributeOptions(create, arguments->attributes);
+  AddAttributeOptions(create, arguments->attributes)
+      .AddFlag("--replace", arguments->replace, "Replace an existing file atomically");
   Command update = add_command("update", "Change a file's attributes", RunUpdate);
   AddAttributeOptions(update, arguments->attributes)
       .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
                             "Fail unless the file has this version");
   add_command("mv", "Rename a file or directory atomically", RunRename)
       .AddText("destination", arguments->destination, "The new path", Presence::kRequired)
+      .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
+                            "Fail unless the source has this version")
       .AddFlag("-f,--replace", arguments->replace, "Replace a file or an empty directory");
   add_command("rm", "Delete a file", RunRemove)
+      .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
+                            "Fail unless the path is a file with this version")
       .AddFlag("-r,--recursive", arguments->recursive, "Remove a directory tree atomically");
   add_command("mkdir", "Create a directory", RunMkdir)
       .AddFlag("-p,--parents", arguments->mkdir.parents,

@@ -29,23 +29,26 @@ Status PrintRecords(RecordSource& source, bool keep_going) {
 }
 
 Status RunImport(Session& session, const ImportArguments& arguments) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source,
-                            ImportSource::Open(arguments.file_path, arguments.parse_options));
+  ParseOptions parse_options = arguments.parse_options;
+  parse_options.is_update = arguments.options.update;
+  RIDGEWAY_ASSIGN_OR_RETURN(source, ImportSource::Open(arguments.file_path, parse_options));
   if (arguments.dry_run) return PrintRecords(*source, arguments.options.keep_going);
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, arguments.options));
-  const uint64_t entry_count =
-      summary.created_file_count + summary.existing_file_count + summary.directory_count;
+  const uint64_t entry_count = summary.created_file_count + summary.updated_file_count +
+                               summary.existing_file_count + summary.directory_count;
+  const std::string updates =
+      arguments.options.update ? fmt::format("{} updated files, ", summary.updated_file_count) : "";
   PrintMessage(fmt::format(
-      "imported {} entries in {:.1f} s: {} new files, {} existing files, {} directories",
-      entry_count, summary.elapsed_s, summary.created_file_count, summary.existing_file_count,
-      summary.directory_count));
+      "imported {} entries in {:.1f} s: {}{} new files, {} existing files, {} directories",
+      entry_count, summary.elapsed_s, updates, summary.created_file_count,
+      summary.existing_file_count, summary.directory_count));
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(
       fmt::format(R"({{"entry_count": {}, "created_file_count": {}, "existing_file_count": {}, )"
-                  R"("directory_count": {}, "elapsed_s": {:.3f}}})",
+                  R"("updated_file_count": {}, "directory_count": {}, "elapsed_s": {:.3f}}})",
                   entry_count, summary.created_file_count, summary.existing_file_count,
-                  summary.directory_count, summary.elapsed_s)));
+                  summary.updated_file_count, summary.directory_count, summary.elapsed_s)));
   return summary.status;
 }
 
@@ -57,6 +60,8 @@ void AddImportCommand(Command& root) {
                   RunImport)
       .AddText("file", arguments->file_path, "The input, or - for standard input",
                Presence::kRequired)
+      .AddFlag("--update", arguments->options.update,
+               "Change existing files; a line's version must match")
       .AddFlag("--keep-going", arguments->options.keep_going,
                "Report each failed line and continue")
       .AddFlag("--dry-run", arguments->dry_run,

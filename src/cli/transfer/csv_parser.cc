@@ -119,7 +119,7 @@ class CsvParser : public RecordParser {
   static Status ParseField(RecordField column, std::string_view text, RecordBuilder& builder) {
     if (column == RecordField::kLocations && text.starts_with('[')) {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(column, {}));
-      return AppendJsonLocations(text, builder.locations());
+      return AppendJsonLocations(text, builder.StartLocationList());
     }
     return builder.SetField(column, text);
   }

@@ -36,11 +36,12 @@ DirectoryCreator::DirectoriesByDepth DirectoryCreator::PlanDirectories(
   DirectoriesByDepth plan;
   // Declared directories come first, because a directory's mtime_ns cannot be set afterwards.
   for (const EntryRecord& record : records) {
-    if (record.type != EntryType::kDirectory) continue;
+    if (record.type != EntryType::kDirectory || record.if_version) continue;
     known_directories_.insert(record.path);
     plan[std::ranges::count(record.path, '/')].push_back({record.path, &record, record.mtime_ns});
   }
   for (const EntryRecord& record : records) {
+    if (record.if_version) continue;
     for (std::string_view path = GetParentPath(record.path);
          !IsRootPath(path) &&
          known_directories_.emplace(absl::string_view(path.data(), path.size())).second;

@@ -20,9 +20,7 @@ void AppendPathAndType(std::string_view path, EntryType type, std::string& outpu
   output += type == EntryType::kDirectory ? R"(, "type": "directory")" : R"(, "type": "file")";
 }
 
-void AppendSizeAndLocations(uint64_t size, const std::vector<Location>& locations,
-                            std::string& output) {
-  AppendInteger(R"(, "size": )", size, output);
+void AppendLocationsJson(const std::vector<Location>& locations, std::string& output) {
   output += R"(, "locations": [)";
   for (const Location& location : locations) {
     if (&location != locations.data()) output += ", ";
@@ -39,7 +37,8 @@ void AppendEntryJson(std::string_view path, const Entry& entry, EntryDetail deta
                      std::string& output) {
   AppendPathAndType(path, entry.type, output);
   if (!entry.is_directory() || detail == EntryDetail::kFull) {
-    AppendSizeAndLocations(entry.size, entry.locations, output);
+    AppendInteger(R"(, "size": )", entry.size, output);
+    AppendLocationsJson(entry.locations, output);
   }
   AppendInteger(R"(, "mtime_ns": )", entry.mtime_ns, output);
   if (detail == EntryDetail::kFull) {
@@ -54,7 +53,9 @@ void AppendEntryJson(std::string_view path, const Entry& entry, EntryDetail deta
 void AppendRecordJson(const EntryRecord& record, std::string& output) {
   AppendPathAndType(record.path, record.type, output);
   if (record.type == EntryType::kFile) {
-    AppendSizeAndLocations(record.size, record.locations, output);
+    if (!record.keeps_size) AppendInteger(R"(, "size": )", record.size, output);
+    if (!record.keeps_locations) AppendLocationsJson(record.locations, output);
+    if (record.if_version) AppendInteger(R"(, "version": )", *record.if_version, output);
   }
   if (record.mtime_ns) AppendInteger(R"(, "mtime_ns": )", *record.mtime_ns, output);
   output += '}';

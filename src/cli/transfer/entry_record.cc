@@ -16,8 +16,8 @@ namespace ridgeway {
 namespace {
 
 // Indexed by RecordField.
-constexpr std::array<std::string_view, 8> kFieldNames = {
-    "path", "type", "size", "mtime_ns", "locations", "server", "object", "mtime"};
+constexpr std::array<std::string_view, 9> kFieldNames = {
+    "path", "type", "size", "mtime_ns", "locations", "server", "object", "mtime", "if_version"};
 
 template <typename Value, typename Target>
 Status AssignResult(const Result<Value>& result, Target& target) {
@@ -75,7 +75,11 @@ RecordField ParseFieldName(std::string_view name) {
 }
 
 RecordField IdentifyField(std::string_view name, const ParseOptions& options) {
-  return IsFieldIgnored(name, options) ? RecordField::kUnknown : ParseFieldName(name);
+  if (IsFieldIgnored(name, options)) return RecordField::kUnknown;
+  const RecordField field = ParseFieldName(name);
+  const bool is_condition = options.is_update && field == RecordField::kAssigned &&
+                            GetLowerCaseLettersAndDigits(name) == "version";
+  return is_condition ? RecordField::kIfVersion : field;
 }
 
 bool IsFieldIgnored(std::string_view name, const ParseOptions& options) {
@@ -141,6 +145,8 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
     case RecordField::kMtime:
       mtime_text_ = text;
       return Status();
+    case RecordField::kIfVersion:
+      return AssignResult(ParseInteger<uint64_t>("version", text), record_.if_version);
     case RecordField::kServer:
       return AssignResult(ParseInteger<uint32_t>(name, text), single_location_.server);
     case RecordField::kObject:
@@ -175,6 +181,11 @@ Result<EntryRecord> RecordBuilder::Build(const ParseOptions& options) && {
   if (HasField(RecordField::kMtime) && !record_.mtime_ns) {
     RIDGEWAY_RETURN_IF_ERROR(AssignResult(ParseMtime(mtime_text_), record_.mtime_ns));
   }
+  if (record_.if_version && !options.is_update)
+    return MakeArgumentError("if_version needs --update");
+  record_.keeps_size = options.is_update && !HasField(RecordField::kSize);
+  record_.keeps_locations =
+      options.is_update && !HasField(RecordField::kLocations) && !HasField(RecordField::kServer);
   RIDGEWAY_RETURN_IF_ERROR(ApplyDirectorySuffix());
   if (!IsCanonicalPath(record_.path)) {
     RIDGEWAY_RETURN_IF_ERROR(AssignResult(NormalizePath(record_.path), record_.path));

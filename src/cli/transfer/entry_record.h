@@ -22,6 +22,11 @@ struct EntryRecord {
   std::optional<int64_t> mtime_ns;
   std::vector<Location> locations;
 
+  // Set only with ParseOptions::is_update.
+  bool keeps_size = false;
+  bool keeps_locations = false;
+  std::optional<uint64_t> if_version;
+
   bool operator==(const EntryRecord&) const = default;
 };
 
@@ -33,8 +38,9 @@ enum class RecordField : uint8_t {
   kLocations,
   kServer,  // With kObject, one location.
   kObject,
-  kMtime,     // In seconds or RFC 3339. kMtimeNs takes precedence.
-  kAssigned,  // An attribute that the cluster assigns: `id` or `version`.
+  kMtime,      // In seconds or RFC 3339. kMtimeNs takes precedence.
+  kIfVersion,  // Only with ParseOptions::is_update, which also takes `version` for it.
+  kAssigned,   // An attribute that the cluster assigns: `id` or `version`.
   kUnknown,
 };
 
@@ -74,7 +80,12 @@ class RecordBuilder {
   // An empty `text` is an absent value. Fails if `field` was declared before, with a value or not.
   Status SetField(RecordField field, std::string_view text);
 
-  std::vector<Location>& locations() { return record_.locations; }
+  // For a list that the caller parses itself, and that may be empty.
+  std::vector<Location>& StartLocationList() {
+    set_fields_.Insert(RecordField::kLocations);
+    return record_.locations;
+  }
+
   FieldSet declared_fields() const { return declared_fields_; }
 
   // Normalizes the path and checks that the fields agree. A path with a trailing slash is a

@@ -34,6 +34,7 @@ class ImportTracker {
   void PrintWarnings() const;
 
   std::atomic<uint64_t> created_file_count = 0;
+  std::atomic<uint64_t> updated_file_count = 0;
   std::atomic<uint64_t> existing_file_count = 0;
   std::atomic<uint64_t> directory_count = 0;  // Directory records, whether they existed or not.
 

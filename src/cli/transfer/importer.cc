@@ -42,14 +42,19 @@ Status CheckIdentical(const EntryRecord& record, const Entry& entry) {
   std::string difference;
   if (entry.is_directory()) {
     difference = "as a directory";
-  } else if (entry.size != record.size) {
+  } else if (!record.keeps_size && entry.size != record.size) {
     difference = fmt::format("with size {} instead of {}", entry.size, record.size);
-  } else if (entry.locations != record.locations) {
+  } else if (!record.keeps_locations && entry.locations != record.locations) {
     difference = "with other locations";
   } else if (record.mtime_ns && *record.mtime_ns != entry.mtime_ns) {
     difference = fmt::format("with mtime_ns {} instead of {}", entry.mtime_ns, *record.mtime_ns);
   } else {
     return Status();
+  }
+  if (record.if_version) {
+    return Status(ErrorCode::kVersionMismatch,
+                  fmt::format("{} has version {} instead of {}", QuoteText(record.path),
+                              entry.version, *record.if_version));
   }
   return Status(ErrorCode::kExists,
                 fmt::format("{} already exists {}", QuoteText(record.path), difference));
@@ -95,6 +100,37 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
   if (!existing_records.empty()) VerifyExistingFiles(client, existing_records, tracker);
 }
 
+// A record with a version never creates a file, which would undo a concurrent delete.
+void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
+                 ImportTracker& tracker) {
+  std::vector<FileUpdate> updates;
+  updates.reserve(records.size());
+  for (const EntryRecord* record : records) {
+    updates.push_back(
+        {record->path, {.mtime_ns = record->mtime_ns, .if_version = record->if_version}});
+    if (!record->keeps_size) updates.back().options.size = record->size;
+    if (!record->keeps_locations) updates.back().options.locations = record->locations;
+  }
+  const std::vector<Result<Entry>> results = client.UpdateMany(std::move(updates));
+  std::vector<const EntryRecord*> missing_records;
+  std::vector<const EntryRecord*> changed_records;  // Perhaps by an earlier run of this import.
+  uint64_t updated_count = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (results[index].ok()) {
+      ++updated_count;
+    } else if (results[index].code() == ErrorCode::kNotFound && !records[index]->if_version) {
+      missing_records.push_back(records[index]);
+    } else if (results[index].code() == ErrorCode::kVersionMismatch) {
+      changed_records.push_back(records[index]);
+    } else {
+      tracker.AddRecordFailure(*records[index], results[index].status());
+    }
+  }
+  tracker.updated_file_count += updated_count;
+  if (!missing_records.empty()) CreateFiles(client, missing_records, tracker);
+  if (!changed_records.empty()) VerifyExistingFiles(client, changed_records, tracker);
+}
+
 void RunParserStage(RecordSource& source, BoundedQueue<Chunk>& chunks, ImportTracker& tracker) {
   Chunk chunk;
   size_t chunk_bytes = 0;
@@ -138,11 +174,11 @@ void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
   batches.Close();
 }
 
-void RunFileStage(Client& client, BoundedQueue<Batch>& batches, ImportTracker& tracker,
-                  ProgressBar& progress) {
+void RunFileStage(Client& client, bool is_update, BoundedQueue<Batch>& batches,
+                  ImportTracker& tracker, ProgressBar& progress) {
   while (const std::optional<Batch> batch = batches.Pop()) {
     if (tracker.should_abort()) continue;
-    CreateFiles(client, batch->files, tracker);
+    (is_update ? UpdateFiles : CreateFiles)(client, batch->files, tracker);
     progress.AddEntries(batch->files.size());
   }
 }
@@ -168,13 +204,15 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
     std::vector<std::jthread> threads;
     threads.emplace_back([&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); });
     for (const auto& client : clients) {
-      threads.emplace_back([&] { RunFileStage(*client, batches, tracker, progress); });
+      threads.emplace_back(
+          [&] { RunFileStage(*client, options.update, batches, tracker, progress); });
     }
     RunParserStage(source, chunks, tracker);
   }
   tracker.PrintWarnings();
   return ImportSummary{.status = tracker.GetStatus(),
                        .created_file_count = tracker.created_file_count,
+                       .updated_file_count = tracker.updated_file_count,
                        .existing_file_count = tracker.existing_file_count,
                        .directory_count = tracker.directory_count,
                        .elapsed_s = progress.GetElapsedSeconds()};

@@ -15,11 +15,13 @@ struct ImportOptions {
   // Each has a client of its own that creates files.
   size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
   bool keep_going = false;  // Report each failed line and continue.
+  bool update = false;      // Change the files that exist, instead of comparing them.
 };
 
 struct ImportSummary {
   Status status;  // The counts hold after a failure too.
   uint64_t created_file_count = 0;
+  uint64_t updated_file_count = 0;
   uint64_t existing_file_count = 0;
   uint64_t directory_count = 0;
   double elapsed_s = 0;

@@ -158,7 +158,7 @@ class JsonLinesParser : public RecordParser {
     if (field >= RecordField::kAssigned) return Status();
     if (field == RecordField::kLocations && value.type() == json::json_type::array) {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));
-      return AppendLocationArray(value.get_array(), builder.locations());
+      return AppendLocationArray(value.get_array(), builder.StartLocationList());
     }
     std::string buffer;
     RIDGEWAY_ASSIGN_OR_RETURN(text, GetScalarText(key, value, buffer));

@@ -11,6 +11,7 @@ namespace ridgeway {
 struct ParseOptions {
   std::vector<std::string> ignored_fields;  // Keys or columns that hold no attribute.
   bool allow_unterminated_row = false;      // A last CSV row with no line terminator is complete.
+  bool is_update = false;  // An absent attribute keeps its value, and `version` is a condition.
 
   // Called on any thread, and possibly many times with the same message.
   std::function<void(std::string_view message)> on_warning = [](std::string_view /*message*/) {};

@@ -190,6 +190,24 @@ class StatusBuilder {
         expiring_nodes_);
     AddAwaitedDomainWarnings();
     AddOverloadWarnings();
+    AddGarbageWarnings();
+  }
+
+  void AddGarbageWarnings() {
+    constexpr uint64_t kTypicalLocationBytes = 10;
+    std::vector<ShardId> suspended_shards;
+    std::vector<ShardId> backlogged_shards;
+    for (const pb::GroupStatus& shard : status_.shards()) {
+      const pb::ShardSummary& summary = shard.summary();
+      if (summary.is_garbage_suspended()) suspended_shards.push_back(shard.id());
+      if (!full_nodes_.empty() &&
+          summary.garbage_location_count() * kTypicalLocationBytes > summary.memory_bytes() / 10) {
+        backlogged_shards.push_back(shard.id());
+      }
+    }
+    AddListWarning("shards whose garbage delivery is suspended", suspended_shards);
+    AddListWarning("shards whose garbage queue takes over a tenth of their memory",
+                   backlogged_shards);
   }
 
   void AddOverloadWarnings() {

@@ -153,6 +153,8 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
   const pb::ShardSummary& summary = shard.summary;
   list.Add("entries", summary.entry_count(), "Entries in this replica.");
   list.Add("retry_bytes", summary.retry_bytes(), "Results that clients may still ask for.");
+  list.Add("garbage_locations", summary.garbage_location_count(),
+           "Locations in the garbage queue.");
   list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");
   list.Add("partitions", summary.partition_count(), "Partitions that the shard owns.");
   list.Add("open_transactions", summary.transaction_count(), "Transactions in progress.");

@@ -1,0 +1,106 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "cli/commands/commands.h"
+#include "cli/garbage/garbage_control.h"
+#include "cli/output.h"
+#include "protocol/garbage_messages.h"
+
+namespace ridgeway {
+namespace {
+
+struct GarbageArguments {
+  uint64_t delay_s = 0;
+  std::string reason;
+};
+
+struct GarbageSummary {
+  explicit GarbageSummary(const GarbageReplies& queues) : settings(GetNewestSettings(queues)) {
+    for (const pb::GarbageReply& queue : queues) {
+      location_count += queue.header().location_count();
+      for (const std::string& reason : queue.header().suspensions())
+        suspensions.insert(QuoteIfNeeded(reason));
+      if (queue.error() != 0) unavailable_shards.push_back(queue.shard());
+      if (queue.is_waiting_for_voter()) waiting_shards.push_back(queue.shard());
+      if (queue.has_unqueued_trees()) erasing_shards.push_back(queue.shard());
+      if (queue.has_partitions() &&
+          queue.header().settings().SerializeAsString() != settings.SerializeAsString()) {
+        outdated_shards.push_back(queue.shard());
+      }
+    }
+  }
+
+  pb::GarbageSettings settings;
+  uint64_t location_count = 0;
+  std::set<std::string> suspensions;
+  std::vector<ShardId> unavailable_shards;
+  std::vector<ShardId> waiting_shards;
+  std::vector<ShardId> erasing_shards;
+  std::vector<ShardId> outdated_shards;
+};
+
+std::string FormatSummary(const GarbageSummary& summary) {
+  std::string text = fmt::format("queue:     {}\ndelay:     {} s\nlocations: {}\n",
+                                 summary.settings.enabled() ? "enabled" : "disabled",
+                                 summary.settings.delay_s(), summary.location_count);
+  const auto append_list = [&](std::string_view label, const auto& items) {
+    if (!items.empty()) text += fmt::format("{}: {}\n", label, fmt::join(items, ", "));
+  };
+  append_list("delivery is suspended by", summary.suspensions);
+  append_list("shards that do not answer, and are not counted", summary.unavailable_shards);
+  append_list("shards whose delivery waits for a replica", summary.waiting_shards);
+  append_list("shards with removed trees that are not counted yet", summary.erasing_shards);
+  append_list("shards with other settings (repeat enable or disable)", summary.outdated_shards);
+  return text;
+}
+
+Status RunStatus(Session& session, const GarbageArguments& /*arguments*/) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, PollGarbageQueues(session));
+  const GarbageSummary summary(queues);
+  if (summary.unavailable_shards.size() == queues.size()) return GetReplyStatus(queues.front());
+  const nlohmann::ordered_json json = {{"enabled", summary.settings.enabled()},
+                                       {"delay_s", summary.settings.delay_s()},
+                                       {"location_count", summary.location_count},
+                                       {"suspensions", summary.suspensions},
+                                       {"unavailable_shards", summary.unavailable_shards},
+                                       {"waiting_shards", summary.waiting_shards},
+                                       {"erasing_shards", summary.erasing_shards},
+                                       {"outdated_shards", summary.outdated_shards}};
+  return session.PrintResult(json.dump(), FormatSummary(summary));
+}
+
+Status RunEnable(Session& session, const GarbageArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(ConfigureGarbageQueues(session, /*enabled=*/true, arguments.delay_s));
+  return RunStatus(session, arguments);
+}
+
+Status RunDisable(Session& session, const GarbageArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(ConfigureGarbageQueues(session, /*enabled=*/false, std::nullopt));
+  return RunStatus(session, arguments);
+}
+
+Status RunResume(Session& session, const GarbageArguments& arguments) {
+  RIDGEWAY_RETURN_IF_ERROR(ResumeGarbageDelivery(session, arguments.reason));
+  return RunStatus(session, arguments);
+}
+
+}  // namespace
+
+void AddGarbageCommands(Command& root) {
+  const auto arguments = std::make_shared<GarbageArguments>();
+  Command garbage = root.AddGroup("garbage", "The queue of locations that no file has any more");
+  garbage.AddCommand("enable", "Queue each released location for a collector", arguments, RunEnable)
+      .AddInteger<uint64_t>("--delay", arguments->delay_s,
+                            "Seconds for which a location is held back; default: 0",
+                            Presence::kOptional, {0, kMaxGarbageDelaySeconds});
+  garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
+                     RunDisable);
+  garbage.AddCommand("status", "Print the settings and the backlog", arguments, RunStatus);
+  garbage
+      .AddCommand("resume", "End a suspension that an interrupted command left", arguments,
+                  RunResume)
+      .AddText("reason", arguments->reason, "As 'garbage status' prints it", Presence::kRequired);
+}
+
+}  // namespace ridgeway

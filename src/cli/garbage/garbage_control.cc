@@ -1,0 +1,177 @@
+#include "cli/garbage/garbage_control.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "cli/wait.h"
+#include "protocol/garbage_messages.h"
+
+namespace ridgeway {
+namespace {
+
+// A shard erases about a million entries of removed trees in a second.
+constexpr Duration kPurgeTimeout = 10min;
+
+Result<GarbageReplies> SendOnce(Session& session, const pb::GarbageRequest& request) {
+  pb::ControlRequest control;
+  *control.mutable_garbage() = request;
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(control));
+  return GarbageReplies(reply.garbage().replies().begin(), reply.garbage().replies().end());
+}
+
+Result<GarbageReplies> SendUntilAnswered(Session& session, const pb::GarbageRequest& request,
+                                         const std::set<ShardId>& skipped_shards = {}) {
+  const auto send = [&]() -> Result<GarbageReplies> {
+    RIDGEWAY_ASSIGN_OR_RETURN(replies, SendOnce(session, request));
+    std::erase_if(replies, [&](const pb::GarbageReply& reply) {
+      return reply.error() != 0 && skipped_shards.contains(reply.shard());
+    });
+    for (const pb::GarbageReply& reply : replies) RIDGEWAY_RETURN_IF_ERROR(GetReplyStatus(reply));
+    return std::move(replies);
+  };
+  Result<GarbageReplies> result = send();
+  if (result.code() != ErrorCode::kUnavailable) return result;
+  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
+  WaitUntil([&] { return (result = send()).code() != ErrorCode::kUnavailable; }, config.timeout);
+  return result;
+}
+
+// Returns the end of the shard's queue at a moment when it has no removed tree left.
+Result<uint64_t> WaitForRemovedTrees(Session& session, pb::GarbageReply queue) {
+  pb::GarbageRequest request;
+  request.set_shard(queue.shard());
+  Status status;
+  const auto is_finished = [&] {
+    const Result<GarbageReplies> replies = SendUntilAnswered(session, request);
+    status = replies.status();
+    if (status.ok()) queue = replies->front();
+    return !status.ok() || !queue.has_unqueued_trees();
+  };
+  if (queue.has_unqueued_trees() && !WaitUntil(is_finished, kPurgeTimeout)) {
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("shard {} is still erasing removed trees", queue.shard()));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(status);
+  return queue.header().next_sequence();
+}
+
+std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page,
+                                              LocationPredicate is_live) {
+  std::vector<pb::SequenceRange> live_ranges;
+  const std::vector<Location> locations = ToLocations(page.locations());
+  auto location = locations.begin();
+  for (const pb::SequenceRange& range : page.ranges()) {
+    for (uint64_t sequence = range.first(); sequence < range.end() && location != locations.end();
+         ++sequence) {
+      if (!is_live(*location++)) continue;
+      if (live_ranges.empty() || live_ranges.back().end() != sequence) {
+        live_ranges.emplace_back().set_first(sequence);
+      }
+      live_ranges.back().set_end(sequence + 1);
+    }
+  }
+  return live_ranges;
+}
+
+Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, uint64_t end,
+                               LocationPredicate is_live) {
+  uint64_t cancelled_count = 0;
+  while (first < end) {
+    pb::GarbageRequest request;
+    request.set_shard(shard);
+    request.set_list_from(first);
+    RIDGEWAY_ASSIGN_OR_RETURN(replies, SendUntilAnswered(session, request));
+    const pb::GarbageReply& page = replies.front();
+    if (page.ranges().empty()) break;
+    first = page.ranges().rbegin()->end();
+
+    const std::vector<pb::SequenceRange> live_ranges = FindLiveRanges(page, is_live);
+    pb::SequenceRangeList& cancel = *request.mutable_command()->mutable_cancel();
+    for (const pb::SequenceRange& range : live_ranges) {
+      *cancel.add_ranges() = range;
+      cancelled_count += range.end() - range.first();
+      if (cancel.ranges_size() < kMaxGarbageRangeCount && &range != &live_ranges.back()) continue;
+      RIDGEWAY_RETURN_IF_ERROR(SendUntilAnswered(session, request).status());
+      cancel.clear_ranges();
+    }
+  }
+  return cancelled_count;
+}
+
+}  // namespace
+
+Result<GarbageReplies> PollGarbageQueues(Session& session) { return SendOnce(session, {}); }
+
+Result<GarbageReplies> DescribeGarbageQueues(Session& session,
+                                             const std::set<ShardId>& skipped_shards) {
+  return SendUntilAnswered(session, {}, skipped_shards);
+}
+
+pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
+  pb::GarbageSettings newest;
+  for (const pb::GarbageReply& reply : replies) {
+    if (reply.header().settings().version() > newest.version()) newest = reply.header().settings();
+  }
+  return newest;
+}
+
+// A shard that is added later gets the settings with its first partition.
+Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  pb::GarbageRequest request;
+  pb::GarbageSettings& settings = *request.mutable_command()->mutable_configure();
+  settings = GetNewestSettings(queues);
+  settings.set_version(settings.version() + 1);
+  settings.set_enabled(enabled);
+  settings.set_delay_s(delay_s.value_or(settings.delay_s()));
+  const Result<GarbageReplies> replies = SendUntilAnswered(session, request);
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext("some shards may lack the new settings, so repeat the command", replies.status()));
+  for (const pb::GarbageReply& reply : *replies) {
+    if (reply.header().settings().SerializeAsString() == settings.SerializeAsString()) continue;
+    return Status(
+        ErrorCode::kUnavailable,
+        fmt::format("a concurrent command changed the settings of shard {}, so repeat this one",
+                    reply.shard()));
+  }
+  return {};
+}
+
+Status SuspendGarbageDelivery(Session& session, std::string_view reason,
+                              const std::set<ShardId>& skipped_shards) {
+  pb::GarbageRequest request;
+  request.mutable_command()->set_suspend(std::string(reason));
+  return SendUntilAnswered(session, request, skipped_shards).status();
+}
+
+Status ResumeGarbageDelivery(Session& session, std::string_view reason,
+                             const std::set<ShardId>& skipped_shards) {
+  pb::GarbageRequest request;
+  request.mutable_command()->set_resume(std::string(reason));
+  return AddContext(
+      fmt::format("garbage delivery stays suspended until 'ridgeway garbage resume {}'", reason),
+      SendUntilAnswered(session, request, skipped_shards).status());
+}
+
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
+                                     const pb::GarbagePositions& start,
+                                     const std::set<ShardId>& skipped_shards) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session, skipped_shards));
+  uint64_t cancelled_count = 0;
+  for (const pb::GarbageReply& queue : queues) {
+    RIDGEWAY_ASSIGN_OR_RETURN(end, WaitForRemovedTrees(session, queue));
+    RIDGEWAY_ASSIGN_OR_RETURN(
+        count, CancelOnShard(session, queue.shard(), GetStartSequence(start, queue.shard()), end,
+                             is_live));
+    cancelled_count += count;
+  }
+  return cancelled_count;
+}
+
+uint64_t GetStartSequence(const pb::GarbagePositions& positions, ShardId shard) {
+  const auto position = positions.next_sequences().find(shard);
+  return position == positions.next_sequences().end() ? 0 : position->second;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "cli/session.h"
+
+// Administers the garbage queues of all shards. Each function is idempotent and needs no
+// controller. Unless it says otherwise, it fails with unavailable if a shard outside
+// `skipped_shards` does not answer within the session's timeout.
+namespace ridgeway {
+
+using GarbageReplies = std::vector<pb::GarbageReply>;
+using LocationPredicate = absl::FunctionRef<bool(const Location&)>;
+
+// Asks each shard once. The reply of a shard that does not answer has an error.
+Result<GarbageReplies> PollGarbageQueues(Session& session);
+
+// Omits the skipped shards that do not answer.
+Result<GarbageReplies> DescribeGarbageQueues(Session& session,
+                                             const std::set<ShardId>& skipped_shards = {});
+
+pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
+
+// Without `delay_s`, the delay stays as it is.
+Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s);
+
+// A shard delivers nothing while it has any reason. It keeps its reasons across restarts.
+Status SuspendGarbageDelivery(Session& session, std::string_view reason,
+                              const std::set<ShardId>& skipped_shards = {});
+Status ResumeGarbageDelivery(Session& session, std::string_view reason,
+                             const std::set<ShardId>& skipped_shards = {});
+
+// Waits until the removed trees have queued their locations, and removes those that `is_live`
+// accepts, from the sequences in `start` on. Returns their number. Suspend the delivery first.
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
+                                     const pb::GarbagePositions& start = {},
+                                     const std::set<ShardId>& skipped_shards = {});
+
+// Returns 0 for a shard that `positions` lacks.
+uint64_t GetStartSequence(const pb::GarbagePositions& positions, ShardId shard);
+
+}  // namespace ridgeway
