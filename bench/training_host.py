@@ -10,6 +10,7 @@ import random
 import statistics
 import struct
 import time
+import timeit
 from collections.abc import Callable
 from multiprocessing.connection import Connection
 
@@ -121,11 +122,53 @@ def time_data_loader(client: ridgeway.Client, paths: list[str], worker_count: in
                 [measure_rate(lambda: sum(loader)) for _ in range(ROUND_COUNT)])
 
 
+def time_fsspec(client: ridgeway.Client, root: str, name_count: int) -> None:
+    """Compares each call with the client's own calls for the same result."""
+    file_system = importlib.import_module("ridgeway.fsspec").RidgewayFileSystem()
+    directories = [f"{root}/set-{index:04}" for index in range(1000)]
+    for directory in directories:
+        client.mkdir(directory, parents=True)
+    client.create_many(f"{directory}/manifest.json" for directory in directories)
+    large_directory = directories[0]
+    paths = [f"{large_directory}/shard-{index:08}.tar" for index in range(name_count)]
+    for batch in split_batches(paths, 65536):
+        client.create_many((path, 1, [(1, 1), (2, 2), (3, 3)]) for path in batch)
+
+    def find_manifests() -> list[str]:
+        names = [f"{root}/{entry.name}/manifest.json" for entry in client.list(root)]
+        return sorted(name for name, entry in zip(names, client.lookup_many(names)) if entry)
+
+    cases: dict[str, tuple[Callable[[], object], Callable[[], object]]] = {
+        "ls": (lambda: file_system.ls(large_directory, detail=False),
+               lambda: sorted(f"{large_directory}/{entry.name}"
+                              for entry in client.list(large_directory))),
+        "glob */manifest.json": (lambda: file_system.glob(f"{root}/*/manifest.json"),
+                                 find_manifests),
+        "glob *.tar": (lambda: file_system.glob(f"{large_directory}/*.tar"),
+                       lambda: sorted(f"{large_directory}/{entry.name}"
+                                      for entry in client.list(large_directory)
+                                      if entry.name.endswith(".tar"))),
+        "glob **/*.tar": (lambda: file_system.glob(f"{root}/**/*.tar"),
+                          lambda: sorted(path for path, _ in client.walk(root)
+                                         if path.endswith(".tar"))),
+        "sizes": (lambda: file_system.sizes(paths[:4096]),
+                  lambda: [entry.size for entry in client.lookup_many(paths[:4096]) if entry])}
+    for title, (call_fsspec, call_client) in cases.items():
+        if call_fsspec() != call_client():
+            raise RuntimeError(f"{title}: the results of fsspec and of the client differ")
+        fsspec_s, client_s = (
+            statistics.median(timeit.repeat(call, "gc.enable()", number=1, repeat=3))
+            for call in (call_fsspec, call_client))
+        print(f"fsspec {title}: {fsspec_s:.3f} s, {fsspec_s / client_s:.2f} times the client")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--valkey-port", type=int,
                         help="compare with a scratch server on this local port; needs redis-py")
     parser.add_argument("--loader-workers", type=int, help="time a DataLoader; needs PyTorch")
+    parser.add_argument("--fsspec-names", type=int,
+                        help="time fsspec on a directory of this many files; needs fsspec")
     arguments = parser.parse_args()
     client = ridgeway.Client()
     root = f"/training-host-{os.getpid()}"
@@ -141,6 +184,8 @@ def main() -> None:
             time_batches(readers, paths, batch_size)
         if arguments.loader_workers:
             time_data_loader(client, paths, arguments.loader_workers)
+        if arguments.fsspec_names:
+            time_fsspec(client, f"{root}/datasets", arguments.fsspec_names)
     finally:
         client.remove_tree(root)
 

@@ -7,12 +7,12 @@ from __future__ import annotations
 
 import datetime
 import errno
-import itertools
 import operator
 import os
 import posixpath
 import re
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 from typing import Any, NoReturn
 
 import fsspec
@@ -25,6 +25,20 @@ _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__
 # The errors that prove that a path does not exist. The base class treats every OSError as one of
 # these, an unavailable shard included.
 _MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
+
+_WILDCARD = re.compile(r"[*?[]")
+
+# An empty, "." or ".." component, or a character class that contains a slash.
+_IRREGULAR_COMPONENT = re.compile(r"/\.{0,2}(/|\Z)|\[!?\]?[^]]*/")
+
+
+def _compile_glob(pattern: str) -> re.Pattern[str]:
+    """Translates `pattern` by the rules of the installed fsspec."""
+    if not _IS_LEGACY_FSSPEC:
+        return re.compile(fsspec.utils.glob_translate(pattern))
+    wildcards = {"**": ".*", "*": "[^/]*", "?": "."}
+    return re.compile(re.sub(r"\*\*|[*?\\.+()|^${}]",
+                             lambda token: wildcards.get(token[0], "\\" + token[0]), pattern) + "$")
 
 
 def _count_components(path: str) -> int:
@@ -151,24 +165,28 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         return ((prefix + canonical_path.split("/", root_depth + 1)[-1], entry)
                 for canonical_path, entry in self.client.walk(path))
 
-    def _list_levels(self, path: str, maxdepth: int) -> Iterator[tuple[str, Entry]]:
+    def _list_matches(self, path: str,
+                      match_name: Callable[[str], object]) -> Iterator[tuple[str, Entry]]:
+        """Yields nothing if `path` is not a directory."""
         prefix = posixpath.join(path, "")
         try:
             for entry in self.client.list(path):
-                name = f"{prefix}{entry.name}"
-                yield name, entry
-                if maxdepth > 1 and entry.type == "directory":
-                    yield from self._list_levels(name, maxdepth - 1)
+                name = entry.name
+                if match_name(name):
+                    yield prefix + name, entry
         except OSError as error:
             if error.errno not in _MISSING_PATH_ERRNOS:
                 raise
 
-    def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False,
-             detail: bool = False, _names_only: bool = False, **options: Any) -> Any:
-        """Without `maxdepth`, walks on the shards in parallel instead of listing each directory.
+    def _list_levels(self, path: str, maxdepth: int) -> Iterator[tuple[str, Entry]]:
+        for name, entry in self._list_matches(path, bool):
+            yield name, entry
+            if maxdepth > 1 and entry.type == "directory":
+                yield from self._list_levels(name, maxdepth - 1)
 
-        The legacy glob sets `_names_only` if it needs only the keys of the result.
-        """
+    def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False,
+             detail: bool = False, **options: Any) -> Any:
+        """Without `maxdepth`, walks on the shards in parallel instead of listing each directory."""
         path = self._strip_protocol(path)
         root = self._find_info(path)
         if root.get("type") != "directory" or (maxdepth is not None and (maxdepth < 1 or options)):
@@ -177,36 +195,67 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         items = {path: root} if withdirs and not _IS_LEGACY_FSSPEC else {}
         for name, entry in self._scan_tree(path, maxdepth):
             if withdirs or entry.type == "file":
-                items[name] = _describe_entry(name, entry) if detail and not _names_only else {}
-        if _names_only:
-            return items
+                items[name] = _describe_entry(name, entry) if detail else {}
         return {name: items[name] for name in sorted(items)} if detail else sorted(items)
 
+    def _look_up_existing(self, paths: list[str]) -> Iterator[tuple[str, Entry]]:
+        try:
+            entries = self.client.lookup_many(paths)
+        except OSError as error:
+            if error.errno not in _MISSING_PATH_ERRNOS:
+                raise
+            entries = [self.client.lookup(path) if self.exists(path) else None for path in paths]
+        return ((path, entry) for path, entry in zip(paths, entries) if entry is not None)
+
+    def _walk_matches(self, path: str, pattern: str) -> Iterator[tuple[str, Entry]]:
+        """Yields the entries whose path relative to the directory `path` matches `pattern`."""
+        match = _compile_glob(pattern).match
+        offset = len(posixpath.join(path, ""))
+        adds_slash = not _IS_LEGACY_FSSPEC and f"/{pattern}".endswith(("/", "/**"))
+        if adds_slash and match(""):
+            yield from self._look_up_existing([path])
+        for item in self._scan_tree(path, None):
+            if match(f"{item[0]}/" if adds_slash and item[1].type == "directory" else item[0],
+                     offset):
+                yield item
+
+    def _expand_pattern(self, directories: list[str], pattern: str) -> Iterator[tuple[str, Entry]]:
+        """Matches one component at a time, and so reads only directories that can hold a match."""
+        component, slash, remainder = pattern.partition("/")
+        # Before a "**", fsspec lets a character class, and the legacy "?", match a slash.
+        if "**" in pattern and re.search(r"\*\*|[?[]", component):
+            return chain.from_iterable(self._walk_matches(path, pattern) for path in directories)
+        if _WILDCARD.search(component):
+            match_name = _compile_glob(component).match
+            matches: Iterator[tuple[str, Entry]] = chain.from_iterable(
+                self._list_matches(path, match_name) for path in directories)
+        else:
+            matches = self._look_up_existing([f"{path}/{component}" for path in directories])
+        if slash:
+            matches = (item for item in matches if item[1].type == "directory")
+        if remainder:
+            return self._expand_pattern([path for path, _ in matches], remainder)
+        return matches
+
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
-        if _IS_LEGACY_FSSPEC:  # Its base class, unlike its LocalFileSystem, reads "a/" as "a/*".
-            return super().glob(self._strip_protocol(path), *arguments,
-                                _names_only=not options.get("detail"), **options)
+        """The base class would describe and sort every entry down to the depth of the pattern."""
         pattern = self._strip_protocol(path)
-        wildcard = re.search(r"[*?[]", pattern)
-        if not wildcard or arguments or any(
-                key != "detail" and value is not None for key, value in options.items()):
+        if _IS_LEGACY_FSSPEC:  # Its base class, unlike its LocalFileSystem, reads "a/" as "a/*".
+            path = pattern
+        wildcard = _WILDCARD.search(pattern)
+        root = pattern[:pattern.rindex("/", 0, wildcard.start())] if wildcard else pattern
+        if (not wildcard or root.endswith("/") or _IRREGULAR_COMPONENT.search(pattern, len(root))
+                or arguments
+                or any(key != "detail" and value is not None for key, value in options.items())
+                or not self.isdir(root or "/")):
             return super().glob(path, *arguments, **options)
-        # The base class would describe and sort every entry before it matches the names.
-        root_end = pattern.rindex("/", 0, wildcard.start())
-        root = self._strip_protocol(pattern[:root_end + 1])
-        if not self.isdir(root):
-            return super().glob(path, **options)
-        entries = itertools.chain(
-            [(root, self.client.lookup(root))],
-            self._scan_tree(root, None if "**" in pattern else pattern.count("/", root_end)))
-        match = re.compile(fsspec.utils.glob_translate(pattern + "/" * path.endswith("/"))).match
-        adds_slash = path.endswith("/") or pattern.endswith("/**")
-        matches = ((name, entry) for name, entry in entries
-                   if match(f"{name}/" if adds_slash and entry.type == "directory" else name))
+        _compile_glob(pattern)  # An invalid pattern raises even if no directory matches.
+        matches = self._expand_pattern([root or "/"],
+                                       pattern[len(root) + 1:] + "/" * path.endswith("/"))
         if options.get("detail"):
             return {name: _describe_entry(name, entry)
                     for name, entry in sorted(matches, key=operator.itemgetter(0))}
-        return sorted(name for name, _ in matches)
+        return sorted(map(operator.itemgetter(0), matches))
 
     def du(self, path: str, total: bool = True, maxdepth: int | None = None,
            withdirs: bool = False, **options: Any) -> Any:

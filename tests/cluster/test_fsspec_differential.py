@@ -13,7 +13,9 @@ from ridgeway.fsspec import _IS_LEGACY_FSSPEC
 
 NAMES = ["a", "b", "a.tar", "b.tar", "a-b", ".hidden", "x y", "[a]", "é", "line\nfeed", "\udcff"]
 PATTERNS = ["*", "*/", "**", "**/", "*/*", "**/*.tar", "*/*.tar", "?", "[ab]*", "[!a]*", ".*",
-            "a/**", "**/a", "**/a/**", "*//*", "*/./*", "a**", "file", "a", "a/", "missing/*"]
+            "a/**", "**/a", "**/a/**", "*//*", "*/./*", "a**", "file", "a", "a/", "missing/*",
+            "*/a", "*/a/", "*/a/*", "*/a/b", "*/**", "*/a/**/b", "?/**", "a?*/**", "a[!x]*/**",
+            "*/..", "[a/]*", "*/x y", "*/" + "x" * 256, "missing*/a**", "*/b.tar", "*/b+tar"]
 BOOLEANS = [False, True]
 DEPTHS = [None, 0, 1, 2, 5]
 LOCAL = fsspec.filesystem("file")

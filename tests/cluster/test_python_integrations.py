@@ -96,6 +96,19 @@ def test_fsspec_converts_no_attributes_for_a_list_of_names(file_system, director
     assert {call.args[0] for call in describe_entry.call_args_list} <= {directory}
 
 
+def test_fsspec_glob_lists_only_directories_that_can_hold_a_match(file_system, directory):
+    client = file_system.client
+    root = f"{directory}/datasets"
+    for name in ("a1", "a2", "b1"):
+        client.mkdir(f"{root}/{name}", parents=True)
+    client.create_many([f"{root}/a1/manifest.json", f"{root}/b1/manifest.json", f"{root}/a3"])
+    with mock.patch.object(client, "list", wraps=client.list) as list_directory:
+        assert file_system.glob(f"{root}/*/manifest.json") == [
+            f"{root}/a1/manifest.json", f"{root}/b1/manifest.json"]
+        assert file_system.glob(f"{root}/b*/*.json") == [f"{root}/b1/manifest.json"]
+    assert [call.args[0] for call in list_directory.call_args_list] == [root, root, f"{root}/b1"]
+
+
 @pytest.mark.parametrize("uses_environment", [False, True])
 def test_pickles_work_in_another_working_directory(cluster, monkeypatch, tmp_path,
                                                    uses_environment):
