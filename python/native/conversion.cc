@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <pybind11/stl.h>
 
+#include "base/prefetch.h"
+
 namespace ridgeway::python {
 namespace {
 
@@ -39,6 +41,23 @@ UpdateOptions ToUpdateOptions(const py::dict& fields) {
   return options;
 }
 
+// Returns the bytes of an ASCII str, which need no encoding.
+std::optional<std::string_view> ViewAscii(py::handle text) {
+  if (!PyUnicode_CheckExact(text.ptr()) || !PyUnicode_IS_COMPACT_ASCII(text.ptr())) {
+    return std::nullopt;
+  }
+  return std::string_view(static_cast<const char*>(PyUnicode_DATA(text.ptr())),
+                          PyUnicode_GET_LENGTH(text.ptr()));
+}
+
+// The paths of a shuffled dataset are scattered in memory, so each would cost a cache miss.
+void PrefetchLaterItem(py::handle items, size_t index) {
+  const auto later_index = static_cast<Py_ssize_t>(index + 16);
+  if (PyList_CheckExact(items.ptr()) && later_index < PyList_GET_SIZE(items.ptr())) {
+    PrefetchBytes(PyList_GET_ITEM(items.ptr(), later_index), 2 * kCacheLineBytes);
+  }
+}
+
 }  // namespace
 
 py::object StealOrRaise(PyObject* object) {
@@ -47,10 +66,7 @@ py::object StealOrRaise(PyObject* object) {
 }
 
 Path ToPath(py::handle path) {
-  if (PyUnicode_CheckExact(path.ptr()) && PyUnicode_IS_COMPACT_ASCII(path.ptr())) {
-    return {std::string(static_cast<const char*>(PyUnicode_DATA(path.ptr())),
-                        PyUnicode_GET_LENGTH(path.ptr()))};
-  }
+  if (const auto ascii = ViewAscii(path)) return {std::string(*ascii)};
   const py::object text = StealOrRaise(PyOS_FSPath(path.ptr()));
   if (PyBytes_Check(text.ptr())) return {text.cast<std::string>(), true};
   return {StealOrRaise(PyUnicode_EncodeFSDefault(text.ptr())).cast<std::string>()};
@@ -62,6 +78,21 @@ std::vector<std::string> ToPaths(py::handle paths) {
   result.reserve(py::len_hint(paths));
   for (const py::handle path : paths) result.push_back(ToPath(path).bytes);
   return result;
+}
+
+PackedPaths::PackedPaths(py::handle paths) {
+  RequireCollection(paths, "paths");
+  offsets_.reserve(py::len_hint(paths) + 1);
+  offsets_.push_back(0);
+  for (const py::handle path : paths) {
+    PrefetchLaterItem(paths, size());
+    if (const auto ascii = ViewAscii(path)) {
+      bytes_.append(*ascii);
+    } else {
+      bytes_.append(ToPath(path).bytes);
+    }
+    offsets_.push_back(bytes_.size());
+  }
 }
 
 py::object FromPath(std::string_view path, bool is_bytes) {

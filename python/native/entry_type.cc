@@ -59,19 +59,35 @@ PyObject* FromServer(uint32_t server) {
   return integers[server];
 }
 
-// Does what tuple.__new__ does for a subclass, without the Python frame of Location.__new__.
-// Integers form no cycle, so the garbage collector does not track the result.
-PyObject* FromLocation(const Location& location) {
-  auto server = py::reinterpret_steal<py::object>(FromServer(location.server));
-  auto object = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLongLong(location.object));
-  PyObject* const pair =
-      server && object ? PyObject_GC_NewVar(PyObject, location_type, 2) : nullptr;
-  if (pair == nullptr) return nullptr;
+// Returns a Location object that nothing else can see. As zip() does, this reuses an earlier result
+// that the program has released, because a tuple's subclass is slow to allocate and to destroy.
+// Integers form no cycle, so the garbage collector does not track the object.
+PyObject* AcquirePair() {
+  static std::array<PyObject*, 16> recent_pairs{};
+  static size_t acquired_count = 0;
+  PyObject*& pair = recent_pairs[acquired_count++ % recent_pairs.size()];
+  if (pair == nullptr || Py_REFCNT(pair) > 1 || Py_TYPE(pair) != location_type) {
+    PyObject* const new_pair = PyObject_GC_NewVar(PyObject, location_type, 2);
+    if (new_pair == nullptr) return nullptr;
+    PyTuple_SET_ITEM(new_pair, 0, nullptr);
+    PyTuple_SET_ITEM(new_pair, 1, nullptr);
+    py::handle(std::exchange(pair, new_pair)).dec_ref();
+  }
 #if PY_VERSION_HEX >= 0x030e0000
   reinterpret_cast<PyTupleObject*>(pair)->ob_hash = -1;
 #endif
-  PyTuple_SET_ITEM(pair, 0, server.release().ptr());
-  PyTuple_SET_ITEM(pair, 1, object.release().ptr());
+  return py::handle(pair).inc_ref().ptr();
+}
+
+// Does what tuple.__new__ does for a subclass, without the Python frame of Location.__new__.
+PyObject* FromLocation(const Location& location) {
+  auto server = py::reinterpret_steal<py::object>(FromServer(location.server));
+  auto object = py::reinterpret_steal<py::object>(PyLong_FromUnsignedLongLong(location.object));
+  PyObject* const pair = server && object ? AcquirePair() : nullptr;
+  if (pair == nullptr) return nullptr;
+  PyObject** const items = reinterpret_cast<PyTupleObject*>(pair)->ob_item;
+  py::handle(std::exchange(items[0], server.release().ptr())).dec_ref();
+  py::handle(std::exchange(items[1], object.release().ptr())).dec_ref();
   return pair;
 }
 

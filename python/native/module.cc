@@ -147,8 +147,11 @@ py::object LookupMany(Backend& backend, py::handle paths, double max_staleness) 
   const LookupOptions options{ToDuration(max_staleness, "max_staleness")};
   return ExecuteBatch(
       backend,
-      [paths = ToPaths(paths), options](AsyncClient& client) mutable {
-        return MakeLookupBatch(client, std::move(paths), options);
+      [paths = PackedPaths(paths), options](AsyncClient& client) mutable {
+        return Batch{paths.size(), [&client, paths = std::move(paths), options](
+                                       size_t index, ResultCallback<Entry> done) {
+                       client.Lookup(paths[index], options, std::move(done));
+                     }};
       },
       ConvertLookups);
 }

@@ -172,3 +172,14 @@ def test_size_totals_are_exact_beyond_64_bits(cluster, client, directory):
     assert client.get_disk_usage(directory).size_bytes == file_count * size
     assert cluster.run_json("du", directory)["size_bytes"] == file_count * size
     assert cluster.run("du", directory).stdout.startswith(f"{file_count * size} bytes (1.6 ZiB)")
+
+
+def test_retained_locations_do_not_change_when_others_are_read(client, directory):
+    paths = [f"{directory}/{index}-é" if index % 2 else f"{directory}/{index}"
+             for index in range(100)]
+    client.create_many((path, 1, [(index, 2**63 + index), (5000, index)])
+                       for index, path in enumerate(paths))
+    retained = [entry.locations[0] for entry in client.lookup_many(paths)]
+    assert [hash(entry.locations[1]) for entry in client.lookup_many(iter(paths))] == [
+        hash((5000, index)) for index in range(100)]
+    assert retained == [(index, 2**63 + index) for index in range(100)]

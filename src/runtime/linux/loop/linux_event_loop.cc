@@ -41,7 +41,8 @@ class CallbackWatcher final : public LinuxEventLoop::Watcher {
 };
 
 std::mt19937_64 CreateRandomGenerator() {
-  std::random_device device;
+  // The default source executes CPUID and RDSEED, which take 70 µs in a virtual machine.
+  std::random_device device("getentropy");
   std::seed_seq seed{device(), device(), device(), device(), device(), device()};
   return std::mt19937_64(seed);
 }
