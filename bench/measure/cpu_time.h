@@ -1,14 +1,10 @@
 #pragma once
 
-#include <ctime>
+#include "base/host_resources.h"
 
 namespace ridgeway::bench {
 
 // User and system time together.
-inline double GetThreadCpuSeconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
+inline double GetThreadCpuSeconds() { return ToSeconds(GetThreadCpuTime()); }
 
 }  // namespace ridgeway::bench

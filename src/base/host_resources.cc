@@ -66,6 +66,12 @@ std::optional<uint64_t> ReadDiskWriteBytes(pid_t pid) {
   return std::nullopt;
 }
 
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 Duration ReadStealTime() {
   constexpr int kStealColumn = 8;  // Of the first line. See proc_stat(5).
   std::ifstream file("/proc/stat");

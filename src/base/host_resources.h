@@ -33,6 +33,9 @@ std::optional<uint64_t> ReadResidentBytes(pid_t pid);
 // The bytes that the process has sent to block devices. Needs the process's user, or root.
 std::optional<uint64_t> ReadDiskWriteBytes(pid_t pid);
 
+// The user and system time of the calling thread.
+Duration GetThreadCpuTime();
+
 // The time for which the hypervisor has withheld a core since the boot, summed over all cores.
 Duration ReadStealTime();
 

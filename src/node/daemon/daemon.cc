@@ -37,6 +37,8 @@ constexpr Duration kMetricsTimeout = 2s;
 constexpr Duration kSnapshotTimeout = 5s;
 // A node whose own clock is past its certificate's expiry waits this long for its peers' clocks.
 constexpr Duration kClockCorrectionTimeout = 2s;
+// After this long without a lookup, a node prefers throughput to latency.
+constexpr Duration kLookupIdleTimeout = 50ms;
 
 Status AddKeyName(std::string_view key, const Status& error) {
   return AddContext(fmt::format("key \"{}\"", key), error);
@@ -96,10 +98,6 @@ class Daemon {
   explicit Daemon(const NodeConfig& config) : config_(config) {}
 
   Status Run() {
-    StartThread("ridgeway-arena", [] {
-      PreferThroughput();
-      tree::MaintainArenas();
-    }).detach();
     PreferLowLatency();
     std::signal(SIGPIPE, SIG_IGN);
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
@@ -132,6 +130,7 @@ class Daemon {
           "event=no_seeds message=[to join a cluster, set `seeds`; to start one, run "
           "ridgewayd with --bootstrap first]");
     }
+    StartArenaThread();
     if (config_.core_index) PinToCore(*config_.core_index);
     loop_->StartTimer(kClockCorrectionTimeout, [this] { ExitIfStillExpired(); });
     loop_->Run();
@@ -140,6 +139,17 @@ class Daemon {
   }
 
  private:
+  // The thread uses this object until the process exits.
+  void StartArenaThread() {
+    StartThread("ridgeway-arena", [this] {
+      PreferThroughput();
+      tree::MaintainArenas([this] {
+        return std::chrono::steady_clock::now() - slice_monitor_.GetLastLookupTime() <
+               kLookupIdleTimeout;
+      });
+    }).detach();
+  }
+
   Status LoadNodeCredentials() {
     Result<Credentials> credentials = LoadCredentials(config_.credentials_file);
     if (!credentials.ok()) return MakeCredentialsError(credentials.status().message());

@@ -11,16 +11,12 @@ namespace ridgeway {
 class SnapshotSleepPolicy {
  public:
   SnapshotSleepPolicy(const LinuxEventLoop& loop, const SliceMonitor& monitor)
-      : loop_(loop),
-        lookup_slices_(monitor.histograms()[static_cast<size_t>(WorkClass::kLookup)]) {}
+      : loop_(loop), monitor_(monitor) {}
 
   Duration operator()(TimePoint now) {
-    if (std::exchange(lookup_cpu_time_, lookup_slices_.sum()) != lookup_slices_.sum()) {
-      last_lookup_time_ = now;
-    }
     const TimePoint limit = now - kMaxStepDuration;
     const bool is_late = loop_.GetWorkStartTime(BackgroundExecutor::kBulk) < limit;
-    return is_late && last_lookup_time_ < limit ? kLongSleep : Duration::zero();
+    return is_late && monitor_.GetLastLookupTime() < limit ? kLongSleep : Duration::zero();
   }
 
  private:
@@ -28,9 +24,7 @@ class SnapshotSleepPolicy {
   static constexpr Duration kLongSleep = 1200us;
 
   const LinuxEventLoop& loop_;
-  const LatencyHistogram& lookup_slices_;
-  Duration lookup_cpu_time_{};
-  TimePoint last_lookup_time_;
+  const SliceMonitor& monitor_;
 };
 
 }  // namespace ridgeway

@@ -1,10 +1,7 @@
 #include "storage/tree/arena_pool.h"
 
-#include <sys/mman.h>
-
 #include <chrono>
 #include <condition_variable>
-#include <cstdint>
 #include <mutex>
 #include <new>
 #include <utility>
@@ -25,6 +22,8 @@ struct ArenaPool {
   std::vector<void*> spares;
   std::vector<std::function<void()>> tasks;
   bool is_maintained = false;
+  std::function<bool()> is_latency_sensitive = [] { return false; };
+  ArenaMapper mapper;  // Needs no lock.
 };
 
 // Never destroyed, because MaintainArenas runs until the process ends.
@@ -33,26 +32,20 @@ ArenaPool& GetPool() {
   return pool;
 }
 
-// Returns null on failure.
-void* MapArena() {
-  void* mapping =
-      mmap(nullptr, 2 * kArenaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) return nullptr;
-  // The highest aligned range adjoins the previous arena, so the kernel merges their mappings.
-  const size_t tail_bytes = reinterpret_cast<uintptr_t>(mapping) % kArenaBytes;
-  char* arena = static_cast<char*>(mapping) + kArenaBytes - tail_bytes;
-  munmap(mapping, kArenaBytes - tail_bytes);
-  if (tail_bytes > 0) munmap(arena + kArenaBytes, tail_bytes);
-  madvise(arena, kArenaBytes, MADV_HUGEPAGE);  // On failure, the arena uses base pages.
-  return arena;
+// Releases `lock`. Returns null on failure.
+char* MapArena(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+  const bool is_latency_sensitive = pool.is_latency_sensitive();
+  lock.unlock();
+  return pool.mapper.MapArena(is_latency_sensitive);
 }
 
 // MADV_POPULATE_WRITE would hold the address space's lock, and block other threads' mmap calls.
-void* MapResidentArena() {
-  auto* arena = static_cast<char*>(MapArena());
+void* MapResidentArena(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
+  char* arena = MapArena(pool, lock);
   for (size_t offset = 0; arena != nullptr && offset < kArenaBytes; offset += kBasePageBytes) {
     arena[offset] = 0;
   }
+  lock.lock();
   return arena;
 }
 
@@ -75,10 +68,8 @@ void RunNextTask(ArenaPool& pool, std::unique_lock<std::mutex>& lock) {
 void* AcquireArena() {
   ArenaPool& pool = GetPool();
   std::unique_lock lock(pool.mutex);
-  void* arena = pool.spares.empty() ? nullptr : PopSpare(pool);
-  lock.unlock();
   pool.has_changed.notify_one();
-  if (arena == nullptr) arena = MapArena();
+  void* arena = pool.spares.empty() ? MapArena(pool, lock) : PopSpare(pool);
   if (arena == nullptr) throw std::bad_alloc();
   return arena;
 }
@@ -90,7 +81,7 @@ void ReleaseArena(void* arena) {
   if (is_kept) pool.spares.push_back(arena);
   lock.unlock();
   if (is_kept) return pool.has_changed.notify_one();
-  munmap(arena, kArenaBytes);
+  ArenaMapper::UnmapArena(arena);
 }
 
 void RunOnArenaThread(std::function<void()> task) {
@@ -105,10 +96,11 @@ void RunOnArenaThread(std::function<void()> task) {
   pool.has_changed.notify_one();
 }
 
-void MaintainArenas() {
+void MaintainArenas(std::function<bool()> is_latency_sensitive) {
   ArenaPool& pool = GetPool();
   std::unique_lock lock(pool.mutex);
   pool.is_maintained = true;
+  pool.is_latency_sensitive = std::move(is_latency_sensitive);
   while (true) {
     bool is_idle = false;
     if (!pool.tasks.empty()) {
@@ -119,16 +111,14 @@ void MaintainArenas() {
       pool.has_changed.wait(lock);
     }
     while (!is_idle && pool.spares.size() < kMinSpareCount) {
-      lock.unlock();
-      void* arena = MapResidentArena();
-      lock.lock();
+      void* arena = MapResidentArena(pool, lock);
       if (arena == nullptr) break;
       pool.spares.push_back(arena);
     }
     while (pool.spares.size() > (is_idle ? kIdleSpareCount : kMaxSpareCount)) {
       void* arena = PopSpare(pool);
       lock.unlock();
-      munmap(arena, kArenaBytes);
+      ArenaMapper::UnmapArena(arena);
       lock.lock();
     }
   }

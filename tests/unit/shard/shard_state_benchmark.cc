@@ -51,7 +51,7 @@ double MeasureNs(Function function) {
 class Dataset {
  public:
   Dataset() {
-    std::thread(tree::MaintainArenas).detach();
+    std::thread(tree::MaintainArenas, [] { return false; }).detach();
     ShardState& first = replicas.emplace_back(kFirstShard, kSeed);
     LoadNamespace(first);
     EntrySlot slot;

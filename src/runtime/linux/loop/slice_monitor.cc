@@ -15,6 +15,7 @@ constexpr Duration kLogPeriod = 60s;
 
 void SliceMonitor::RecordSlice(WorkClass work_class, GroupId group, Duration length,
                                TimePoint now) {
+  if (work_class == WorkClass::kLookup) last_lookup_time_.store(now, std::memory_order_relaxed);
   if (!Record(work_class, length, now)) return;
   spdlog::info("event=long_slice length_us={} class={} group={}", length / 1us,
                kWorkClassNames[static_cast<size_t>(work_class)], group);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <string_view>
 #include <typeinfo>
 
@@ -25,11 +26,15 @@ class SliceMonitor {
   // See EventLoop::GetBusyTime.
   Duration GetBusyTime() const;
 
+  // When the last slice of WorkClass::kLookup ended. Any thread may call it.
+  TimePoint GetLastLookupTime() const { return last_lookup_time_.load(std::memory_order_relaxed); }
+
  private:
   // Returns true if the slice should be logged.
   bool Record(WorkClass work_class, Duration length, TimePoint now);
 
   SliceHistograms histograms_;
+  std::atomic<TimePoint> last_lookup_time_;
   TimePoint log_period_end_;
   Duration logged_length_{};  // The longest of the current period.
 };
