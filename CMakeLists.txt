@@ -12,7 +12,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.
-foreach(directory base protocol runtime storage raft routing namespace shard controller node client cli)
+foreach(directory base protocol runtime storage raft routing namespace shard controller node recovery client cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench)

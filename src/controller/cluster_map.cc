@@ -148,6 +148,12 @@ uint64_t ClusterMap::CreateSnapshotPart(uint64_t route_offset, size_t max_bytes,
   return 0;
 }
 
+void MarkRemoved(pb::NodeRecord& node) {
+  node.set_lifecycle(pb::NodeRecord::REMOVED);
+  node.set_up(false);
+  node.clear_process();
+}
+
 std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group) {
   std::vector<NodeId> nodes;
   for (const auto* list :

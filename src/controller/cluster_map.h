@@ -84,6 +84,9 @@ inline bool IsClusterMember(const pb::NodeRecord& node) {
   return node.lifecycle() == pb::NodeRecord::ACTIVE || node.lifecycle() == pb::NodeRecord::DRAINING;
 }
 
+// Changes `node` to the record of a removed node.
+void MarkRemoved(pb::NodeRecord& node);
+
 // The nodes that have, or are about to have, a replica of `group`: the observed voters first.
 std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group);
 

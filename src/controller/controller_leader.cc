@@ -239,6 +239,8 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       return tracker_.SetDraining(request.drain_node().node(), !request.drain_node().cancel());
     case pb::ControlRequest::kRemoveNode:
       return tracker_.RemoveNode(request.remove_node().node());
+    case pb::ControlRequest::kRevokeNodes:
+      return tracker_.RevokeNodes(request.revoke_nodes());
     case pb::ControlRequest::kRevokeCredential:
       return RevokeCredential(request.revoke_credential());
     case pb::ControlRequest::kGetSecurityState:

@@ -2,10 +2,33 @@
 
 #include <fmt/format.h>
 
+#include "base/injected_bug.h"
+
 namespace ridgeway {
 namespace {
 
 constexpr size_t kSnapshotBlockBytes = 1 << 20;
+
+// Exceeds the number of versions that only unreachable nodes may have received.
+constexpr uint64_t kSkippedMapVersionCount = 1 << 20;
+
+// The routes stay as they are, since each shard reports those that the map lacks. The gap in the
+// versions makes every node fetch a snapshot.
+void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
+  if (recovery.newest_map().version() > map.version() && !IsBugInjected("recovery_keeps_old_map")) {
+    map.ApplyDelta(recovery.newest_map());
+  }
+  pb::MapDelta revocations;
+  revocations.set_version(map.version() + kSkippedMapVersionCount);
+  for (const NodeId id : recovery.lost_nodes()) {
+    const pb::NodeRecord* known = map.FindNode(id);
+    if (known == nullptr) continue;
+    pb::NodeRecord& node = *revocations.add_changes()->mutable_node() = *known;
+    MarkRemoved(node);
+    node.set_is_revoked(true);
+  }
+  map.ApplyDelta(revocations);
+}
 
 // Each block is a command with a part of the map's snapshot. The first also has the events.
 class Source final : public raft::SnapshotSource {
@@ -63,6 +86,7 @@ class Loader final : public raft::SnapshotLoader {
 }  // namespace
 
 void ControllerState::Apply(const pb::ControllerCommand& command) {
+  if (command.has_recovery()) ApplyRecovery(command.recovery(), map_);
   if (command.has_delta()) map_.ApplyDelta(command.delta());
   for (const pb::Event& event : command.events()) {
     const uint64_t next_sequence = events_.empty() ? 1 : events_.back().sequence() + 1;

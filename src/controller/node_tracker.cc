@@ -83,7 +83,7 @@ bool NodeTracker::AcceptHeartbeat(NodeId node) {
 
 bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
-  if (node == nullptr || IsOvertaken(report)) return false;
+  if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
   last_sequences_[report.node()] = report.sequence();
   bool changed = false;
   if (node->lifecycle() != pb::NodeRecord::REMOVED) {
@@ -221,6 +221,24 @@ Status NodeTracker::RemoveNode(NodeId node) {
   return {};
 }
 
+Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
+  for (const NodeId id : request.nodes()) {
+    const pb::NodeRecord* node = editor_.map().FindNode(id);
+    if (node == nullptr) return GetMember(id).status();
+    if (node->up()) {
+      return Status(ErrorCode::kUnavailable,
+                    fmt::format("node {} still reports to the controller", id));
+    }
+  }
+  for (const NodeId id : request.nodes()) {
+    pb::NodeRecord node = *editor_.map().FindNode(id);
+    if (node.is_revoked()) continue;
+    node.set_is_revoked(true);
+    RetireNode(std::move(node), GetGroupName(request.group()) + " is recovered without it");
+  }
+  return {};
+}
+
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
   const ReportTable::NodeEntry* entry = reports_.FindNode(node.id());
   return GetNodeCondition(node, entry != nullptr && !entry->report.load().certificate_expired(),
@@ -228,12 +246,11 @@ NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
 }
 
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {
-  node.set_lifecycle(pb::NodeRecord::REMOVED);
-  node.set_up(false);
-  node.clear_process();
+  MarkRemoved(node);
   reports_.Erase(node.id());
   last_change_ = loop_.Now();
-  editor_.RecordEvent("node_removed", fmt::format("node {}", node.id()), std::move(reason));
+  editor_.RecordEvent(node.is_revoked() ? "node_revoked" : "node_removed",
+                      fmt::format("node {}", node.id()), std::move(reason));
   editor_.PutNode(std::move(node));
 }
 

@@ -39,6 +39,7 @@ class NodeTracker {
 
   Status SetDraining(NodeId node, bool draining);
   Status RemoveNode(NodeId node);
+  Status RevokeNodes(const pb::RevokeNodesRequest& request);
 
   NodeCondition GetCondition(const pb::NodeRecord& node) const;
 

@@ -127,6 +127,12 @@ void EntryStore::Reclaim(size_t max_entry_count) {
   }
 }
 
+bool EntryStore::CancelMigratedGarbage(const EntryRange& entries) {
+  return std::erase_if(migrated_garbage_, [&](const EntryRange& scheduled) {
+           return scheduled.directory == entries.directory && scheduled.range == entries.range;
+         }) > 0;
+}
+
 void EntryStore::SaveGarbage(pb::NamespaceState& state) const {
   EncodeGarbage(removed_garbage_, *state.mutable_removed_garbage());
   EncodeGarbage(migrated_garbage_, *state.mutable_migrated_garbage());

@@ -48,6 +48,8 @@ class EntryStore {
 
   // Schedules unreachable entries for Reclaim.
   void AddGarbage(GarbageKind kind, const EntryRange& entries);
+  // Undoes AddGarbage of kMigrated `entries`. Returns false if they are not scheduled.
+  bool CancelMigratedGarbage(const EntryRange& entries);
   bool HasMigratedGarbage() const { return !migrated_garbage_.empty(); }
   bool HasReleasedGarbage() const { return !released_garbage_.empty(); }
   bool HasGarbage() const {

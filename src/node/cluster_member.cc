@@ -4,9 +4,11 @@
 
 #include <set>
 
+#include "base/injected_bug.h"
 #include "node/control/cluster_status.h"
 #include "node/control/event_history.h"
 #include "node/control/frame_replies.h"
+#include "node/node_files.h"
 #include "node/rpc/controller_call.h"
 
 namespace ridgeway {
@@ -63,7 +65,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                 {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
       collector_(runtime.loop, messenger_, caller_, copy_.map()),
       control_service_(runtime.loop, {runtime.client_port, copy_, caller_, executor_, collector_,
-                                      replicas_, identity_.cluster().id()}),
+                                      replicas_, group_reformer_, identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {
@@ -215,6 +217,8 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     clock_.HandleQuery(sender, message.clock_query());
   } else if (message.has_clock_answer()) {
     clock_.HandleAnswer(sender, message.clock_answer());
+  } else if (message.has_revocation_notice()) {
+    ExitAsRevoked();
   } else if (message.has_relayed()) {
     HandleRelayedMessage(message.relayed());
   }
@@ -262,6 +266,10 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
     if (!status.ok()) return options_.on_fatal_error(status);
     if (record.has_node()) {
       messenger_.SetMappedAddress(record.node().id(), record.node().address());
+      if (record.node().is_revoked() && !IsBugInjected("accept_revoked_node")) {
+        if (record.node().id() == id()) return ExitAsRevoked();
+        messenger_.RevokePeer(record.node().id());
+      }
       if (record.node().id() == id() && record.node().lifecycle() == pb::NodeRecord::REMOVED) {
         spdlog::error("event=removed message=[{}]", GetHealthProblem());
       }
@@ -276,6 +284,19 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
       options_.on_settings_changed(record.settings());
     }
   }
+}
+
+// The write blocks the event loop on purpose: this node must answer nothing more.
+void ClusterMember::ExitAsRevoked() {
+  pb::NodeIdentity identity = identity_;
+  identity.set_is_revoked(true);
+  const Status status = SaveIdentity(runtime_.file_system, identity);
+  if (!status.ok()) return options_.on_fatal_error(status);
+  options_.on_fatal_error(
+      Status(ErrorCode::kUnavailable,
+             fmt::format("'admin recover-shard' has revoked node {}; at its next start, it renames "
+                         "its files and joins under a new id",
+                         id())));
 }
 
 void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {

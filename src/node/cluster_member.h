@@ -63,6 +63,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   ControllerContext CreateControllerContext();
   LocalReplicas::Dependencies CreateReplicaDependencies();
   void AdoptRecords(const pb::MapDelta& change);
+  void ExitAsRevoked();
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
   void OnGroupChanged(GroupId group);
   std::vector<NodeId> GetReplicaPeers() const;
@@ -89,6 +90,7 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReportRelay report_relay_;
   Reporter reporter_;
   ReportCollector collector_;
+  GroupReformer group_reformer_{id(), {runtime_.loop, clock_, copy_.map(), relay_, replicas_}};
   ControlService control_service_;
   RouteCollector route_collector_{runtime_.loop, copy_};
   HotReads hot_reads_{runtime_.loop,

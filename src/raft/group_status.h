@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "raft/group.h"
 
 namespace ridgeway::raft {
 
@@ -13,6 +14,7 @@ struct GroupStatus {
   Role role = Role::kFollower;
   uint64_t term = 0;
   NodeId leader = kNoNode;
+  uint64_t last_term = 0;
   LogIndex last_index = 0;
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
@@ -20,6 +22,8 @@ struct GroupStatus {
 
   // The replica is new or may have lost state, and neither votes nor confirms reads yet.
   bool is_recovering = false;
+  bool has_state = false;        // Its snapshot, if it needs one, is loaded.
+  Membership latest_membership;  // Possibly uncommitted.
 
   // Counted since the replica object was created.
   uint64_t election_count = 0;  // Campaigns that raised the term.

@@ -30,6 +30,10 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) override {
     if (!has_failed_) directory_.Bootstrap(id, voters);
   }
+  Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) override {
+    if (has_failed_) return Status(ErrorCode::kUnavailable, "the log of this node has failed");
+    return directory_.Reform(id, incarnation, first_command);
+  }
   void HandleMessage(NodeId sender, std::string_view message) override;
   void HandlePeerDisconnected(NodeId peer) override;
   void QueryMembership(GroupId id, NodeId peer) override {

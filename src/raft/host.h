@@ -74,6 +74,12 @@ class Host {
   // other replicas, as it does for every member that is added later.
   virtual void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) = 0;
 
+  // Starts `incarnation` of a group that has lost its majority; see raft/incarnation.h. The local
+  // replica, which is created if there is none, becomes the only voter, and commits its whole log
+  // and then `first_command`. Does nothing if it has reached `incarnation`. Fails with unavailable
+  // if its snapshot is not loaded.
+  virtual Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) = 0;
+
   // Accepts any bytes, from any lane.
   virtual void HandleMessage(NodeId sender, std::string_view message) = 0;
 

@@ -212,6 +212,8 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
   pb::ShardCommand command;
   if (request.has_merge()) {
     *command.mutable_merge() = request.merge();
+  } else if (request.has_repair()) {
+    *command.mutable_repair() = request.repair();
   } else if (request.has_raise_id_base()) {
     command.set_raise_id_base(request.raise_id_base());
   } else if (IsCanonicalPath(request.split().path())) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/injected_bug.h"
 #include "shard/call_service.h"
 #include "shard/cut/cut_store.h"
 #include "shard/heap_compactor.h"
@@ -10,6 +11,7 @@
 #include "shard/load/slowdown_detector.h"
 #include "shard/maintenance.h"
 #include "shard/migration/hot_directory_splitter.h"
+#include "shard/recovery/offline_leader.h"
 #include "shard/serving/read_service.h"
 #include "shard/state/log_compression.h"
 #include "shard/state/snapshot.h"
@@ -119,6 +121,20 @@ struct Replica::Components {
                fmt::format("the log of shard {} has an entry of a later release", state.shard())));
   }
 
+  void StartLeader() {
+    leader = std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock,
+                                      load.hints());
+    state.name_space.SetEffectSink(
+        std::bind_front(&Coordinator::GetEffectBuffer, &leader->coordinator));
+  }
+
+  void CompleteOfflineCommand(const CommandResult& result) {
+    offline_leader->OnCommandApplied(result.reply);
+    if (state.recovery.is_offline()) return;
+    offline_leader.reset();
+    StartLeader();
+  }
+
   void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
@@ -135,8 +151,10 @@ struct Replica::Components {
       cuts.Pin(state.last_intent_id, state);
     }
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
+    if (offline_leader) return CompleteOfflineCommand(result);
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
-    if (command.has_resolve() || command.has_resolve_batch() || command.has_decide()) {
+    if (command.has_resolve() || command.has_resolve_batch() || command.has_decide() ||
+        command.has_repair()) {
       OnIntentsResolved();
       if (leader) leader->conflicts.OnLocksReleased();
     }
@@ -158,6 +176,7 @@ struct Replica::Components {
   CutStore cuts;
   HeapCompactor compactor;
   std::unique_ptr<Leader> leader;
+  std::unique_ptr<OfflineLeader> offline_leader;  // Replaces `leader` while the shard is offline.
   WriteBatchReader batch_reader;
   std::string decompressed_entry;
 };
@@ -201,6 +220,9 @@ void Replica::HandleReadBatch(const ClientOrigin& origin, std::string_view frame
 }
 
 void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
+  if (components_->offline_leader) {
+    return components_->offline_leader->HandleCall(request, std::move(respond));
+  }
   if (!components_->leader) return respond(Status(ErrorCode::kUnavailable, "not the leader"));
   components_->leader->calls.HandleCall(request, std::move(respond));
 }
@@ -223,11 +245,13 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_memory_bytes(state.name_space.tree().GetMemoryBytes());
   summary.set_retry_bytes(state.retries.GetBytes());
   summary.set_partition_count(state.name_space.partitions().size());
-  summary.set_route_version(state.name_space.version_clock());
+  // An offline shard reports no route, since its partitions may belong to other shards.
+  summary.set_is_offline(state.recovery.is_offline());
+  summary.set_route_version(summary.is_offline() ? 0 : state.name_space.version_clock());
   *summary.mutable_counters() = state.counters;
   summary.set_intent_count(state.intents.intents().size());
   summary.set_transaction_count(state.transactions.size());
-  summary.set_can_import(state.CanImport());
+  summary.set_can_import(state.CanImport() && !summary.is_offline());
   if (components_->leader) {
     summary.set_unrelieved_overload(components_->leader->splitter.DescribeUnrelievedOverload());
   }
@@ -302,14 +326,12 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
 
 void Replica::OnLeadershipStarted() {
   Components& components = *components_;
-  components.leader = std::make_unique<Leader>(components.context, components.responder,
-                                               components.read_barrier, components.resolver,
-                                               components.watermark_clock, components.load.hints());
-  components.state.name_space.SetEffectSink(
-      std::bind_front(&Coordinator::GetEffectBuffer, &components.leader->coordinator));
+  if (!components.state.recovery.is_offline()) return components.StartLeader();
+  components.offline_leader = std::make_unique<OfflineLeader>(components.context);
 }
 
 void Replica::OnLeadershipEnded() {
+  if (components_->offline_leader) return components_->offline_leader.reset();
   components_->state.name_space.SetEffectSink(nullptr);
   components_->leader->writes.RejectAll();
   components_->leader.reset();
@@ -320,6 +342,9 @@ void Replica::OnProposalsDue() {
 }
 
 void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
+  if (state().recovery.is_offline() && !IsBugInjected("offline_shard_serves_reads")) {
+    return OnReadsFailed(ticket);
+  }
   components_->lookups.OnReadsConfirmed(ticket);
   components_->scans.OnReadsConfirmed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/true);
@@ -327,6 +352,7 @@ void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
 
 void Replica::OnLogConfirmed(raft::ReadTicket ticket,
                              std::span<const std::string_view> unapplied_commands) {
+  if (state().recovery.is_offline()) return;
   const UnappliedChanges changes(components_->state, unapplied_commands);
   components_->lookups.OnLogConfirmed(ticket, changes);
   components_->scans.OnLogConfirmed(ticket, changes);

@@ -1,3 +1,5 @@
+#include "cli/commands/check_command.h"
+
 #include <fmt/ranges.h>
 
 #include <thread>
@@ -79,6 +81,14 @@ std::string FormatText(const CheckResult& result) {
 }
 
 Status RunCheck(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(output, CheckCluster(session));
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(output.json_text, output.text));
+  return output.status;
+}
+
+}  // namespace
+
+Result<CheckOutput> CheckCluster(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(result, AuditNewCut(session));
   if (result.report.problems.empty() && !result.report.orphaned_intents.empty()) {
     std::this_thread::sleep_for(kIntentResolutionDelay);
@@ -86,13 +96,13 @@ Status RunCheck(Session& session) {
     ReportLeakedIntents(result.report, later_result.report);
     result = std::move(later_result);
   }
-  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
-  if (result.report.problems.empty()) return Status();
-  return Status(ErrorCode::kCorruption,
-                fmt::format("the check found {} problems", result.report.problems.size()));
+  const size_t problem_count = result.report.problems.size();
+  return CheckOutput{FormatJson(result), FormatText(result),
+                     problem_count == 0
+                         ? Status()
+                         : Status(ErrorCode::kCorruption,
+                                  fmt::format("the check found {} problems", problem_count))};
 }
-
-}  // namespace
 
 void AddCheckCommand(Command& admin) {
   admin.AddCommand("check", "Compare the replicas and verify the namespace's structure", RunCheck);

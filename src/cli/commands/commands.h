@@ -13,6 +13,7 @@ void AddStatusCommand(Command& root);       // status
 void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin
 void AddCheckCommand(Command& admin);       // admin check
+void AddRecoverCommand(Command& admin);     // admin recover-shard
 void AddCredentialCommands(Command& root);  // credentials
 void AddDeploymentCommands(Command& root);  // cluster, host
 

@@ -59,7 +59,8 @@ class StatusBuilder {
     status_.set_feature_version(map_.settings().feature_version());
     status_.set_controller_available(status_.controller().leader() != kNoNode);
     status_.set_partial_counters(!leaderless_shards_.empty());
-    status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty());
+    status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
+                        offline_shards_.empty());
     status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
                         down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
                         min_voter_count_ >=
@@ -105,6 +106,7 @@ class StatusBuilder {
     if (!has_leader) return leaderless_shards_.push_back(record.id());
     ++roles_[group.leader()].leader_count;
     *group.mutable_summary() = report->second->summary();
+    if (group.summary().is_offline()) offline_shards_.push_back(record.id());
     AddCounters(group.summary().counters(), *status_.mutable_counters());
   }
 
@@ -173,6 +175,8 @@ class StatusBuilder {
         "(set failure_domain to the machine's name)",
         {colocated_nodes_.begin(), colocated_nodes_.end()});
     AddListWarning("shards without a leader", leaderless_shards_);
+    AddListWarning("shards that are offline until `ridgeway admin recover-shard` completes",
+                   offline_shards_);
     if (status_.partial_counters()) {
       status_.add_warnings(
           fmt::format("the totals are partial: they omit {} of {} shards, which have no leader",
@@ -264,6 +268,7 @@ class StatusBuilder {
   std::map<GroupId, const pb::GroupReport*> group_reports_;  // Of the highest term.
   std::map<NodeId, NodeRoles> roles_;
   std::vector<ShardId> leaderless_shards_;
+  std::vector<ShardId> offline_shards_;
   std::vector<NodeId> down_nodes_;
   std::vector<NodeId> full_nodes_;
   std::vector<NodeId> blocked_nodes_;

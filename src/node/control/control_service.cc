@@ -116,6 +116,10 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
+    case pb::ControlRequest::kProbeReplica:
+      return done(dependencies_.reformer.ProbeReplica(request.probe_replica().group()));
+    case pb::ControlRequest::kReformGroup:
+      return done(dependencies_.reformer.ReformGroup(request.reform_group()));
     case pb::ControlRequest::kMigrate:
     case pb::ControlRequest::kSplit:
     case pb::ControlRequest::kMerge:

@@ -8,6 +8,7 @@
 
 #include "controller/partition_executor.h"
 #include "node/cluster_map/map_copy.h"
+#include "node/control/group_reformer.h"
 #include "node/local_replicas.h"
 #include "node/reporting/report_collector.h"
 #include "protocol/control.pb.h"
@@ -27,6 +28,7 @@ class ControlService {
     PartitionExecutor& executor;
     ReportCollector& collector;
     const LocalReplicas& replicas;
+    GroupReformer& reformer;
     uint64_t cluster_id = 0;
   };
 

@@ -31,7 +31,8 @@ void PeerMessenger::SendOnChannel(NodeId peer, PeerPriority priority, PeerChanne
     loop_.Defer(guard_.Wrap([this, channel, message = std::string(prefix).append(body)] {
       handler_.OnMessage(channel, local_node_, local_address_, message);
     }));
-  } else if (const auto found = addresses_.find(peer); found != addresses_.end()) {
+  } else if (const auto found = addresses_.find(peer);
+             found != addresses_.end() && !found->second.is_revoked) {
     Transmit(found->second.current, peer, priority, channel, prefix, body);
   }
 }
@@ -73,7 +74,16 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
     ++dropped_message_count_;
     return;
   }
-  addresses_[envelope->sender].current = sender_address;
+  PeerAddress& sender = addresses_[envelope->sender];
+  if (sender.is_revoked) {
+    RIDGEWAY_COVER("node.message_of_revoked_node");
+    ++dropped_message_count_;
+    pb::NodeMessage notice;
+    notice.set_revocation_notice(true);
+    return Transmit(sender_address, envelope->sender, PeerPriority::kUrgent, PeerChannel::kNode, {},
+                    notice.SerializeAsString());
+  }
+  sender.current = sender_address;
   handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
 }
 

@@ -56,6 +56,9 @@ class PeerMessenger final : public raft::Transport {
   // Takes effect unless the map has given the same `address` before: the peer's messages are newer.
   void SetMappedAddress(NodeId peer, const std::string& address);
 
+  // From now on, sends `peer` nothing but a revocation notice for each of its messages.
+  void RevokePeer(NodeId peer) { addresses_[peer].is_revoked = true; }
+
   // Returns, in sorted order, the nodes that were last seen at `address`.
   std::vector<NodeId> FindNodesAt(const Address& address) const;
 
@@ -63,6 +66,7 @@ class PeerMessenger final : public raft::Transport {
   struct PeerAddress {
     Address current;
     std::string mapped;
+    bool is_revoked = false;
   };
 
   void Transmit(const Address& address, NodeId receiver, PeerPriority priority, PeerChannel channel,

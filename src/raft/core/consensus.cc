@@ -1,6 +1,7 @@
 #include "raft/core/consensus.h"
 
 #include "base/coverage.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
 
@@ -17,6 +18,24 @@ void Consensus::Bootstrap(const std::vector<NodeId>& voters) {
   state_.BecomeFollower(1);
   is_preferred_leader_ = voters.front() == state_.self;
   election_.RestartTimeout();
+}
+
+void Consensus::Reform(uint64_t incarnation, std::string_view first_command) {
+  if (GetIncarnation(state_.term) >= incarnation) return;
+  RIDGEWAY_COVER("raft.group_reformed");
+  state_.BecomeFollower(GetFirstTerm(incarnation));
+  UpdateLeader();
+  // The command comes first, so that no crash leaves a voter that can lead without it.
+  state_.AppendEntry({state_.term, EntryType::kCommand, first_command});
+  state_.AppendEntry(
+      {state_.term, EntryType::kMembership, EncodeMembership({.voters = {state_.self}})});
+  state_.AdvanceCommitIndex(state_.log.GetLastIndex());
+  state_.SaveHardState();
+  recovery_.reset();
+  state_.is_recovering = false;
+  state_.metadata.trusted_epoch = state_.environment.GetDiskEpoch();
+  state_.SaveMetadata();
+  election_.ScheduleCampaign({});
 }
 
 void Consensus::HandleMessage(NodeId sender, const Message& message) {

@@ -38,6 +38,9 @@ class Consensus {
   // had any state.
   void Bootstrap(const std::vector<NodeId>& voters);
 
+  // See Host::ReformGroup.
+  void Reform(uint64_t incarnation, std::string_view first_command);
+
   // Ignores the types that concern the host or the snapshots.
   void HandleMessage(NodeId sender, const Message& message);
 

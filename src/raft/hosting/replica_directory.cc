@@ -4,8 +4,19 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
+namespace {
+
+// Such a replica may have applied entries that the new incarnation lacks, so it cannot catch up.
+bool HasLogOfEarlierIncarnation(const ReplicaState& state, const Message& message) {
+  return GetIncarnation(message.term) > GetIncarnation(state.term) &&
+         state.log.GetLastIndex() > 0 && !IsBugInjected("keep_log_of_earlier_incarnation");
+}
+
+}  // namespace
 
 Status ReplicaDirectory::Restore(std::map<GroupId, RecoveredGroup>&& groups) {
   for (auto& [id, group] : groups) {
@@ -55,6 +66,18 @@ void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters) 
   (replica == nullptr ? CreateReplica(id, kNoNode) : *replica).UpdateConsensus().Bootstrap(voters);
 }
 
+Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_view first_command) {
+  RIDGEWAY_CHECK(id <= kMaxShard && incarnation <= kMaxIncarnation);
+  HostedReplica* replica = FindReplica(id);
+  if (replica == nullptr) replica = &CreateReplica(id, kNoNode);
+  if (!replica->GetSnapshots().HasState()) {
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("the snapshot of group {} is not loaded on this node", id));
+  }
+  replica->UpdateConsensus().Reform(incarnation, first_command);
+  return Status();
+}
+
 void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_version,
                                      const Message& message) {
   if (message.type == MessageType::kRecoveryQuery) {
@@ -64,6 +87,11 @@ void ReplicaDirectory::HandleMessage(NodeId sender, const DiskVersion& disk_vers
     NotifyIfRemoved(sender, message.group);
   }
   HostedReplica* replica = FindReplica(message.group);
+  if (replica != nullptr && HasLogOfEarlierIncarnation(replica->GetState(), message)) {
+    RIDGEWAY_COVER("raft.earlier_incarnation_discarded");
+    RemoveReplica(*std::exchange(replica, nullptr),
+                  {.position = {.term = GetFirstTerm(GetIncarnation(message.term))}});
+  }
   if (replica == nullptr) {
     if (!ShouldCreateReplica(message)) return;
     RIDGEWAY_COVER("raft.replica_created_by_peer");
@@ -98,6 +126,7 @@ bool ReplicaDirectory::ShouldCreateReplica(const Message& message) const {
   if (tombstone == tombstones_.end()) return true;
   // Only a sender that knows of the removal can have added this node again.
   const LogPosition removal = tombstone->second.metadata.membership.position;
+  if (GetIncarnation(message.term) > GetIncarnation(removal.term)) return true;
   return is_append ? message.commit_index > removal.index : message.position > removal;
 }
 
@@ -148,6 +177,11 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
     return;
   }
   RIDGEWAY_COVER("raft.replica_removed");
+  RemoveReplica(replica, std::move(record));
+}
+
+void ReplicaDirectory::RemoveReplica(HostedReplica& replica, MembershipRecord record) {
+  const ReplicaState& state = replica.GetState();
   const GroupId id = state.group;
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;

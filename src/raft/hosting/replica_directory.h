@@ -26,6 +26,9 @@ class ReplicaDirectory {
   // See Host::BootstrapGroup.
   void Bootstrap(GroupId id, const std::vector<NodeId>& voters);
 
+  // See Host::ReformGroup.
+  Status Reform(GroupId id, uint64_t incarnation, std::string_view first_command);
+
   // `disk_version` is from the packet that carried `message`.
   void HandleMessage(NodeId sender, const DiskVersion& disk_version, const Message& message);
 
@@ -35,6 +38,7 @@ class ReplicaDirectory {
   void AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version, const Message& query);
   void NotifyIfRemoved(NodeId sender, GroupId id);
   void HandleRemoval(HostedReplica& replica, const Message& removal);
+  void RemoveReplica(HostedReplica& replica, MembershipRecord record);
 
   HostContext& host_;
   std::map<GroupId, PersistentState> recovered_groups_;

@@ -9,6 +9,7 @@
 #include "namespace/operations/scan.h"
 #include "protocol/message_parts.h"
 #include "shard/cut/audit.h"
+#include "shard/recovery/inventory.h"
 
 namespace ridgeway {
 namespace {
@@ -78,6 +79,10 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     cuts_.erase(request.cut_id());
     return respond(pb::CutReply());
   }
+  if (request.cut_id() == 0 && request.inventory().offset() == 0 && state.recovery.is_offline()) {
+    cuts_.erase(0);
+    Pin(0, state);
+  }
   const auto found = cuts_.find(request.cut_id());
   if (found == cuts_.end()) {
     const bool is_pending = request.cut_id() > state.last_intent_id;
@@ -91,7 +96,9 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   SetExpiry(request.cut_id(), kIdleTimeout);
   if (request.has_keep_alive()) return respond(pb::CutReply());
   if (request.has_walk()) return respond(Walk(cut.name_space, request.walk()));
-  if (request.has_audit_offset()) return ReadAudit(cut, request.audit_offset(), std::move(respond));
+  if (request.has_audit_offset() || request.has_inventory()) {
+    return ReadReport(cut, request, std::move(respond));
+  }
   pb::CutReply reply;
   reply.mutable_ids()->set_id_base(cut.name_space.id_base());
   reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
@@ -103,15 +110,24 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   respond(std::move(reply));
 }
 
-void CutStore::ReadAudit(const Cut& cut, uint64_t offset, CutCallback respond) {
-  if (!cut.audit->empty()) return respond(MakeAuditReply(*cut.audit, offset));
-  auto result = std::make_shared<std::string>();
+void CutStore::ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond) {
+  const bool is_inventory = request.has_inventory();
+  const uint64_t offset = is_inventory ? request.inventory().offset() : request.audit_offset();
+  is_inventory ? request.mutable_inventory()->set_offset(0) : request.set_audit_offset(0);
+  if (cut.report->request == request.SerializeAsString()) {
+    return respond(MakeAuditReply(cut.report->message, offset));
+  }
+  auto result = std::make_shared<Report>(Report{request.SerializeAsString()});
   loop_.RunInBackground(
       BackgroundExecutor::kScan,
-      [result, image = cut.image] { *result = AuditShard(*image).SerializeAsString(); },
-      [result, audit = cut.audit, offset, respond = std::move(respond)]() mutable {
-        *audit = std::move(*result);
-        respond(MakeAuditReply(*audit, offset));
+      [result, request = std::move(request), image = cut.image] {
+        result->message = request.has_inventory()
+                              ? CreateInventory(*image, request.inventory()).SerializeAsString()
+                              : AuditShard(*image).SerializeAsString();
+      },
+      [result, report = cut.report, offset, respond = std::move(respond)]() mutable {
+        *report = std::move(*result);
+        respond(MakeAuditReply(report->message, offset));
       });
 }
 

@@ -24,20 +24,25 @@ class CutStore {
   void HandleRequest(const pb::CutRequest& request, const ShardState& state, CutCallback respond);
 
  private:
+  // The last pb::ShardAudit or pb::ShardInventory of a cut.
+  struct Report {
+    std::string request;  // Serialized, with an offset of 0.
+    std::string message;  // Serialized.
+  };
+
   struct Cut {
     Cut(EventLoop& loop, const ShardState& state);
 
     std::shared_ptr<const ShardImage> image;  // Shared with a running audit.
     Namespace name_space;
-    // A serialized pb::ShardAudit. Empty until an audit has ended, which may be after the cut.
-    std::shared_ptr<std::string> audit = std::make_shared<std::string>();
+    std::shared_ptr<Report> report = std::make_shared<Report>();  // Its scan may outlast the cut.
     Timer expiry_timer;
     PinnedPageMeter pinned_pages;
     TimePoint last_request_time = TimePoint::min();
   };
 
   void SetExpiry(uint64_t cut_id, Duration delay);
-  void ReadAudit(const Cut& cut, uint64_t offset, CutCallback respond);
+  void ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond);
 
   EventLoop& loop_;
   std::map<uint64_t, Cut> cuts_;

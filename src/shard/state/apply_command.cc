@@ -61,6 +61,11 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       result.reply.set_id(state.BeginTransaction(0).id().number());
       return result;
     }
+    case pb::ShardCommand::kBeginRecovery:
+      ApplyBeginRecovery(state, command.begin_recovery());
+      break;
+    case pb::ShardCommand::kRepair:
+      return ApplyRepair(state, command.repair());
     case pb::ShardCommand::kStartCopy:
       return ApplyExportStep(state, command.start_copy(), /*hold=*/false);
     case pb::ShardCommand::kHoldExport:

@@ -38,6 +38,10 @@ WriteResult GetWriteResult(const pb::Decide& decide);
 // garbage_commands.cc
 CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command);
 
+// repair.cc. ApplyRepair stops at the first repair that meets a conflict.
+void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin);
+CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request);
+
 // partition_commands.cc
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request);
 CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& request);

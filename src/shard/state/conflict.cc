@@ -3,10 +3,15 @@
 namespace ridgeway {
 
 std::optional<Conflict> FindLockConflict(const ShardState& state, std::string_view path,
-                                         LockScope scope, const pb::TransactionId& own) {
-  const pb::Intent* holder = state.intents.FindConflict(path, scope, own);
+                                         LockScope scope, const pb::TransactionId& own,
+                                         absl::Span<const ShardId> ignored_coordinators) {
+  const pb::Intent* holder = state.intents.FindConflict(path, scope, own, ignored_coordinators);
   if (holder == nullptr) return std::nullopt;
-  return LockConflict{std::string(path), scope, own, holder->transaction()};
+  return LockConflict{std::string(path),
+                      scope,
+                      own,
+                      holder->transaction(),
+                      {ignored_coordinators.begin(), ignored_coordinators.end()}};
 }
 
 std::optional<Conflict> FindHoldConflict(const Partition& partition) {
@@ -16,7 +21,8 @@ std::optional<Conflict> FindHoldConflict(const Partition& partition) {
 
 bool HasEnded(const ShardState& state, const Conflict& conflict) {
   if (const auto* lock = std::get_if<LockConflict>(&conflict)) {
-    return state.intents.FindConflict(lock->path, lock->scope, lock->own) == nullptr;
+    return state.intents.FindConflict(lock->path, lock->scope, lock->own,
+                                      lock->ignored_coordinators) == nullptr;
   }
   if (const auto* hold = std::get_if<HoldConflict>(&conflict)) {
     return state.FindExportedPartition(hold->migration) == nullptr;

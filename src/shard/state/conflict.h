@@ -14,6 +14,7 @@ struct LockConflict {
   LockScope scope = LockScope::kPath;
   pb::TransactionId own;     // Empty unless a prepare met the lock.
   pb::TransactionId holder;  // The oldest one.
+  std::vector<ShardId> ignored_coordinators;
 };
 
 struct HoldConflict {
@@ -29,7 +30,8 @@ using Conflict = std::variant<LockConflict, HoldConflict, ImportConflict>;
 
 std::optional<Conflict> FindLockConflict(
     const ShardState& state, std::string_view path, LockScope scope,
-    const pb::TransactionId& own = pb::TransactionId::default_instance());
+    const pb::TransactionId& own = pb::TransactionId::default_instance(),
+    absl::Span<const ShardId> ignored_coordinators = {});
 
 std::optional<Conflict> FindHoldConflict(const Partition& partition);
 

@@ -1,5 +1,7 @@
 #include "shard/state/intent_table.h"
 
+#include <absl/algorithm/container.h>
+
 #include <tuple>
 
 #include "base/check.h"
@@ -109,10 +111,12 @@ void IntentTable::VisitLocks(
 }
 
 const pb::Intent* IntentTable::FindConflict(std::string_view path, LockScope scope,
-                                            const pb::TransactionId& own) const {
+                                            const pb::TransactionId& own,
+                                            absl::Span<const uint32_t> ignored_coordinators) const {
   const pb::Intent* oldest = nullptr;
   VisitLocks(path, scope, [&](const pb::Intent& holder, std::string_view) {
     if (IsSameTransaction(holder.transaction(), own)) return;
+    if (absl::c_linear_search(ignored_coordinators, holder.transaction().coordinator())) return;
     if (oldest == nullptr || IsOlder(holder.transaction(), oldest->transaction())) oldest = &holder;
   });
   return oldest;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
+#include <absl/types/span.h>
 
 #include <map>
 #include <string_view>
@@ -43,6 +44,12 @@ inline const pb::ImportIntent& GetStaging(const pb::Intent& intent) {
   return intent.has_destination() ? intent.destination().staged() : intent.staged();
 }
 
+// False for an import or a rename's stream that still expects an ImportChunk.
+inline bool HasAllChunks(const pb::Intent& intent) {
+  if (intent.has_staged()) return intent.staged().has_prepared();
+  return GetStaging(intent).chunk_count() >= intent.destination().stream().chunk_count();
+}
+
 // The unresolved intents of one shard, and the path locks that they hold.
 class IntentTable {
  public:
@@ -66,9 +73,11 @@ class IntentTable {
   void VisitLocks(std::string_view path, LockScope scope,
                   absl::FunctionRef<void(const pb::Intent&, std::string_view)> visitor) const;
 
-  // Returns the oldest holder of a lock within `scope` of `path`, ignoring the transaction `own`.
+  // Returns the oldest holder of a lock within `scope` of `path`, ignoring the transaction `own`
+  // and those of `ignored_coordinators`.
   const pb::Intent* FindConflict(std::string_view path, LockScope scope,
-                                 const pb::TransactionId& own) const;
+                                 const pb::TransactionId& own,
+                                 absl::Span<const uint32_t> ignored_coordinators = {}) const;
 
   // Returns an import that is prepared and will serve `key` once it commits.
   const pb::Intent* FindPreparedImport(uint64_t hash_seed, const RouteKey& key) const;

@@ -97,7 +97,8 @@ std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::I
   const pb::SubtreeIntent& subtree = intent.subtree();
   for (const std::string* path : {&subtree.prefix(), &subtree.new_prefix()}) {
     if (path->empty()) continue;
-    if (auto conflict = FindLockConflict(state, *path, LockScope::kSubtree, intent.transaction())) {
+    if (auto conflict = FindLockConflict(state, *path, LockScope::kSubtree, intent.transaction(),
+                                         subtree.skipped_shards())) {
       return conflict;
     }
   }

@@ -134,6 +134,17 @@ void RetryTable::EraseExpiredClients(size_t bucket_index) {
   if (bucket.size() <= bucket.capacity() / 4) bucket.rehash(0);
 }
 
+int64_t RetryTable::FindNewestIssueTimeUs() const {
+  int64_t newest_us = watermark_us_;
+  for (const auto& bucket : buckets_) {
+    if (!bucket) continue;
+    for (const auto& [id, client] : *bucket) {
+      newest_us = std::max(newest_us, client.newest_issued_at_us);
+    }
+  }
+  return newest_us;
+}
+
 size_t RetryTable::GetClientCount() const {
   size_t client_count = 0;
   for (const auto& bucket : buckets_) client_count += bucket ? bucket->size() : 0;

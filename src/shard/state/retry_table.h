@@ -66,6 +66,9 @@ class RetryTable {
   int64_t watermark_us() const { return watermark_us_; }
   size_t GetClientCount() const;
 
+  // The issue time of the newest write, or the watermark if that is later. Visits every client.
+  int64_t FindNewestIssueTimeUs() const;
+
   // The size of the clients and their records, without spare capacity. Equal on all replicas.
   uint64_t GetBytes() const { return bytes_; }
 

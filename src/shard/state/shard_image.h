@@ -18,6 +18,7 @@ struct ShardImage {
     for (const auto& [end_time_us, fence] : state.fences.fences()) *metadata.add_fences() = fence;
     metadata.set_last_intent_id(state.last_intent_id);
     metadata.set_last_transaction_number(state.last_transaction_number);
+    if (state.recovery.incarnation() > 0) *metadata.mutable_recovery() = state.recovery;
     *metadata.mutable_counters() = state.counters;
     metadata.set_is_boundary_merging_enabled(state.is_boundary_merging_enabled);
   }

@@ -115,6 +115,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     for (const pb::Fence& fence : metadata.fences()) state_.fences.Add(fence);
     state_.last_intent_id = metadata.last_intent_id();
     state_.last_transaction_number = metadata.last_transaction_number();
+    state_.recovery = metadata.recovery();
     state_.counters = metadata.counters();
     state_.is_boundary_merging_enabled = metadata.is_boundary_merging_enabled();
     on_installed_();

@@ -66,11 +66,14 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
     : Preparation(context, id, std::move(decide)), delegator_(delegator) {
   RouteList hints;
   for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
+    if (std::ranges::count(request.skipped_shards(), shard) > 0) continue;
     pb::Route& hint = *hints.Add();
     hint.set_directory_id(kRootId);
     hint.set_shard(shard);
   }
-  StartSubtree(MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/"), hints);
+  pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/");
+  *pin.mutable_skipped_shards() = request.skipped_shards();
+  StartSubtree(std::move(pin), hints);
 }
 
 void NamespacePreparation::MeasureStream(DirectoryKey children_key) {
@@ -151,7 +154,8 @@ void NamespacePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteLis
   ++open_step_count_;
   const bool needs_probe =
       SubtreeDiscovery(root_hints).TakeNewShards().size() > kMaxUnprobedShardCount;
-  subtrees_.push_back({std::move(intent), root_hints, SubtreeDiscovery(root_hints), needs_probe});
+  SubtreeDiscovery discovery(root_hints, intent.skipped_shards());
+  subtrees_.push_back({std::move(intent), root_hints, std::move(discovery), needs_probe});
   CallNewShards(subtrees_.back());
 }
 
@@ -179,7 +183,7 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
   if (!subtree.discovery.IsFinished()) return CallNewShards(subtree);
   if (std::exchange(subtree.is_probing, false)) {
     RIDGEWAY_COVER("shard.subtree_probed");
-    subtree.discovery = SubtreeDiscovery(subtree.root_hints);
+    subtree.discovery = SubtreeDiscovery(subtree.root_hints, subtree.intent.skipped_shards());
     return CallNewShards(subtree);
   }
   // A cut also serves to diagnose a damaged namespace, so its reader checks the tiling.

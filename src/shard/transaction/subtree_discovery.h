@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <map>
 #include <set>
 #include <vector>
@@ -13,7 +15,12 @@ namespace ridgeway {
 // report about their own partitions, boundaries and forwarding records.
 class SubtreeDiscovery {
  public:
-  explicit SubtreeDiscovery(const RouteList& root_hints) { AddHints(root_hints); }
+  // TakeNewShards never returns one of `skipped_shards`.
+  explicit SubtreeDiscovery(const RouteList& root_hints,
+                            absl::Span<const ShardId> skipped_shards = {})
+      : shards_(skipped_shards.begin(), skipped_shards.end()), reply_count_(shards_.size()) {
+    AddHints(root_hints);
+  }
 
   // Returns the shards that have not been returned before.
   std::vector<ShardId> TakeNewShards();

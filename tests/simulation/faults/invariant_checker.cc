@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "raft/incarnation.h"
 #include "shard/cut/audit.h"
 
 namespace ridgeway::simulation {
@@ -65,7 +66,9 @@ void InvariantChecker::CheckReplicas() {
     if (index == 0 && replica.state().name_space.partitions().size() == 0) return;
     const pb::ShardAudit audit = AuditShard(ShardImage(replica.state()));
     violations_.insert(violations_.end(), audit.problems().begin(), audit.problems().end());
-    if (digests_.try_emplace({shard, index}, audit.digest()).first->second != audit.digest()) {
+    const uint64_t incarnation = raft::GetIncarnation(group.GetTerm());
+    if (digests_.try_emplace({shard, incarnation, index}, audit.digest()).first->second !=
+        audit.digest()) {
       violations_.push_back(
           fmt::format("the replicas of shard {} differ at index {}", shard, index));
     }

@@ -38,7 +38,7 @@ class InvariantChecker {
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
-  std::map<std::pair<ShardId, LogIndex>, uint64_t> digests_;
+  std::map<std::tuple<ShardId, uint64_t, LogIndex>, uint64_t> digests_;  // With the incarnation.
   std::map<std::pair<ShardId, size_t>, LogIndex> audited_indexes_;
   std::map<std::pair<ShardId, uint64_t>, size_t> leaders_;  // By term.
   std::vector<std::string> violations_;

@@ -1,2 +1,2 @@
-ridgeway_add_test(scenario ridgeway_simulated_faults ridgeway_simulated_bursts)
-target_sources(scenario_test PRIVATE open_loop_load.cc scenario.cc)
+ridgeway_add_test(scenario ridgeway_simulated_faults ridgeway_simulated_bursts ridgeway_recovery)
+target_sources(scenario_test PRIVATE open_loop_load.cc scenario.cc simulated_recovery.cc)

@@ -1,0 +1,182 @@
+#include <fmt/ranges.h>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "cli/commands/check_command.h"
+#include "cli/commands/commands.h"
+#include "cli/json_string.h"
+#include "cli/output.h"
+#include "cli/parsing.h"
+#include "cli/remote_cluster.h"
+#include "recovery/reconciliation.h"
+#include "recovery/reformation.h"
+
+namespace ridgeway {
+namespace {
+
+using recovery::Finding;
+
+constexpr size_t kMaxPrintedDirectoryCount = 20;
+
+struct RecoverArguments {
+  std::set<GroupId> groups;
+  bool accepts_data_loss = false;
+  bool allows_empty = false;
+};
+
+struct RecoveryResult {
+  std::set<NodeId> revoked_nodes;
+  std::vector<ShardId> leaderless_shards;
+  std::vector<ShardId> offline_shards;
+  recovery::ReconciliationReport report;
+  std::optional<CheckOutput> check;
+};
+
+// Returns the name for JSON, and the explanation.
+std::pair<std::string_view, std::string_view> DescribeFinding(Finding finding) {
+  switch (finding) {
+    case Finding::kEntriesLost:
+      return {"entries_lost", "no copy survives of its entries that a recovered shard held"};
+    case Finding::kIncomplete:
+      return {"incomplete", "only the copy of an unfinished migration survives"};
+    case Finding::kReattached:
+      return {"reattached", "its entry, and any missing ancestor, was created again"};
+    case Finding::kLostAndFound:
+      break;
+  }
+  return {"lost_and_found", "a directory that was renamed or removed, and whose new path is lost"};
+}
+
+std::string FormatJson(const RecoveryResult& result) {
+  std::vector<std::string> shards;
+  for (const auto& [id, shard] : result.report.shards) {
+    std::vector<std::string> directories;
+    std::ranges::transform(shard.prefixes, std::back_inserter(directories), FormatJsonString);
+    shards.push_back(fmt::format(R"({{"id": {}, "last_write_time_us": {}, "directories": [{}]}})",
+                                 id, shard.last_write_time_us, fmt::join(directories, ", ")));
+  }
+  std::vector<std::string> findings;
+  for (const auto& [finding, path] : result.report.findings) {
+    findings.push_back(fmt::format(R"({{"kind": "{}", "path": {}}})",
+                                   DescribeFinding(finding).first, FormatJsonString(path)));
+  }
+  return fmt::format(
+      R"({{"revoked_nodes": [{}], "leaderless_shards": {}, "offline_shards": {}, )"
+      R"("recovered_shards": [{}], "findings": [{}], "duplicate_count": {}, "check": {}}})",
+      fmt::join(result.revoked_nodes, ", "), result.leaderless_shards, result.offline_shards,
+      fmt::join(shards, ", "), fmt::join(findings, ", "), result.report.duplicate_count,
+      result.check ? result.check->json_text : "null");
+}
+
+std::string FormatShard(ShardId id, const recovery::ReconciliationReport::Shard& shard) {
+  if (shard.prefixes.empty())
+    return fmt::format("shard {} is recovered, and owns no directory\n", id);
+  std::string text = fmt::format(
+      "shard {} is recovered; its writes {} may be lost, in these directories and below:\n", id,
+      shard.last_write_time_us == 0
+          ? "of any time"
+          : "after " + FormatUtcTime(shard.last_write_time_us / 1'000'000));
+  size_t printed_count = 0;
+  for (const std::string& prefix : shard.prefixes) {
+    if (++printed_count > kMaxPrintedDirectoryCount) {
+      return text + fmt::format("  and {} more, which --json prints\n",
+                                shard.prefixes.size() - kMaxPrintedDirectoryCount);
+    }
+    text += fmt::format("  {}\n", QuoteIfNeeded(prefix));
+  }
+  return text;
+}
+
+std::string FormatText(const RecoveryResult& result) {
+  std::string text;
+  if (!result.revoked_nodes.empty()) {
+    text += fmt::format("revoked nodes: {}\n", fmt::join(result.revoked_nodes, ", "));
+  }
+  for (const auto& [id, shard] : result.report.shards) text += FormatShard(id, shard);
+  for (const auto& [finding, path] : result.report.findings) {
+    const auto [name, explanation] = DescribeFinding(finding);
+    text += fmt::format("{}: {}: {}\n", name, QuoteIfNeeded(path), explanation);
+  }
+  if (result.report.duplicate_count > 0) {
+    text +=
+        fmt::format("removed the old names of {} entries that renames had moved to other shards\n",
+                    result.report.duplicate_count);
+  }
+  if (!result.leaderless_shards.empty()) {
+    text += fmt::format("shards that still have no leader: {}\n",
+                        fmt::join(result.leaderless_shards, " "));
+  }
+  if (!result.offline_shards.empty()) {
+    text += fmt::format(
+        "shards that stay offline until this command finds a leader for every shard: {}\n",
+        fmt::join(result.offline_shards, " "));
+  }
+  return text + (result.check ? result.check->text : "");
+}
+
+Status ListUnavailableShards(RemoteCluster& cluster, RecoveryResult& result) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
+  for (const pb::GroupStatus& shard : status.shards()) {
+    if (shard.leader() == kNoNode) result.leaderless_shards.push_back(shard.id());
+    if (shard.summary().is_offline()) result.offline_shards.push_back(shard.id());
+  }
+  return {};
+}
+
+Status CompleteRecovery(Session& session, RemoteCluster& cluster, RecoveryResult& result) {
+  if (!result.offline_shards.empty()) {
+    PrintMessage(fmt::format("reconciling shards {} with the others", result.offline_shards));
+    RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, result.report));
+    result.offline_shards.clear();
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(check, CheckCluster(session));
+  result.check = std::move(check);
+  return {};
+}
+
+Status RunRecover(Session& session, const RecoverArguments& arguments) {
+  if (!arguments.accepts_data_loss) {
+    return session.ReportUsageError(
+        "the surviving replica may lack acknowledged writes, and the lost nodes can never serve "
+        "again; pass --accept-data-loss if their disks are gone");
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, RemoteCluster::Open(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty));
+  RecoveryResult result;
+  for (const pb::ReformGroupRequest& request : requests) {
+    result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
+  }
+  RIDGEWAY_RETURN_IF_ERROR(ListUnavailableShards(*cluster, result));
+  if (requests.empty() && result.offline_shards.empty()) {
+    return MakeArgumentError("shard {} has a leader, so it needs no recovery",
+                             fmt::join(arguments.groups, ", "));
+  }
+  const Status status =
+      result.leaderless_shards.empty() ? CompleteRecovery(session, *cluster, result) : Status();
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
+  RIDGEWAY_RETURN_IF_ERROR(AddContext("the recovery is incomplete; run the command again", status));
+  return result.check ? result.check->status : Status();
+}
+
+}  // namespace
+
+void AddRecoverCommand(Command& admin) {
+  const auto arguments = std::make_shared<RecoverArguments>();
+  const auto add_group = [arguments](const std::string& text) -> Status {
+    RIDGEWAY_ASSIGN_OR_RETURN(group, ParseInteger<GroupId>("value", text));
+    arguments->groups.insert(group);
+    return Status();
+  };
+  admin
+      .AddCommand("recover-shard", "Continue from one replica after the loss of a majority",
+                  arguments, RunRecover)
+      .AddParsedList("shard", "INTEGER", add_group, "A shard, or 0 for the controller",
+                     Presence::kRequired)
+      .AddFlag("--accept-data-loss", arguments->accepts_data_loss,
+               "Give up the writes that only the lost nodes have")
+      .AddFlag("--allow-empty", arguments->allows_empty,
+               "Start an empty shard if no replica survives");
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,176 @@
+#include "namespace/repairs.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/path.h"
+#include "namespace/nesting.h"
+#include "namespace/relative_paths.h"
+#include "namespace/repartition.h"
+
+namespace ridgeway {
+namespace {
+
+// The entry at an address, or the ancestor at which the path to it ends.
+class AddressedSlot : public EntrySlot {
+ public:
+  AddressedSlot(const Namespace& name_space, const pb::EntryAddress& address) : id_(address.id()) {
+    parent.partition = FindPartitionOfEntry(name_space, address);
+    if (parent.partition == nullptr) return;
+    const std::string_view full_path = address.relative_path();
+    is_last_component_ = FindRelativePath(name_space.tree(), name_space.hash_seed(),
+                                          parent.partition->directory_key, full_path, *this);
+    relative_path_ = {full_path.begin(), key.name.end()};
+    path = absolute_path_ = JoinPath(parent.partition->prefix, relative_path_);
+  }
+  AddressedSlot(const AddressedSlot&) = delete;
+  AddressedSlot& operator=(const AddressedSlot&) = delete;
+
+  bool is_last_component() const { return is_last_component_; }
+  bool has_addressed_entry() const {
+    return is_last_component_ && exists && entry.attributes.id == id_;
+  }
+  std::string_view relative_path() const { return relative_path_; }
+
+ private:
+  EntryId id_;
+  bool is_last_component_ = false;
+  std::string_view relative_path_;
+  std::string absolute_path_;
+};
+
+// Erases the entry in `slot`, and returns the boundaries at and below it. Their keys are the
+// remainders of their paths after that of `slot`.
+BoundaryMap ExtractEntry(Namespace& name_space, const AddressedSlot& slot) {
+  BoundaryMap& boundaries = slot.parent.partition->boundaries;
+  BoundaryMap extracted;
+  if (slot.is_delegated()) extracted[""] = slot.parent.partition->GetBoundary(slot.path);
+  const std::string start = std::string(slot.relative_path()) + '/';
+  for (auto iterator = boundaries.lower_bound(start);
+       iterator != boundaries.end() && iterator->first.starts_with(start);
+       iterator = boundaries.erase(iterator)) {
+    extracted[iterator->first.substr(slot.relative_path().size())] = iterator->second;
+  }
+  name_space.EraseEntry(slot);
+  return extracted;
+}
+
+// Gives the entry in `slot` an unused name in the same directory and partition.
+void RenameConflictingEntry(Namespace& name_space, const AddressedSlot& slot) {
+  RIDGEWAY_COVER("recovery.conflicting_entry_renamed");
+  constexpr size_t kMaxStemBytes = kMaxNameBytes - 32;
+  Partition& partition = *slot.parent.partition;
+  const HashRange range =
+      slot.key.directory == partition.directory_key ? partition.range : HashRange();
+  std::string name;
+  EntryKey key;
+  StoredEntry existing;
+  uint64_t attempt = 0;
+  do {
+    name = fmt::format("{}.recovered-{}", slot.key.name.substr(0, kMaxStemBytes), ++attempt);
+    key = {slot.key.directory, HashName(name_space.hash_seed(), name), name};
+  } while (!range.Contains(key.hash) || name_space.tree().Find(key, existing));
+
+  std::string relative_path(slot.relative_path());
+  relative_path.erase(relative_path.size() - slot.key.name.size()).append(name);
+  for (auto& [remainder, boundary] : ExtractEntry(name_space, slot)) {
+    partition.boundaries[relative_path + remainder] = std::move(boundary);
+  }
+  name_space.PutEntry(partition, key, slot.entry);
+}
+
+StoredEntry MakeDirectory(EntryId id, DirectoryKey children_key, int64_t mtime_ns) {
+  StoredEntry directory{.children_key = children_key};
+  directory.attributes.id = id;
+  directory.attributes.type = EntryType::kDirectory;
+  directory.attributes.mtime_ns = mtime_ns;
+  directory.attributes.version = 1;
+  return directory;
+}
+
+}  // namespace
+
+Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddress& entry) {
+  if (entry.relative_path().empty() || !IsCanonicalPath("/" + entry.relative_path())) {
+    return nullptr;
+  }
+  const NameHash hash = HashName(name_space.hash_seed(), GetFirstComponent(entry.relative_path()));
+  return name_space.partitions().FindByDirectory(entry.directory_id(), hash);
+}
+
+void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry) {
+  AddressedSlot slot(name_space, entry);
+  if (!slot.has_addressed_entry() || !slot.is_directory() || slot.is_delegated()) return;
+  // A local partition of the directory has arrived after this copy was renamed to another shard.
+  if (!name_space.partitions().FindFragments(entry.id(), {}).empty()) {
+    return RemoveEntryAt(name_space, entry);
+  }
+  DelegateDirectory(name_space, slot);
+}
+
+void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
+  const AddressedSlot slot(name_space, entry);
+  if (!slot.has_addressed_entry()) return;
+  ExtractEntry(name_space, slot);
+  if (slot.is_directory() && !slot.is_delegated()) {
+    name_space.store().AddGarbage(GarbageKind::kMigrated, {slot.entry.children_key});
+  }
+}
+
+void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
+                     bool may_rename_others) {
+  // Each iteration vacates or creates one component.
+  while (true) {
+    const AddressedSlot slot(name_space, attach.entry());
+    if (slot.parent.partition == nullptr || slot.has_addressed_entry()) return;
+    Partition& partition = *slot.parent.partition;
+    if (slot.exists) {
+      if (!may_rename_others) return;
+      RenameConflictingEntry(name_space, slot);
+    } else if (!slot.is_last_component()) {
+      RIDGEWAY_COVER("recovery.ancestor_created");
+      const EntryId id = name_space.AllocateId();
+      name_space.PutEntry(partition, slot.key, MakeDirectory(id, id, attach.mtime_ns()));
+    } else {
+      StoredEntry directory =
+          MakeDirectory(attach.entry().id(), attach.directory_key(), attach.mtime_ns());
+      directory.delegated = true;
+      if (slot.relative_path().size() > kMaxPathBytes) {
+        RecordNesting(name_space, partition, slot.path, 0);
+      }
+      partition.AddBoundary(slot.path, {attach.entry().id(), FragmentMap(attach.hints())});
+      name_space.PutEntry(partition, slot.key, directory);
+    }
+  }
+}
+
+void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& update,
+                         bool replaces_hints) {
+  const AddressedSlot slot(name_space, update.entry());
+  if (!slot.has_addressed_entry() || !slot.is_delegated()) return;
+  FragmentMap& hints = slot.parent.partition->GetBoundary(slot.path).hints;
+  if (replaces_hints) hints.Remove({}, UINT64_MAX);
+  for (const pb::Route& hint : update.hints()) hints.Assign(ToFragment(hint));
+}
+
+// The remaining parts keep the version, which ranks them against the copies on other shards.
+void DropRange(Namespace& name_space, Partition& partition, HashRange range) {
+  const EntryId directory_id = partition.directory_id;
+  const HashRange old_range = partition.range;
+  const uint64_t version = partition.version;
+  const auto find_part = [&](NameHash hash) -> Partition& {
+    return *name_space.partitions().FindByDirectory(directory_id, hash);
+  };
+  if (range.first > old_range.first) {
+    CutPartition(name_space, find_part(range.first), range.first);
+    find_part(old_range.first).version = version;
+  }
+  if (range.last < old_range.last) {
+    CutPartition(name_space, find_part(range.first), range.last + 1);
+    find_part(old_range.last).version = version;
+  }
+  const Partition dropped = name_space.ExtractPartition(find_part(range.first));
+  name_space.store().AddGarbage(GarbageKind::kMigrated, {dropped.directory_key, dropped.range});
+}
+
+}  // namespace ridgeway

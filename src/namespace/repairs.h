@@ -1,0 +1,28 @@
+#pragma once
+
+#include "namespace/namespace.h"
+#include "protocol/recovery.pb.h"
+
+// The changes of pb::Repair that concern only the namespace. They find entries by pb::EntryAddress,
+// since the prefixes of a recovered shard may contradict each other. None releases a location, and
+// each does nothing if its subject is missing.
+namespace ridgeway {
+
+// Returns the partition that holds `entry`, or null.
+Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddress& entry);
+
+void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry);
+void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
+
+// Unless `may_rename_others`, does nothing if an entry is in the way.
+void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
+                     bool may_rename_others);
+
+// Unless `replaces_hints`, keeps the hints that have later versions.
+void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& update,
+                         bool replaces_hints);
+
+// Removes the part of `partition` from the first hash of `range`, which it contains, to the last.
+void DropRange(Namespace& name_space, Partition& partition, HashRange range);
+
+}  // namespace ridgeway

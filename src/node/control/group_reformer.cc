@@ -1,0 +1,117 @@
+#include "node/control/group_reformer.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "protocol/shard.pb.h"
+#include "raft/core/membership.h"
+#include "raft/incarnation.h"
+#include "shard/state/log_entry.h"
+
+namespace ridgeway {
+namespace {
+
+pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool is_leader) {
+  pb::ReplicaProbe::Replica replica;
+  replica.set_has_state(status.has_state && status.last_index > 0);
+  replica.set_is_leader(is_leader);
+  replica.set_term(status.term);
+  replica.set_last_term(status.last_term);
+  replica.set_last_index(status.last_index);
+  for (const NodeId voter : status.latest_membership.voters) replica.add_voters(voter);
+  for (const NodeId node : raft::ListMembers(status.latest_membership)) replica.add_members(node);
+  return replica;
+}
+
+}  // namespace
+
+Result<pb::ControlReply> GroupReformer::ProbeReplica(GroupId group) const {
+  pb::ControlReply reply;
+  pb::ReplicaProbe& probe = *reply.mutable_replica_probe();
+  probe.set_node(local_node_);
+  const LocalReplicas& replicas = dependencies_.replicas;
+  for (const raft::GroupStatus& status : replicas.host().GetGroupStatuses()) {
+    if (status.group != group) continue;
+    *probe.mutable_replica() =
+        DescribeReplica(status, replicas.FindLeaderHandler(group) != nullptr);
+  }
+  const ClusterMap& map = dependencies_.map;
+  probe.set_map_version(map.version());
+  probe.set_route_version(map.GetRouteVersion(group));
+  if (const pb::GroupRecord* record = map.FindGroup(group)) {
+    probe.set_observed_term(record->observed().term());
+    probe.set_observed_index(record->observed().applied_index());
+    *probe.mutable_observed_voters() = record->observed().voters();
+    for (const NodeId node : GetReplicaNodes(*record)) probe.add_replica_nodes(node);
+  }
+  for (const auto& [id, node] : map.nodes()) {
+    if (node.is_revoked()) probe.add_revoked_nodes(id);
+  }
+  return reply;
+}
+
+Result<pb::ControlReply> GroupReformer::ReformGroup(const pb::ReformGroupRequest& request) {
+  if (request.node() != local_node_) {
+    return MakeArgumentError("the request is for node {}, and this is node {}", request.node(),
+                             local_node_);
+  }
+  if (request.incarnation() == 0 || request.incarnation() > raft::kMaxIncarnation) {
+    return MakeArgumentError("incarnation {} is not between 1 and {}", request.incarnation(),
+                             raft::kMaxIncarnation);
+  }
+  const ClusterMap& map = dependencies_.map;
+  if (map.version() < request.min_map_version()) {
+    dependencies_.map_relay.ExpectVersion(request.min_map_version(), request.map_holder());
+    return Status(ErrorCode::kUnavailable,
+                  fmt::format("node {} does not have version {} of the cluster map yet",
+                              local_node_, request.min_map_version()));
+  }
+  if (map.FindGroup(request.group()) == nullptr) {
+    return Status(ErrorCode::kNotFound,
+                  fmt::format("the cluster has no shard {}", request.group()));
+  }
+  const std::string command = request.group() == kControllerGroup ? EncodeControllerCommand(request)
+                                                                  : EncodeShardCommand(request);
+  if (command.size() > raft::kMaxCommandBytes) {
+    return MakeArgumentError("the log entry has {} bytes; the limit is {}", command.size(),
+                             raft::kMaxCommandBytes);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      dependencies_.replicas.host().ReformGroup(request.group(), request.incarnation(), command));
+  spdlog::warn("event=group_reformed node={} group={} incarnation={}", local_node_, request.group(),
+               request.incarnation());
+  return pb::ControlReply();
+}
+
+std::string GroupReformer::EncodeControllerCommand(const pb::ReformGroupRequest& request) const {
+  pb::ControllerCommand command;
+  command.set_format_version(kControllerFormatVersion);
+  pb::ControllerRecovery& recovery = *command.mutable_recovery();
+  *recovery.mutable_newest_map() = dependencies_.map.CreateSnapshotWithoutRoutes();
+  *recovery.mutable_lost_nodes() = request.lost_nodes();
+  for (const NodeId node : request.lost_nodes()) {
+    pb::Event& event = *command.add_events();
+    event.set_wall_time_us(dependencies_.loop.GetWallTimeNs() / 1000);
+    event.set_kind("node_revoked");
+    event.set_description(fmt::format("node {}", node));
+    event.set_reason("the controller is recovered without it");
+  }
+  return command.SerializeAsString();
+}
+
+std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& request) const {
+  pb::ShardCommand command;
+  pb::BeginRecovery& begin = *command.mutable_begin_recovery();
+  const TimePoint now = dependencies_.loop.Now();
+  begin.set_incarnation(request.incarnation());
+  begin.set_issue_time_us(dependencies_.time.GetIssueTimeUs(now));
+  begin.set_wall_time_us(dependencies_.time.GetWallTime(now) / 1us);
+  std::string entry;
+  AppendFixed(LogEntryKind::kCommand, entry);
+  command.AppendToString(&entry);
+  return entry;
+}
+
+}  // namespace ridgeway

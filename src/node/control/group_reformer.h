@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "node/cluster_map/map_relay.h"
+#include "node/local_replicas.h"
+
+namespace ridgeway {
+
+// A node's part in the recovery of a group that has lost its majority. It needs no leader.
+class GroupReformer {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    ClusterTime& time;
+    const ClusterMap& map;
+    MapRelay& map_relay;
+    LocalReplicas& replicas;
+  };
+
+  GroupReformer(NodeId local_node, const Dependencies& dependencies)
+      : local_node_(local_node), dependencies_(dependencies) {}
+
+  Result<pb::ControlReply> ProbeReplica(GroupId group) const;
+  Result<pb::ControlReply> ReformGroup(const pb::ReformGroupRequest& request);
+
+ private:
+  std::string EncodeControllerCommand(const pb::ReformGroupRequest& request) const;
+  std::string EncodeShardCommand(const pb::ReformGroupRequest& request) const;
+
+  const NodeId local_node_;
+  const Dependencies dependencies_;
+};
+
+}  // namespace ridgeway

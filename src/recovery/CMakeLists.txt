@@ -1,0 +1,1 @@
+ridgeway_add_library(recovery ridgeway_shard)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "recovery/cluster_access.h"
+#include "recovery/repair_plan.h"
+
+namespace ridgeway::recovery {
+
+struct ReconciliationReport {
+  struct Shard {
+    int64_t last_write_time_us = 0;  // See pb::RecoveryState.
+    std::set<std::string> prefixes;  // Of its partitions afterwards.
+  };
+
+  std::map<ShardId, Shard> shards;  // Those that were offline.
+  Findings findings;
+  uint64_t duplicate_count = 0;  // Of the entries that were removed, since another shard has them.
+};
+
+// Repairs the offline shards until they form one valid tree with the others, which keep serving,
+// and then puts them online. Needs a leader for every shard. A new call continues an interrupted
+// one. After an error, `report` has the findings so far.
+Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report);
+
+}  // namespace ridgeway::recovery

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "recovery/cluster_access.h"
+
+namespace ridgeway::recovery {
+
+// Gives each of `groups` that has no leader a new incarnation, after revoking its lost nodes, and
+// waits for the leaders. A shard is then offline until Reconcile. Returns the executed requests.
+// Changes nothing if SelectSurvivor refuses a group, or if the controller has no leader and is not
+// among `groups`.
+Result<std::vector<pb::ReformGroupRequest>> ReformGroups(ClusterAccess& cluster,
+                                                         const std::set<GroupId>& groups,
+                                                         bool allows_empty);
+
+}  // namespace ridgeway::recovery

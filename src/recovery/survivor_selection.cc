@@ -1,0 +1,80 @@
+#include "recovery/survivor_selection.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "raft/incarnation.h"
+
+namespace ridgeway::recovery {
+namespace {
+
+using NodeList = google::protobuf::RepeatedField<uint32_t>;
+
+std::pair<uint64_t, uint64_t> GetLastPosition(const pb::ReplicaProbe& probe) {
+  if (!probe.replica().has_state()) return {};
+  return {probe.replica().last_term(), probe.replica().last_index()};
+}
+
+template <typename Projection>
+const pb::ReplicaProbe& FindMaximum(const ProbesByNode& probes, Projection project) {
+  const auto project_item = [&](const auto& item) { return std::invoke(project, item.second); };
+  return std::ranges::max_element(probes, {}, project_item)->second;
+}
+
+Status CheckMajorityIsLost(GroupId group, const NodeList& voters, const ProbesByNode& probes) {
+  std::vector<NodeId> answering_voters;
+  std::ranges::copy_if(voters, std::back_inserter(answering_voters),
+                       [&](NodeId voter) { return probes.contains(voter); });
+  if (2 * std::ssize(answering_voters) <= voters.size()) return {};
+  return MakeArgumentError(
+      "shard {} has not lost its majority: nodes {} of its voters [{}] answer; if it elects no "
+      "leader, stop those whose disks are old or damaged",
+      group, answering_voters, fmt::join(voters, ", "));
+}
+
+}  // namespace
+
+Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode& probes,
+                                              bool allows_empty) {
+  const pb::ReplicaProbe& newest_map = FindMaximum(probes, &pb::ReplicaProbe::map_version);
+  const pb::ReplicaProbe& survivor = FindMaximum(probes, GetLastPosition);
+  std::set<NodeId> members(newest_map.replica_nodes().begin(), newest_map.replica_nodes().end());
+  // An earlier membership of the survivor may name nodes that have left the group since.
+  const bool has_newest_membership =
+      GetLastPosition(survivor) >=
+      std::pair(newest_map.observed_term(), newest_map.observed_index());
+  if (has_newest_membership) {
+    members.insert(survivor.replica().members().begin(), survivor.replica().members().end());
+  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(
+      group, has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters(),
+      probes));
+  if (!survivor.replica().has_state() && !allows_empty) {
+    return MakeArgumentError(
+        "none of the nodes {} answers with a loaded replica of shard {}; start one, or pass "
+        "--allow-empty to give up all entries of the shard",
+        std::vector(members.begin(), members.end()), group);
+  }
+
+  const auto get_term = [](const pb::ReplicaProbe& probe) {
+    return std::max(probe.observed_term(), probe.replica().term());
+  };
+  pb::ReformGroupRequest request;
+  request.set_group(group);
+  request.set_node(survivor.replica().has_state()
+                       ? survivor.node()
+                       : FindMaximum(probes, std::not_fn(&pb::ReplicaProbe::has_replica)).node());
+  request.set_incarnation(raft::GetIncarnation(get_term(FindMaximum(probes, get_term))) + 1);
+  request.set_min_map_version(newest_map.map_version());
+  request.set_map_holder(newest_map.node());
+  for (const NodeId member : members) {
+    if (!probes.contains(member)) request.add_lost_nodes(member);
+  }
+  return request;
+}
+
+}  // namespace ridgeway::recovery

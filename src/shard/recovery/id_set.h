@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+// An encoded set of entry ids. The ids are ordered by their allocating shard and then by its
+// counter, and each run of consecutive ones takes two varints. The functions accept any bytes.
+namespace ridgeway {
+
+std::string EncodeIdSet(std::vector<EntryId> ids);
+
+// Returns the first `max_count` ids of `set`.
+std::vector<EntryId> DecodeIdSet(std::string_view set, size_t max_count);
+
+std::string UniteIdSets(std::string_view left_set, std::string_view right_set);
+std::string IntersectIdSets(std::string_view left_set, std::string_view right_set);
+
+}  // namespace ridgeway

@@ -1,0 +1,108 @@
+#include "shard/recovery/inventory.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "namespace/moved_entries.h"
+#include "namespace/relative_paths.h"
+#include "shard/recovery/id_set.h"
+
+namespace ridgeway {
+namespace {
+
+void DescribePartition(const ShardImage& image, const pb::Partition& partition,
+                       pb::ShardInventory& inventory) {
+  EntryLookup lookup;
+  for (const pb::Boundary& boundary : partition.boundaries()) {
+    FindRelativePath(image.tree, image.hash_seed, partition.directory_key(),
+                     boundary.relative_path(), lookup);
+    pb::ShardInventory::DelegatedDirectory& directory = *inventory.add_delegated_directories();
+    directory.set_id(boundary.directory_id());
+    directory.set_directory_key(lookup.entry.children_key);
+    directory.set_mtime_ns(lookup.entry.attributes.mtime_ns);
+  }
+  bool is_empty = true;
+  const pb::Route& route = partition.route();
+  image.tree.Scan({partition.directory_key(), route.first_hash()}, route.last_hash(),
+                  [&](const EntryKey&, const StoredEntry&) { return is_empty = false; });
+  if (is_empty) (*inventory.add_empty_partitions() = route).clear_prefix();
+}
+
+void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory& inventory) {
+  for (const pb::Transaction& record : metadata.transactions()) {
+    if (record.committed()) *inventory.add_committed_transactions() = record;
+  }
+  for (const pb::Intent& intent : metadata.intents()) {
+    const bool adds_entries = intent.has_staged() || !intent.destination().entries().empty();
+    if (!adds_entries || !HasAllChunks(intent)) continue;
+    pb::ShardInventory::IncomingIntent& incoming = *inventory.add_incoming_intents();
+    *incoming.mutable_transaction() = intent.transaction();
+    incoming.set_intent_id(intent.id());
+    if (intent.has_staged()) {
+      *incoming.mutable_imported_partition() = intent.staged().prepared().route();
+    } else {
+      incoming.set_renamed_id(GetMovedEntry(intent.destination().entries()).attributes.id);
+    }
+  }
+}
+
+void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
+             pb::ShardInventory& inventory) {
+  const std::vector<EntryId> decoded = DecodeIdSet(request.searched_ids(), kMaxSearchedIdCount);
+  const absl::flat_hash_set<EntryId> searched_ids(decoded.begin(), decoded.end());
+  std::vector<EntryId> ids;
+  if (request.includes_ids()) ids.reserve(image.tree.entry_count());
+  for (const pb::Partition& partition : image.metadata.space().partitions()) {
+    VisitRelativePaths(image.tree, {partition.directory_key(), GetRange(partition.route())},
+                       [&](std::string_view relative_path, const StoredEntry& entry) {
+                         if (request.includes_ids()) ids.push_back(entry.attributes.id);
+                         if (!searched_ids.contains(entry.attributes.id)) return;
+                         pb::EntryAddress& address = *inventory.add_found_entries();
+                         address.set_directory_id(partition.route().directory_id());
+                         address.set_relative_path(std::string(relative_path));
+                         address.set_id(entry.attributes.id);
+                       });
+  }
+  inventory.set_ids(EncodeIdSet(std::move(ids)));
+}
+
+pb::Partition DescribeGarbage(const EntryTree& tree, const pb::GarbageRange& garbage) {
+  pb::Partition partition;
+  partition.set_directory_key(garbage.directory_key());
+  const HashRange range{garbage.first_hash(), garbage.last_hash()};
+  SetFragment({range}, *partition.mutable_route());
+  VisitRelativePaths(tree, {garbage.directory_key(), range},
+                     [&](std::string_view relative_path, const StoredEntry& entry) {
+                       if (!entry.delegated) return;
+                       pb::Boundary& boundary = *partition.add_boundaries();
+                       boundary.set_relative_path(std::string(relative_path));
+                       boundary.set_directory_id(entry.attributes.id);
+                     });
+  return partition;
+}
+
+}  // namespace
+
+pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryRequest& request) {
+  const pb::NamespaceState& name_space = image.metadata.space();
+  pb::ShardInventory inventory;
+  inventory.set_shard(image.shard);
+  inventory.set_hash_seed(image.hash_seed);
+  *inventory.mutable_recovery() = image.metadata.recovery();
+  *inventory.mutable_space()->mutable_partitions() = name_space.partitions();
+  *inventory.mutable_space()->mutable_forwardings() = name_space.forwardings();
+  inventory.mutable_space()->set_id_base(name_space.id_base());
+  inventory.mutable_space()->set_version_clock(name_space.version_clock());
+  for (const pb::Partition& partition : name_space.partitions()) {
+    DescribePartition(image, partition, inventory);
+  }
+  DescribeTransactions(image.metadata, inventory);
+  if (request.includes_ids() || !request.searched_ids().empty()) ScanIds(image, request, inventory);
+  if (request.includes_ids() && inventory.recovery().is_offline()) {
+    for (const pb::GarbageRange& garbage : name_space.migrated_garbage()) {
+      *inventory.add_restorable_partitions() = DescribeGarbage(image.tree, garbage);
+    }
+  }
+  return inventory;
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "protocol/recovery.pb.h"
+#include "shard/state/shard_image.h"
+
+namespace ridgeway {
+
+// A request ignores its further `searched_ids`. This bounds the paths in one inventory.
+inline constexpr size_t kMaxSearchedIdCount = 1 << 15;
+
+// Walks all entries if `request` has `includes_ids` or `searched_ids`.
+pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryRequest& request);
+
+}  // namespace ridgeway

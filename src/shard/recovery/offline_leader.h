@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/shard_context.h"
+
+namespace ridgeway {
+
+// Leads a shard that is offline after the loss of its majority. It proposes one pb::RepairRequest
+// at a time and refuses all other calls, so no other shard acts on this one's out-of-date state.
+class OfflineLeader {
+ public:
+  explicit OfflineLeader(const ShardContext& context) : context_(context) {}
+
+  void HandleCall(std::string_view bytes, raft::CallCallback respond);
+  void OnCommandApplied(const pb::ShardReply& result);
+
+ private:
+  struct ActiveRequest {
+    pb::RepairRequest request;
+    raft::CallCallback respond;
+    bool is_reclaiming = false;
+  };
+
+  void ProposeNextCommand(ActiveRequest& active);
+
+  const ShardContext& context_;
+  std::optional<ActiveRequest> active_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,206 @@
+#include <absl/algorithm/container.h>
+
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "base/path.h"
+#include "namespace/repairs.h"
+#include "shard/state/apply_command.h"
+
+// The commands of a recovery from a lost majority.
+namespace ridgeway {
+namespace {
+
+// Exceeds the ids, intents and transactions that the lost part of the log may have numbered.
+constexpr uint32_t kSkippedNumberCount = UINT32_MAX;
+
+// A record that is out of date may name an intent whose chunks or whose key range do not permit it.
+bool CanCommit(const Namespace& name_space, const pb::Intent& intent) {
+  if (!HasAllChunks(intent)) return false;
+  if (!intent.has_staged()) return true;
+  const pb::Partition& prepared = intent.staged().prepared();
+  const HashRange range = GetRange(prepared.route());
+  return name_space.partitions().FindFragments(prepared.route().directory_id(), range).empty() &&
+         (!intent.staged().has_inline_entries() ||
+          name_space.store().IsEmpty({prepared.directory_key(), range}));
+}
+
+void CommitIntents(ShardState& state, const pb::CommitIntents& commit) {
+  pb::Resolve resolve;
+  *resolve.mutable_transaction() = commit.transaction();
+  for (const pb::Intent* intent : state.intents.FindByTransaction(commit.transaction())) {
+    if (absl::c_linear_search(commit.intent_ids(), intent->id()) &&
+        CanCommit(state.name_space, *intent)) {
+      RIDGEWAY_COVER("recovery.intent_committed");
+      resolve.add_committed_intent_ids(intent->id());
+    }
+  }
+  ApplyResolve(state, resolve);
+}
+
+// Other shards abort their intents when this one is online and reports no record.
+void AbortTransactions(ShardState& state) {
+  while (!state.intents.intents().empty()) {
+    pb::Resolve abort;
+    *abort.mutable_transaction() = state.intents.intents().begin()->second.transaction();
+    ApplyResolve(state, abort);
+  }
+  for (const auto& [number, record] : state.transactions) {
+    if (Partition* partition = state.FindExportedPartition(number)) partition->outgoing = {};
+  }
+  state.transactions.clear();
+}
+
+// Returns the partition that has the first hash and the version of `route`, or null.
+Partition* FindUnchangedPartition(const Namespace& name_space, const pb::Route& route) {
+  Partition* partition =
+      name_space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
+  return partition != nullptr && partition->version == route.version() ? partition : nullptr;
+}
+
+void SetPrefix(Namespace& name_space, const pb::Route& route) {
+  Partition* partition = FindUnchangedPartition(name_space, route);
+  if (partition == nullptr) return;
+  Partition renamed = name_space.ExtractPartition(*partition);
+  renamed.prefix = route.prefix();
+  renamed.outgoing = {};
+  name_space.InsertPartition(std::move(renamed));
+}
+
+void DropRangeIfPermitted(ShardState& state, const pb::Route& route) {
+  Partition* partition = FindUnchangedPartition(state.name_space, route);
+  if (partition == nullptr || route.first_hash() > route.last_hash()) return;
+  if (state.recovery.is_offline() ||
+      state.name_space.store().IsEmpty({partition->directory_key, partition->range})) {
+    DropRange(state.name_space, *partition, GetRange(route));
+  }
+}
+
+void AddPartition(Namespace& name_space, const pb::Partition& message, bool restores_garbage) {
+  Partition partition = Partition::FromProto(message);
+  if (!name_space.partitions().FindFragments(partition.directory_id, partition.range).empty()) {
+    return;
+  }
+  // Garbage could have the partition's key, and its reclamation would then erase new entries.
+  if (restores_garbage
+          ? name_space.store().CancelMigratedGarbage({partition.directory_key, partition.range})
+          : !name_space.store().HasGarbage()) {
+    name_space.InsertPartition(std::move(partition));
+  }
+}
+
+void ResetRoutes(Namespace& name_space, uint64_t version) {
+  name_space.forwardings().clear();
+  name_space.ObserveVersion(version);
+  for (Partition* partition : name_space.partitions().FindBelow("/")) partition->version = version;
+}
+
+void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
+  Namespace& name_space = state.name_space;
+  switch (repair.kind_case()) {
+    case pb::Repair::kAbortTransactions:
+      return AbortTransactions(state);
+    case pb::Repair::kDelegateDirectory:
+      return DelegateDirectoryAt(name_space, repair.delegate_directory());
+    case pb::Repair::kRemoveEntry:
+      return RemoveEntryAt(name_space, repair.remove_entry());
+    case pb::Repair::kCreatePartition:
+      return AddPartition(name_space, repair.create_partition(), /*restores_garbage=*/false);
+    case pb::Repair::kRestorePartition:
+      return AddPartition(name_space, repair.restore_partition(), /*restores_garbage=*/true);
+    case pb::Repair::kResetRoutes:
+      return ResetRoutes(name_space, repair.reset_routes());
+    case pb::Repair::kAddForwarding:
+      return name_space.forwardings()[repair.add_forwarding().directory_id()].Assign(
+          ToFragment(repair.add_forwarding()));
+    case pb::Repair::kRaiseIdBase:
+      return name_space.RaiseIdBase(repair.raise_id_base());
+    case pb::Repair::kGoOnline:
+      return state.recovery.set_is_offline(false);
+    default:
+      return;
+  }
+}
+
+void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
+  const bool is_offline = state.recovery.is_offline();
+  switch (repair.kind_case()) {
+    case pb::Repair::kCommitIntents:
+      return CommitIntents(state, repair.commit_intents());
+    case pb::Repair::kAttachDirectory:
+      return AttachDirectory(state.name_space, repair.attach_directory(), is_offline);
+    case pb::Repair::kUpdateHints:
+      return UpdateBoundaryHints(state.name_space, repair.update_hints(), is_offline);
+    case pb::Repair::kSetPrefix:
+      return SetPrefix(state.name_space, repair.set_prefix());
+    case pb::Repair::kDropRange:
+      return DropRangeIfPermitted(state, repair.drop_range());
+    default:
+      if (is_offline) ApplyOfflineRepair(state, repair);
+  }
+}
+
+// On an online shard, returns true if the subject of `repair` has moved away, or if a migration or
+// a transaction between online shards depends on it.
+bool HasConflict(const ShardState& state, const pb::Repair& repair,
+                 absl::Span<const ShardId> offline_shards) {
+  const auto is_locked = [&](const Partition* partition, std::string_view relative_path) {
+    return partition == nullptr || partition->outgoing.held ||
+           FindLockConflict(state, JoinPath(partition->prefix, relative_path),
+                            repair.has_update_hints() ? LockScope::kPath : LockScope::kSubtree, {},
+                            offline_shards);
+  };
+  if (repair.has_attach_directory() || repair.has_update_hints()) {
+    const pb::EntryAddress& entry =
+        (repair.has_update_hints() ? repair.update_hints() : repair.attach_directory()).entry();
+    return is_locked(FindPartitionOfEntry(state.name_space, entry), entry.relative_path());
+  }
+  if (!repair.has_set_prefix() && !repair.has_drop_range()) return false;
+  const pb::Route& route = repair.has_set_prefix() ? repair.set_prefix() : repair.drop_range();
+  return is_locked(FindUnchangedPartition(state.name_space, route), {});
+}
+
+}  // namespace
+
+void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
+  pb::RecoveryState& recovery = state.recovery;
+  // The survivor may also be behind an earlier recovery.
+  for (uint64_t incarnation = recovery.incarnation(); incarnation < begin.incarnation();
+       ++incarnation) {
+    if (!IsBugInjected("recovery_reuses_ids")) state.name_space.AllocateIds(kSkippedNumberCount);
+    state.last_intent_id += kSkippedNumberCount;
+    state.last_transaction_number += kSkippedNumberCount;
+  }
+  const int64_t newest_issue_time_us = state.retries.FindNewestIssueTimeUs();
+  if (!recovery.is_offline()) {
+    const int64_t issue_time_lead_us = begin.issue_time_us() - begin.wall_time_us();
+    recovery.set_last_write_time_us(
+        newest_issue_time_us == 0 ? 0 : newest_issue_time_us - issue_time_lead_us);
+  }
+  recovery.set_incarnation(begin.incarnation());
+  recovery.set_is_offline(true);
+  // A client may still retry a write that the lost part of the log has executed.
+  if (IsBugInjected("recovery_keeps_earlier_writes")) return;
+  state.retries.AdvanceWatermark(std::max(begin.issue_time_us(), newest_issue_time_us + 1));
+}
+
+CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {
+  pb::RecoveryState& recovery = state.recovery;
+  const bool is_offline = recovery.is_offline();
+  if (request.has_repair_count() != is_offline ||
+      (is_offline && request.repair_count() != recovery.repair_count())) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                      "the shard has changed since its inventory");
+  }
+  if (is_offline) recovery.set_repair_count(recovery.repair_count() + 1);
+  for (const pb::Repair& repair : request.repairs()) {
+    if (!is_offline && HasConflict(state, repair, request.offline_shards())) {
+      RIDGEWAY_COVER("recovery.repair_meets_conflict");
+      return CommandResult::FromOutcome(pb::ShardReply::CONFLICT,
+                                        "a transaction or a migration locks the path");
+    }
+    ApplySingleRepair(state, repair);
+  }
+  return {};
+}
+
+}  // namespace ridgeway
