@@ -19,10 +19,10 @@ constexpr size_t kMaxReasonBytes = 256;
 
 // A record has the key of its last sequence, so a scan from any of its sequences finds it.
 EntryKey MakeRecordKey(uint64_t sequence, std::string_view name = "g") {
-  return {1 + (sequence >> 32), static_cast<NameHash>(sequence), name};
+  return {MakeEntryId(kControllerGroup, sequence >> 32), static_cast<NameHash>(sequence), name};
 }
 
-uint64_t GetSequence(const EntryKey& key) { return (key.directory - 1) << 32 | key.hash; }
+uint64_t GetSequence(const EntryKey& key) { return key.directory >> 16 << 32 | key.hash; }
 
 bool IsLess(const Location& left, const Location& right) {
   return std::tie(left.object, left.server) < std::tie(right.object, right.server);
@@ -32,6 +32,10 @@ bool IsLess(const Location& left, const Location& right) {
 
 GarbageQueue::GarbageQueue(const pb::GarbageQueueState& state)
     : header_(state.header()), tail_(ToLocations(state.tail())) {}
+
+bool GarbageQueue::IsRecordKey(const EntryKey& key) {
+  return key.directory == MakeRecordKey(GetSequence(key)).directory;
+}
 
 pb::GarbageQueueState GarbageQueue::SaveState() const {
   pb::GarbageQueueState state;
@@ -126,25 +130,24 @@ void GarbageQueue::Scan(uint64_t first, uint64_t end, const EntryTree& tree,
 bool GarbageQueue::ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree,
                                RunVisitor visitor) {
   bool continues = first < end;
-  for (EntryKey start = MakeRecordKey(first, "");
-       continues && start.directory <= MakeRecordKey(end + kRecordLocationCount).directory;
-       start = {start.directory + 1}) {
-    tree.Scan(start, kMaxNameHash, [&](const EntryKey& key, const StoredEntry& record) {
-      const std::vector<Location>& locations = record.attributes.locations;
-      const uint64_t sequence = GetSequence(key) + 1 - locations.size();
-      return continues = sequence < end && visitor(sequence, locations);
-    });
+  // Each iteration scans the records that share a directory key.
+  for (uint64_t start = first; continues && start < end + kRecordLocationCount;
+       start = (start | kMaxNameHash) + 1) {
+    tree.Scan(MakeRecordKey(start, ""), kMaxNameHash,
+              [&](const EntryKey& key, const StoredEntry& record) {
+                const std::vector<Location>& locations = record.attributes.locations;
+                const uint64_t sequence = GetSequence(key) + 1 - locations.size();
+                return continues = sequence < end && visitor(sequence, locations);
+              });
   }
   return continues;
 }
 
 void GarbageQueue::PutRecord(uint64_t first, std::span<const Location> locations, EntryTree& tree) {
   if (locations.empty()) return;
-  const EntryKey key = MakeRecordKey(first + locations.size() - 1);
-  RIDGEWAY_CHECK(key.directory < kRootId);
   StoredEntry record;
   record.attributes.locations.assign(locations.begin(), locations.end());
-  tree.Put(key, record);
+  tree.Put(MakeRecordKey(first + locations.size() - 1), record);
   header_.set_record_count(header_.record_count() + 1);
 }
 

@@ -12,9 +12,9 @@ namespace ridgeway {
 // The locations that a shard's files have released, until a reader acknowledges them.
 // Deterministic.
 //
-// Runs of consecutive locations are records in the shard's entry tree, under directory keys below
-// kRootId. So they share its snapshots, its compaction and its memory account. Each method takes
-// that tree.
+// Runs of consecutive locations are records in the shard's entry tree, so they share its snapshots,
+// its compaction and its memory account. Each method takes that tree. Their directory keys are ids
+// of shard 0 below 2^48, which no shard allocates with any id base.
 class GarbageQueue {
  public:
   // Gets the sequence of `locations[0]`. Returning false ends the scan.
@@ -25,6 +25,8 @@ class GarbageQueue {
 
   GarbageQueue() = default;
   explicit GarbageQueue(const pb::GarbageQueueState& state);
+
+  static bool IsRecordKey(const EntryKey& key);
 
   pb::GarbageQueueState SaveState() const;
 
