@@ -49,7 +49,8 @@ enum class DatagramType : uint8_t {
   kRequestFrame = 1,
   kIdentity = 2,  // The encoded Identity, in answer to kIdentityRequired.
   kPing = 3,
-  kAddressProof = 4,  // Only presents the address token, in answer to kAddressChallenge.
+  kAddressProof = 4,        // Only presents the address token, in answer to kAddressChallenge.
+  kPaddedRequestFrame = 5,  // See PadFrame.
   kReplyFrame = 129,
   kIdentityRequired = 130,  // The node does not know the ticket's credential id.
   kTicketRejected = 131,    // The client must fetch a new ticket, which fails with the cause.
@@ -87,7 +88,7 @@ inline constexpr size_t kFragmentBytes = kMaxDatagramBytes - sizeof(ReplyHeader)
 inline constexpr size_t kMaxFragmentCount = (kMaxReplyFrameBytes - 1) / kFragmentBytes + 1;
 
 static_assert(sizeof(RequestHeader) == 80 && sizeof(ReplyHeader) == 24);
-static_assert(sizeof(RequestHeader) + kMaxDatagramFrameBytes + kTagBytes <= kMaxDatagramBytes);
+static_assert(sizeof(RequestHeader) + kMaxDatagramFrameBytes + kTagBytes == kMaxDatagramBytes);
 
 template <typename Structure>
 requires std::has_unique_object_representations_v<Structure> std::string_view ViewBytes(
@@ -123,6 +124,23 @@ std::optional<Header> ParseHeader(std::string_view datagram) {
 }
 
 using PayloadBuffer = std::array<char, kMaxDatagramBytes>;
+
+// The segments of one message must have equal sizes. Extends a nearly full `frame` to
+// kMaxDatagramFrameBytes in `buffer`, with bytes whose value is their count. Returns any other
+// frame unchanged.
+inline std::string_view PadFrame(std::string_view frame, PayloadBuffer& buffer) {
+  const size_t padding_bytes = kMaxDatagramFrameBytes - frame.size();
+  if (padding_bytes > UINT8_MAX) return frame;
+  std::memcpy(buffer.data(), frame.data(), frame.size());
+  std::memset(buffer.data() + frame.size(), static_cast<int>(padding_bytes), padding_bytes);
+  return {buffer.data(), kMaxDatagramFrameBytes};
+}
+
+// Returns nothing if `payload` is not a result of PadFrame.
+inline std::optional<std::string_view> RemovePadding(std::string_view payload) {
+  if (payload.size() != kMaxDatagramFrameBytes) return std::nullopt;
+  return payload.substr(0, payload.size() - static_cast<uint8_t>(payload.back()));
+}
 
 // `header` is the result of ParseHeader(datagram). Returns the payload, decrypted into `buffer`.
 template <typename Header>

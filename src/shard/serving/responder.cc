@@ -16,14 +16,39 @@ std::string Responder::EncodeRoutes(const ClientOrigin& origin, const Request& r
   update.Clear();
   if (partition != nullptr) {
     *update.add_shard_routes() = partition->GetRoute(name_space.shard());
+    if (!RecordCorrection(request.route, partition->directory_id, disposition)) return {};
   } else if (disposition == Disposition::kNotOwner) {
     ++context_.metrics.redirect_count;
     const RouteKey key = GetRouteKey(name_space.hash_seed(), request);
     AddPackedRedirect(name_space, key, request.route, update);
+    const bool has_shard_route = !update.shard_routes().empty();
+    if (has_shard_route &&
+        !RecordCorrection(request.route, update.shard_routes(0).directory_id(), disposition)) {
+      update.clear_packed_fragments();
+      return update.SerializeAsString();
+    }
+    if (!has_shard_route) {
+      std::optional<pb::Route> owner = context_.node.cluster.FindRoute(key);
+      if (owner && origin.principal->Permits(owner->prefix(), Access::kRead) &&
+          !RecordCorrection(request.route, owner->directory_id(), disposition)) {
+        *update.add_table_routes() = *std::move(owner);
+        return update.SerializeAsString();
+      }
+    }
     AddTableRoutes(context_.node.cluster, key, *origin.principal, update);
   }
   context_.node.cluster.AddLocations(name_space.shard(), update);
   return update.SerializeAsString();
+}
+
+// All requests of a batch have the same stale routes, and the fragments of one directory with the
+// addresses of their shards can take thirty times the bytes of an answer.
+bool Responder::RecordCorrection(const RouteHint& hint, EntryId directory_id,
+                                 Disposition disposition) {
+  const Correction correction{hint.directory_id, hint.version, directory_id, disposition};
+  if (std::ranges::find(frame_corrections_, correction) != frame_corrections_.end()) return false;
+  frame_corrections_.push_back(correction);
+  return true;
 }
 
 void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, Reply reply,
@@ -38,6 +63,9 @@ void Responder::EncodeReply(const ClientOrigin& origin, const Request& request, 
   if (partition != nullptr && partition->directory_id == request.route.directory_id &&
       partition->version == request.route.version) {
     partition = nullptr;
+  }
+  if (std::exchange(corrected_frame_, &output) != &output || output.empty()) {
+    frame_corrections_.clear();
   }
   std::string routes;
   if (partition != nullptr || reply.disposition == Disposition::kNotOwner ||

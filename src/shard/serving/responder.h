@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "shard/serving/admission.h"
 #include "shard/serving/reply_sender.h"
@@ -40,13 +41,27 @@ class Responder {
   bool AcceptLongPathFrame(const ClientOrigin& origin, std::string_view frame);
 
  private:
+  struct Correction {
+    EntryId stale_directory_id = 0;
+    uint64_t stale_version = 0;
+    EntryId directory_id = 0;
+    Disposition disposition = Disposition::kAnswered;
+
+    bool operator==(const Correction&) const = default;
+  };
+
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,
                            Disposition disposition, const Partition* partition);
 
+  // Returns false if an earlier reply of the frame has corrected `hint` to `directory_id`.
+  bool RecordCorrection(const RouteHint& hint, EntryId directory_id, Disposition disposition);
+
   const ShardContext& context_;
   Admission& admission_;
   pb::RouteUpdate route_update_;  // Reused, so that a redirect allocates no submessages.
+  const std::string* corrected_frame_ = nullptr;  // Only compared.
+  std::vector<Correction> frame_corrections_;
   ReplySender sender_{context_.loop, context_.node.client_port, context_.node.cluster};
 };
 

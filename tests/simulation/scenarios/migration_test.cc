@@ -158,6 +158,36 @@ TEST(MigrationScenarioTest, ListingSurvivesSplitMergeDeletesAndFailover) {
   }
 }
 
+// A worker that was idle during a split sends its whole next batch to the former owner.
+TEST(RedirectTest, BatchGetsTheFragmentsOfADirectoryOnceInAFrame) {
+  constexpr size_t kFileCount = 256;
+  Scenario test;
+  test.MkdirOnShard("/d", 2);
+  test.CreateFiles("/d", kFileCount);
+  AsyncClient* const worker = test.ReplaceClient();
+  test.Split("/d", 16);
+  test.WaitUntilQuiescent();
+  test.UseClient(worker);
+  size_t reply_bytes = 0;
+  test.simulator().GetNetwork().SetFilter([&](const Message& message) {
+    if (message.kind == MessageKind::kClientReply) reply_bytes += message.bytes.size();
+    return true;
+  });
+  std::vector<std::string> paths(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    paths[index] = fmt::format("/d/file-{}", index);
+  }
+  test.Wait(test.StartOnLoop([&](AsyncClient& client, const auto& done) {
+    client.LookupMany(paths, {}, [done](const std::vector<Result<Entry>>& entries) {
+      EXPECT_TRUE(std::ranges::all_of(entries, &Result<Entry>::ok));
+      done(ErrorCode::kOk);
+    });
+  }));
+  test.simulator().GetNetwork().SetFilter(nullptr);
+  EXPECT_GT(worker->GetStatistics().redirect_count, kFileCount / 2);
+  EXPECT_LT(reply_bytes, 200 * kFileCount);
+}
+
 TEST(BoundaryMergingTest, FirstLeaderOfEachShardEnablesIt) {
   Scenario test;
   for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {

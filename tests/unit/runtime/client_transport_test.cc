@@ -44,7 +44,7 @@ TEST_F(ClientTransportTest, GrantsLargerThanADatagramReachAnotherNode) {
 }
 
 TEST_F(ClientTransportTest, LargeRepliesUseSeveralDatagrams) {
-  constexpr size_t kOffloadBytes = SendBatch::kMaxSegmentCount * kFragmentBytes;
+  constexpr size_t kOffloadBytes = kMaxSegmentCount * kFragmentBytes;
   TestNode& node = StartNode();
   TestClient& client = StartClient();
   for (const size_t size : {size_t{0}, kFragmentBytes, kFragmentBytes + 1, 2 * kFragmentBytes,
@@ -52,6 +52,34 @@ TEST_F(ClientTransportTest, LargeRepliesUseSeveralDatagrams) {
     EXPECT_EQ(Call(client, node.address, "size " + std::to_string(size)), MakePattern(size));
     EXPECT_EQ(node.last_origin.connection_id, 0U);
   }
+}
+
+TEST_F(ClientTransportTest, PaddingIsRemovedFromFramesOfEverySize) {
+  TestNode& node = StartNode();
+  TestClient& client = StartClient();
+  for (size_t size = kMaxDatagramFrameBytes - 260; size <= kMaxDatagramFrameBytes; ++size) {
+    ASSERT_EQ(Call(client, node.address, MakePattern(size)), MakePattern(size));
+    EXPECT_EQ(node.last_origin.connection_id, 0U);
+  }
+}
+
+TEST_F(ClientTransportTest, SegmentsOfABatchReachTheirNodeAndDestination) {
+  TestNode& node = StartNode();
+  TestNode& other = StartNode();
+  TestClient& client = StartClient();
+  ASSERT_EQ(Call(client, node.address, "first"), "first");
+  ASSERT_EQ(Call(client, other.address, "first"), "first");
+  const std::string frame = MakePattern(kMaxDatagramFrameBytes - 50);
+  for (size_t count = 0; count < kMaxSegmentCount + 2; ++count) {
+    client.SendDatagram(node.address, frame, 7);
+  }
+  client.SendDatagram(node.address, frame, 8);
+  for (int count = 0; count < 20; ++count) client.SendDatagram(other.address, frame, 8);
+  EXPECT_TRUE(WaitUntil([&] {
+    return std::ranges::count(node.destinations, 7U) == kMaxSegmentCount + 2 &&
+           std::ranges::count(node.destinations, 8U) == 1 &&
+           std::ranges::count(other.destinations, 8U) == 20;
+  }));
 }
 
 TEST_F(ClientTransportTest, LargeRequestsTravelOverTcp) {

@@ -45,6 +45,11 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
   if (!OpenSocketFor(node)) return;
   const bool is_write = type == DatagramType::kRequestFrame && !payload.empty() &&
                         IsWrite(static_cast<Operation>(payload.front()));
+  PayloadBuffer buffer;
+  if (type == DatagramType::kRequestFrame) {
+    const std::string_view frame = std::exchange(payload, PadFrame(payload, buffer));
+    if (payload.size() > frame.size()) type = DatagramType::kPaddedRequestFrame;
+  }
   const RequestHeader header{.type = type,
                              .is_write = is_write,
                              .destination = destination,
@@ -52,9 +57,10 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                              .salt = salt_,
                              .address_tokens = address_tokens_,
                              .nonce = resources_.nonces.GenerateNonce()};
-  SealDatagram(*session_key_, header, payload,
-               resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_),
-                                                 GetDatagramSize<RequestHeader>(payload.size())));
+  SealDatagram(
+      *session_key_, header, payload,
+      resources_.send_queue.AddDatagram(socket_, SocketAddress::FromAddress(node, family_), header,
+                                        GetDatagramSize<RequestHeader>(payload.size())));
   const TimePoint now = resources_.loop.Now();
   expects_one_reply_ = !awaits_reply_ && now - last_send_time_ >= kMinIdleTime;
   awaits_reply_ = true;

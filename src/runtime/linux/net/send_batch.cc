@@ -1,7 +1,5 @@
 #include "runtime/linux/net/send_batch.h"
 
-#include <netinet/udp.h>
-
 #include "base/check.h"
 #include "runtime/security/envelope.h"
 
@@ -10,19 +8,6 @@ namespace {
 
 constexpr size_t kDataBytes = 128 << 10;
 
-template <typename Value>
-void AppendControlMessage(int level, int type, const Value& value, msghdr& message) {
-  auto* header =
-      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
-  header->cmsg_len = CMSG_LEN(sizeof(value));
-  header->cmsg_level = level;
-  header->cmsg_type = type;
-  std::memcpy(CMSG_DATA(header), &value, sizeof(value));
-  message.msg_controllen += CMSG_SPACE(sizeof(value));
-}
-
-bool IsSegmented(const msghdr& message) { return message.msg_iov->iov_len > kMaxDatagramBytes; }
-
 }  // namespace
 
 SendBatch::SendBatch(LinuxEventLoop& loop, const Descriptor& socket)
@@ -30,7 +15,7 @@ SendBatch::SendBatch(LinuxEventLoop& loop, const Descriptor& socket)
       socket_(socket),
       family_(GetFamily(GetLocalAddress(socket))),
       is_wildcard_(IsWildcard(GetLocalAddress(socket))),
-      has_segmentation_offload_(SetSocketOption(socket, SOL_UDP, UDP_SEGMENT, 0)),
+      has_segmentation_offload_(HasSegmentationOffload(socket)),
       data_(kDataBytes) {
   SetFragmentationAllowed(socket, false);
 }
@@ -52,9 +37,7 @@ char* SendBatch::AddDatagrams(const Address& destination, const Address& source,
              .msg_iovlen = 1,
              .msg_control = slot.control};
   if (is_wildcard_) AddSourceAddress(source, message);
-  if (IsSegmented(message)) {
-    AppendControlMessage(SOL_UDP, UDP_SEGMENT, uint16_t{kMaxDatagramBytes}, message);
-  }
+  AppendSegmentSize(message);
   return data;
 }
 
@@ -80,12 +63,10 @@ void SendBatch::Flush() {
 void SendBatch::SendAll() {
   for (size_t index = 0; index < message_count_;) {
     const msghdr& message = messages_[index].msg_hdr;
-    // A kernel without the offload would ignore the segment size and send one large datagram.
     const size_t count = has_segmentation_offload_ ? message_count_ - index : !IsSegmented(message);
     const int sent_count = sendmmsg(socket_.get(), &messages_[index], count, 0);
     if (sent_count < 0 && errno == EMSGSIZE && AllowFragmentation()) continue;
-    // The offload also fails on a route with a small MTU or without checksum offload.
-    if (sent_count <= 0 && IsSegmented(message)) SendSegmentsSeparately(message);
+    if (sent_count <= 0 && IsSegmented(message)) SendSegmentsSeparately(socket_, message);
     index += std::max(sent_count, 1);
   }
   message_count_ = 0;
@@ -97,18 +78,6 @@ bool SendBatch::AllowFragmentation() {
   if (std::exchange(is_fragmentation_allowed_, true)) return false;
   SetFragmentationAllowed(socket_, true);
   return true;
-}
-
-void SendBatch::SendSegmentsSeparately(msghdr message) {
-  const iovec whole = *message.msg_iov;
-  message.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));
-  for (size_t offset = 0; offset < whole.iov_len; offset += kMaxDatagramBytes) {
-    *message.msg_iov = {static_cast<char*>(whole.iov_base) + offset,
-                        std::min(kMaxDatagramBytes, whole.iov_len - offset)};
-    while (sendmsg(socket_.get(), &message, 0) < 0) {
-      if (errno != EMSGSIZE || !AllowFragmentation()) return;
-    }
-  }
 }
 
 }  // namespace ridgeway

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/linux/loop/linux_event_loop.h"
-#include "runtime/linux/net/socket.h"
+#include "runtime/linux/net/segmentation.h"
 
 namespace ridgeway {
 
@@ -12,9 +12,6 @@ namespace ridgeway {
 // is full. A datagram that the kernel refuses is lost.
 class SendBatch final : private LinuxEventLoop::Flusher {
  public:
-  // The most that one UDP segmentation offload (GSO) message can carry.
-  static constexpr size_t kMaxSegmentCount = 53;
-
   // `socket` is bound, and outlives the batch.
   SendBatch(LinuxEventLoop& loop, const Descriptor& socket);
   ~SendBatch() override { loop_.CancelFlush(this); }
@@ -30,13 +27,12 @@ class SendBatch final : private LinuxEventLoop::Flusher {
   struct Slot {
     SocketAddress destination;
     iovec data;
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))];
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(in6_pktinfo)) + kSegmentControlBytes];
   };
 
   void Flush() override;
   void SendAll();
   bool AllowFragmentation();
-  void SendSegmentsSeparately(msghdr message);
   void AddSourceAddress(const Address& source, msghdr& message) const;
 
   LinuxEventLoop& loop_;

@@ -51,6 +51,17 @@ inline Address GetLocalAddress(const Descriptor& socket) {
 }
 
 template <typename Value>
+void AppendControlMessage(int level, int type, const Value& value, msghdr& message) {
+  auto* header =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  header->cmsg_len = CMSG_LEN(sizeof(value));
+  header->cmsg_level = level;
+  header->cmsg_type = type;
+  std::memcpy(CMSG_DATA(header), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+template <typename Value>
 std::optional<Value> FindControlMessage(msghdr& message, int level, int type) {
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
        header = CMSG_NXTHDR(&message, header)) {

@@ -69,7 +69,10 @@ bool DatagramServer::ProcessDatagram(size_t index) {
   const auto ticket = access_control_.ResolveTicket(header->ticket);
   if (!ticket) return false;
   const SecretKey client_key = DeriveKey(ticket->session_key, header->salt);
-  const auto payload = OpenDatagram(client_key, *header, datagram, payload_);
+  auto payload = OpenDatagram(client_key, *header, datagram, payload_);
+  if (payload && header->type == DatagramType::kPaddedRequestFrame) {
+    payload = RemovePadding(*payload);
+  }
   if (!payload) return false;
 
   const AddressToken missing_token = ValidateSource(index, *header);
@@ -83,6 +86,7 @@ bool DatagramServer::ProcessDatagram(size_t index) {
   }
   switch (header->type) {
     case DatagramType::kRequestFrame:
+    case DatagramType::kPaddedRequestFrame:
       if (credential == nullptr) {
         EnqueueFrame({header->ticket.credential_id, header->destination, origin,
                       std::string(*payload), GetArrivalTime(index)});
@@ -196,8 +200,8 @@ void DatagramServer::SendDatagrams(const ClientOrigin& origin, DatagramType type
                      .reply_id = next_reply_id_++,
                      .address_token = context.missing_token};
   statistics_.sent_datagram_count += fragment_count;
-  for (size_t first = 0; first < fragment_count; first += SendBatch::kMaxSegmentCount) {
-    const size_t count = std::min(fragment_count - first, SendBatch::kMaxSegmentCount);
+  for (size_t first = 0; first < fragment_count; first += kMaxSegmentCount) {
+    const size_t count = std::min(fragment_count - first, kMaxSegmentCount);
     const std::string_view part = payload.substr(first * kFragmentBytes, count * kFragmentBytes);
     char* const output =
         replies_->AddDatagrams(origin.address, context.local_address,
