@@ -309,7 +309,9 @@ void ClusterMember::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
 void ClusterMember::OnGroupChanged(GroupId group) {
   const NodeId leader = replicas_.FindLeader(group).value_or(kNoNode);
   caller_.SetLeader(group, leader);
-  if (leader == id()) reporter_.ReportSoon();
+  if (leader != id()) return;
+  reporter_.ReportSoon();
+  if (group != kControllerGroup) hot_reads_.OnLeadershipAcquired(group);
 }
 
 std::vector<NodeId> ClusterMember::GetReplicaPeers() const {

@@ -1,6 +1,7 @@
 #include "routing/hot_shard_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeway {
 namespace {
@@ -15,6 +16,22 @@ uint16_t HashPlan(const ReadPlan& plan) {
   return static_cast<uint16_t>((hash ^ hash >> 32) * kMultiplier >> 48);
 }
 
+// Omits the prefix that the IP address shares with that of `previous`.
+void AppendAddress(const Address& address, const Address& previous, std::string& output) {
+  const auto* const suffix = std::ranges::mismatch(address.ip, previous.ip).in1;
+  AppendVarint(address.ip.end() - suffix, output);
+  output.append(suffix, address.ip.end());
+  AppendFixed(address.port, output);
+}
+
+Address ReadAddress(ByteReader& reader, const Address& previous) {
+  Address address = previous;
+  const std::string_view suffix = reader.ReadRaw(reader.ReadBoundedVarint(address.ip.size()));
+  std::ranges::copy(suffix, address.ip.end() - suffix.size());
+  address.port = reader.ReadFixed<uint16_t>();
+  return address;
+}
+
 bool DecodeReadPlan(ByteReader& reader, TimePoint now, ReadPlan& plan) {
   plan.shard = reader.ReadBoundedVarint(kMaxShard);
   plan.version = reader.ReadVarint();
@@ -23,13 +40,8 @@ bool DecodeReadPlan(ByteReader& reader, TimePoint now, ReadPlan& plan) {
   plan.follower_weight = reader.ReadBoundedVarint(ReadPlan::kTotalWeight - plan.leader_weight);
   plan.targets.resize(reader.ReadBoundedVarint(ReadPlan::kMaxTargetCount));
   plan.follower_count = reader.ReadBoundedVarint(plan.targets.size());
-  Address address;
-  for (Address& target : plan.targets) {
-    const std::string_view suffix = reader.ReadRaw(reader.ReadBoundedVarint(address.ip.size()));
-    std::ranges::copy(suffix, address.ip.end() - suffix.size());
-    address.port = reader.ReadFixed<uint16_t>();
-    target = address;
-  }
+  Address previous = plan.leader = ReadAddress(reader, {});
+  for (Address& target : plan.targets) previous = target = ReadAddress(reader, previous);
   return reader.ok();
 }
 
@@ -43,25 +55,25 @@ void AppendReadPlan(const ReadPlan& plan, TimePoint now, std::string& output) {
   AppendVarint(plan.follower_weight, output);
   AppendVarint(plan.targets.size(), output);
   AppendVarint(plan.follower_count, output);
-  // Each IP address omits the prefix that it shares with the previous one.
-  Address previous;
-  for (const Address& target : plan.targets) {
-    const auto* const suffix = std::ranges::mismatch(target.ip, previous.ip).in1;
-    AppendVarint(target.ip.end() - suffix, output);
-    output.append(suffix, target.ip.end());
-    AppendFixed(target.port, output);
-    previous = target;
-  }
+  AppendAddress(plan.leader, {}, output);
+  Address previous = plan.leader;
+  for (const Address& target : plan.targets)
+    AppendAddress(target, std::exchange(previous, target), output);
+}
+
+const ReadPlan* HotShardTable::FindAnyPlan(ShardId shard) const {
+  const auto plan = std::ranges::lower_bound(plans_, shard, {}, &ReadPlan::shard);
+  return plan != plans_.end() && plan->shard == shard ? &*plan : nullptr;
 }
 
 const ReadPlan* HotShardTable::FindPlan(ShardId shard) const {
-  const auto plan = std::ranges::lower_bound(plans_, shard, {}, &ReadPlan::shard);
-  return plan != plans_.end() && plan->shard == shard && !plan->targets.empty() ? &*plan : nullptr;
+  const ReadPlan* const plan = FindAnyPlan(shard);
+  return plan != nullptr && !plan->targets.empty() ? plan : nullptr;
 }
 
 uint64_t HotShardTable::GetVersion(ShardId shard) const {
-  const auto plan = std::ranges::lower_bound(plans_, shard, {}, &ReadPlan::shard);
-  return plan != plans_.end() && plan->shard == shard ? plan->version : 0;
+  const ReadPlan* const plan = FindAnyPlan(shard);
+  return plan != nullptr ? plan->version : 0;
 }
 
 void HotShardTable::MergePlans(std::string_view encoded, TimePoint now) {
@@ -86,8 +98,11 @@ void HotShardTable::MergePlan(ReadPlan plan, TimePoint now) {
 void HotShardTable::Rebuild(TimePoint now) {
   std::erase_if(plans_, [now](const ReadPlan& plan) { return plan.expiry <= now; });
   digest_ = {};
+  unresponsive_until_ = TimePoint::min();
   next_expiry_ = TimePoint::max();
   for (const ReadPlan& plan : plans_) {
+    if (plan.shard == ReadPlan::kUnresponsiveLeaderKey && plan.leader != Address())
+      unresponsive_until_ = plan.expiry;
     uint16_t& hash = digest_[GetBucket(plan)];
     hash = std::max<uint16_t>(hash ^ HashPlan(plan), 1);
     next_expiry_ = std::min(next_expiry_, plan.expiry);

@@ -17,16 +17,20 @@ struct ReadPlan {
   static constexpr uint32_t kTotalWeight = 1024;
   static constexpr size_t kMaxTargetCount = 128;
   static constexpr Duration kLifetime = 5s;
+  // In place of a shard, for a plan that only says that its `leader` is unresponsive. There is one
+  // such plan, so false reports cannot take more than one node out of use.
+  static constexpr ShardId kUnresponsiveLeaderKey = 0;
 
   ShardId shard = 0;
   uint64_t version = 0;  // The higher one wins.
   TimePoint expiry;
+  Address leader;
 
   // The relays have the rest of kTotalWeight. The nodes of one kind have equal parts.
   uint32_t leader_weight = kTotalWeight;
   uint32_t follower_weight = 0;
 
-  // The followers, and then the relays. Empty if the shard is no longer hot.
+  // The followers, and then the relays. Empty if the shard is not hot.
   uint32_t follower_count = 0;
   std::vector<Address> targets;
 };
@@ -42,6 +46,13 @@ class HotShardTable {
   // Sorted by shard.
   const std::vector<ReadPlan>& plans() const { return plans_; }
   const HotShardDigest& digest() const { return digest_; }
+
+  // Returns null if `shard` has no plan. Valid until the table changes.
+  const ReadPlan* FindAnyPlan(ShardId shard) const;
+
+  bool IsUnresponsive(const Address& node, TimePoint now) const {
+    return now < unresponsive_until_ && plans_.front().leader == node;
+  }
 
   // Returns null unless `shard` has a plan with targets. Valid until the table changes.
   const ReadPlan* FindPlan(ShardId shard) const;
@@ -68,6 +79,7 @@ class HotShardTable {
   std::vector<ReadPlan> plans_;
   HotShardDigest digest_{};
   TimePoint next_expiry_ = TimePoint::max();
+  TimePoint unresponsive_until_ = TimePoint::min();
 };
 
 // Limits the plans in a sender's replies to kMeanBytesPerReply. Clients never catch up with many

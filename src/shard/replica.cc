@@ -284,6 +284,10 @@ void Replica::SetBalancerHints(const pb::BalancerHints& hints) {
   components_->load.SetHints(hints);
 }
 
+std::optional<TimePoint> Replica::GetLeaderlessSince() const {
+  return components_->lookups.leaderless_since();
+}
+
 const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
 
 const ShardState& Replica::state() const { return components_->state; }

@@ -55,6 +55,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // place of its own. Does nothing on a follower.
   void SplitHotDirectory(const std::string& path, const FragmentPlan& plan);
 
+  // See ReadService::leaderless_since.
+  std::optional<TimePoint> GetLeaderlessSince() const;
+
   const ReplicaMetrics& metrics() const;
 
   // For inspection and invariant checks.

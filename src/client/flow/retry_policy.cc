@@ -77,9 +77,9 @@ std::optional<Address> RetryPolicy::ChooseOtherHotTarget(const Call& call, const
 RetryPolicy::NodeHealth RetryPolicy::GetHealth(const Call& call, const Address& node,
                                                TimePoint now) const {
   if (breakers_.IsSuspected(node, now)) return NodeHealth::kSuspected;
-  return call.GetRequestClass() != RequestClass::kWrite && slow_nodes_.Contains(node, now)
-             ? NodeHealth::kSlow
-             : NodeHealth::kHealthy;
+  if (call.GetRequestClass() == RequestClass::kWrite) return NodeHealth::kHealthy;
+  if (hot_shards_.IsUnresponsive(node, now)) return NodeHealth::kSuspected;
+  return slow_nodes_.Contains(node, now) ? NodeHealth::kSlow : NodeHealth::kHealthy;
 }
 
 void RetryPolicy::OnSlowRead(const Address& node, TimePoint now) {
@@ -110,6 +110,7 @@ Duration RetryPolicy::AcceptSendInterval(const Call& call, const Address& node, 
 
 RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now) {
   slow_nodes_.CountFrame();
+  hot_shards_.UpdateLeader(call.binding.channel->shard, call.binding.channel->replicas);
   const Address preferred = ChoosePreferredNode(call, is_bulk_work, now);
   Target target{ChooseHealthyNode(call, preferred, is_bulk_work, now)};
   if (call.GetRequestClass() == RequestClass::kLookup && target.node != preferred &&

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "client/routing/replica_set.h"
 #include "routing/hot_shard_table.h"
 #include "runtime/event_loop.h"
 
@@ -30,6 +31,17 @@ class HotShards {
   bool IsHot(ShardId shard, TimePoint now) {
     table_.RemoveExpiredPlans(now);
     return table_.FindPlan(shard) != nullptr;
+  }
+
+  bool IsUnresponsive(const Address& node, TimePoint now) const {
+    return table_.IsUnresponsive(node, now);
+  }
+
+  // Gives `replicas` the leader that the plan of `shard` names, if it has one.
+  void UpdateLeader(ShardId shard, ReplicaSet& replicas) const {
+    if (table_.plans().empty()) return;
+    if (const ReadPlan* plan = table_.FindAnyPlan(shard))
+      replicas.ApplyPlanLeader(plan->leader, plan->version);
   }
 
   // Starts to load the plans that ChooseReadTarget searches, unless there are many.

@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/coverage.h"
+
 namespace ridgeway {
 
 size_t ReplicaSet::FindIndex(const Address& node) const {
@@ -34,6 +36,16 @@ bool ReplicaSet::ApplyLocation(const pb::GroupLocation& location, bool is_redire
   leader_index_ = takes_leader ? *named_index : current_index.value_or(0);
   has_leader_changed_ |= leader_index_ != current_index;
   return takes_leader;
+}
+
+void ReplicaSet::ApplyPlanLeader(const Address& leader, uint64_t plan_version) {
+  const auto version = static_cast<uint16_t>(plan_version);
+  if (std::exchange(plan_version_, version) == version) return;
+  const size_t index = FindIndex(leader);
+  if (index == addresses_.size() || index == leader_index_) return;
+  RIDGEWAY_COVER("client.takes_leader_from_plan");
+  leader_index_ = index;
+  is_leader_confirmed_ = has_leader_changed_ = true;
 }
 
 bool ReplicaSet::OnWriteAnswered(const Address& node) {

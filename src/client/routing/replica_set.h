@@ -21,6 +21,9 @@ class ReplicaSet {
   // `is_redirect` it always takes the leader. Returns true if it took the leader.
   bool ApplyLocation(const pb::GroupLocation& location, bool is_redirect);
 
+  // Each `plan_version` counts once, because later replies may name a newer leader.
+  void ApplyPlanLeader(const Address& leader, uint64_t plan_version);
+
   // Each requires that the replica exists.
   const Address& GetLeader() const { return addresses_[leader_index_]; }
   const Address& GetFollower(size_t index) const {
@@ -41,6 +44,7 @@ class ReplicaSet {
 
   Addresses addresses_;
   uint32_t leader_index_ = 0;
+  uint16_t plan_version_ = 0;  // The low bits.
   bool is_leader_confirmed_ = false;
   bool has_leader_changed_ = false;  // Since the last answered write.
 };

@@ -27,6 +27,8 @@ class HotReads {
 
   void HandleMessage(NodeId sender, const Address& sender_address, std::string_view message);
 
+  void OnLeadershipAcquired(ShardId shard) { monitor_.OnLeadershipAcquired(shard); }
+
   HotReadMetrics GetMetrics() const;
 
  private:

@@ -21,6 +21,7 @@ constexpr double kCoolFactor = 1.25;
 // 1.5 times the normal rate must last for 280 ms, and 2.5 times for 25 ms.
 constexpr Duration kMinExcessDelay = 20ms;
 constexpr size_t kQueriesPerOverloadedTick = 4;
+constexpr int kUnresponsiveRoundTripCount = 10;
 
 // In a quiet cluster, a node's load is still normal up to this utilization. The network may
 // saturate before the event loop does, so with a long round trip the frame rate has a limit too.
@@ -94,7 +95,7 @@ void HotShardMonitor::HandleMessage(NodeId sender, HotReadMessage type, ByteRead
     return peers_.HandleMessage(sender, type, reader);
   }
   if (type == HotReadMessage::kReadPlans) {
-    cluster_.hot_shards().MergePlans(reader.remaining(), loop_.Now());
+    publisher_.MergePlans(reader.remaining());
   } else if (type == HotReadMessage::kReadRate) {
     const auto shard = static_cast<ShardId>(reader.ReadBoundedVarint(kMaxShard));
     const auto rate = static_cast<double>(reader.ReadBoundedVarint(UINT32_MAX));
@@ -140,6 +141,7 @@ void HotShardMonitor::UpdateRates(TimePoint now, Duration elapsed) {
       load.total_read_rate = 0;
       load.hot.reset();  // The plan stays until the next leader replaces it, or it expires.
       ReportRate(shard, load, leader, now);
+      CheckLeader(shard, leader, now, elapsed);
       continue;
     }
     double reported_rate = 0;
@@ -191,6 +193,18 @@ void HotShardMonitor::ReportRate(ShardId shard, ShardLoad& load, NodeId leader, 
   SendHotReadMessage(
       messenger_, leader, PeerPriority::kDatagram, HotReadMessage::kReadRate,
       {shard, static_cast<uint64_t>(rate), static_cast<uint64_t>(peers_.local_load().frame_rate)});
+}
+
+// Without a report, each client would lose one timeout to the leader. The delay exceeds the stalls
+// of a healthy node and of its network.
+void HotShardMonitor::CheckLeader(ShardId shard, NodeId leader, TimePoint now, Duration elapsed) {
+  const Replica* const replica = replicas_.FindReplica(shard);
+  const std::optional<TimePoint> since =
+      replica != nullptr ? replica->GetLeaderlessSince() : std::nullopt;
+  if (!since) return;
+  const TimePoint due_at =
+      *since + kMinExcessDelay + kUnresponsiveRoundTripCount * peers_.round_trip();
+  if (due_at <= now && due_at > now - 2 * elapsed) publisher_.ReportUnresponsiveLeader(leader);
 }
 
 NodeId HotShardMonitor::FindLeader(ShardId shard) const {

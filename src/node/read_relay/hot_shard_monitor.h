@@ -29,6 +29,11 @@ class HotShardMonitor {
 
   void HandleMessage(NodeId sender, HotReadMessage type, ByteReader& reader);
 
+  // Without load, few clients would learn of it before the plan expires.
+  void OnLeadershipAcquired(ShardId shard) {
+    if (timer_.IsRunning()) publisher_.AnnounceLeadership(shard);
+  }
+
   size_t CountHotShards() const;  // In the whole cluster.
   uint64_t GetPublishedPlanCount() const { return publisher_.published_count(); }
 
@@ -65,6 +70,7 @@ class HotShardMonitor {
   void UpdateRates(TimePoint now, Duration elapsed);
   void UpdateCapacity(Duration elapsed);
   void ReportRate(ShardId shard, ShardLoad& load, NodeId leader, TimePoint now);
+  void CheckLeader(ShardId shard, NodeId leader, TimePoint now, Duration elapsed);
   NodeId FindLeader(ShardId shard) const;
   double GetNormalRate() const;
   double GetHotRate() const;

@@ -1,9 +1,11 @@
 #include "node/read_relay/plan_publisher.h"
 
 #include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 
+#include "base/coverage.h"
 #include "node/read_relay/peer_load_sampler.h"
 
 namespace ridgeway {
@@ -15,7 +17,9 @@ PlanPublisher::PlanPublisher(EventLoop& loop, PeerMessenger& messenger, MapCopy&
       job_(loop.GetScheduler(), WorkClass::kLookup, kNodeService, [this] { return SendSlice(); }) {}
 
 Address PlanPublisher::GetAddress(NodeId node) const {
-  const Result<Address> address = Address::Parse(cluster_.map().FindNode(node)->address());
+  const pb::NodeRecord* const record = cluster_.map().FindNode(node);
+  if (record == nullptr) return {};
+  const Result<Address> address = Address::Parse(record->address());
   return address.ok() ? *address : Address();
 }
 
@@ -28,7 +32,7 @@ std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
   std::vector<NodeId> targets;
   std::vector<NodeId> relays;
   for (const NodeId node : GetLivePeers(cluster_.map(), messenger_.local_node())) {
-    if (excluded_nodes.contains(node)) continue;
+    if (excluded_nodes.contains(node) || IsUnresponsive(node)) continue;
     if (absl::c_linear_search(group->observed().voters(), node)) targets.push_back(node);
     if (!absl::c_linear_search(replicas, node)) relays.push_back(node);
   }
@@ -52,6 +56,7 @@ std::vector<NodeId> PlanPublisher::PublishPlan(ShardId shard, ReadDemand demand,
   absl::c_sort(relays);  // Neighbouring addresses have a shorter encoding.
   targets.insert(targets.end(), relays.begin(), relays.end());
   for (const NodeId node : targets) plan.targets.push_back(GetAddress(node));
+  ++published_count_;
   Broadcast(std::move(plan));
   return targets;
 }
@@ -79,8 +84,34 @@ void PlanPublisher::SortRelayCandidates(ShardId shard, absl::btree_set<NodeId> l
   absl::c_transform(ranks, candidates.begin(), [](const auto& rank) { return std::get<3>(rank); });
 }
 
+void PlanPublisher::AnnounceLeadership(ShardId shard) {
+  const ReadPlan* const plan = cluster_.hot_shards().FindPlan(shard);
+  Broadcast(plan != nullptr ? *plan : ReadPlan{.shard = shard});
+}
+
+bool PlanPublisher::IsUnresponsive(NodeId node) const {
+  const HotShardTable& table = cluster_.GetHotShards();
+  return table.FindAnyPlan(ReadPlan::kUnresponsiveLeaderKey) != nullptr &&
+         table.IsUnresponsive(GetAddress(node), loop_.Now());
+}
+
+void PlanPublisher::ReportUnresponsiveLeader(NodeId leader) {
+  if (leader == kNoNode || IsUnresponsive(leader)) return;
+  RIDGEWAY_COVER("relay.unresponsive_leader_reported");
+  spdlog::info("event=unresponsive_leader node={}", leader);
+  Broadcast({.shard = ReadPlan::kUnresponsiveLeaderKey, .leader = GetAddress(leader)});
+}
+
+void PlanPublisher::MergePlans(std::string_view encoded) {
+  cluster_.hot_shards().MergePlans(encoded, loop_.Now());
+  if (!IsUnresponsive(messenger_.local_node())) return;
+  RIDGEWAY_COVER("relay.unresponsive_report_withdrawn");
+  Broadcast({.shard = ReadPlan::kUnresponsiveLeaderKey});
+}
+
 void PlanPublisher::Broadcast(ReadPlan plan) {
-  ++published_count_;
+  if (plan.shard != ReadPlan::kUnresponsiveLeaderKey)
+    plan.leader = GetAddress(messenger_.local_node());
   const TimePoint now = loop_.Now();
   HotShardTable& table = cluster_.hot_shards();
   // The wall time orders this plan after one of a former leader that this node has missed.

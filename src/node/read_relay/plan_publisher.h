@@ -20,8 +20,21 @@ class PlanPublisher {
                                   const absl::btree_set<NodeId>& excluded_nodes,
                                   const absl::btree_set<NodeId>& loaded_nodes);
 
-  void WithdrawPlan(ShardId shard) { Broadcast({.shard = shard}); }
+  void WithdrawPlan(ShardId shard) {
+    ++published_count_;
+    Broadcast({.shard = shard});
+  }
 
+  // Tells the clients that this node now leads `shard`. An existing plan keeps its targets.
+  void AnnounceLeadership(ShardId shard);
+
+  // Tells the clients to read from other nodes than `leader`, unless they were told already.
+  void ReportUnresponsiveLeader(NodeId leader);
+
+  // Adopts the plans of a peer. A node that receives a report about itself withdraws it.
+  void MergePlans(std::string_view encoded);
+
+  // Of the plans of hot shards.
   uint64_t published_count() const { return published_count_; }
 
  private:
@@ -31,6 +44,7 @@ class PlanPublisher {
   };
 
   Address GetAddress(NodeId node) const;
+  bool IsUnresponsive(NodeId node) const;
   void SortRelayCandidates(ShardId shard, absl::btree_set<NodeId> loaded_nodes,
                            std::vector<NodeId>& candidates) const;
   void Broadcast(ReadPlan plan);

@@ -63,6 +63,7 @@ Duration ReadService::GetBacklogDelay(TimePoint now) const {
 }
 
 void ReadService::OnReadsConfirmed(raft::ReadTicket ticket) {
+  leaderless_since_.reset();
   const TimePoint now = context_.loop.Now();
   while (confirmed_count_ < frames_.size() && frames_[confirmed_count_].ticket <= ticket) {
     frames_[confirmed_count_++].confirmed_at = now;
@@ -78,6 +79,7 @@ void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges
   for (size_t index = confirmed_count_; index < frames_.size() && frames_[index].ticket <= ticket;
        ++index) {
     Frame& frame = frames_[index];
+    if (!leaderless_since_) leaderless_since_ = context_.loop.Now();
     const size_t affected_bytes =
         frame.ticket <= checked_ticket ? frame.bytes.size() : changes.PartitionFrame(frame.bytes);
     if (affected_bytes > 0) {

@@ -28,6 +28,9 @@ class ReadService {
   // How long confirmed frames have been waiting for a slice.
   Duration GetBacklogDelay(TimePoint now) const;
 
+  // Set while only the other followers, and not the leader, confirm the reads.
+  std::optional<TimePoint> leaderless_since() const { return leaderless_since_; }
+
  private:
   // Lookups whose cache misses overlap.
   static constexpr size_t kBatchSize = EntryTree::kMaxBatchSize;
@@ -76,6 +79,7 @@ class ReadService {
 
   std::array<Read, kBatchSize> batch_;
   std::string payload_;
+  std::optional<TimePoint> leaderless_since_;
   Job job_;
 };
 

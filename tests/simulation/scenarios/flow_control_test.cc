@@ -163,6 +163,21 @@ TEST_F(FlowControlTest, LookupsStayWithin20MillisecondsWhileTheirLeaderIsPaused)
   leader.Resume();
 }
 
+// Each client reads the paused shard about once a second, so its own timeouts would affect 2% of
+// the lookups. The run outlasts the plans, after which the clients must know the new leader.
+TEST_F(FlowControlTest, ClientsLearnOfAPausedLeaderFromOtherNodes) {
+  AddDirectoryOnEachShard();
+  OpenLoopLoad load(test_, 2000);
+  load.OfferRequests(MakeStarter(Workload::kLookup), 15'000, 1s);
+  Machine& leader = test_.GetLeaderMachine(2);
+  leader.Pause();
+  const Summary summary =
+      load.Summarize(load.OfferRequests(MakeStarter(Workload::kLookup), 15'000, 7s));
+  EXPECT_EQ(summary.failed_count, 0);
+  EXPECT_LT(summary.p99_ms, 2);
+  leader.Resume();
+}
+
 TEST_F(FlowControlTest, WritesOfManyClientsFindTheNewLeader) {
   for (const size_t client_count : {1, 10, 500}) {
     OpenLoopLoad load(test_, client_count);

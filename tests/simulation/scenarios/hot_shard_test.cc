@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/coverage.h"
 #include "client/client_factory.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -111,6 +112,21 @@ TEST_F(HotShardTest, OnlyLoadedShardIsNotSpreadWhileItsLeaderHasSpareCapacity) {
   RunLookups(2, 5, 2s);  // Fixed costs dominate the time for each frame.
   RunLookups(2, 3000, 2s);
   EXPECT_EQ(SumMetric(&HotReadMetrics::published_plan_count), 0U);
+}
+
+TEST_F(HotShardTest, NodeWithdrawsTheReportOfItsShortPause) {
+  const auto count_withdrawals = [] {
+    return GetCoverageCounts()["relay.unresponsive_report_withdrawn"];
+  };
+  const uint64_t previous_count = count_withdrawals();
+  RunLookups(0, 10'000, 1s);
+  Machine& leader = test_.GetLeaderMachine(2);
+  leader.Pause();
+  RunLookups(0, 10'000, 120ms);
+  EXPECT_EQ(count_withdrawals(), previous_count);
+  leader.Resume();
+  RunLookups(0, 10'000, 100ms);
+  EXPECT_GT(count_withdrawals(), previous_count);
 }
 
 TEST_F(HotShardTest, ClientsAvoidAPausedRelay) {

@@ -14,7 +14,7 @@ class HotShardsTest : public testing::Test {
   // A quarter for the leader, and for each of one follower and two relays.
   std::string EncodePlan(ShardId shard, uint64_t version, bool is_hot = true) {
     ReadPlan plan{shard, version, loop_.Now() + ReadPlan::kLifetime};
-    if (is_hot) plan = {shard, version, plan.expiry, 256, 256, 1, targets_};
+    if (is_hot) plan = {shard, version, plan.expiry, {}, 256, 256, 1, targets_};
     std::string encoded;
     AppendReadPlan(plan, loop_.Now(), encoded);
     return encoded;
