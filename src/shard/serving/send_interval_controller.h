@@ -33,7 +33,9 @@ class SendIntervalController {
 
  private:
   static constexpr Duration kDrainTime = 200ms;
-  static constexpr Duration kMaxInterval = 1s;
+  // With the clients' jitter, no call waits for a second, and an overload outlasts its cause by
+  // less than two.
+  static constexpr Duration kMaxInterval = 750ms;
 
   TimePoint updated_at_;
   Duration delay_{};
