@@ -28,12 +28,7 @@ struct Leader {
          const pb::BalancerHints& hints)
       : conflicts(context),
         commands(context, conflicts),
-        renames(
-            context, [this](ShardId shard) { coordinator.FlushCommits(shard); },
-            [this](const ClientOrigin& origin, std::string_view encoded,
-                   const PreparedDestination& destination) {
-              return writes.ProposeRefusedRename(origin, encoded, destination);
-            }),
+        renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
         writes(context, responder, conflicts, renames, commands),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),

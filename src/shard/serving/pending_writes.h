@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <string>
 #include <tuple>
@@ -12,11 +13,15 @@
 
 namespace ridgeway {
 
-// A write that the leader has accepted and not yet answered.
-struct PendingWrite {
+// A write that the leader has accepted and not yet answered. It is linked until it is overdue.
+struct PendingWrite
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   using Key = std::tuple<uint64_t, uint64_t, uint64_t>;  // The client's id and the sequence.
 
   static Key GetKey(const WriteId& id) { return {id.client.high, id.client.low, id.sequence}; }
+
+  bool IsOverdue() const { return !is_linked(); }
+  void MarkOverdue() { unlink(); }
 
   Key key;
   ClientOrigin origin;  // Of the last attempt.
@@ -44,15 +49,20 @@ class PendingWrites {
       free_records_.pop_back();
       position->second->key = position->first;
       position->second->is_in_use = true;
+      timely_writes_.push_back(*position->second);
     }
     return {*position->second, is_new};
   }
 
-  bool Contains(const WriteId& id) const { return index_.contains(PendingWrite::GetKey(id)); }
+  // Returns the first added of the writes that are not overdue, or null.
+  PendingWrite* FindOldestTimely() {
+    return timely_writes_.empty() ? nullptr : &timely_writes_.front();
+  }
 
   void Remove(PendingWrite& write) {
     index_.erase(write.key);
     write.is_in_use = false;
+    write.unlink();
     if (!write.encoded.empty()) std::string().swap(write.encoded);
     free_records_.push_back(&write);
   }
@@ -66,6 +76,7 @@ class PendingWrites {
 
  private:
   std::deque<PendingWrite> records_;
+  boost::intrusive::list<PendingWrite, boost::intrusive::constant_time_size<false>> timely_writes_;
   std::vector<PendingWrite*> free_records_;
   absl::flat_hash_map<PendingWrite::Key, PendingWrite*> index_;
 };

@@ -16,9 +16,11 @@ constexpr size_t kTargetBatchBytes = 4 << 10;
 constexpr size_t kMaxUnappliedBytes = 3 << 20;
 constexpr size_t kMaxTransactionCount = 1024;
 constexpr size_t kMaxLockWaiterBytes = 8 << 20;
-// From a write's arrival, for the log and for locks together. It leaves 100 ms of the promised
-// 500 ms for the commit.
-constexpr Duration kMaxWaitTime = 400ms;
+// From a write's arrival until its first reply. It leaves 50 ms of the promised 500 for the
+// network.
+constexpr Duration kMaxReplyDelay = 450ms;
+// For the log and for locks together. A commit usually fits into the rest.
+constexpr Duration kMaxWaitTime = kMaxReplyDelay - 50ms;
 // A client repeats a write after at least twice its usual latency plus this time.
 constexpr Duration kWriteTimeoutSlack = 30ms;
 // No directory has this name.
@@ -133,6 +135,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   write.last_request_id = request_.request_id;
   if (!is_new) {
     RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
+    if (write.IsOverdue()) RefuseLastAttempt(write);
     return nullptr;
   }
   write.first_request_id = request_.request_id;
@@ -141,6 +144,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   write.is_latency_sample =
       context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
   write.has_met_lock = false;
+  if (!overdue_timer_.IsRunning()) RefuseOverdueWrites();
   return RedirectIfFenced(write) ? nullptr : &write;
 }
 
@@ -213,28 +217,13 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
   }
   if (!renames_.IsEligible(request_)) return ProposeRequest(write, encoded);
   RetainRequest(write, encoded);
-  renames_.Start(write.origin, request_, encoded, write.arrival + kMaxWaitTime,
+  renames_.Start(request_, write.encoded, write.arrival + kMaxWaitTime,
                  [this, &write](const PreparedDestination* destination) {
                    if (destination == nullptr)
                      return Answer(write, {Disposition::kOverloaded},
                                    {.operation = Operation::kRename});
                    Propose(write, write.encoded, /*refuse_on_conflict=*/false, *destination);
                  });
-}
-
-bool WriteService::ProposeRefusedRename(const ClientOrigin& origin, std::string_view encoded,
-                                        const PreparedDestination& destination) {
-  ByteReader reader(encoded);
-  RIDGEWAY_CHECK(DecodeRequest(reader, request_));
-  if (pending_.Contains(request_.write_id) ||
-      !HasLogSpace(context_.node.space_level, request_.operation)) {
-    return false;
-  }
-  PendingWrite* write = AcceptWrite(origin, context_.loop.Now());
-  if (write == nullptr) return false;
-  write->is_bulk = false;
-  Propose(*write, encoded, /*refuse_on_conflict=*/false, destination);
-  return true;
 }
 
 void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
@@ -321,6 +310,22 @@ void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
   const auto node = in_transaction_.extract(number);
   if (node) Answer(*node.mapped(), result, {.operation = node.mapped()->operation});
+}
+
+void WriteService::RefuseOverdueWrites() {
+  const TimePoint now = context_.loop.Now();
+  while (PendingWrite* const write = pending_.FindOldestTimely()) {
+    const Duration delay = write->arrival + kMaxReplyDelay - now;
+    if (delay > 0ns) return overdue_timer_.Start(delay, [this] { RefuseOverdueWrites(); });
+    RIDGEWAY_COVER("shard.overdue_write_refused");
+    write->MarkOverdue();
+    RefuseLastAttempt(*write);
+  }
+}
+
+void WriteService::RefuseLastAttempt(const PendingWrite& write) {
+  responder_.Send(write.origin, {.operation = write.operation, .request_id = write.last_request_id},
+                  {.disposition = Disposition::kOverloaded});
 }
 
 void WriteService::Answer(PendingWrite& write, const WriteResult& result, const Request& request,

@@ -20,6 +20,9 @@ namespace ridgeway {
 // The leader's side of client writes: it proposes them in batches, and answers them when they are
 // applied. A write waits in the WriteQueue while the LogWindow is full, and in the ConflictQueue if
 // it meets a lock. The directory of a write is the parent of its path.
+//
+// Whatever a write waits for, its client gets a reply within 500 ms. If the write must go on, as it
+// must once it is in the log, that reply is a refusal that is not final, and the answer follows.
 class WriteService {
  public:
   WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts,
@@ -28,11 +31,6 @@ class WriteService {
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                Duration delay);
-
-  // Proposes a rename that was admitted, and then refused while its prepare was in flight. Returns
-  // false if it cannot, for example because a retry from the client is pending.
-  bool ProposeRefusedRename(const ClientOrigin& origin, std::string_view encoded,
-                            const PreparedDestination& destination);
 
   // Proposes the collected writes as one log entry.
   void FlushBatch(raft::ProposalPriority priority = raft::ProposalPriority::kBatched);
@@ -86,6 +84,9 @@ class WriteService {
   void WaitForLock(PendingWrite& write, std::string_view encoded, std::optional<Conflict> conflict,
                    const Request& request);
 
+  void RefuseOverdueWrites();
+  void RefuseLastAttempt(const PendingWrite& write);
+
   // Ends `write`. `request` is its decoded form, if that is at hand.
   void Answer(PendingWrite& write, const WriteResult& result, const Request& request = {},
               const Partition* partition = nullptr);
@@ -108,6 +109,7 @@ class WriteService {
   size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.
   size_t lock_waiter_bytes_ = 0;
   std::map<uint64_t, PendingWrite*> in_transaction_;
+  Timer overdue_timer_{context_.loop};
 };
 
 }  // namespace ridgeway

@@ -120,13 +120,13 @@ TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
                                       .FindReplica(kSourceShard)
                                       ->metrics();
   const uint64_t applied_count = metrics.applied_write_count;
-  const uint64_t refusal_count = GetHitCount("shard.rename_refused_without_log_entry");
+  const uint64_t refusal_count = GetHitCount("shard.overdue_write_refused");
   const std::vector<Future> renames = StartRenames(40, 0ms);
   test_.simulator().RunFor(500ms);
-  EXPECT_EQ(GetHitCount("shard.rename_refused_without_log_entry") - refusal_count, renames.size());
-  const uint64_t join_count = GetHitCount("call.rename_retry_joins_prepare");
+  EXPECT_EQ(GetHitCount("shard.overdue_write_refused") - refusal_count, renames.size());
+  const uint64_t join_count = GetHitCount("shard.retransmission_dropped");
   test_.simulator().RunFor(3s);
-  EXPECT_GT(GetHitCount("call.rename_retry_joins_prepare"), join_count);
+  EXPECT_GT(GetHitCount("shard.retransmission_dropped"), join_count);
   EXPECT_EQ(metrics.applied_write_count, applied_count);
 
   const Future create = test_.StartCreate("/a/second");
@@ -138,7 +138,7 @@ TEST_F(RenameFlowControlTest, UnreachableDestinationCostsTheSourceNoLogEntry) {
 
 TEST_F(RenameFlowControlTest, RefusedRenameCommitsDespiteAWriteQueueOnTheSource) {
   const uint64_t last_intent_id = test_.FindLeaderState(destination_)->last_intent_id;
-  const uint64_t replay_count = GetHitCount("call.refused_rename_replayed");
+  const uint64_t refusal_count = GetHitCount("shard.overdue_write_refused");
   test_.ReplaceClient(100ms);  // Times out before the refusal, and so never retries.
   test_.Create("/a/first");
   test_.BlockCallsTo(destination_);
@@ -168,7 +168,7 @@ TEST_F(RenameFlowControlTest, RefusedRenameCommitsDespiteAWriteQueueOnTheSource)
   test_.UnblockCalls();
   SetDestinationDiskLatency(1ms);
   test_.simulator().RunFor(5s);
-  EXPECT_EQ(GetHitCount("call.refused_rename_replayed") - replay_count, 1);
+  EXPECT_EQ(GetHitCount("shard.overdue_write_refused") - refusal_count, 1);
   EXPECT_EQ(test_.Lookup("/b/0"), kOk);
   EXPECT_EQ(test_.FindLeaderState(destination_)->last_intent_id - last_intent_id, 1);
 }
