@@ -6,10 +6,11 @@ namespace ridgeway::raft {
 namespace {
 
 constexpr int kMaxBackoffFactor = 8;
+constexpr Duration kGapLifetime = 30s;
 
 }  // namespace
 
-Election::Election(ReplicaState& state) : state_(state) {
+Election::Election(ReplicaState& state) : state_(state), last_gap_time_(state.environment.Now()) {
   // An earlier boot may have granted a lease that is still running.
   if (state_.options.use_leader_leases) leader_contact_time_ = state_.environment.Now();
   RestartTimeout();
@@ -30,11 +31,16 @@ void Election::HandleTimeout() {
 }
 
 void Election::HandleLeaderContact(NodeId leader) {
+  const TimePoint now = state_.environment.Now();
+  if (leader == previous_leader_ &&
+      now > leader_contact_time_ + state_.options.tick_interval * 3 / 2) {
+    last_gap_time_ = now;
+  }
   state_.role = Role::kFollower;
   state_.leader = previous_leader_ = leader;
-  leader_contact_time_ = state_.environment.Now();
+  leader_contact_time_ = now;
   failed_campaign_count_ = 0;
-  RestartTimeout();
+  ScheduleCampaign(GetLeaderTimeout() + GetStaggerDelay());
 }
 
 void Election::HandleLeaderLoss() {
@@ -182,12 +188,19 @@ void Election::QueryMembership() {
   }
 }
 
+// A needless election doubles the load of one node. So the timeout is halved only where neither the
+// hosts nor the network have recently delayed a heartbeat.
+Duration Election::GetLeaderTimeout() const {
+  const bool is_halved =
+      !state_.options.use_leader_leases && leader_contact_time_ >= last_gap_time_ + kGapLifetime;
+  return state_.options.election_timeout / (is_halved ? 2 : 1);
+}
+
 // The limit is below the election timeout, since the followers' last contacts differ a little.
 bool Election::HasLiveLeader() const {
   return state_.role == Role::kLeader ||
          (leader_contact_time_ != TimePoint{} &&
-          state_.environment.Now() <
-              leader_contact_time_ + state_.options.election_timeout * 2 / 3);
+          state_.environment.Now() < leader_contact_time_ + GetLeaderTimeout() * 2 / 3);
 }
 
 bool Election::IsUpToDate(LogPosition position) const {

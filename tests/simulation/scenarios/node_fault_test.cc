@@ -164,6 +164,33 @@ uint64_t SumTerms(Scenario& test) {
   return sum;
 }
 
+TEST(LeaderTimeoutTest, WriteWaits200MillisecondsAtMostOnASteadyNetwork) {
+  for (const Fault fault : {Fault::kPause, Fault::kCutAll, Fault::kCutPeers, Fault::kCutOutbound}) {
+    Scenario test;
+    test.MkdirOnShard("/a", kShard);
+    for (int index = 0; index < 10; ++index) test.Create(fmt::format("/a/{}", index));
+    test.simulator().RunFor(31s);
+    const ScopedFault scoped_fault(test, fault, test.GetLeaderIndex(kShard));
+    const TimePoint start = test.simulator().Now();
+    test.Create("/a/new");
+    EXPECT_LE((test.simulator().Now() - start) / 1ms, 200)
+        << kFaultNames[static_cast<size_t>(fault)];
+  }
+}
+
+TEST(LeaderTimeoutTest, LongStallAfterShortOnesCausesNoElection) {
+  Scenario test;
+  Machine& leader = test.GetLeaderMachine(kShard);
+  const uint64_t term_sum = SumTerms(test);
+  for (int index = 0; index < 20; ++index) {
+    leader.Pause();
+    test.simulator().RunFor(index % 10 == 9 ? 180ms : 65ms);
+    leader.Resume();
+    test.simulator().RunFor(5s);
+  }
+  EXPECT_EQ(SumTerms(test), term_sum);
+}
+
 TEST(BlockedDatagramsTest, NodeIsReportedAndLeadsNothingUntilTheyPass) {
   Scenario test;
   const size_t index = test.GetLeaderIndex(kShard);
