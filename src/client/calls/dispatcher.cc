@@ -299,6 +299,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
     ApplyDecision(call, policy_.OnOverloaded(call, reply, now));
   } else {
     ++statistics_.not_leader_count;
+    if (reply.retry_after_us != 0) ++statistics_.overloaded_count;
     ApplyDecision(call, policy_.OnNotLeader(call, reply, names_leader, now));
   }
 }

@@ -33,6 +33,15 @@ bool HasAtLeast(const CallQueue& calls, size_t min_count) {
   return min_count == 0;
 }
 
+// A shard that is late with a write may have lost the partition, or its leader. Writes that are not
+// sent until it replies can still follow a new route, and otherwise share one frame.
+bool AwaitsLateReply(const ShardChannel& channel) {
+  if (channel.writes_in_doubt.empty()) return false;
+  const Call& oldest = channel.writes_in_doubt.front();
+  return oldest.binding.timeout_count > 0 && oldest.binding.node != channel.replicas.GetLeader() &&
+         oldest.progress.state == Call::State::kInFlight;
+}
+
 }  // namespace
 
 FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, RetryPolicy& policy,
@@ -172,6 +181,7 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
 void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
+  if (flush.request_class == RequestClass::kWrite && AwaitsLateReply(flush.channel)) return;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);

@@ -192,6 +192,11 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
     const int64_t factor = int64_t{1} << std::min(binding.timeout_count - 1, 16U);
     backoff = std::clamp(kInitialBackoffTimeout * factor, backoff, kMaxCallBackoff);
   }
+  // A follower replies to a write at once. If it is silent too, the attempt is probably queued.
+  if (call.GetRequestClass() == RequestClass::kWrite && binding.timeout_count > 0 &&
+      binding.node != binding.channel->replicas.GetLeader()) {
+    timeout = std::max(timeout, ReceiveQueue::kMaxQueueDelay / 2);
+  }
   return std::max(timeout, backoff) + loop_.GenerateDuration(backoff / 4);
 }
 

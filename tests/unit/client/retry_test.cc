@@ -111,6 +111,21 @@ TEST_F(ClientRetryTest, WriteInDoubtStaysAtItsShard) {
   EXPECT_EQ(cluster_.CountAttempts(3), 0);
 }
 
+TEST_F(ClientRetryTest, WriteBehindALateOneStaysUnsentAndFollowsItsRedirect) {
+  cluster_.AssignRoute("/2", 3);
+  const auto set_latency = [&](Duration latency) {
+    network_.GetConditions() = {.min_latency = latency, .max_latency = latency};
+  };
+  set_latency(110ms);
+  client_->Create("/2/late", {}, [this](const auto& entry) { success_count_ += entry.ok(); });
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(client_->GetStatistics().timeout_count, 1);
+  set_latency(1ms);
+  client_->Create("/2/next", {}, [this](const auto& entry) { success_count_ += entry.ok(); });
+  EXPECT_TRUE(simulator_.RunUntil([&] { return success_count_ == 2; }, 100ms));
+  EXPECT_EQ(cluster_.CountAttempts(2), 1);
+}
+
 TEST_F(ClientRetryTest, OnlyAFinalReplyChangesTheSequence) {
   ScriptReplies(Disposition::kOverloaded, 1);
   ASSERT_TRUE(Create("/2/f").ok());
