@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace ridgeway {
 
 // The only bits of Request::request_id that a node reads. They are 0 in a call's first attempt,
@@ -11,6 +13,9 @@ inline constexpr uint64_t kRequestIdAttemptMask = 0b11110;
 // The call has used much of its timeout. A replica refuses such work first, so that the backlog of
 // an overload gets only the spare capacity.
 inline constexpr uint64_t kRequestIdOverdueFlag = 0b10000;
+
+// A write's first attempt times out after at least twice its usual latency plus this time.
+inline constexpr Duration kWriteTimeoutSlack = 30ms;
 
 constexpr bool IsRetryId(uint64_t request_id) { return (request_id & kRequestIdAttemptMask) != 0; }
 

@@ -300,6 +300,7 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
     return components.ReportUnknownEntry();
   }
   if (components.leader) {
+    components.leader->writes.OnEntryApplied();
     components.leader->coordinator.AdvanceMigrations();
     components.leader->boundary_merger.ScheduleScan();
     components.leader->maintenance.Schedule();

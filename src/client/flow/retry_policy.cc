@@ -2,13 +2,14 @@
 
 #include "base/coverage.h"
 #include "client/flow/backoff.h"
+#include "protocol/request_id.h"
 #include "runtime/receive_queue.h"
 
 namespace ridgeway {
 namespace {
 
 // By RequestClass. Covers delays that a few samples do not predict, such as a disk's.
-constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, 30ms, 50ms};
+constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, kWriteTimeoutSlack, 50ms};
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
 // Exceeds the delay at which an overloaded node drops requests.

@@ -29,7 +29,7 @@ FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string
   announcement_.set_path(path_);
   announcement_.set_source(dependencies.context.state.shard());
   if (is_inline_) {
-    dependencies_.writes.FreezeDirectory(path_, start_ + Migration::kMaxHoldTime);
+    dependencies_.writes.FreezeDirectory(path_);
     dependencies_.writes.FlushBatch();
     hold_timer_.Start(Migration::kMaxHoldTime, [this] { EndHold(); });
     announcement_.set_client_hold_ms(GetClientHoldTime(dependencies.context) / 1ms);

@@ -52,7 +52,7 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
       .now = now,
       .request_count = metrics.lookup_count + metrics.page_count + metrics.write_count,
       .is_spread = partition.prefix == key.directory && is_small_fragment,
-      .log_delay = dependencies_.writes.GetQueueDelay()};
+      .log_delay = dependencies_.writes.GetQueueDelay(key.directory, now)};
   const auto estimate = detector_.AddSample(sample, hot_rate);
   if (estimate && CanStartHandover(key.directory)) PlanSplit(key.directory, *estimate);
 }

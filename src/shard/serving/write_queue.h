@@ -15,6 +15,7 @@ namespace ridgeway {
 //
 // A flow may hold a burst for kBurstInterval. If it has not been empty for longer, it is a standing
 // queue, and refuses what has waited for kTargetDelay. This is the form of CoDel for requests.
+// It has no timer: work is refused when its flow gets more work, or its turn.
 class WriteQueue {
  public:
   // Runs exactly once, unless the queue is destroyed first. It may call any method of the queue.
@@ -32,8 +33,8 @@ class WriteQueue {
     return ready_flows_.empty() && !IsFrozen(directory) && has_log_space_();
   }
 
-  // Queues work that holds `bytes` of memory. It is refused at `deadline` at the latest, and inside
-  // this call if its flow is full.
+  // Queues work that holds `bytes` of memory. It is not admitted after `deadline`, and is refused
+  // inside this call if its flow is full.
   void Push(std::string_view directory, size_t bytes, TimePoint now, TimePoint deadline,
             Callback done);
 
@@ -42,13 +43,13 @@ class WriteQueue {
     if (!ready_flows_.empty()) job_.Wake();
   }
 
-  // Admits nothing for `directory` until Resume or `deadline`.
-  void Freeze(std::string_view directory, TimePoint deadline);
+  // Admits nothing for `directory` until Resume.
+  void Freeze(std::string_view directory) { GetFlow(directory).is_frozen = true; }
   void Resume(std::string_view directory);
   bool IsFrozen(std::string_view directory) const;
 
-  // The longest wait in the flows that are not frozen, as of the last sweep.
-  Duration max_delay() const { return max_delay_; }
+  // How long the oldest work of `directory` has waited. 0 while it is frozen.
+  Duration GetDelay(std::string_view directory, TimePoint now) const;
 
  private:
   struct Item {
@@ -59,33 +60,28 @@ class WriteQueue {
   };
 
   struct Flow {
-    bool is_frozen() const { return frozen_until != TimePoint::min(); }
     bool HasOverdueItem(TimePoint now) const;
 
+    std::string_view directory;  // Its key in `flows_`.
     std::deque<Item> items;
     size_t bytes = 0;
     int64_t deficit_bytes = 0;
     TimePoint burst_start;
-    TimePoint frozen_until = TimePoint::min();
+    bool is_frozen = false;
     bool is_ready = false;  // It is in `ready_flows_`.
   };
 
   Flow& GetFlow(std::string_view directory);
   void MarkReady(Flow& flow);
-  void ResumeFlow(Flow& flow);
   void PopItem(Flow& flow, bool is_admitted);
   bool RunSlice();
-  void ScheduleSweep();
-  void SweepFlows();
 
   EventLoop& loop_;
   SpacePredicate has_log_space_;
-  std::map<std::string, Flow, std::less<>> flows_;  // Only SweepFlows erases.
+  std::map<std::string, Flow, std::less<>> flows_;  // Only RunSlice erases.
   std::deque<Flow*> ready_flows_;
-  std::vector<Flow*> overdue_flows_;
+  Flow* overdue_flow_ = nullptr;  // The last one that got work while it had overdue work.
   size_t bytes_ = 0;
-  Duration max_delay_{};
-  Timer sweep_timer_;
   Job job_;
 };
 

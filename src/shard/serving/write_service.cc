@@ -21,8 +21,6 @@ constexpr size_t kMaxLockWaiterBytes = 8 << 20;
 constexpr Duration kMaxReplyDelay = 450ms;
 // For the log and for locks together. A commit usually fits into the rest.
 constexpr Duration kMaxWaitTime = kMaxReplyDelay - 50ms;
-// A client repeats a write after at least twice its usual latency plus this time.
-constexpr Duration kWriteTimeoutSlack = 30ms;
 // No directory has this name.
 constexpr std::string_view kCommandFlow = "commands";
 // The client of an import has a congestion window, and needs large commits. So bulk writes have a
@@ -87,6 +85,7 @@ WriteResult WriteService::CheckSpace(std::string_view path) const {
 void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                            Duration delay) {
   socket_delay_ = delay;
+  queue_.OnLogSpace();  // A stalled local disk may have caught up.
   const TimePoint now = arrival + delay;
   const int64_t max_issued_at_us =
       context_.node.time.GetIssueTimeUs(arrival) + kMaxClockLead.count();
@@ -238,7 +237,7 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
     batch_header_ = {{context_.node.time.GetWallTime(context_.loop.Now()).count(),
                       context_.node.space_level != SpaceLevel::kAllWrites},
                      refuse_on_conflict,
-                     static_cast<uint32_t>((socket_delay_ + queue_.max_delay()) / 1ms),
+                     static_cast<uint32_t>(socket_delay_ / 1ms),
                      has_destination,
                      context_.node.max_retry_bytes};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
@@ -274,7 +273,6 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
   } else {
     window_.OnApplied(encoded.size());
   }
-  queue_.OnLogSpace();
   if (applied.result) {
     Answer(write, *applied.result, request, applied.partition);
   } else if (applied.conflict) {

@@ -40,6 +40,8 @@ class WriteService {
   void OnWriteApplied(const Request& request, std::string_view encoded,
                       const AppliedWrite& applied);
 
+  void OnEntryApplied() { queue_.OnLogSpace(); }
+
   void OnTransactionDecided(uint64_t number, const WriteResult& result);
 
   // Tells the clients of all unanswered writes to find the new leader.
@@ -49,9 +51,9 @@ class WriteService {
   // directory has. `done` runs inside this call unless the command must wait.
   void AdmitCommand(size_t bytes, WriteQueue::Callback done);
 
-  // Keeps the writes of the directory `path` queued and unlogged, until ResumeDirectory or
-  // `deadline`. Writes that were admitted before, such as a prepared rename, still reach the log.
-  void FreezeDirectory(std::string_view path, TimePoint deadline) { queue_.Freeze(path, deadline); }
+  // Keeps the writes of the directory `path` queued and unlogged until ResumeDirectory. Writes that
+  // were admitted before, such as a prepared rename, still reach the log.
+  void FreezeDirectory(std::string_view path) { queue_.Freeze(path); }
 
   // A queued write is then redirected if an applied fence covers it, and proposed otherwise.
   void ResumeDirectory(std::string_view path) { queue_.Resume(path); }
@@ -60,7 +62,9 @@ class WriteService {
   void AddHotDirectory(const std::string& path) { hot_directories_.insert(path); }
   void RemoveHotDirectory(const std::string& path) { hot_directories_.erase(path); }
 
-  Duration GetQueueDelay() const { return queue_.max_delay(); }
+  Duration GetQueueDelay(std::string_view directory, TimePoint now) const {
+    return queue_.GetDelay(directory, now);
+  }
   Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
 
  private:

@@ -23,9 +23,9 @@ struct WriteBatchHeader {
   };
 
   WriteEnvironment environment;
-  bool refuse_on_conflict = false;  // The writes have waited too long.
-  uint32_t queue_delay_ms = 0;      // Of the leader's socket and log. It does not affect the state.
-  bool has_destinations = false;    // A PreparedDestination follows each request.
+  bool refuse_on_conflict = false;        // The writes have waited too long.
+  uint32_t queue_delay_ms = 0;            // Of the leader's socket. It does not affect the state.
+  bool has_destinations = false;          // A PreparedDestination follows each request.
   uint64_t max_retry_bytes = UINT64_MAX;  // See RetryTable.
 
   void AppendTo(std::string& entry) const {

@@ -57,7 +57,7 @@ TEST_F(WriteQueueTest, NewWorkDoesNotOvertakeQueuedWork) {
   PushItems("/a", 1);
   free_slot_count_ = 2;
   EXPECT_FALSE(queue_.CanBypass("/b"));
-  simulator_.RunFor(10ms);  // The sweep finds the space without OnLogSpace.
+  FreeSlots(0);
   EXPECT_EQ(outcomes_["/a"].admitted_count, 1);
   EXPECT_TRUE(queue_.CanBypass("/b"));
 }
@@ -89,30 +89,32 @@ TEST_F(WriteQueueTest, BurstWaitsAndStandingQueueIsShortened) {
   EXPECT_LE(outcomes.last_delay, WriteQueue::kTargetDelay + 10ms);
 }
 
-TEST_F(WriteQueueTest, FrozenDirectoryWaitsUntilResumeOrItsDeadline) {
-  queue_.Freeze("/resumed", loop_.Now() + 250ms);
+TEST_F(WriteQueueTest, FrozenDirectoryWaitsUntilResume) {
+  queue_.Freeze("/resumed");
   PushItems("/resumed", 10);
-  PushItems("/expired", 10);
-  queue_.Freeze("/expired", loop_.Now() + 250ms);
+  PushItems("/queued", 10);
+  queue_.Freeze("/queued");
   FreeSlots(100);
   simulator_.RunFor(99ms);
   EXPECT_TRUE(outcomes_.empty());
   EXPECT_TRUE(queue_.CanBypass("/other"));
   EXPECT_FALSE(queue_.CanBypass("/resumed"));
-  EXPECT_EQ(queue_.max_delay(), 0ms);
+  EXPECT_EQ(queue_.GetDelay("/resumed", loop_.Now()), 0ms);
 
   queue_.Resume("/resumed");
   simulator_.RunFor(1ms);
   EXPECT_EQ(outcomes_["/resumed"].admitted_count, 10);
-  EXPECT_EQ(outcomes_["/expired"].admitted_count, 0);
-  simulator_.RunFor(160ms);
-  EXPECT_EQ(outcomes_["/expired"].admitted_count, 10);
+  EXPECT_EQ(outcomes_["/queued"].admitted_count, 0);
+  queue_.Resume("/queued");
+  simulator_.RunFor(1ms);
+  EXPECT_EQ(outcomes_["/queued"].admitted_count, 10);
 }
 
-TEST_F(WriteQueueTest, LongFreezeRefusesWorkAtItsDeadline) {
-  queue_.Freeze("/a", loop_.Now() + 10s);
+TEST_F(WriteQueueTest, WorkIsNotAdmittedAfterItsDeadline) {
   PushItems("/a", 100);
   simulator_.RunFor(410ms);
+  EXPECT_EQ(queue_.GetDelay("/a", loop_.Now()), 410ms);
+  FreeSlots(1);
   EXPECT_EQ(outcomes_["/a"].refused_count, 100);
 }
 
