@@ -21,13 +21,15 @@ std::vector<ShardId> SelectDestinations(const FragmentProblem& problem, double l
   if (shards.empty()) return {};
   std::rotate(shards.begin(), shards.begin() + problem.path_hash % shards.size(), shards.end());
   std::erase_if(shards, [&](ShardId shard) { return problem.owners.contains(shard); });
-  // Unless every owner gets a destination, the busiest one stays as busy.
-  if (local_hash_count * shards.size() < kHashCount) return {};
+  // Unless every owner gets a destination, the busiest one stays as busy. The others may have taken
+  // theirs already, so half a destination counts as one.
+  if (local_hash_count * shards.size() < kHashCount / 2) return {};
   const auto get_position = [&](double hash) {
     return shards.begin() + std::llround(hash / kHashCount * shards.size());
   };
   const double first_hash = problem.local_ranges[0].first;
-  return {get_position(first_hash), get_position(first_hash + local_hash_count)};
+  const auto begin = std::min(get_position(first_hash), shards.end() - 1);
+  return {begin, std::max(get_position(first_hash + local_hash_count), begin + 1)};
 }
 
 size_t ChooseFragmentCount(const FragmentProblem& problem, double local_hash_count,
