@@ -72,7 +72,8 @@ struct SharedLogOptions {
   uint64_t max_retained_bytes = 1ULL << 30;   // See GetPinningGroups.
   size_t max_group_commit_bytes = 256 << 10;  // For each group; one larger record goes alone.
   uint64_t reserve_bytes = 64 << 20;          // See GetSpaceLevel.
-  uint64_t min_packing_bytes = 32 << 20;  // Full segments are packed while the log exceeds this.
+  // Full segments are packed while the log exceeds this, or a small share of the free space.
+  uint64_t min_packing_bytes = 256 << 20;
 
   // Open leaves out the data of the entries of this type up to each group's commit index, so that a
   // long log takes little memory. ReadEntries returns that data.

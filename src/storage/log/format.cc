@@ -19,7 +19,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::string_view kPackedInfix = ".packed-";
-constexpr int kCompressionLevel = 1;
+constexpr int kCompressionLevel = -3;  // Level 1 takes 50% longer, for 10% fewer bytes.
 
 // Far below the range of the types, so that no increment overflows.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;

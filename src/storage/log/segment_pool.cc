@@ -18,6 +18,7 @@ constexpr uint64_t kMeanBatchCount = 256;
 // A segment counts as at least this fraction of segment_bytes, which bounds the number of files.
 constexpr uint64_t kMaxPackingRatio = 16;
 constexpr Duration kRetryDelay = 1s;
+constexpr uint64_t kMaxUnpackedPercent = 1;  // Of the free space.
 
 // A token bucket spreads the reads of packing: each committed byte allows this many, and each
 // measurement of the free space fills the bucket.
@@ -184,8 +185,10 @@ void SegmentPool::Maintain() {
 // The newest segment goes first, because it frees a spare and its entries stay live the longest.
 bool SegmentPool::StartPacking() {
   if (!std::exchange(is_packing_check_due_, false)) return false;
-  // During a bulk load, snapshots free the segments and need all of the executor.
-  if (GetRetainedBytes() <= options_.min_packing_bytes || HasLargeBatches()) return false;
+  // Snapshots soon free a short log. During a bulk load, they need all of the executor.
+  const uint64_t max_unpacked_bytes =
+      std::min(options_.min_packing_bytes, surplus_bytes_ / 100 * kMaxUnpackedPercent);
+  if (GetRetainedBytes() <= max_unpacked_bytes || HasLargeBatches()) return false;
   const auto source = std::find_if(files_.in_use.rbegin(), files_.in_use.rend(),
                                    [&](const Segment& segment) { return ShouldPack(segment); });
   if (source == files_.in_use.rend()) return false;

@@ -48,6 +48,20 @@ TEST_F(LogPackingTest, PaddingOfSmallCommitsForcesNoSnapshot) {
   ExpectAllEntries(1);
 }
 
+TEST_F(LogPackingTest, ShortLogIsPackedOnlyIfFreeSpaceIsScarce) {
+  options.min_packing_bytes = UINT64_MAX;
+  ASSERT_TRUE(Restart().ok());
+  CommitSlowly(1, 1, 200);
+  const uint64_t unpacked_bytes = 200 * options.block_bytes;
+  EXPECT_GE(log->GetRetainedBytes(), unpacked_bytes);
+  simulation::Disk& disk = machine.GetDisk();
+  disk.GetConditions().capacity_bytes =
+      disk.GetUsedBytes() + options.reserve_bytes + 10 * unpacked_bytes;
+  CommitSlowly(1, 201, 400);
+  EXPECT_LT(log->GetRetainedBytes(), unpacked_bytes);
+  ExpectAllEntries(1);
+}
+
 TEST_F(LogPackingTest, EntriesOfCompactedGroupAreFreedBehindThoseOfAnIdleGroup) {
   CommitSlowly(1, 1, 1);
   CommitSlowly(2, 1, 100, 400);
