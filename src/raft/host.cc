@@ -4,9 +4,9 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
-#include "raft/hosting/group_pacer.h"
 #include "raft/hosting/memory_reports.h"
 #include "raft/hosting/replica_directory.h"
+#include "raft/hosting/send_pacer.h"
 #include "raft/hosting/snapshot_scheduler.h"
 #include "storage/atomic_file.h"
 
@@ -56,9 +56,9 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
  private:
   void ScheduleFlush(GroupId group) override;
-  void ScheduleReads(GroupId group) override { read_pacer_.AddGroup(group); }
-  void ScheduleAppends(GroupId group) override { append_pacer_.AddGroup(group); }
-  void SkipAppendDelay() override { append_pacer_.SkipDelay(); }
+  void ScheduleReads(GroupId group) override { pacer_.AddReads(group); }
+  void ScheduleAppends(GroupId group) override { pacer_.AddAppends(group); }
+  void SkipAppendDelay() override { pacer_.SkipAppendDelay(); }
   size_t CountGroupsLedWith(NodeId peer) const override;
   uint64_t GetReservedStateBytes() const override;
   void ReportRollback() override;
@@ -86,11 +86,8 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   DeferredTask flush_task_{loop, [this] { FlushReplicas(dirty_groups_, &HostedReplica::Flush); }};
 
   DeferredTask send_task_{loop, [this] { outbox.Flush(); }};
-  GroupPacer read_pacer_{loop, WorkClass::kEvent, options.batching_intervals_per_read_round,
-                         [this](auto& groups) { StartReads(groups); }};
-  GroupPacer append_pacer_{
-      loop, WorkClass::kEvent, options.batching_intervals_per_append,
-      [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
+  SendPacer pacer_{loop, [this](auto& groups) { StartReads(groups); },
+                   [this](auto& groups) { FlushReplicas(groups, &HostedReplica::SendProposals); }};
 
   Timer tick_timer_{loop};
   uint64_t tick_count_ = 0;
@@ -235,12 +232,9 @@ void HostImpl::StartReads(std::vector<GroupId>& groups) {
     const HostedReplica* replica = directory_.FindReplica(id);
     if (replica != nullptr) round_trip = std::min(round_trip, replica->GetReadRoundTrip());
   }
-  read_pacer_.SetRoundTrip(round_trip);
-  append_pacer_.SetRoundTrip(round_trip);
+  pacer_.SetRoundTrip(round_trip);
   loop.GetScheduler().SetRoundTrip(round_trip);
   FlushReplicas(groups, &HostedReplica::StartReads);
-  // Appends that are due before the next round share this round's datagrams.
-  append_pacer_.SendIfDueBy(read_pacer_.GetNextSendTime());
 }
 
 // Ticks all groups together, so that their heartbeats share one packet for each peer.
@@ -249,7 +243,7 @@ void HostImpl::Tick() {
   was_last_tick_delayed_ = std::exchange(is_tick_delayed_, false);
   tick_time_ = loop.Now();
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
-  append_pacer_.SetRoundTrip({});  // Only reads measure it, and they may have ended.
+  pacer_.SetRoundTrip({});  // Only reads measure it, and they may have ended.
   is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout;
   if (log->GetUnsyncedAge() >= options.disk_stall_timeout / 2) {
     slow_disk_expiry_ = tick_time_ + 4 * options.disk_stall_timeout;

@@ -28,10 +28,6 @@ struct Options {
   // The least delay after which a read round is repeated to every voter.
   Duration min_read_retry_delay = 1ms;
 
-  // A loaded node starts the confirmation of its reads once in this many of the event loop's
-  // batching intervals. See journal/read-confirmation.md.
-  int batching_intervals_per_read_round = 4;
-
   // Serves reads on the leader without a confirmation round, for half an election timeout after
   // the start of each confirmed round. It saves one round trip and two messages for each batch of
   // reads. It is off because it gives stale answers if a clock stands still during a pause, and
@@ -42,10 +38,6 @@ struct Options {
 
   size_t max_append_bytes = 256 << 10;  // For each message; one larger entry goes alone.
   size_t max_inflight_bytes = 4 << 20;  // For each follower.
-
-  // A loaded node sends its small appends once in this many of the event loop's batching
-  // intervals. See journal/write-batching.md.
-  int batching_intervals_per_append = 10;
 
   // The applied entries that a group keeps in memory. Older ones are read from the shared log.
   // A group whose log has not grown for 25 ticks keeps none.

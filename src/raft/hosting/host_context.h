@@ -25,7 +25,7 @@ class HostContext {
   // Flushes the replica of `group`, and then the outbox, later in this loop iteration.
   virtual void ScheduleFlush(GroupId group) = 0;
 
-  // These call HostedReplica::StartReads and SendProposals soon. See GroupPacer.
+  // These call HostedReplica::StartReads and SendProposals soon. See SendPacer.
   virtual void ScheduleReads(GroupId group) = 0;
   virtual void ScheduleAppends(GroupId group) = 0;
   virtual void SkipAppendDelay() = 0;

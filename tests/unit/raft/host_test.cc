@@ -264,10 +264,33 @@ class LoadedHostTest : public HostTest {
   std::map<std::pair<simulation::MessageKind, Address>, size_t> message_counts_;
 };
 
-TEST_F(LoadedHostTest, ProposalsShareOneAppendInEachMillisecond) {
+TEST_F(LoadedHostTest, ProposalsShareOneAppendInTwoSendPeriods) {
   const auto [datagram_count, total_count] = CountAppends(2);
-  EXPECT_GE(datagram_count, 19);
-  EXPECT_THAT(total_count, testing::AllOf(testing::Ge(20), testing::Le(25)));
+  EXPECT_GE(datagram_count, 25);
+  EXPECT_THAT(total_count, testing::AllOf(testing::Ge(26), testing::Le(31)));
+}
+
+TEST_F(LoadedHostTest, AppendsShareTheDatagramsOfReadRounds) {
+  CheckedMachine& machine = *cluster.FindStateMachine(1, kGroup);
+  const auto count_datagrams = [&](bool has_proposals) {
+    return CountMessages(simulation::MessageKind::kPeerDatagram, 2, [&] {
+      machine.StartRead();
+      if (has_proposals) machine.Propose(cluster.MakeCommand());
+    });
+  };
+  const size_t round_count = count_datagrams(/*has_proposals=*/false);
+  EXPECT_GT(round_count, 45);
+  EXPECT_LE(count_datagrams(/*has_proposals=*/true), round_count + 1);
+}
+
+TEST_F(LoadedHostTest, RoundTripLengthensTheSendPeriod) {
+  cluster.GetNetwork().GetConditions() = {.min_latency = 2ms, .max_latency = 2ms};
+  const auto count_rounds = [&] {
+    return CountMessages(simulation::MessageKind::kPeerDatagram, 2,
+                         [&] { cluster.FindStateMachine(1, kGroup)->StartRead(); });
+  };
+  count_rounds();  // Measures the round trip.
+  EXPECT_THAT(count_rounds(), testing::AllOf(testing::Ge(22), testing::Le(26)));
 }
 
 TEST_F(LoadedHostTest, LostAppendDatagramsAreSentAgainOnTheConnection) {

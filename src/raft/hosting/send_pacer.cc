@@ -1,0 +1,66 @@
+#include "raft/hosting/send_pacer.h"
+
+#include <algorithm>
+
+namespace ridgeway::raft {
+namespace {
+
+// A shorter period would cost packets, and hardly shorten a request.
+constexpr int kBatchingIntervalsPerPeriod = 4;
+constexpr int kMaxPeriodsPerRoundTrip = 8;
+
+}  // namespace
+
+SendPacer::SendPacer(EventLoop& loop, SendCallback send_reads, SendCallback send_appends)
+    : loop_(loop),
+      send_reads_(std::move(send_reads)),
+      send_appends_(std::move(send_appends)),
+      timer_(loop),
+      job_(loop.GetScheduler(), WorkClass::kEvent, kNodeService, [this] { return RunSlice(); }) {}
+
+void SendPacer::AddReads(GroupId group) {
+  read_groups_.push_back(group);
+  if (read_groups_.size() == 1) ScheduleSend();
+}
+
+void SendPacer::AddAppends(GroupId group) {
+  append_groups_.push_back(group);
+  if (append_groups_.size() == 1) ScheduleSend();
+}
+
+void SendPacer::SkipAppendDelay() {
+  if (append_groups_.empty()) return;
+  next_append_time_ = TimePoint();
+  job_.Wake();
+}
+
+// Appends never precede the next round, with which they would share a datagram.
+void SendPacer::ScheduleSend() {
+  if (read_groups_.empty() && append_groups_.empty()) return timer_.Cancel();
+  const TimePoint send_time =
+      read_groups_.empty() ? std::max(next_read_time_, next_append_time_) : next_read_time_;
+  const Duration delay = send_time - loop_.Now();
+  if (delay <= 0ns) return job_.Wake();
+  timer_.Start(delay, [this] { job_.Wake(); });
+}
+
+bool SendPacer::RunSlice() {
+  const TimePoint now = loop_.Now();
+  const Duration interval = loop_.GetBatchingInterval();
+  const Duration period =
+      kBatchingIntervalsPerPeriod * interval + round_trip_ / kMaxPeriodsPerRoundTrip;
+  // The times lie between two polls, so that jitter does not postpone a send by a whole interval.
+  const TimePoint period_end_time = now + period - interval / 2;
+  if (!read_groups_.empty()) {
+    next_read_time_ = period_end_time;
+    send_reads_(read_groups_);
+  }
+  if (!append_groups_.empty() && now >= next_append_time_) {
+    next_append_time_ = period_end_time + period - interval / 2;
+    send_appends_(append_groups_);
+  }
+  ScheduleSend();
+  return false;
+}
+
+}  // namespace ridgeway::raft
