@@ -104,6 +104,9 @@ std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::I
   }
 
   for (const pb::Intent* import : state.intents.imports()) {
+    if (std::ranges::count(subtree.skipped_shards(), import->transaction().coordinator()) > 0) {
+      continue;
+    }
     if (import->staged().has_prepared() &&
         HasPathPrefix(import->staged().prepared().route().prefix(), subtree.prefix())) {
       RIDGEWAY_COVER("shard.subtree_meets_prepared_import");
