@@ -16,8 +16,8 @@ constexpr size_t kMaxDepth = 3;
 constexpr double kArbitraryPathProbability = 0.1;
 
 // Indexed by OperationKind.
-constexpr std::array<uint64_t, kOperationNames.size()> kPercentages = {26, 6, 12, 12, 7,
-                                                                       5,  4, 2,  26};
+constexpr std::array<uint64_t, kOperationNames.size()> kPercentages = {23, 0, 6,  12, 12, 7, 5,
+                                                                       4,  1, 25, 2,  2,  1};
 
 std::string GenerateName(Random& random) {
   return {static_cast<char>('a' + random.GenerateBelow(3))};
@@ -37,7 +37,12 @@ OperationRecord ContendedTree::GenerateOperation(Random& random) {
       break;
     case kRmdir:
     case kRemoveTree:
+    case kTrashTree:
       operation.path = GenerateExistingPath(random, true);
+      break;
+    case kRestoreTree:
+    case kPurgeTree:
+      GenerateTrashPaths(random, operation);
       break;
     case kRename:
       GenerateRenamePaths(random, operation);
@@ -64,7 +69,9 @@ OperationKind ContendedTree::GenerateKind(Random& random) const {
     rank -= kPercentages[index];
   }
   const auto kind = static_cast<OperationKind>(index);
-  return kind == kRemoveTree && has_large_directory_ && random.GenerateChance(0.8) ? kRename : kind;
+  if (kind >= kRestoreTree && estimate_.GetTrashedPaths().empty()) return kLookup;
+  const bool destroys_tree = kind == kRemoveTree || kind == kPurgeTree;
+  return destroys_tree && has_large_directory_ && random.GenerateChance(0.8) ? kRename : kind;
 }
 
 std::string ContendedTree::GenerateAnyPath(Random& random) const {
@@ -107,6 +114,13 @@ void ContendedTree::GenerateRenamePaths(Random& random, OperationRecord& rename)
   last_rename_ = rename;
 }
 
+void ContendedTree::GenerateTrashPaths(Random& random, OperationRecord& operation) const {
+  const std::vector<std::string> paths = estimate_.GetTrashedPaths();
+  operation.path = paths[random.GenerateBelow(paths.size())];
+  if (operation.kind != kRestoreTree) return;
+  operation.destination = random.GenerateChance(0.5) ? operation.path : GenerateChildPath(random);
+}
+
 void ContendedTree::RecordResult(const OperationRecord& operation) {
   if (operation.is_write() && operation.error != ErrorCode::kOutcomeUnknown) {
     --undecided_write_count_;
@@ -131,7 +145,7 @@ void ContendedTree::AddEntry(const std::string& path, const Entry& entry) {
 std::vector<std::string> ContendedTree::GetPaths(bool is_directory) const {
   std::vector<std::string> paths;
   for (const auto& [path, entry] : estimate_.entries()) {
-    if (entry.is_directory == is_directory) paths.push_back(path);
+    if (entry.is_directory == is_directory && path.starts_with('/')) paths.push_back(path);
   }
   return paths;
 }

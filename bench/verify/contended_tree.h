@@ -33,6 +33,7 @@ class ContendedTree {
   std::string GenerateExistingPath(bench::Random& random, bool is_directory) const;
   std::string GenerateChildPath(bench::Random& random) const;
   void GenerateRenamePaths(bench::Random& random, OperationRecord& rename);
+  void GenerateTrashPaths(bench::Random& random, OperationRecord& operation) const;
   std::vector<std::string> GetPaths(bool is_directory) const;
 
   std::string root_;

@@ -13,7 +13,7 @@ constexpr size_t kMaxPrintedNameCount = 6;
 
 std::string FormatArguments(const OperationRecord& operation) {
   std::string text = QuoteText(operation.path);
-  if (operation.kind == OperationKind::kRename) {
+  if (!operation.destination.empty()) {
     text += fmt::format(" to {}{}", QuoteText(operation.destination),
                         operation.replace ? " replace" : "");
   }

@@ -21,26 +21,32 @@ namespace ridgeway::verify {
 
 enum class OperationKind : uint8_t {
   kLookup,
+  kFindInTrash,  // Succeeds if the trash has a tree that was removed from the path.
   kList,
   kCreate,
   kMkdir,
   kUpdate,
   kDelete,
   kRmdir,
-  kRemoveTree,
+  kRemoveTree,  // Permanently.
   kRename,
+  kTrashTree,
+  // Each of these two lists the trash, and acts on a tree that was removed from the path.
+  kRestoreTree,
+  kPurgeTree,
 };
 
 // Indexed by OperationKind.
-inline constexpr std::array<std::string_view, 9> kOperationNames = {
-    "lookup", "list", "create", "mkdir", "update", "delete", "rmdir", "remove_tree", "rename"};
+inline constexpr std::array<std::string_view, 13> kOperationNames = {
+    "lookup", "find_in_trash", "list",   "create",     "mkdir",        "update",    "delete",
+    "rmdir",  "remove_tree",   "rename", "trash_tree", "restore_tree", "purge_tree"};
 
 struct OperationRecord {
   OperationKind kind = OperationKind::kLookup;
   std::string path;         // Canonical, like `destination`.
-  std::string destination;  // Of a rename.
+  std::string destination;  // Of a rename or a restore.
   bool replace = false;
-  uint64_t value = 0;
+  uint64_t value = 0;  // For a restore or a purge, that of the mkdir of the tree that it found.
   std::optional<uint64_t> if_version;
   uint32_t client = 0;
 

@@ -18,6 +18,18 @@ uint64_t HashEntry(std::string_view path, const ModelEntry& entry) {
   return hash;
 }
 
+// A tree in the trash has the key ~FORMER_PATH~CREATION_VALUE, which sorts after every path. The
+// workloads use no name with this character.
+constexpr char kTrashMarker = '~';
+
+std::string GetTrashKeyPrefix(const std::string& path) {
+  return kTrashMarker + path + kTrashMarker;
+}
+
+std::string GetTrashKey(const std::string& path, uint64_t creation_value) {
+  return GetTrashKeyPrefix(path) + std::to_string(creation_value);
+}
+
 }  // namespace
 
 const ModelEntry* Model::FindEntry(std::string_view path) const {
@@ -40,6 +52,9 @@ bool Model::HasChildren(std::string_view path) const {
 
 ErrorSet Model::GetErrors(const OperationRecord& operation) const {
   if (operation.kind == kRename) return GetRenameErrors(operation);
+  if (operation.kind == kFindInTrash || operation.kind >= kRestoreTree) {
+    return GetTrashErrors(operation);
+  }
   const ErrorCode parent_error = ResolveDirectory(GetParentPath(operation.path));
   if (parent_error != kOk) return parent_error;
   const ModelEntry* entry = FindEntry(operation.path);
@@ -54,6 +69,7 @@ ErrorSet Model::GetErrors(const OperationRecord& operation) const {
       return entry->is_directory ? kIsDirectory : kOk;
     case kRmdir:
     case kRemoveTree:
+    case kTrashTree:
       if (!entry->is_directory) return kNotDirectory;
       return operation.kind == kRmdir && HasChildren(operation.path) ? kNotEmpty : kOk;
     default:
@@ -76,6 +92,30 @@ ErrorSet Model::GetRenameErrors(const OperationRecord& rename) const {
   }
   if (HasChildren(rename.destination)) errors.Add(kNotEmpty);
   return errors;
+}
+
+ErrorSet Model::GetTrashErrors(const OperationRecord& operation) const {
+  if (operation.kind == kFindInTrash) {
+    const std::string prefix = GetTrashKeyPrefix(operation.path);
+    const auto first = entries_.lower_bound(prefix);
+    return first != entries_.end() && first->first.starts_with(prefix) ? kOk : kNotFound;
+  }
+  ErrorSet errors = FindEntry(GetTrashKey(operation.path, operation.value)) ? kOk : kNotFound;
+  if (operation.kind == kPurgeTree) return errors;
+  errors.Add(ResolveDirectory(GetParentPath(operation.destination)));
+  if (FindEntry(operation.destination) != nullptr) errors.Add(kExists);
+  return errors;
+}
+
+std::vector<std::string> Model::GetTrashedPaths() const {
+  std::vector<std::string> paths;
+  for (auto entry = entries_.lower_bound(std::string{kTrashMarker}); entry != entries_.end();
+       ++entry) {
+    const std::string& key = entry->first;
+    const size_t path_end = key.rfind(kTrashMarker);
+    if (key.find('/', path_end) == std::string::npos) paths.push_back(key.substr(1, path_end - 1));
+  }
+  return paths;
 }
 
 uint64_t Model::GetObservedVersion(const OperationRecord& write) const {
@@ -121,12 +161,22 @@ void Model::Apply(const OperationRecord& operation) {
     case kRemoveTree:
       return ReplaceSubtree(operation.path, std::nullopt);
     case kRename:
-      for (const auto& [path, entry] : ExtractSubtree(operation.path)) {
-        SetEntry(operation.destination + path.substr(operation.path.size()), entry);
-      }
-      return;
+      return MoveSubtree(operation.path, operation.destination);
+    case kTrashTree:
+      return MoveSubtree(operation.path,
+                         GetTrashKey(operation.path, entries_.at(operation.path).creation_value));
+    case kRestoreTree:
+      return MoveSubtree(GetTrashKey(operation.path, operation.value), operation.destination);
+    case kPurgeTree:
+      return ReplaceSubtree(GetTrashKey(operation.path, operation.value), std::nullopt);
     default:
       return;
+  }
+}
+
+void Model::MoveSubtree(const std::string& source, const std::string& destination) {
+  for (const auto& [path, entry] : ExtractSubtree(source)) {
+    SetEntry(destination + path.substr(source.size()), entry);
   }
 }
 

@@ -84,6 +84,10 @@ class Model {
   void Undo(size_t mark);
   void DiscardUndoLog() { undo_log_.clear(); }
 
+  // The former path of each tree in the trash.
+  std::vector<std::string> GetTrashedPaths() const;
+
+  // The keys of the entries in the trash do not start with a slash.
   const EntryMap& entries() const { return entries_; }
 
   // Equal for equal states, and the same in every process.
@@ -95,6 +99,8 @@ class Model {
   uint64_t GetObservedVersion(const OperationRecord& write) const;
   bool HasChildren(std::string_view path) const;
   ErrorSet GetRenameErrors(const OperationRecord& rename) const;
+  ErrorSet GetTrashErrors(const OperationRecord& operation) const;
+  void MoveSubtree(const std::string& source, const std::string& destination);
   Subtree ExtractSubtree(const std::string& path);
   void SetEntry(const std::string& path, const std::optional<ModelEntry>& entry);
   std::optional<ModelEntry> ExchangeEntry(const std::string& path,

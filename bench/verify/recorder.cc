@@ -56,7 +56,12 @@ void Recorder::SendOperation(size_t index) {
     case kRmdir:
       return client.Rmdir(path, on_status);
     case kRemoveTree:
-      return client.RemoveTree(path, on_status);
+    case kTrashTree:
+      return client.RemoveTree(path, {.permanent = operation.kind == kRemoveTree}, on_status);
+    case kFindInTrash:
+    case kRestoreTree:
+    case kPurgeTree:
+      return FindTrashedTree(index);
     case kRename:
       return client.Rename(path, operation.destination, {.replace = operation.replace}, on_entry);
   }
@@ -68,6 +73,30 @@ void Recorder::ReadNextPage(size_t index) {
     std::ranges::move(*page, std::back_inserter(history_.operations[index].listing));
     ReadNextPage(index);
   });
+}
+
+void Recorder::FindTrashedTree(size_t index) {
+  AsyncClient& client = *clients_.at(history_.operations[index].client);
+  client.ListTrash([this, &client, index](const Result<std::vector<TrashedTree>>& trees) {
+    if (!trees.ok()) return FinishOperation(index, trees.code());
+    const OperationRecord& operation = history_.operations[index];
+    const auto tree = std::ranges::find(*trees, operation.path, &TrashedTree::path);
+    if (tree == trees->end()) return FinishOperation(index, ErrorCode::kNotFound);
+    if (operation.kind == kFindInTrash) return FinishOperation(index, ErrorCode::kOk);
+    client.Lookup(tree->trash_path, {}, [this, index, tree = *tree](const Result<Entry>& root) {
+      if (!root.ok()) return FinishOperation(index, root.code());
+      history_.operations[index].value = GetCreationValue(*root);
+      RestoreOrPurgeTree(index, tree);
+    });
+  });
+}
+
+void Recorder::RestoreOrPurgeTree(size_t index, const TrashedTree& tree) {
+  const OperationRecord& operation = history_.operations[index];
+  AsyncClient& client = *clients_.at(operation.client);
+  const auto done = [this, index](const Status& status) { FinishOperation(index, status.code()); };
+  if (operation.kind == kPurgeTree) return client.PurgeTrash(tree.id, done);
+  client.RestoreTrash(tree.id, {.destination = operation.destination}, done);
 }
 
 void Recorder::FinishOperation(size_t index, ErrorCode error, std::optional<Entry> entry) {

@@ -40,6 +40,8 @@ class Recorder {
   Duration TakeTimestamp();
   void SendOperation(size_t index);
   void ReadNextPage(size_t index);
+  void FindTrashedTree(size_t index);
+  void RestoreOrPurgeTree(size_t index, const TrashedTree& tree);
   void FinishOperation(size_t index, ErrorCode error, std::optional<Entry> entry = std::nullopt);
 
   std::vector<AsyncClient*> clients_;

@@ -22,6 +22,12 @@ bool IsInconclusive(ErrorCode error) {
   return error == kUnavailable || error == kOutcomeUnknown || error == kNoSpace;
 }
 
+// The listing of the trash is no snapshot, and a listed tree may come back under another trash id.
+bool HasMissedTrashedTree(const OperationRecord& operation) {
+  return (operation.kind == kRestoreTree || operation.kind == kPurgeTree) &&
+         operation.error == kNotFound;
+}
+
 // Each child of a root starts a group; renames join groups (union-find).
 class HistorySplitter {
  public:
@@ -60,13 +66,14 @@ class HistorySplitter {
   }
 
   void IndexWrite(const OperationRecord& operation) {
-    if (operation.kind == kRename) {
+    if (!operation.destination.empty()) {
       const size_t source_group = FindGroup(operation.path);
       const size_t destination_group = FindGroup(operation.destination);
       parent_groups_[source_group] = destination_group;
     }
     if (!MayHaveWritten(operation)) return;
-    const std::string& path = operation.kind == kRename ? operation.destination : operation.path;
+    const std::string& path =
+        operation.destination.empty() ? operation.path : operation.destination;
     if (operation.replace) replacing_renames_.emplace(path, &operation);
     // Renames carry a name below a root's child into any other directory.
     const std::string_view parent = GetParentPath(path);
@@ -78,7 +85,7 @@ class HistorySplitter {
     Step::Kind kind = Step::Kind::kRead;
     if (MayHaveWritten(operation)) {
       kind = operation.error == kOk ? Step::Kind::kWrite : Step::Kind::kUnknownWrite;
-    } else if (IsInconclusive(operation.error)) {
+    } else if (IsInconclusive(operation.error) || HasMissedTrashedTree(operation)) {
       return;
     }
     AddStep({kind, &operation});

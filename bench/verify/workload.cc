@@ -84,9 +84,24 @@ void Workload::QueueLargeDirectory(const std::string& path) {
   }
 }
 
+void Workload::QueueRestore(const std::string& path) {
+  const std::string& root = *std::ranges::find_if(
+      roots_, [&](std::string_view root) { return HasPathPrefix(path, root); });
+  const std::string name = fmt::format("restored-{}", queued_restore_count_++);
+  tasks_.push_back({{.kind = kRestoreTree, .path = path, .destination = JoinPath(root, name)}});
+}
+
 void Workload::ReadEverything(StatusCallback done) {
-  for (const std::string& root : roots_) tasks_.push_back({{.kind = kList, .path = root}});
-  RunTasks(std::move(done));
+  PathSet trashed_paths;
+  for (const OperationRecord& operation : history().operations) {
+    if (operation.kind == kTrashTree) trashed_paths.insert(operation.path);
+  }
+  for (const std::string& path : trashed_paths) QueueRestore(path);
+  RunTasks([this, done = std::move(done)](const Status& status) {
+    if (!status.ok()) return done(status);
+    for (const std::string& root : roots_) tasks_.push_back({{.kind = kList, .path = root}});
+    RunTasks(done);
+  });
 }
 
 void Workload::RunTasks(StatusCallback done) {
@@ -120,6 +135,12 @@ void Workload::FinishTask(Task task, const OperationRecord& result) {
     if (++task.attempt_count < kMaxAttemptCount) return tasks_.push_back(std::move(task));
     task_status_ = Status(result.error, FormatOperation(result));
     return;
+  }
+  if (result.kind == kRestoreTree) {
+    if (result.error == ErrorCode::kOk || result.error == ErrorCode::kExists) {
+      return QueueRestore(result.path);
+    }
+    if (!options_.may_purge_trash) tasks_.push_back({{.kind = kFindInTrash, .path = result.path}});
   }
   if (result.kind == kMkdir) {
     QueueLargeDirectory(result.path);

@@ -34,6 +34,9 @@ struct WorkloadOptions {
   // directories, of which there must be at least two. It gets this fraction of the operations,
   // and `flat_fraction` applies to the others.
   double moving_fraction = 0;
+
+  // The cluster may be short of memory, so a tree that leaves the trash by itself is no violation.
+  bool may_purge_trash = false;
 };
 
 // A seeded workload that records its history. It has no I/O, threads or timers: the caller decides
@@ -52,7 +55,8 @@ class Workload {
   // returned, and never inside this call.
   void StartOperation(size_t client_index, std::function<void()> done);
 
-  // Lists every directory and looks up every entry. Fails like Prepare.
+  // Restores the trash, and then lists every directory and looks up every entry. Fails like
+  // Prepare.
   void ReadEverything(StatusCallback done);
 
   // The directories that probably exist now, to split, migrate and merge. Never empty.
@@ -73,6 +77,7 @@ class Workload {
 
   void CreateRoot(size_t root_index, int attempt_count, StatusCallback done);
   void QueueLargeDirectory(const std::string& path);
+  void QueueRestore(const std::string& path);
   void RunTasks(StatusCallback done);
   void StartTasks();
   void FinishTask(Task task, const OperationRecord& result);
@@ -86,6 +91,7 @@ class Workload {
   std::optional<MovingDirectory> moving_directory_;
   std::vector<std::string> flat_paths_;  // The latest path of each file in a flat directory.
 
+  size_t queued_restore_count_ = 0;
   std::deque<Task> tasks_;
   size_t running_task_count_ = 0;
   Status task_status_;

@@ -75,8 +75,19 @@ class AsyncClient {
 
   void Rmdir(std::string_view path, StatusCallback done);
 
-  // Removes a directory with everything below it, atomically.
+  // Removes a directory with everything below it, atomically. Unless `options` says otherwise, the
+  // tree goes to the trash, for up to 24 hours.
+  void RemoveTree(std::string_view path, const RemoveTreeOptions& options, StatusCallback done);
   void RemoveTree(std::string_view path, StatusCallback done);
+
+  // Delivers the trees in the trash whose former paths the credential may read, oldest first.
+  void ListTrash(ResultCallback<std::vector<TrashedTree>> done);
+
+  // Moves a tree out of the trash, atomically. The destination must not exist, and its parent must.
+  void RestoreTrash(std::string_view id, const RestoreOptions& options, StatusCallback done);
+
+  // Removes a tree from the trash permanently.
+  void PurgeTrash(std::string_view id, StatusCallback done);
 
   // A batch is many independent operations, with one result each, in the order of the input.
   void LookupMany(std::vector<std::string> paths, const LookupOptions& options, BatchCallback done);

@@ -47,7 +47,11 @@ class Client {
                                       const RenameOptions& options = {});
   Result<Entry> Delete(std::string_view path, const DeleteOptions& options = {});
   Status Rmdir(std::string_view path);
-  Status RemoveTree(std::string_view path);
+  Status RemoveTree(std::string_view path, const RemoveTreeOptions& options = {});
+
+  Result<std::vector<TrashedTree>> ListTrash();
+  Status RestoreTrash(std::string_view id, const RestoreOptions& options = {});
+  Status PurgeTrash(std::string_view id);
 
   std::vector<Result<Entry>> LookupMany(std::vector<std::string> paths,
                                         const LookupOptions& options = {});

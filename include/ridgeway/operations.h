@@ -48,6 +48,23 @@ struct DeleteOptions {
   std::optional<uint64_t> if_version;  // Fail with version_mismatch if the version differs.
 };
 
+struct RemoveTreeOptions {
+  bool permanent = false;  // Skip the trash.
+};
+
+// A removed directory that can still be restored.
+struct TrashedTree {
+  std::string id;
+  std::string path;  // Before the removal.
+  int64_t removed_at_ns = 0;
+  std::string removed_by;  // The name of a credential.
+  std::string trash_path;  // Where Lookup, List, Walk, GetDiskUsage and Update find it now.
+};
+
+struct RestoreOptions {
+  std::optional<std::string> destination;  // Default: TrashedTree::path.
+};
+
 struct ListOptions {
   uint64_t limit = 0;  // The maximum number of entries. 0: no limit.
 };

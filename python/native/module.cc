@@ -179,15 +179,56 @@ py::object ReadGarbage(Backend& backend, py::handle limit_object) {
   });
 }
 
+// For an operation that has neither a path nor a result.
+StatusCallback MakeStatusCallback(const Completion& completion) {
+  return [complete = completion.complete](const Status& status) {
+    complete([status]() -> py::object {
+      if (!status.ok()) RaiseError(status);
+      return py::none();
+    });
+  };
+}
+
 py::object AcknowledgeGarbage(Backend& backend, const std::string& receipt) {
   return backend.Execute([receipt](AsyncClient& client, const Completion& completion) {
-    client.AcknowledgeGarbage({.receipt = receipt},
-                              [complete = completion.complete](const Status& status) {
-                                complete([status]() -> py::object {
-                                  if (!status.ok()) RaiseError(status);
-                                  return py::none();
-                                });
-                              });
+    client.AcknowledgeGarbage({.receipt = receipt}, MakeStatusCallback(completion));
+  });
+}
+
+py::object RemoveTree(Backend& backend, py::handle path_object, bool permanent) {
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.RemoveTree(path, {permanent}, std::move(done));
+  });
+}
+
+py::object ListTrash(Backend& backend) {
+  return backend.Execute([](AsyncClient& client, const Completion& completion) {
+    client.ListTrash([complete = completion.complete](Result<std::vector<TrashedTree>> result) {
+      complete([result = std::move(result)]() mutable {
+        const py::object tree_type = py::module_::import("ridgeway._types").attr("TrashedTree");
+        py::list trees;
+        for (const TrashedTree& tree : GetValueOrRaise(std::move(result))) {
+          trees.append(tree_type(tree.id, FromPath(tree.path, false), tree.removed_at_ns,
+                                 FromPath(tree.removed_by, false),
+                                 FromPath(tree.trash_path, false)));
+        }
+        return trees;
+      });
+    });
+  });
+}
+
+py::object RestoreTrash(Backend& backend, const std::string& id, py::handle destination) {
+  RestoreOptions options;
+  if (!destination.is_none()) options.destination = ToPath(destination).bytes;
+  return backend.Execute([id, options](AsyncClient& client, const Completion& completion) {
+    client.RestoreTrash(id, options, MakeStatusCallback(completion));
+  });
+}
+
+py::object PurgeTrash(Backend& backend, const std::string& id) {
+  return backend.Execute([id](AsyncClient& client, const Completion& completion) {
+    client.PurgeTrash(id, MakeStatusCallback(completion));
   });
 }
 
@@ -227,7 +268,10 @@ PYBIND11_MODULE(_native, module) {
       .def("rename", Rename)
       .def("delete", Delete)
       .def("rmdir", ExecuteMethod<&AsyncClient::Rmdir>)
-      .def("remove_tree", ExecuteMethod<&AsyncClient::RemoveTree>)
+      .def("remove_tree", RemoveTree)
+      .def("list_trash", ListTrash)
+      .def("restore_trash", RestoreTrash)
+      .def("purge_trash", PurgeTrash)
       .def("get_disk_usage", ExecuteMethod<&AsyncClient::GetDiskUsage>)
       .def("lookup_many", LookupMany)
       .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)

@@ -10,7 +10,7 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Statistics)
+                             Statistics, TrashedTree)
 
 
 class _Connection:
@@ -114,8 +114,17 @@ class AsyncClient(BaseClient[_Connection]):
     async def rmdir(self, path: Path) -> None:
         await self._run_operation(AsyncBackend.rmdir, path)
 
-    async def remove_tree(self, path: Path) -> None:
-        await self._run_operation(AsyncBackend.remove_tree, path)
+    async def remove_tree(self, path: Path, permanent: bool = False) -> None:
+        await self._run_operation(AsyncBackend.remove_tree, path, permanent)
+
+    async def list_trash(self) -> List[TrashedTree]:
+        return await self._run_operation(AsyncBackend.list_trash)
+
+    async def restore_trash(self, trash_id: str, destination: Path | None = None) -> None:
+        await self._run_operation(AsyncBackend.restore_trash, trash_id, destination)
+
+    async def purge_trash(self, trash_id: str) -> None:
+        await self._run_operation(AsyncBackend.purge_trash, trash_id)
 
     def list(self, path: Path, limit: int | None = None) -> AsyncIterator[Entry]:
         connection = self._get_connection()

@@ -9,7 +9,7 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Statistics)
+                             Statistics, TrashedTree)
 
 
 def _iterate_scan(scan: _native.Scan) -> Iterator[Any]:
@@ -88,9 +88,24 @@ class Client(BaseClient[_native.BlockingBackend]):
         """Removes an empty directory."""
         self._get_connection().rmdir(path)
 
-    def remove_tree(self, path: Path) -> None:
-        """Removes a directory with everything below it, atomically."""
-        self._get_connection().remove_tree(path)
+    def remove_tree(self, path: Path, permanent: bool = False) -> None:
+        """Removes a directory with everything below it, atomically.
+
+        Unless the removal is `permanent`, the tree goes to the trash, for up to 24 hours.
+        """
+        self._get_connection().remove_tree(path, permanent)
+
+    def list_trash(self) -> List[TrashedTree]:
+        """Returns the trees in the trash whose paths the credential may read, oldest first."""
+        return self._get_connection().list_trash()
+
+    def restore_trash(self, trash_id: str, destination: Path | None = None) -> None:
+        """Moves a tree out of the trash atomically, by default to its former path."""
+        self._get_connection().restore_trash(trash_id, destination)
+
+    def purge_trash(self, trash_id: str) -> None:
+        """Removes a tree from the trash permanently."""
+        self._get_connection().purge_trash(trash_id)
 
     def list(self, path: Path, limit: int | None = None) -> Iterator[Entry]:
         """Lazily yields up to `limit` children, each with its `name`, in no particular order."""

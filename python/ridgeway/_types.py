@@ -32,6 +32,16 @@ class DiskUsage(NamedTuple):
     size_bytes: int
 
 
+class TrashedTree(NamedTuple):
+    """A removed directory that can still be restored."""
+
+    id: str
+    path: str  # Before the removal.
+    removed_at_ns: int
+    removed_by: str  # The name of a credential.
+    trash_path: str  # Where lookup, list, walk, get_disk_usage and update find it now.
+
+
 class Statistics(NamedTuple):
     """Counted since the client was created, or since the fork in a child."""
 

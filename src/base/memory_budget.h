@@ -32,6 +32,8 @@ struct MemoryBudget {
   }
 
   void LimitTo(const MemoryBudget& other) {
+    awaits_purge = (awaits_purge || other.awaits_purge) && (awaits_purge || growth_bytes > 0) &&
+                   (other.awaits_purge || other.growth_bytes > 0);
     growth_bytes = std::min(growth_bytes, other.growth_bytes);
     rename_bytes = std::min(rename_bytes, other.rename_bytes);
   }
@@ -42,6 +44,9 @@ struct MemoryBudget {
   uint64_t rename_bytes = kUnlimitedBytes;
 
   uint64_t reserved_bytes = 0;  // Since the last call of Renew.
+
+  // Each node that lacks memory is emptying its trash, so a create waits and does not fail.
+  bool awaits_purge = false;
 };
 
 }  // namespace ridgeway

@@ -5,6 +5,7 @@
 
 #include <boost/locale/utf.hpp>
 
+#include "base/trash_path.h"
 #include "ridgeway/entry.h"
 
 namespace ridgeway {
@@ -57,7 +58,7 @@ std::string_view TruncateToPathLimit(std::string_view path) {
 }
 
 Result<std::string> NormalizePath(std::string_view path) {
-  if (path.size() > kMaxPathBytes) return MakePathLengthError(path, kMaxPathBytes);
+  if (GetOriginalPath(path).size() > kMaxPathBytes) return MakePathLengthError(path, kMaxPathBytes);
   if (IsCanonicalPath(path)) return std::string(path);
   if (!path.starts_with('/')) {
     return MakePathError(ErrorCode::kInvalidArgument, path, "is not absolute");
@@ -86,6 +87,9 @@ bool IsCanonicalPath(std::string_view path) {
   }
   if (path.find('\0') != std::string_view::npos) return false;
   if (IsRootPath(path)) return true;
+  if (const std::optional<TrashPath> trashed = ParseTrashPath(path)) {
+    path.remove_prefix(trashed->root_path.size());
+  }
   while (!path.empty()) {
     const std::string_view name = GetFirstComponent(path.substr(1));
     if (name.empty() || name.size() > kMaxNameBytes || name == "." || name == "..") return false;

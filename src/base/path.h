@@ -6,8 +6,8 @@
 
 #include "ridgeway/status.h"
 
-// A canonical path is "/" or a sequence of "/name". Every function but NormalizePath,
-// HasDirectorySuffix and IsCanonicalPath requires canonical arguments.
+// A canonical path is "/", a sequence of "/name", or a path in the trash (trash_path.h). Every
+// function but NormalizePath, HasDirectorySuffix and IsCanonicalPath requires canonical arguments.
 namespace ridgeway {
 
 // Removes repeated and trailing slashes and "." components. Fails with invalid_argument (relative
@@ -30,6 +30,12 @@ Status MakePathLengthError(std::string_view path, size_t max_bytes);
 std::string_view TruncateToPathLimit(std::string_view path);
 
 inline bool IsRootPath(std::string_view path) { return path.size() == 1; }
+
+inline constexpr std::string_view kTrashPath = "/..";
+
+inline bool IsTrashPath(std::string_view path) {
+  return path.starts_with("/../") || path == kTrashPath;
+}
 
 // The same as path.rfind('/'), which compares one byte at a time.
 inline size_t FindLastSeparator(std::string_view path) {

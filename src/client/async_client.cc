@@ -6,6 +6,8 @@
 #include "client/calls/batch.h"
 #include "client/client_core.h"
 #include "client/scans/tree_scan.h"
+#include "client/trash.h"
+#include "protocol/namespace.pb.h"
 
 namespace ridgeway {
 namespace {
@@ -68,10 +70,16 @@ void StartEntryWrite(ClientCore& core, Call& call, ResultCallback<Entry> done) {
   });
 }
 
+// With a `trash_record`, the tree moves to the trash.
 void StartRemoval(ClientCore& core, Operation operation, std::string_view path,
-                  StatusCallback done) {
+                  const pb::TrashRecord* trash_record, StatusCallback done) {
   const Result<Call*> call = core.CreateCall(operation, path);
   if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
+  if (trash_record != nullptr) {
+    (*call)->argument = trash_record->SerializeAsString();
+    (*call)->request.payload = (*call)->argument;
+    (*call)->request.moves_to_trash = true;
+  }
   StartWrite(core, **call, [done = std::move(done)](Call& call, const Reply& reply) {
     done(reply.error == ErrorCode::kOk ? Status() : MakeCallError(call, reply));
   });
@@ -219,11 +227,27 @@ void AsyncClient::Delete(std::string_view path, const DeleteOptions& options,
 }
 
 void AsyncClient::Rmdir(std::string_view path, StatusCallback done) {
-  StartRemoval(*core_, Operation::kRmdir, path, std::move(done));
+  StartRemoval(*core_, Operation::kRmdir, path, nullptr, std::move(done));
 }
 
 void AsyncClient::RemoveTree(std::string_view path, StatusCallback done) {
-  StartRemoval(*core_, Operation::kRemoveTree, path, std::move(done));
+  RemoveTree(path, {}, std::move(done));
+}
+
+void AsyncClient::RemoveTree(std::string_view path, const RemoveTreeOptions& options,
+                             StatusCallback done) {
+  const pb::TrashRecord record;
+  StartRemoval(*core_, Operation::kRemoveTree, path, options.permanent ? nullptr : &record,
+               std::move(done));
+}
+
+void RecreateTrashedTree(AsyncClient& client, std::string_view path, const TrashedTree& original,
+                         StatusCallback done) {
+  pb::TrashRecord record;
+  record.set_credential(original.removed_by);
+  record.set_removed_at_ns(original.removed_at_ns);
+  record.set_original_path(original.path);
+  StartRemoval(client.core(), Operation::kRemoveTree, path, &record, std::move(done));
 }
 
 void AsyncClient::LookupMany(std::vector<std::string> paths, const LookupOptions& options,

@@ -101,9 +101,24 @@ Status Client::Rmdir(std::string_view path) {
       [&](AsyncClient& client, const auto& done) { client.Rmdir(path, done); });
 }
 
-Status Client::RemoveTree(std::string_view path) {
+Status Client::RemoveTree(std::string_view path, const RemoveTreeOptions& options) {
   return driver_->Await<Status>(
-      [&](AsyncClient& client, const auto& done) { client.RemoveTree(path, done); });
+      [&](AsyncClient& client, const auto& done) { client.RemoveTree(path, options, done); });
+}
+
+Result<std::vector<TrashedTree>> Client::ListTrash() {
+  return driver_->Await<Result<std::vector<TrashedTree>>>(
+      [&](AsyncClient& client, const auto& done) { client.ListTrash(done); });
+}
+
+Status Client::RestoreTrash(std::string_view id, const RestoreOptions& options) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.RestoreTrash(id, options, done); });
+}
+
+Status Client::PurgeTrash(std::string_view id) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.PurgeTrash(id, done); });
 }
 
 BatchResults Client::LookupMany(std::vector<std::string> paths, const LookupOptions& options) {

@@ -185,16 +185,20 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       reply.mutable_join()->set_feature_version(editor_.map().settings().feature_version());
       break;
     case pb::ControllerRequest::kControl:
+      editor_.SetCredential(request.control().credential());
       status = HandleControl(request.control(), *reply.mutable_control());
+      editor_.SetCredential({});
       ScheduleReconciliation();
       if (editor_.map().settings().are_ticket_keys_exposed()) {
         respond = DelayUntilKeysAreReplaced(std::move(respond));
       }
       break;
-    case pb::ControllerRequest::kRecordEvent:
-      editor_.RecordEvent(request.record_event().kind(), request.record_event().description(),
-                          request.record_event().reason());
-      balancer_.ObserveManualChange(request.record_event().manual_path());
+    case pb::ControllerRequest::kRecordEvents:
+      for (pb::Event event : request.record_events().events()) {
+        if (!event.manual_path().empty()) balancer_.ObserveManualChange(event.manual_path());
+        event.clear_manual_path();
+        editor_.RecordEvent(std::move(event));
+      }
       break;
     case pb::ControllerRequest::KIND_NOT_SET:
       status = MakeUnknownRequestError(request);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/injected_bug.h"
+#include "controller/events.h"
 
 namespace ridgeway {
 namespace {
@@ -92,8 +93,18 @@ void ControllerState::Apply(const pb::ControllerCommand& command) {
     const uint64_t next_sequence = events_.empty() ? 1 : events_.back().sequence() + 1;
     events_.push_back(event);
     if (event.sequence() == 0) events_.back().set_sequence(next_sequence);
-    if (events_.size() > kMaxEventCount) events_.pop_front();
+    tree_event_count_ += IsTreeEvent(event) ? 1 : 0;
+    if (events_.size() > kMaxEventCount) RemoveOldestEvent();
   }
+}
+
+// Clients cause the events of trees, and must not be able to displace all others.
+void ControllerState::RemoveOldestEvent() {
+  const auto oldest = tree_event_count_ > kMaxEventCount / 2
+                          ? std::ranges::find_if(events_, IsTreeEvent)
+                          : events_.begin();
+  tree_event_count_ -= IsTreeEvent(*oldest) ? 1 : 0;
+  events_.erase(oldest);
 }
 
 std::unique_ptr<raft::SnapshotSource> ControllerState::PinSnapshot() const {

@@ -28,8 +28,11 @@ class ControllerState {
   std::unique_ptr<raft::SnapshotLoader> CreateLoader();
 
  private:
+  void RemoveOldestEvent();
+
   ClusterMap map_;
   std::deque<pb::Event> events_;
+  size_t tree_event_count_ = 0;
 };
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "controller/controller_state.h"
+#include "controller/events.h"
 
 namespace ridgeway {
 namespace {
@@ -43,13 +44,19 @@ void MapEditor::PutSettings(pb::ClusterSettings settings) {
 }
 
 void MapEditor::RecordEvent(std::string kind, std::string description, std::string reason) {
-  spdlog::info("event={} description=[{}] reason=[{}]", kind, description, reason);
-  pb::Event& event = *batch_.add_events();
+  pb::Event event;
   event.set_wall_time_us(loop_.GetWallTimeNs() / 1000);
   event.set_kind(std::move(kind));
   event.set_description(std::move(description));
   event.set_reason(std::move(reason));
-  if (!AdmitEdit(event.ByteSizeLong())) return batch_.mutable_events()->RemoveLast();
+  event.set_credential(credential_);
+  LogEvent(event);
+  RecordEvent(std::move(event));
+}
+
+void MapEditor::RecordEvent(pb::Event event) {
+  if (!AdmitEdit(event.ByteSizeLong())) return;
+  *batch_.add_events() = std::move(event);
   ScheduleFlush();
 }
 

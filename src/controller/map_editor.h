@@ -28,6 +28,11 @@ class MapEditor {
 
   // Appends to the event log and to the process's log. See pb::Event.
   void RecordEvent(std::string kind, std::string description, std::string reason);
+  // For an event that a node has logged already.
+  void RecordEvent(pb::Event event);
+
+  // The first form of RecordEvent attributes its events to this credential, until the next call.
+  void SetCredential(std::string name) { credential_ = std::move(name); }
 
   // Runs `done` once every edit so far, and a command proposed after this call, have committed.
   void WaitForCommit(Task done);
@@ -43,6 +48,7 @@ class MapEditor {
   void Flush();
 
   EventLoop& loop_;
+  std::string credential_;
   raft::Group& group_;
   ClusterMap map_;
   uint64_t proposed_version_ = map_.version();

@@ -7,7 +7,7 @@
 namespace ridgeway {
 namespace {
 
-enum class EffectKind : uint8_t { kPut = 0, kErase = 1, kDiscard = 2 };
+enum class EffectKind : uint8_t { kPut = 0, kErase = 1, kDiscard = 2, kDetach = 3 };
 
 void AppendEffectHeader(EffectKind kind, const EntryKey& key, std::string& effects) {
   AppendFixed(kind, effects);
@@ -33,6 +33,10 @@ void AppendDiscardEffect(DirectoryKey directory, std::string& effects) {
   AppendEffectHeader(EffectKind::kDiscard, {directory}, effects);
 }
 
+void AppendDetachEffect(DirectoryKey directory, std::string& effects) {
+  AppendEffectHeader(EffectKind::kDetach, {directory}, effects);
+}
+
 void ReplayEffects(std::string_view effects, EntryStore& store) {
   StoredEntry entry;
   for (ByteReader reader(effects); !reader.empty();) {
@@ -51,6 +55,10 @@ void ReplayEffects(std::string_view effects, EntryStore& store) {
       }
       case EffectKind::kErase:
         store.Erase(key);
+        break;
+      case EffectKind::kDetach:
+        // The keys stay in use on the source, and may migrate here after a restore.
+        store.AddGarbage(GarbageKind::kMigrated, {key.directory});
         break;
       case EffectKind::kDiscard:
         // The source has released the locations.

@@ -12,6 +12,7 @@ namespace ridgeway {
 void AppendPutEffect(const EntryKey& key, const StoredEntry& entry, std::string& effects);
 void AppendEraseEffect(const EntryKey& key, std::string& effects);
 void AppendDiscardEffect(DirectoryKey directory, std::string& effects);
+void AppendDetachEffect(DirectoryKey directory, std::string& effects);
 
 void ReplayEffects(std::string_view effects, EntryStore& store);
 

@@ -1,12 +1,16 @@
 #include "namespace/namespace.h"
 
+#include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "namespace/effects.h"
 #include "namespace/subtree_reader.h"
+#include "namespace/trash.h"
 
 namespace ridgeway {
 
 Namespace::Namespace(ShardId shard, uint64_t hash_seed)
     : shard_(shard), hash_seed_(hash_seed), partitions_(hash_seed) {
+  InsertTrashRoot();
   if (shard == kFirstShard) {
     InsertPartition({.prefix = "/", .directory_id = kRootId, .directory_key = kRootId});
   }
@@ -20,7 +24,9 @@ Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState
       partitions_(hash_seed),
       id_base_(state.id_base()),
       id_counter_(state.id_counter()),
-      version_clock_(state.version_clock()) {
+      version_clock_(state.version_clock()),
+      last_trash_number_(state.last_trash_number()) {
+  if (last_trash_number_ == 0) InsertTrashRoot();
   for (const pb::Partition& partition : state.partitions()) {
     partitions_.Insert(Partition::FromProto(partition));
   }
@@ -34,6 +40,12 @@ pb::NamespaceState Namespace::SaveState() const {
   for (const Partition* partition : partitions_.FindBelow("/")) {
     *state.add_partitions() = partition->ToProto(shard_);
   }
+  for (const Partition* partition : partitions_.FindBelow(kTrashPath)) {
+    // A root that was never used is implied, as in the state of a release without the trash.
+    if (last_trash_number_ == 0 && partition->directory_id == GetTrashRootId(shard_)) continue;
+    *state.add_partitions() = partition->ToProto(shard_);
+  }
+  state.set_last_trash_number(last_trash_number_);
   for (const auto& [directory_id, forwarding] : forwardings_) {
     for (const Fragment& fragment : forwarding.fragments()) {
       pb::Route& route = *state.add_forwardings();
@@ -71,11 +83,19 @@ void Namespace::EraseEntry(const EntrySlot& slot) {
   store_.Erase(slot.key);
   if (slot.entry.delegated) partition.RemoveBoundary(slot.path);
   if (std::string* effects = CountEffect(partition)) AppendEraseEffect(slot.key, *effects);
+  if (IsTrashPath(slot.path)) RemoveTrashChain(*this, slot.path);
 }
 
 void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind) {
   store_.AddGarbage(kind, {directory});
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
+}
+
+void Namespace::DetachChildren(Partition& partition, DirectoryKey directory) {
+  if (std::string* effects = CountEffect(partition)) {
+    RIDGEWAY_COVER("namespace.tree_trashed_during_export");
+    if (!IsBugInjected("import_keeps_trashed_copy")) AppendDetachEffect(directory, *effects);
+  }
 }
 
 void Namespace::AdoptChildren(Partition& partition, DirectoryKey directory) {
@@ -92,12 +112,37 @@ Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_versi
   ObserveVersion(agreed_version);
   ++version_clock_;
   partition.version = agreed_version != 0 ? agreed_version : version_clock_;
+  RecordTrashChange(partition.prefix);
   return partitions_.Insert(std::move(partition));
 }
 
 Partition Namespace::ExtractPartition(Partition& partition) {
   ++version_clock_;
+  RecordTrashChange(partition.prefix);
   return partitions_.Extract(partition);
+}
+
+void Namespace::InsertTrashRoot() {
+  const EntryId id = GetTrashRootId(shard_);
+  partitions_.Insert({.prefix = FormatTrashRootPath(shard_),
+                      .directory_id = id,
+                      .directory_key = id,
+                      .version = kTrashRootVersion});
+}
+
+bool Namespace::HasTrash() const {
+  return partitions_.trash_size() > 1 || !store_.IsEmpty({GetTrashRootId(shard_)});
+}
+
+TrashId Namespace::AllocateTrashId(int64_t issue_time_us) {
+  last_trash_number_ = std::max(static_cast<int64_t>(last_trash_number_) + 1, issue_time_us);
+  return {last_trash_number_, shard_};
+}
+
+void Namespace::RecordTrashChange(std::string_view path) {
+  if (const std::optional<TrashPath> trashed = ParseTrashPath(path)) {
+    trash_changes_.insert(trashed->id);
+  }
 }
 
 }  // namespace ridgeway

@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
+#include "base/trash_path.h"
 #include "namespace/entry_store.h"
 #include "namespace/entry_version.h"
 #include "namespace/partition_table.h"
@@ -93,10 +95,12 @@ class Namespace {
 
   // Mutations of a live partition. They record effects while it is exported.
   void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry);
-  // Also removes the boundary of a delegated entry. A directory's children stay in the store, and
-  // a file's locations are not released.
+  // Also removes the boundary of a delegated entry, and the chain above a tree in the trash. A
+  // directory's children stay in the store, and a file's locations are not released.
   void EraseEntry(const EntrySlot& slot);
   void DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind);
+  // The descendants of `directory` leave `partition` for another one of this shard.
+  void DetachChildren(Partition& partition, DirectoryKey directory);
   // Adds the staged descendants of `directory`, whose entry was just put, to `partition`.
   void AdoptChildren(Partition& partition, DirectoryKey directory);
 
@@ -124,7 +128,21 @@ class Namespace {
   Partition& InsertPartition(Partition partition, uint64_t agreed_version = 0);
   Partition ExtractPartition(Partition& partition);
 
+  // The partition /../trash-SHARD. See namespace/trash.h.
+  Partition& GetTrashRoot() const {
+    return *partitions_.FindByDirectory(GetTrashRootId(shard_), 0);
+  }
+  // Returns true if this shard stores a part of any tree in the trash.
+  bool HasTrash() const;
+  TrashId AllocateTrashId(int64_t issue_time_us);
+
+  // The trees that have entered or left the trash on this shard. Not a part of the replicated
+  // state.
+  void RecordTrashChange(std::string_view path);
+  std::set<TrashId> TakeTrashChanges() { return std::exchange(trash_changes_, {}); }
+
  private:
+  void InsertTrashRoot();
   std::string* CountEffect(Partition& partition, bool may_start_chunk = false);
 
   ShardId shard_;
@@ -135,6 +153,8 @@ class Namespace {
   EntryId id_base_ = 0;
   uint64_t id_counter_ = 0;
   uint64_t version_clock_ = 0;
+  uint64_t last_trash_number_ = 0;
+  std::set<TrashId> trash_changes_;
   EffectSink effect_sink_;
 };
 

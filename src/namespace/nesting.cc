@@ -88,7 +88,7 @@ void RecordNesting(Namespace& name_space, Partition& partition, std::string_view
 }
 
 bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination) {
-  if (destination.size() <= slot.path.size()) return true;
+  if (destination.size() <= GetOriginalPath(slot.path).size()) return true;
   StoredEntry& entry = slot.entry;
   const std::optional<size_t> nesting_bytes =
       FitNesting(name_space.tree(), {entry.children_key}, entry.nesting_bytes, destination.size());
@@ -101,7 +101,7 @@ bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_vi
 
 bool CanRenamePartitions(const Namespace& name_space, std::string_view source,
                          std::string_view destination) {
-  if (destination.size() <= source.size()) return true;
+  if (GetOriginalPath(destination).size() <= GetOriginalPath(source).size()) return true;
   return std::ranges::all_of(
       name_space.partitions().FindBelow(source), [&](const Partition* partition) {
         const size_t prefix_bytes = partition->prefix.size() - source.size() + destination.size();

@@ -27,14 +27,23 @@ size_t PartitionTable::GetFilterIndex(std::string_view prefix) {
   return (suffix + prefix.size()) * 0x9e3779b97f4a7c15 >> (64 - kFilterBitCount);
 }
 
+void PartitionTable::CountPartition(std::string_view prefix, int change) {
+  if (IsTrashPath(prefix)) {
+    trash_size_ += change;
+    return;
+  }
+  const size_t filter_index = GetFilterIndex(prefix);
+  filter_counts_[filter_index] += change;
+  filter_[filter_index] = filter_counts_[filter_index] > 0;
+}
+
 Partition& PartitionTable::Insert(Partition partition) {
   RIDGEWAY_CHECK(FindFragments(partition.directory_id, partition.range).empty());
   auto& stored = by_directory_[{partition.directory_id, partition.range.first}];
   stored = std::make_unique<Partition>(std::move(partition));
   by_prefix_hash_[HashPrefixKey(stored->prefix)].push_back(
       {stored->range, stored->prefix, stored.get()});
-  const size_t filter_index = GetFilterIndex(stored->prefix);
-  filter_[filter_index] = ++filter_counts_[filter_index] > 0;
+  CountPartition(stored->prefix, 1);
   return *stored;
 }
 
@@ -42,13 +51,19 @@ Partition PartitionTable::Extract(Partition& partition) {
   const auto bucket = by_prefix_hash_.find(HashPrefixKey(partition.prefix));
   bucket->second.erase(std::ranges::find(bucket->second, &partition, &IndexEntry::partition));
   if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
-  const size_t filter_index = GetFilterIndex(partition.prefix);
-  filter_[filter_index] = --filter_counts_[filter_index] > 0;
+  CountPartition(partition.prefix, -1);
   return std::move(
       *by_directory_.extract({partition.directory_id, partition.range.first}).mapped());
 }
 
 Partition* PartitionTable::FindByKey(const RouteKey& key) const {
+  if (IsTrashPath(key.directory)) [[unlikely]] {
+    for (std::string_view prefix = key.directory; prefix != kTrashPath;
+         prefix = GetParentPath(prefix)) {
+      if (Partition* partition = FindByPrefix(prefix, key)) return partition;
+    }
+    return nullptr;
+  }
   for (std::string_view prefix = key.directory;; prefix = GetParentPath(prefix)) {
     if (filter_[GetFilterIndex(prefix)]) {
       if (Partition* partition = FindByPrefix(prefix, key)) return partition;
@@ -92,7 +107,10 @@ std::vector<Partition*> PartitionTable::FindFragments(EntryId directory_id, Hash
 std::vector<Partition*> PartitionTable::FindBelow(std::string_view prefix) const {
   std::vector<Partition*> partitions;
   for (const auto& [key, partition] : by_directory_) {
-    if (HasPathPrefix(partition->prefix, prefix)) partitions.push_back(partition.get());
+    if (HasPathPrefix(partition->prefix, prefix) &&
+        IsTrashPath(partition->prefix) == IsTrashPath(prefix)) {
+      partitions.push_back(partition.get());
+    }
   }
   return partitions;
 }

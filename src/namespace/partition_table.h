@@ -17,11 +17,15 @@ namespace ridgeway {
 
 // The partitions that one shard owns, by directory and by prefix. A partition keeps its address
 // until it is extracted; its prefix, directory id and range change only outside the table.
+//
+// A partition in the trash has no route, and is never split or migrated. So it does not count in
+// size(), and is below kTrashPath but not below "/".
 class PartitionTable {
  public:
   explicit PartitionTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
-  size_t size() const { return by_directory_.size(); }
+  size_t size() const { return by_directory_.size() - trash_size_; }
+  size_t trash_size() const { return trash_size_; }
 
   Partition& Insert(Partition partition);
   Partition Extract(Partition& partition);
@@ -47,13 +51,15 @@ class PartitionTable {
 
   static size_t GetFilterIndex(std::string_view prefix);
 
+  void CountPartition(std::string_view prefix, int change);
   Partition* FindByPrefix(std::string_view prefix, const RouteKey& key) const;
 
   uint64_t hash_seed_;
+  size_t trash_size_ = 0;
   std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
   absl::flat_hash_map<size_t, absl::InlinedVector<IndexEntry, 1>> by_prefix_hash_;
-  // A filter of the prefixes, with which FindByKey skips most ancestors unhashed, and the number of
-  // partitions for each of its bits.
+  // A filter of the prefixes outside the trash, with which FindByKey skips most ancestors unhashed,
+  // and the number of partitions for each of its bits.
   std::bitset<1 << kFilterBitCount> filter_;
   std::array<uint16_t, 1 << kFilterBitCount> filter_counts_{};
 };

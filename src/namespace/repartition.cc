@@ -92,6 +92,7 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
   for (Partition* partition : name_space.partitions().FindBelow(old_prefix)) {
     Partition renamed = name_space.ExtractPartition(*partition);
     renamed.prefix = JoinPath(new_prefix, GetRelativePath(renamed.prefix, old_prefix));
+    if (IsTrashPath(new_prefix)) renamed.outgoing = {};
     name_space.InsertPartition(std::move(renamed));
   }
 }

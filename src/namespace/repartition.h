@@ -14,6 +14,10 @@ inline constexpr size_t kMaxPartitionsPerShard = 4096;
 // Only renames and removals may exceed that limit, by this count. So splits cannot block them.
 inline constexpr size_t kReservedPartitionCount = 256;
 
+// Beyond this many partitions in the trash on one shard, the oldest trees are purged. At twice the
+// count, further removals wait for that.
+inline constexpr size_t kMaxTrashPartitionCount = 4096;
+
 // Returns the partition of `directory_id` if it is created_by_rename, or null.
 Partition* FindRenamedPartition(const Namespace& name_space, EntryId directory_id);
 

@@ -64,8 +64,9 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       reporter_(id(),
                 {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
       collector_(runtime.loop, messenger_, caller_, copy_.map()),
-      control_service_(runtime.loop, {runtime.client_port, copy_, caller_, executor_, collector_,
-                                      replicas_, group_reformer_, identity_.cluster().id()}),
+      control_service_(runtime.loop,
+                       {runtime.client_port, copy_, caller_, admin_events_, executor_, collector_,
+                        replicas_, group_reformer_, identity_.cluster().id()}),
       stop_timer_(runtime.loop) {}
 
 ControllerContext ClusterMember::CreateControllerContext() {
@@ -106,6 +107,7 @@ LocalReplicas::Dependencies ClusterMember::CreateReplicaDependencies() {
                   },
               .on_fatal_error = options_.on_fatal_error,
               .request_report = [this] { reporter_.ReportSoon(); },
+              .record_event = std::bind_front(&EventSender::RecordEvent, &tree_events_),
               .announce_routes = std::bind_front(&RouteAnnouncer::Publish, &announcer_)},
           .on_group_changed = std::bind_front(&ClusterMember::OnGroupChanged, this)};
 }

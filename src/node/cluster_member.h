@@ -82,6 +82,9 @@ class ClusterMember final : private PeerMessenger::Handler {
   RouteAnnouncer announcer_{runtime_.loop, messenger_, copy_};
   RelayRouter router_;
   CallClient caller_;
+  // Two queues, so that the events of clients neither delay nor displace those of administrators.
+  EventSender tree_events_{runtime_.loop, clock_, caller_, copy_.map(), id()};
+  EventSender admin_events_{runtime_.loop, clock_, caller_, copy_.map(), id()};
   PartitionExecutor executor_;
   const ControllerContext controller_context_;
   LocalReplicas replicas_;

@@ -194,6 +194,9 @@ void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
     std::optional<ReplicaContext>& context = member->context;
     if (!context) continue;
     context->space_level = GetSpaceLevel(*member->group);
+    context->delays_growth = context->space_level == SpaceLevel::kAllWrites &&
+                             context->memory_budget.growth_bytes == 0 &&
+                             context->memory_budget.awaits_purge;
     if (context->memory_budget.growth_bytes == 0) {
       context->space_level = std::max(context->space_level, SpaceLevel::kNoGrowth);
     }

@@ -39,6 +39,7 @@ class LocalReplicas final : private raft::Host::Handler {
   // Opens the log, as raft::Host::Open does, and starts the replicas. The other methods need this.
   Status Open(raft::Transport& transport);
 
+  raft::GroupCaller& caller() const { return dependencies_.replica_context.caller; }
   raft::Host& host() { return *host_; }
   const raft::Host& host() const { return *host_; }
   const absl::btree_map<GroupId, std::unique_ptr<Member>>& members() const { return members_; }

@@ -15,7 +15,12 @@ enum AttributeFlag : uint8_t {
   kReplaces = 32,
 };
 enum ReadFlag : uint8_t { kAllowsRelay = 1, kHasHotShardDigest = 2 };
-enum WriteFlag : uint8_t { kObeysFences = 1, kRequiresDirectory = 2, kHasSourceVersion = 4 };
+enum WriteFlag : uint8_t {
+  kObeysFences = 1,
+  kRequiresDirectory = 2,
+  kHasSourceVersion = 4,
+  kMovesToTrash = 8
+};
 enum ReplyFlag : uint8_t {
   kKeepsSendInterval = 1,
   kHasRetryAfter = 2,
@@ -104,7 +109,8 @@ void AppendWriteHeader(const Request& request, std::string& frame) {
   const bool has_source_version = request.if_version && request.operation != Operation::kUpdate;
   AppendVarint((id.obeys_fences ? kObeysFences : 0) |
                    (request.requires_directory ? kRequiresDirectory : 0) |
-                   (has_source_version ? kHasSourceVersion : 0),
+                   (has_source_version ? kHasSourceVersion : 0) |
+                   (request.moves_to_trash ? kMovesToTrash : 0),
                frame);
   if (has_source_version) AppendVarint(*request.if_version, frame);
 }
@@ -115,10 +121,12 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
-  const uint64_t flags =
-      reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory | kHasSourceVersion);
+  const uint64_t flags = reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory |
+                                                  kHasSourceVersion | kMovesToTrash);
   id.obeys_fences = (flags & kObeysFences) != 0;
   request.requires_directory = (flags & kRequiresDirectory) != 0;
+  request.moves_to_trash =
+      (flags & kMovesToTrash) != 0 && request.operation == Operation::kRemoveTree;
   request.if_version =
       (flags & kHasSourceVersion) ? std::optional(reader.ReadVarint()) : std::nullopt;
 }
@@ -145,6 +153,9 @@ void AppendRequest(const Request& request, std::string& frame) {
     case Operation::kMkdir:
     case Operation::kUpdate:
       return AppendAttributes(request, frame);
+    case Operation::kRemoveTree:
+      if (request.moves_to_trash) AppendBytes(request.payload, frame);
+      return;
     case Operation::kRename:
       AppendBytes(request.destination, frame);
       return AppendVarint(request.replace ? 1 : 0, frame);
@@ -178,7 +189,9 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
     case Operation::kLookup:
     case Operation::kDelete:
     case Operation::kRmdir:
+      return reader.ok();
     case Operation::kRemoveTree:
+      if (request.moves_to_trash) request.payload = reader.ReadBytes();
       return reader.ok();
     case Operation::kCreate:
     case Operation::kMkdir:

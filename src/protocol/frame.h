@@ -125,6 +125,8 @@ struct Request {
   // Encoded only for writes: the client checks the entry that a lookup returns.
   bool requires_directory = false;
 
+  bool moves_to_trash = false;  // kRemoveTree. `payload` is then a pb::TrashRecord.
+
   WriteId write_id;
 
   // Reads. With `allows_relay`, a node without a replica of the shard relays the request instead of

@@ -8,6 +8,7 @@
 #include "shard/coordination/status_resolver.h"
 #include "shard/migration/hint_updater.h"
 #include "shard/state/redirect.h"
+#include "shard/trash/purge.h"
 
 namespace ridgeway {
 namespace {
@@ -116,7 +117,8 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
   if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
-  if (!request.has_command() && (!request.has_admin() || request.admin().has_describe())) {
+  if (!request.has_command() && !request.has_purge_trash() &&
+      (!request.has_admin() || request.admin().has_describe())) {
     // Only a leader knows its open transactions, so the read must not outlive the leadership.
     return read_barrier_.Wait(guard_.Wrap(
         [this, request = std::move(request), respond = std::move(respond)](bool confirmed) mutable {
@@ -129,6 +131,10 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
   ShardReplyCallback send_reply = [respond = std::move(respond)](const auto& reply) mutable {
     respond(std::string_view(reply.SerializeAsString()));
   };
+  if (request.has_purge_trash()) {
+    return PurgeTrash(context_, commands_, coordinator_, request.purge_trash(),
+                      std::move(send_reply));
+  }
   request.has_admin() ? HandleAdminCommand(request.admin(), std::move(send_reply))
                       : HandleCommand(std::move(request), std::move(send_reply));
 }

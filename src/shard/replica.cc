@@ -17,6 +17,7 @@
 #include "shard/state/snapshot.h"
 #include "shard/state/write_batch_reader.h"
 #include "shard/transaction/boundary_merger.h"
+#include "shard/trash/trash_index.h"
 
 namespace ridgeway {
 namespace {
@@ -52,12 +53,14 @@ struct Leader {
 struct Replica::Components {
   Components(ShardId shard, const ReplicaContext& node, raft::Group& group)
       : state(shard, node.hash_seed),
-        context{node,
-                node.loop,
-                group,
-                state,
-                metrics,
-                [this](const Partition& partition) { return load.sizer().EstimateBytes(partition); }},
+        context{
+            node,
+            node.loop,
+            group,
+            state,
+            metrics,
+            [this](const Partition& partition) { return load.sizer().EstimateBytes(partition); },
+            [this] { return trash_index.total().entry_count; }},
         admission(node.loop),
         responder(context, admission),
         read_barrier(group),
@@ -170,6 +173,7 @@ struct Replica::Components {
   SlowdownDetector slowdowns{context.metrics};
   CutStore cuts;
   HeapCompactor compactor;
+  TrashIndex trash_index{context.loop, state.name_space};
   std::unique_ptr<Leader> leader;
   std::unique_ptr<OfflineLeader> offline_leader;  // Replaces `leader` while the shard is offline.
   WriteBatchReader batch_reader;
@@ -233,7 +237,14 @@ void Replica::DropLargeCuts() {
 pb::ShardSummary Replica::GetSummary() const {
   const ShardState& state = components_->state;
   pb::ShardSummary summary;
-  summary.set_entry_count(state.name_space.store().GetEntryCount());
+  const TrashUsage& trash = components_->trash_index.total();
+  const uint64_t entry_count = state.name_space.store().GetEntryCount();
+  summary.set_entry_count(entry_count - std::min(entry_count, trash.entry_count));
+  summary.set_trash_entry_count(trash.entry_count);
+  summary.set_trash_bytes(trash.memory_bytes);
+  // Without /../trash-SHARD.
+  summary.set_trash_partition_count(
+      std::max<size_t>(state.name_space.partitions().trash_size(), 1) - 1);
   const GarbageQueue& garbage_queue = state.name_space.store().garbage_queue();
   summary.set_garbage_location_count(garbage_queue.header().location_count());
   summary.set_is_garbage_suspended(garbage_queue.is_suspended());
@@ -285,6 +296,8 @@ std::optional<TimePoint> Replica::GetLeaderlessSince() const {
 
 const ReplicaMetrics& Replica::metrics() const { return components_->metrics; }
 
+TrashIndex& Replica::trash_index() const { return components_->trash_index; }
+
 const ShardState& Replica::state() const { return components_->state; }
 
 void Replica::Apply(LogIndex /*index*/, std::string_view command) {
@@ -319,6 +332,7 @@ uint64_t Replica::EstimateSnapshotBytes() const { return components_->state.GetB
 std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&components = *components_] {
     components.OnIntentsResolved();
+    components.trash_index.Invalidate();
     components.watermark_clock.OnWatermarkChanged();
     components.context.node.on_routes_changed(components.state.shard());
   });

@@ -17,6 +17,7 @@ namespace ridgeway {
 
 struct FragmentPlan;
 struct ShardState;
+class TrashIndex;
 
 using CutCallback = absl::AnyInvocable<void(Result<pb::CutReply>)>;
 
@@ -59,6 +60,8 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   std::optional<TimePoint> GetLeaderlessSince() const;
 
   const ReplicaMetrics& metrics() const;
+
+  TrashIndex& trash_index() const;
 
   // For inspection and invariant checks.
   const ShardState& state() const;

@@ -6,6 +6,7 @@
 #include "base/latency_histogram.h"
 #include "base/memory_budget.h"
 #include "base/space_level.h"
+#include "protocol/control.pb.h"
 #include "raft/group_caller.h"
 #include "routing/cluster_view.h"
 #include "runtime/client_port.h"
@@ -24,8 +25,9 @@ struct ReplicaContext {
   NodeId id = kNoNode;
   uint64_t hash_seed = 0;
 
-  // The node updates these two for each replica. A leader refuses imports as it does creates.
+  // The node updates these three for each replica. A leader refuses imports as it does creates.
   SpaceLevel space_level = SpaceLevel::kAllWrites;
+  bool delays_growth = false;  // The level is kNoGrowth only until the trash is purged.
   uint64_t max_retry_bytes = UINT64_MAX;
 
   // The old pages that a cut, a migration or a snapshot may pin. Limited only on a full node.
@@ -42,6 +44,9 @@ struct ReplicaContext {
 
   // Called when Replica::CreateLoadReport has something that the balancer should see at once.
   std::function<void()> request_report = [] {};
+
+  // Adds its argument to the cluster's event log, later.
+  std::function<void(pb::Event)> record_event = [](const pb::Event&) {};
 
   // Sends its argument to the route feeds of all nodes.
   std::function<void(pb::RouteAnnouncement)> announce_routes = [](const pb::RouteAnnouncement&) {};

@@ -18,6 +18,9 @@ struct ShardContext {
   std::function<uint64_t(const Partition&)> estimate_partition_bytes = [](const Partition&) {
     return 0;
   };
+
+  // The entries of the shard that are in the trash, as last measured.
+  std::function<uint64_t()> count_trash_entries = [] { return 0; };
 };
 
 }  // namespace ridgeway

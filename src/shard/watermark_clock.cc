@@ -15,7 +15,8 @@ WatermarkClock::WatermarkClock(const ShardContext& context)
 std::optional<int64_t> WatermarkClock::ChooseWatermarkUs() const {
   const ShardState& state = context_.state;
   if (samples_us_.size() < kSampleCount ||
-      (state.retries.GetClientCount() == 0 && state.fences.fences().empty())) {
+      (state.retries.GetClientCount() == 0 && state.fences.fences().empty() &&
+       !state.name_space.HasTrash())) {
     return std::nullopt;
   }
   return samples_us_.front();

@@ -16,7 +16,8 @@ class WatermarkClock {
 
   explicit WatermarkClock(const ShardContext& context);
 
-  // Returns nothing if there is no record to expire, or the replica is younger than kRetention.
+  // Returns nothing if there is no record or trash to expire, or the replica is younger than
+  // kRetention.
   std::optional<int64_t> ChooseWatermarkUs() const;
 
   // Keeps the issue time ahead of the state's watermark, which outlasts a restart.

@@ -91,7 +91,7 @@ Status DecodeOperation(const Json& line, History& history) {
   }
   RIDGEWAY_RETURN_IF_ERROR(
       CheckPath(history.roots, operation.path, operation.kind == OperationKind::kList));
-  if (operation.kind == OperationKind::kRename) {
+  if (operation.kind == OperationKind::kRename || operation.kind == OperationKind::kRestoreTree) {
     operation.destination = line.at("to");
     RIDGEWAY_RETURN_IF_ERROR(CheckPath(history.roots, operation.destination, false));
   }

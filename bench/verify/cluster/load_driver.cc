@@ -58,7 +58,9 @@ Status LoadDriver::ReadEverything(Workload& workload) {
 }
 
 Status LoadDriver::RemoveTree(const std::string& path) {
-  return RunUntilDone([&](StatusCallback done) { clients_[0]->RemoveTree(path, std::move(done)); });
+  return RunUntilDone([&](StatusCallback done) {
+    clients_[0]->RemoveTree(path, {.permanent = true}, std::move(done));
+  });
 }
 
 Status LoadDriver::RunUntilDone(const std::function<void(StatusCallback)>& start) {

@@ -63,7 +63,8 @@ class FaultTest {
         .directory = fmt::format("/verify-{:08x}{:08x}", entropy(), entropy()),
         .tree_count = 16,
         .large_tree_count = 2,
-        .flat_directory_count = 3};
+        .flat_directory_count = 3,
+        .may_purge_trash = cluster_ == nullptr};
     RIDGEWAY_ASSIGN_OR_RETURN(workload, driver_.PrepareWorkload(options));
     rounds_.push_back({options.directory, std::move(workload)});
     if (cluster_ == nullptr) return Status();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/path.h"
+#include "base/trash_path.h"
 #include "client/scans/scan_frontier.h"
 #include "protocol/page.h"
 
@@ -45,6 +46,11 @@ class CutWalker {
 
   Status Run() {
     error_ = StartPartitions(kRootId, "/");
+    for (const ClusterCut::Shard& shard : cut_.shards()) {
+      const EntryId root_id = GetTrashRootId(shard.id);
+      if (!error_.ok() || !unstarted_partitions_.contains(root_id)) continue;
+      error_ = StartPartitions(root_id, FormatTrashRootPath(shard.id));
+    }
     cut_.WaitForReplies();
     if (!error_.ok() || unstarted_partitions_.empty()) return error_;
     return MakeDamageError("/", fmt::format("does not lead to the partition of directory {}",

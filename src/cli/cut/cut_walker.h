@@ -14,9 +14,9 @@ namespace ridgeway {
 using CutVisitor = absl::FunctionRef<Status(std::string_view directory, std::string_view name,
                                             const Entry& entry)>;
 
-// Visits every entry of `cut` once, and each directory before its children. Reads the shards in
-// parallel, from followers where it can, and continues on another replica if one fails. Fails with
-// corruption if the partitions do not form one tree.
+// Visits every entry of `cut` once, those in the trash too, and each directory before its children.
+// Reads the shards in parallel, from followers where it can, and continues on another replica if
+// one fails. Fails with corruption if the partitions do not form one tree.
 Status WalkCut(ClusterCut& cut, CutVisitor visit);
 
 }  // namespace ridgeway

@@ -1,4 +1,7 @@
+#include "base/check.h"
+#include "base/injected_bug.h"
 #include "namespace/operations/write_executor.h"
+#include "namespace/trash.h"
 
 namespace ridgeway {
 
@@ -11,20 +14,41 @@ WriteOutcome WriteExecutor::Delete(const Request& request) {
   return Finish(ErrorCode::kOk, &source_.entry.attributes);
 }
 
-WriteOutcome WriteExecutor::RemoveDirectory(bool recursive, const WriteEnvironment& environment) {
+pb::SourceIntent WriteExecutor::MakeSourceIntent(const Request& request) {
+  pb::SourceIntent intent;
+  intent.set_path(std::string(request.path));
+  if (!request.moves_to_trash) return intent;
+  pb::TrashRecord record;
+  RIDGEWAY_CHECK(
+      record.ParseFromArray(request.payload.data(), static_cast<int>(request.payload.size())));
+  intent.set_trash_path(
+      FormatTrashPath(name_space_.AllocateTrashId(record.issue_time_us()), record.credential(),
+                      record.original_path().empty() ? request.path : record.original_path()));
+  intent.set_removed_at_ns(record.removed_at_ns());
+  return intent;
+}
+
+WriteOutcome WriteExecutor::RemoveDirectory(const Request& request,
+                                            const WriteEnvironment& environment) {
   if (!source_.exists) return Finish(ErrorCode::kNotFound);
   if (!source_.is_directory()) return Finish(ErrorCode::kNotDirectory);
   if (source_.is_delegated()) return StartTransaction(/*delegate_source=*/false);
 
   Partition& partition = *source_.parent.partition;
   const DirectoryKey children = source_.entry.children_key;
-  if (!name_space_.store().IsEmpty({children})) {
-    if (!recursive) return Finish(ErrorCode::kNotEmpty);
+  const bool has_children = !name_space_.store().IsEmpty({children});
+  if (has_children) {
+    if (request.operation == Operation::kRmdir) return Finish(ErrorCode::kNotEmpty);
     if (partition.HasBoundaryBelow(source_.path)) {
       return StartTransaction(/*delegate_source=*/environment.is_legacy);
     }
-    name_space_.DiscardChildren(partition, children, GarbageKind::kReleased);
   }
+  if (request.moves_to_trash && !IsBugInjected("local_removal_skips_trash")) {
+    const pb::SourceIntent intent = MakeSourceIntent(request);
+    MoveEntryToTrash(name_space_, source_, intent.trash_path(), intent.removed_at_ns());
+    return Finish(ErrorCode::kOk);
+  }
+  if (has_children) name_space_.DiscardChildren(partition, children, GarbageKind::kReleased);
   name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk);
 }

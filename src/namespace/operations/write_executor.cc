@@ -41,7 +41,7 @@ WriteOutcome WriteExecutor::Execute(const Request& request, const WriteEnvironme
     case Operation::kRename:
       return Rename(request, environment);
     default:
-      return RemoveDirectory(request.operation == Operation::kRemoveTree, environment);
+      return RemoveDirectory(request, environment);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "namespace/namespace.h"
 #include "protocol/frame.h"
+#include "protocol/transaction.pb.h"
 
 namespace ridgeway {
 
@@ -47,6 +48,9 @@ class WriteExecutor {
   // The entry at the path of the last write, if its outcome was kNeedsTransaction.
   const EntrySlot& source() const { return source_; }
 
+  // The intent on the source of that write, which is `request`.
+  pb::SourceIntent MakeSourceIntent(const Request& request);
+
  private:
   WriteOutcome ExecuteOnRoot(const Request& request) const;
 
@@ -54,7 +58,7 @@ class WriteExecutor {
   WriteOutcome Create(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Update(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Delete(const Request& request);
-  WriteOutcome RemoveDirectory(bool recursive, const WriteEnvironment& environment);
+  WriteOutcome RemoveDirectory(const Request& request, const WriteEnvironment& environment);
   WriteOutcome Rename(const Request& request, const WriteEnvironment& environment);
   WriteOutcome RenameLocally();
 

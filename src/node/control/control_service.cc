@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "controller/security_state.h"
+#include "node/control/admin_events.h"
 #include "node/control/cluster_status.h"
 #include "node/control/frame_replies.h"
 #include "node/control/garbage_gateway.h"
@@ -20,7 +21,6 @@ namespace {
 constexpr size_t kMaxActiveRequestCount = 1024;
 constexpr size_t kMaxPayloadBytes = kMaxStreamFrameBytes - 64;  // Leaves room for the reply header.
 constexpr Duration kDefaultTimeout = 10s;
-constexpr Duration kEventTimeout = 5s;
 constexpr Duration kSecurityStateTimeout = 3s;
 constexpr Duration kQueryInterval = 20ms;
 
@@ -65,6 +65,7 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
   } else if (origin.connection_id == 0) {
     Respond(origin, id, Status(ErrorCode::kInvalidArgument, "an admin request must use TCP"));
   } else {
+    if (!frame_request.payload.empty()) request.set_credential(principal.name);
     StartAdminRequest(origin, frame_request, request);
   }
 }
@@ -85,10 +86,14 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
   }
   active_requests_.insert(key);
   Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
-    RunAdminRequest(request, timeout, [this, origin, key](const Result<pb::ControlReply>& result) {
-      active_requests_.erase(key);
-      Respond(origin, key.second, result);
-    });
+    RunAdminRequest(request, timeout,
+                    [this, origin, key,
+                     event = MakeAdminEvent(request)](const Result<pb::ControlReply>& result) {
+                      if (event && result.ok() && result->relay().error() == 0)
+                        dependencies_.events.RecordEvent(*event);
+                      active_requests_.erase(key);
+                      Respond(origin, key.second, result);
+                    });
   };
   IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
 }
@@ -201,27 +206,20 @@ void ControlService::ChangePartitions(const pb::ControlRequest& request, Duratio
                                                  : request.has_split() ? request.split().path()
                                                                        : request.merge().path());
   if (!path.ok()) return done(path.status());
-  const auto finish = [&](std::string kind, const std::string& detail) {
-    return [this, kind = std::move(kind), path = *path, description = QuoteText(*path) + detail,
-            done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
-      if (!result.ok()) return done(result.status());
-      RecordEvent(std::move(kind), std::move(description), path);
-      pb::ControlReply reply;
-      *reply.mutable_partition_change() = *std::move(result);
-      done(std::move(reply));
-    };
+  if (IsTrashPath(*path)) return done(MakeArgumentError("the trash cannot be repartitioned"));
+  auto finish = [done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
+    if (!result.ok()) return done(result.status());
+    pb::ControlReply reply;
+    *reply.mutable_partition_change() = *std::move(result);
+    done(std::move(reply));
   };
   PartitionExecutor& executor = dependencies_.executor;
   if (request.has_migrate()) {
-    const ShardId destination = request.migrate().destination();
-    executor.Migrate(*path, destination, timeout,
-                     finish("migrate", fmt::format(" to shard {}", destination)));
+    executor.Migrate(*path, request.migrate().destination(), timeout, std::move(finish));
   } else if (request.has_split()) {
-    const uint32_t fragment_count = request.split().fragment_count();
-    executor.Split(*path, fragment_count, timeout,
-                   finish("split", fmt::format(" into {} fragments", fragment_count)));
+    executor.Split(*path, request.split().fragment_count(), timeout, std::move(finish));
   } else {
-    executor.Merge(*path, timeout, finish("merge", ""));
+    executor.Merge(*path, timeout, std::move(finish));
   }
 }
 
@@ -234,18 +232,6 @@ void ControlService::ForwardToController(const pb::ControlRequest& request, Dura
                    if (!reply.ok()) return done(reply.status());
                    done(reply->control());
                  });
-}
-
-// The change itself does not need the controller, so a lost event is no error.
-void ControlService::RecordEvent(std::string kind, std::string description,
-                                 const std::string& path) {
-  pb::ControllerRequest call;
-  call.mutable_record_event()->set_kind(std::move(kind));
-  call.mutable_record_event()->set_description(std::move(description));
-  call.mutable_record_event()->set_manual_path(path);
-  call.mutable_record_event()->set_reason("requested by an administrator");
-  CallController(dependencies_.caller, call, kEventTimeout,
-                 [](const Result<pb::ControllerReply>&) {});
 }
 
 void ControlService::Respond(const ClientOrigin& origin, uint64_t request_id,

@@ -10,6 +10,7 @@
 #include "node/cluster_map/map_copy.h"
 #include "node/control/group_reformer.h"
 #include "node/local_replicas.h"
+#include "node/reporting/event_sender.h"
 #include "node/reporting/report_collector.h"
 #include "protocol/control.pb.h"
 #include "runtime/client_port.h"
@@ -25,6 +26,7 @@ class ControlService {
     ClientPort& port;
     const MapCopy& copy;
     raft::GroupCaller& caller;
+    EventSender& events;
     PartitionExecutor& executor;
     ReportCollector& collector;
     const LocalReplicas& replicas;
@@ -52,7 +54,6 @@ class ControlService {
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
-  void RecordEvent(std::string kind, std::string description, const std::string& path);
   void Respond(const ClientOrigin& origin, uint64_t request_id,
                const Result<pb::ControlReply>& result);
 

@@ -35,6 +35,7 @@ Result<pb::ControlReply> AnswerRouteQuery(const MapCopy& copy, const Principal& 
     return Status(ErrorCode::kInvalidArgument, "the directory of a route query is not canonical");
   }
   copy.AddLocations(shard, update);
+  if (query.includes_shard_count()) update.set_shard_count(copy.map().GetShardCount());
   update.set_feed_position(copy.GetRouteFeed().GetEndPosition());
   return reply;
 }

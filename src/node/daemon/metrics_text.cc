@@ -157,6 +157,9 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
            "Locations in the garbage queue.");
   list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");
   list.Add("partitions", summary.partition_count(), "Partitions that the shard owns.");
+  list.Add("trash_entries", summary.trash_entry_count(), "Entries of this replica in the trash.");
+  list.Add("trash_bytes", summary.trash_bytes(), "Estimated memory of those entries.");
+  list.Add("trash_partitions", summary.trash_partition_count(), "Partitions in the trash.");
   list.Add("open_transactions", summary.transaction_count(), "Transactions in progress.");
   list.Add("splits_total", summary.counters().splits(), "Splits of the shard.");
   list.Add("merges_total", summary.counters().merges(), "Merges of the shard.");

@@ -30,6 +30,9 @@ bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::stri
     if (status.ok()) status = CheckRequest(*origin.principal, request);
     if (!status.ok()) {
       replies_.Send(origin, request, {.error = status.code(), .payload = status.message()});
+    } else if (IsTrashPath(request.path)) {
+      // Only a replica can filter a listing of the trash by the client's grants.
+      replies_.Send(origin, request, {.disposition = Disposition::kNotLeader});
     } else if (is_shed || queue.IsFull()) {
       RIDGEWAY_COVER("relay.read_refused");
       ++context_.metrics.dropped_read_count;

@@ -47,10 +47,14 @@ void LoadMonitor::TakeSample() {
       usage.resident_bytes, state_bytes,
       std::ranges::any_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_recovering));
   replicas_.LimitPinnedPages(memory_account_.GetMaxPinnedBytes());
-  replicas_.UpdateMemoryBudgets(memory_account_.GetBudget());
+  MemoryBudget budget = memory_account_.GetBudget();
+  trash_limiter_.EnforceLimits(budget);
+  budget.awaits_purge = trash_limiter_.is_freeing_memory();
+  replicas_.UpdateMemoryBudgets(budget);
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
   const SpaceLevel level = std::max(
-      disk_level, memory_account_.IsExhausted() ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
+      disk_level, memory_account_.IsExhausted() && !budget.awaits_purge ? SpaceLevel::kNoGrowth
+                                                                        : SpaceLevel::kAllWrites);
   replicas_.UpdateSpaceLimits(level);
   if (static_cast<uint32_t>(level) == load_.space_level()) return;
   load_.set_space_level(static_cast<uint32_t>(level));

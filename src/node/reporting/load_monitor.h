@@ -6,6 +6,7 @@
 #include "node/local_replicas.h"
 #include "node/memory_account.h"
 #include "node/node_options.h"
+#include "node/trash_limiter.h"
 #include "protocol/control.pb.h"
 
 namespace ridgeway {
@@ -37,6 +38,7 @@ class LoadMonitor {
   const ClockSynchronizer& clock_;
   const std::function<void()> on_space_changed_;
   MemoryAccount memory_account_;
+  TrashLimiter trash_limiter_{replicas_, options_.memory_limit_bytes};
   pb::NodeLoad load_;
 
   // At the start of the current rate window.

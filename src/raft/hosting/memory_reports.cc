@@ -16,6 +16,7 @@ void MemoryReports::PublishMemoryBudget(const MemoryBudget& budget) {
   for (const NodeId leader : leaders) {
     if (leader == kNoNode || leader == host_.node) continue;
     host_.outbox.Add(leader, {.type = MessageType::kMemoryReport,
+                              .flags = GetFlagIf(budget.awaits_purge, kAwaitsPurge),
                               .index = budget.growth_bytes,
                               .sequence = budget.rename_bytes});
   }
@@ -36,7 +37,10 @@ MemoryBudget MemoryReports::GetMemoryBudget(GroupId id) const {
 }
 
 void MemoryReports::HandleReport(NodeId sender, const Message& report) {
-  reports_[sender] = {{report.index, report.sequence}, host_.loop.Now() + kReportLifetime};
+  reports_[sender] = {{.growth_bytes = report.index,
+                       .rename_bytes = report.sequence,
+                       .awaits_purge = report.HasFlag(kAwaitsPurge)},
+                      host_.loop.Now() + kReportLifetime};
 }
 
 }  // namespace ridgeway::raft

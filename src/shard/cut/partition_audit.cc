@@ -17,6 +17,10 @@ class PartitionAuditor {
       for (const pb::Partition& partition : shard.space().partitions()) {
         unvisited_[partition.route().directory_id()].push_back(&partition);
       }
+      if (Boundary root{GetTrashRootId(shard.shard())}; unvisited_.contains(root.directory_id)) {
+        root.hints.Assign({{}, shard.shard()});
+        pending_.emplace_back(FormatTrashRootPath(shard.shard()), std::move(root));
+      }
       for (const pb::Route& route : shard.space().forwardings()) {
         forwardings_[{shard.shard(), route.directory_id()}].Assign(ToFragment(route));
       }

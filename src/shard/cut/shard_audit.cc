@@ -71,10 +71,11 @@ class ShardAuditor {
 
   void CheckEntryCount() {
     unreachable_count_ += image_.metadata.space().garbage_queue().header().record_count();
-    if (audit_.entry_count() + unreachable_count_ == image_.tree.entry_count()) return;
-    audit_.add_problems(fmt::format(
-        "shard {} stores {} entries, but {} are reachable and {} are staged or garbage",
-        image_.shard, image_.tree.entry_count(), audit_.entry_count(), unreachable_count_));
+    const uint64_t reachable_count = audit_.entry_count() + audit_.trash_entry_count();
+    if (reachable_count + unreachable_count_ == image_.tree.entry_count()) return;
+    audit_.add_problems(
+        fmt::format("shard {} stores {} entries, but {} are reachable and {} are staged or garbage",
+                    image_.shard, image_.tree.entry_count(), reachable_count, unreachable_count_));
   }
 
  private:
@@ -96,7 +97,11 @@ class ShardAuditor {
   void ScanChildren(const Partition& partition, const EntryRange& children) {
     const auto visit = [&, path_bytes = path_.size()](const EntryKey& key,
                                                       const StoredEntry& entry) {
-      audit_.set_entry_count(audit_.entry_count() + 1);
+      if (IsTrashPath(partition.prefix)) {
+        audit_.set_trash_entry_count(audit_.trash_entry_count() + 1);
+      } else {
+        audit_.set_entry_count(audit_.entry_count() + 1);
+      }
       if (key.hash != HashName(image_.hash_seed, key.name)) {
         SetPath(path_bytes, key.name);
         Report(partition, path_, "is stored under the wrong hash");

@@ -88,7 +88,7 @@ double PartitionSizer::GetWalkUrgency(const Partition& partition) const {
 void PartitionSizer::PlanWalks() {
   const ShardState& state = context_.state;
   std::vector<std::pair<TimePoint, PartitionKey>> refreshable;
-  double estimated_count = 0;
+  auto estimated_count = static_cast<double>(context_.count_trash_entries());
   for (const Partition* partition : state.name_space.partitions().FindBelow("/")) {
     const PartitionKey key = GetPartitionKey(*partition);
     if (const double urgency = GetWalkUrgency(*partition);

@@ -33,6 +33,7 @@ struct PendingWrite
   bool is_latency_sample = false;
   bool is_bulk = false;
   bool has_met_lock = false;
+  bool has_tree_event = false;  // Such a write always has `encoded`.
   bool is_in_use = false;
 };
 

@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
+#include "namespace/trash.h"
 #include "runtime/receive_queue.h"
 
 namespace ridgeway {
@@ -215,6 +216,13 @@ void ReadService::ServeScan(const Read& read) {
     if (cursor.directory_id != 0 && cursor.directory_id != resolution.directory_id) {
       reply = {.error = ErrorCode::kNotFound,
                .payload = "the directory was replaced while it was listed"};
+    } else if (IsTrashListing(read.request)) {
+      payload_.clear();
+      const Principal& principal = *read.frame->origin.principal;
+      ListTrashPage(
+          name_space, read.request,
+          [&](std::string_view path) { return principal.Permits(path, Access::kRead); }, payload_);
+      reply.payload = payload_;
     } else {
       payload_.clear();
       EntryRange directory = GetOwnedRange(resolution);

@@ -4,20 +4,23 @@
 
 #include "base/errors.h"
 #include "base/path.h"
+#include "namespace/trash.h"
+#include "shard/trash/trash_requests.h"
 
 namespace ridgeway {
 namespace {
 
 Status CheckPath(const Principal& principal, std::string_view path, size_t max_bytes,
-                 Access access) {
-  if (path.size() > max_bytes) return MakePathLengthError(path, max_bytes);
+                 std::optional<Access> access) {
+  const std::string_view original_path = IsTrashPath(path) ? GetOriginalPath(path) : path;
+  if (original_path.size() > max_bytes) return MakePathLengthError(path, max_bytes);
   if (!IsCanonicalPath(path)) {
     const Result<std::string> normalized = NormalizePath(path);
     if (!normalized.ok()) return normalized.status();
     return Status(ErrorCode::kInvalidArgument,
                   fmt::format("path {} is not in canonical form", QuoteText(path)));
   }
-  if (principal.Permits(path, access)) return {};
+  if (!access || principal.Permits(original_path, *access)) return {};
   return Status(ErrorCode::kPermissionDenied,
                 fmt::format("credential {} has no {} access to this path",
                             QuoteText(principal.name), access == Access::kRead ? "read" : "write"));
@@ -45,11 +48,19 @@ Status DecodeShardRequest(ByteReader& reader, bool is_write, Request& request) {
 }
 
 Status CheckRequest(const Principal& principal, const Request& request) {
-  const Access access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
+  std::optional access = IsWrite(request.operation) ? Access::kWrite : Access::kRead;
+  bool names_trash = IsTrashPath(request.path);
+  if (names_trash && IsTrashListing(request)) access.reset();  // The grants filter its result.
   Status status = CheckPath(principal, request.path,
                             GetMaxPathBytes(principal.role, request.operation), access);
-  if (!status.ok() || request.operation != Operation::kRename) return status;
-  return CheckPath(principal, request.destination, kMaxPathBytes, access);
+  if (status.ok() && request.operation == Operation::kRename) {
+    status = CheckPath(principal, request.destination, kMaxPathBytes, access);
+    names_trash |= IsTrashPath(request.destination);
+  }
+  if (!status.ok()) return status;
+  if (names_trash) return CheckTrashRequest(principal, request);
+  return IsWrite(request.operation) && request.moves_to_trash ? CheckTrashRecord(principal, request)
+                                                              : Status();
 }
 
 }  // namespace ridgeway

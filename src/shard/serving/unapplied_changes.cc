@@ -58,6 +58,8 @@ void UnappliedChanges::AddCommand(const pb::ShardCommand& command) {
     // These change only the paths of intents, which are in `state_` or in an earlier command.
     case pb::ShardCommand::kResolve:
     case pb::ShardCommand::kResolveBatch:
+    // This changes only the trash, which is never read without the leader.
+    case pb::ShardCommand::kPurgeTrashNumber:
     // These change no entry that a path reaches, and move none to another shard.
     case pb::ShardCommand::kImportChunk:
     case pb::ShardCommand::kFinish:
@@ -103,6 +105,8 @@ size_t UnappliedChanges::PartitionFrame(std::string& frame) const {
 
 bool UnappliedChanges::MayAffectRead(const Request& request) const {
   if (request.path.size() > kMaxRenamedPathBytes || !IsCanonicalPath(request.path)) return true;
+  // A removal does not name its path in the trash.
+  if (IsTrashPath(request.path)) return true;
   const LockScope scope = GetReadScope(request.operation);
   bool is_locked = false;
   state_.intents.VisitLocks(request.path, scope, [&](const pb::Intent& intent, std::string_view) {

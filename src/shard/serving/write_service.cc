@@ -6,6 +6,7 @@
 #include "protocol/request_id.h"
 #include "shard/serving/bulk_write.h"
 #include "shard/state/log_compression.h"
+#include "shard/trash/trash_requests.h"
 
 namespace ridgeway {
 namespace {
@@ -41,6 +42,16 @@ bool HasLogSpace(SpaceLevel level, Operation operation) {
           operation == Operation::kRemoveTree || operation == Operation::kReleaseResults);
 }
 
+// While a purge of the trash frees memory, a write that needs some waits instead.
+bool RefusesGrowth(const ReplicaContext& node) {
+  return node.space_level != SpaceLevel::kAllWrites && !node.delays_growth;
+}
+
+bool MayNeedMemory(const Request& request) {
+  return request.operation == Operation::kCreate || request.operation == Operation::kMkdir ||
+         (request.operation == Operation::kUpdate && !request.locations.empty());
+}
+
 // Copies `encoded` into `write`, which is about to wait. Returns the memory that `write` holds.
 size_t RetainRequest(PendingWrite& write, std::string_view encoded) {
   if (write.encoded.empty()) write.encoded = encoded;
@@ -71,7 +82,7 @@ void WriteService::ReleaseResults(const Request& request) {
 }
 
 WriteResult WriteService::CheckSpace(std::string_view path) const {
-  if (context_.node.space_level == SpaceLevel::kAllWrites || IsRootPath(path)) {
+  if (!RefusesGrowth(context_.node) || IsRootPath(path)) {
     return {Disposition::kRefused};
   }
   EntrySlot slot;
@@ -113,6 +124,12 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
       write->is_bulk =
           encoded.size() < frame.size() && IsBulkWrite(request_.write_id, frame.size());
+      if (HasTreeEvent(request_)) {
+        write->encoded = request_.moves_to_trash
+                             ? EncodeTrashRemoval(context_, *origin.principal, request_)
+                             : std::string(encoded);
+        encoded = write->encoded;
+      }
       AdmitWrite(*write, encoded, now);
     }
   }
@@ -143,6 +160,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   write.is_latency_sample =
       context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
   write.has_met_lock = false;
+  write.has_tree_event = HasTreeEvent(request_);
   if (!overdue_timer_.IsRunning()) RefuseOverdueWrites();
   return RedirectIfFenced(write) ? nullptr : &write;
 }
@@ -191,6 +209,9 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
     RIDGEWAY_COVER("shard.write_waits_for_log_space");
     Answer(write, kWaitForSpaceResult, request_);
+  } else if (context_.node.delays_growth && MayNeedMemory(request_)) {
+    RIDGEWAY_COVER("trash.create_waits_for_purge");
+    Answer(write, {Disposition::kOverloaded}, request_);
   } else if (request_.operation == Operation::kRename) {
     StartRename(write, encoded);
   } else {
@@ -234,12 +255,12 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
     FlushBatch();
   }
   if (batch_.empty()) {
-    batch_header_ = {{context_.node.time.GetWallTime(context_.loop.Now()).count(),
-                      context_.node.space_level != SpaceLevel::kAllWrites},
-                     refuse_on_conflict,
-                     static_cast<uint32_t>(socket_delay_ / 1ms),
-                     has_destination,
-                     context_.node.max_retry_bytes};
+    batch_header_ = {
+        {context_.node.time.GetWallTime(context_.loop.Now()).count(), RefusesGrowth(context_.node)},
+        refuse_on_conflict,
+        static_cast<uint32_t>(socket_delay_ / 1ms),
+        has_destination,
+        context_.node.max_retry_bytes};
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
     context_.group.OpenProposalBatch();
@@ -274,6 +295,10 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
     window_.OnApplied(encoded.size());
   }
   if (applied.result) {
+    // If the result is not new, an earlier leader may have failed before it recorded the event.
+    if (applied.partition != nullptr || request.write_id.issued_at_us <= leadership_start_us_) {
+      RecordEvent(write, *applied.result);
+    }
     Answer(write, *applied.result, request, applied.partition);
   } else if (applied.conflict) {
     RIDGEWAY_COVER("shard.write_waits_for_lock");
@@ -307,7 +332,16 @@ void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
 
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
   const auto node = in_transaction_.extract(number);
-  if (node) Answer(*node.mapped(), result, {.operation = node.mapped()->operation});
+  if (!node) return;
+  RecordEvent(*node.mapped(), result);
+  Answer(*node.mapped(), result, {.operation = node.mapped()->operation});
+}
+
+void WriteService::RecordEvent(const PendingWrite& write, const WriteResult& result) const {
+  if (write.has_tree_event && result.disposition == Disposition::kAnswered &&
+      result.error == ErrorCode::kOk) {
+    RecordTreeEvent(context_, *write.origin.principal, write.encoded);
+  }
 }
 
 void WriteService::RefuseOverdueWrites() {

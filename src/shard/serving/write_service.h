@@ -92,10 +92,12 @@ class WriteService {
   void RefuseLastAttempt(const PendingWrite& write);
 
   // Ends `write`. `request` is its decoded form, if that is at hand.
+  void RecordEvent(const PendingWrite& write, const WriteResult& result) const;
   void Answer(PendingWrite& write, const WriteResult& result, const Request& request = {},
               const Partition* partition = nullptr);
 
   const ShardContext& context_;
+  const int64_t leadership_start_us_ = context_.node.time.GetIssueTimeUs(context_.loop.Now());
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;

@@ -96,6 +96,8 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
       state.name_space.store().Reclaim(command.reclaim_entry_count());
       break;
+    case pb::ShardCommand::kPurgeTrashNumber:
+      return ApplyPurgeTrash(state, command.purge_trash_number());
     case pb::ShardCommand::kGarbage:
       return ApplyGarbageCommand(state, command.garbage());
     case pb::ShardCommand::kReleaseResults:

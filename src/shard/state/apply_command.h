@@ -18,6 +18,9 @@ struct CommandResult {
 
 CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command);
 
+// apply_write.cc. A permanent remove_tree of a tree in the trash, which no client has sent.
+CommandResult ApplyPurgeTrash(ShardState& state, uint64_t number);
+
 // participant.cc
 CommandResult ApplyPrepare(ShardState& state, const pb::Intent& intent);
 CommandResult ApplyImportChunk(ShardState& state, const pb::ImportChunk& chunk);

@@ -2,6 +2,8 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "namespace/trash.h"
+#include "shard/state/apply_command.h"
 
 namespace ridgeway {
 namespace {
@@ -35,15 +37,20 @@ std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& req
   return ImportConflict{import->id()};
 }
 
-uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
+pb::Transaction& BeginWithSourceIntent(ShardState& state, const Request& request) {
   pb::Transaction& transaction = state.BeginTransaction(request.write_id.issued_at_us);
+  pb::Intent intent;
+  *intent.mutable_transaction() = transaction.id();
+  *intent.mutable_source() = state.executor.MakeSourceIntent(request);
+  state.AddIntent(std::move(intent));
+  return transaction;
+}
+
+uint64_t BeginWriteTransaction(ShardState& state, const Request& request) {
+  pb::Transaction& transaction = BeginWithSourceIntent(state, request);
   transaction.mutable_write()->set_client_high(request.write_id.client.high);
   transaction.mutable_write()->set_client_low(request.write_id.client.low);
   transaction.mutable_write()->set_sequence(request.write_id.sequence);
-  pb::Intent intent;
-  *intent.mutable_transaction() = transaction.id();
-  intent.mutable_source()->set_path(std::string(request.path));
-  state.AddIntent(std::move(intent));
   return transaction.id().number();
 }
 
@@ -126,6 +133,23 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
   return {.result = state.retries.PutRecord(*client, {id.sequence, 0, outcome.result}).result,
           .partition = outcome.partition,
           .committed_destination = committed_destination};
+}
+
+CommandResult ApplyPurgeTrash(ShardState& state, uint64_t number) {
+  const std::optional<std::string> path = FindTrashedTree(state.name_space, number);
+  if (!path) return CommandResult::FromError(ErrorCode::kNotFound);
+  // Without an issue time it is the oldest transaction, so it waits for locks and never dies.
+  const Request request{.operation = Operation::kRemoveTree, .path = *path};
+  if (CheckLocks(state, request) && !IsBugInjected("purge_ignores_restore")) {
+    RIDGEWAY_COVER("trash.purge_meets_lock");
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+  }
+  CommandResult result;
+  if (state.executor.Execute(request, {}).kind == WriteOutcome::Kind::kNeedsTransaction) {
+    RIDGEWAY_COVER("trash.purged_by_transaction");
+    result.reply.set_id(BeginWithSourceIntent(state, request).id().number());
+  }
+  return result;
 }
 
 }  // namespace ridgeway

@@ -71,7 +71,7 @@ WriteResult GetWriteResult(const pb::Decide& decide) {
 CommandResult ApplyBeginExport(ShardState& state, const pb::MigrateRequest& request) {
   Partition* partition =
       state.name_space.partitions().FindByDirectory(request.directory_id(), request.first_hash());
-  if (partition == nullptr ||
+  if (partition == nullptr || IsTrashPath(partition->prefix) ||
       partition->range != HashRange{request.first_hash(), request.last_hash()}) {
     return CommandResult::FromOutcome(
         pb::ShardReply::NOT_OWNER,

@@ -116,6 +116,16 @@ std::optional<Conflict> FindSubtreeConflict(const ShardState& state, const pb::I
   return std::nullopt;
 }
 
+// A partition that enters or leaves the trash then counts toward another limit.
+bool HasPartitionSpace(const PartitionTable& partitions, const pb::SubtreeIntent& subtree) {
+  if (IsTrashPath(subtree.new_prefix())) {
+    return partitions.trash_size() < 2 * kMaxTrashPartitionCount;
+  }
+  return subtree.new_prefix().empty() || !IsTrashPath(subtree.prefix()) ||
+         partitions.size() + partitions.FindBelow(subtree.prefix()).size() <=
+             kMaxPartitionsPerShard + kReservedPartitionCount;
+}
+
 CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bool is_new) {
   if (auto conflict = is_new ? FindSubtreeConflict(state, intent) : std::nullopt) {
     return CommandResult::FromConflict(std::move(*conflict));
@@ -128,6 +138,9 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
         return CommandResult::FromError(ErrorCode::kNotEmpty);
       }
     }
+  }
+  if (is_new && !HasPartitionSpace(state.name_space.partitions(), subtree)) {
+    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   if (is_new && subtree.limits_path_length() &&
       !CanRenamePartitions(state.name_space, subtree.prefix(), subtree.new_prefix())) {

@@ -104,6 +104,9 @@ CommandResult ExportRange(ShardState& state, EntryId directory_id, const pb::Rou
 }  // namespace
 
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
+  if (IsTrashPath(request.path())) {
+    return CommandResult::FromError(ErrorCode::kInvalidArgument, "the trash cannot be split");
+  }
   if (auto conflict = FindLockConflict(state, request.path(), LockScope::kPath)) {
     return CommandResult::FromConflict(std::move(*conflict));
   }

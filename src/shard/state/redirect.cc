@@ -32,6 +32,12 @@ NextHop FindNextHop(const Namespace& name_space, const RouteKey& key, const Rout
     }
   }
   const Resolution resolution = name_space.Resolve(key);
+  if (const std::optional<TrashPath> trashed = ParseTrashPath(key.directory);
+      trashed && resolution.partition == nullptr) {
+    NextHop hop{trashed->root_path, GetTrashRootId(trashed->id.shard)};
+    hop.fragments.Assign({{}, trashed->id.shard, kTrashRootVersion});
+    return hop;
+  }
   if (resolution.owned() || resolution.partition == nullptr) return {};
   const std::string_view prefix = resolution.boundary_path;
   const Boundary& boundary = resolution.partition->GetBoundary(prefix);

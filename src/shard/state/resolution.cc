@@ -5,6 +5,7 @@
 #include "base/injected_bug.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
+#include "namespace/trash.h"
 #include "shard/state/apply_command.h"
 
 // The commit and abort of each kind of intent.
@@ -20,6 +21,10 @@ void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   EntrySlot slot;
   name_space.FindEntry(source.path(), slot);
   RIDGEWAY_CHECK(slot.exists);
+  if (!source.trash_path().empty()) {
+    RIDGEWAY_COVER("shard.tree_trashed_by_transaction");
+    return MoveEntryToTrash(name_space, slot, source.trash_path(), source.removed_at_ns());
+  }
   name_space.EraseEntry(slot);
   if (slot.is_directory() && !slot.is_delegated()) {
     // A rename has copied the children. A transaction that removes a tree delegates it first.

@@ -104,6 +104,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
   void ReplaceState(const pb::ShardMetadata& metadata, const EntryTree& tree, RetryTable retries) {
     state_.name_space =
         Namespace(state_.shard(), state_.name_space.hash_seed(), metadata.space(), tree);
+    if (!metadata.has_space()) state_.name_space.ExtractPartition(state_.name_space.GetTrashRoot());
     state_.retries = std::move(retries);
     state_.intents = IntentTable();
     for (const pb::Intent& intent : metadata.intents()) state_.intents.Add(intent);

@@ -41,11 +41,12 @@ Preparation::DecideCallback Coordinator::MakeDecideCallback() {
   return [this](const pb::Decide& decide) { Decide(decide); };
 }
 
-void Coordinator::StartWrite(uint64_t number, const Request& request) {
+void Coordinator::StartWrite(uint64_t number, const Request& request, DecisionCallback on_decided) {
   const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(
                                context_, source_intent, request, delegator_, MakeDecideCallback())};
+  transactions_.at(number).on_decided = std::move(on_decided);
 }
 
 void Coordinator::CompleteCommitted(uint64_t number, bool expects_more) {

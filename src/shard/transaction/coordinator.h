@@ -23,7 +23,7 @@ class Coordinator {
   Coordinator(const ShardContext& context, CommandRunner& commands, WriteService& writes);
 
   // Each is called directly after the transaction's record was applied.
-  void StartWrite(uint64_t number, const Request& request);
+  void StartWrite(uint64_t number, const Request& request, DecisionCallback on_decided = nullptr);
 
   void JoinMigration(uint64_t number, AdminCallback done);
   // `on_decided` runs when the decision is applied, before the destination learns of it.

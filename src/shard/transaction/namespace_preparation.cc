@@ -26,7 +26,10 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
   return intent;
 }
 
-pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request) {
+pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::SourceIntent& source) {
+  if (!source.trash_path().empty()) {
+    return MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, source.trash_path());
+  }
   if (request.operation == Operation::kRename) {
     return MakeSubtreeIntent(pb::SubtreeIntent::RENAME, request.path, request.destination);
   }
@@ -43,7 +46,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
     : Preparation(context, source_intent.transaction(), std::move(decide)),
       delegator_(delegator),
       source_intent_id_(source_intent.id()),
-      source_subtree_(MakeSourceSubtreeIntent(request)) {
+      source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
   const Namespace& name_space = context.state.name_space;
   EntrySlot source;
@@ -107,7 +110,7 @@ void NamespacePreparation::PrepareParticipants(const EntrySlot& source) {
     AppendDirectoryRoutes(source.entry.attributes.id,
                           source.parent.partition->GetBoundary(source.path).hints, hints);
   }
-  if (source_subtree_.action() != pb::SubtreeIntent::RENAME) {
+  if (destination_.path().empty()) {
     return StartSubtree(source_subtree_, hints);
   }
   *destination_.mutable_hints() = std::move(hints);

@@ -70,7 +70,8 @@ class SeedRun {
                    .tree_count = 3,
                    .large_tree_count = random_.GenerateBool(0.2) ? 1U : 0U,
                    .flat_fraction = 0.15,
-                   .moving_fraction = random_.GenerateBool(0.2) ? 0.2 : 0},
+                   .moving_fraction = random_.GenerateBool(0.2) ? 0.2 : 0,
+                   .may_purge_trash = seed % 8 == 0},
                   CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {}
 
   SeedResult Run() {

@@ -12,6 +12,7 @@ struct CrashCase {
   std::string name;
   std::function<Future(Scenario&)> start;
   std::multiset<std::string> expected_paths;
+  size_t expected_trash_count = 0;
 };
 
 void PrintTo(const CrashCase& crash_case, std::ostream* output) { *output << crash_case.name; }
@@ -51,7 +52,14 @@ bool CrashAtStep(const CrashCase& crash_case, ShardId role, int step) {
   test.GetLeaderMachine(role).LosePower();
   EXPECT_EQ(test.Wait(operation), ErrorCode::kOk);
   EXPECT_EQ(test.Walk("/"), crash_case.expected_paths);
+  EXPECT_EQ(test.ListTrash().size(), crash_case.expected_trash_count);
   return true;
+}
+
+std::string TrashTree(Scenario& test, const std::string& path) {
+  EXPECT_EQ(test.Wait(test.StartTrashTree(path)), ErrorCode::kOk);
+  test.WaitUntilQuiescent();
+  return test.ListTrash().at(0).id;
 }
 
 class CrashStepTest : public testing::TestWithParam<CrashCase> {};
@@ -77,6 +85,12 @@ INSTANTIATE_TEST_SUITE_P(
                   [](Scenario& test) { return test.StartRmdir("/a/sub"); },
                   {"/a", "/a/f", "/b"}},
         CrashCase{"RemoveTree", [](Scenario& test) { return test.StartRemoveTree("/a"); }, {"/b"}},
+        CrashCase{"TrashTree", [](Scenario& test) { return test.StartTrashTree("/a"); }, {"/b"}, 1},
+        CrashCase{"Restore",
+                  [](Scenario& test) { return test.StartRestore(TrashTree(test, "/a"), {"/b/a"}); },
+                  {"/b", "/b/a", "/b/a/f", "/b/a/sub"}},
+        CrashCase{
+            "Purge", [](Scenario& test) { return test.StartPurge(TrashTree(test, "/a")); }, {"/b"}},
         CrashCase{"Migration",
                   [](Scenario& test) { return test.StartMigrate("/a", 3); },
                   {"/a", "/a/f", "/a/sub", "/b"}}),

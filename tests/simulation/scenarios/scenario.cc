@@ -96,7 +96,37 @@ Future Scenario::StartRmdir(const std::string& path) {
 }
 
 Future Scenario::StartRemoveTree(const std::string& path) {
-  return StartOnLoop([=](auto& client, auto done) { client.RemoveTree(path, ReportCode(done)); });
+  return StartOnLoop([=](auto& client, auto done) {
+    client.RemoveTree(path, {.permanent = true}, ReportCode(done));
+  });
+}
+
+Future Scenario::StartTrashTree(const std::string& path) {
+  return StartOnLoop([=](auto& client, auto done) {
+    client.RemoveTree(path, {.permanent = false}, ReportCode(done));
+  });
+}
+
+Future Scenario::StartRestore(const std::string& trash_id, const RestoreOptions& options) {
+  return StartOnLoop(
+      [=](auto& client, auto done) { client.RestoreTrash(trash_id, options, ReportCode(done)); });
+}
+
+Future Scenario::StartPurge(const std::string& trash_id) {
+  return StartOnLoop(
+      [=](auto& client, auto done) { client.PurgeTrash(trash_id, ReportCode(done)); });
+}
+
+std::vector<TrashedTree> Scenario::ListTrash() {
+  std::vector<TrashedTree> trees;
+  const Future listing = StartOnLoop([&](AsyncClient& client, auto done) {
+    client.ListTrash([&trees, done](const Result<std::vector<TrashedTree>>& result) {
+      if (result.ok()) trees = *result;
+      done(result.code());
+    });
+  });
+  EXPECT_EQ(Wait(listing), ErrorCode::kOk);
+  return trees;
 }
 
 Future Scenario::StartControl(const pb::ControlRequest& request) {

@@ -41,7 +41,10 @@ class Scenario {
   Future StartRename(const std::string& source, const std::string& destination,
                      bool replace = false);
   Future StartRmdir(const std::string& path);
-  Future StartRemoveTree(const std::string& path);
+  Future StartRemoveTree(const std::string& path);  // Permanently.
+  Future StartTrashTree(const std::string& path);
+  Future StartRestore(const std::string& trash_id, const RestoreOptions& options = {});
+  Future StartPurge(const std::string& trash_id);
   Future StartControl(const pb::ControlRequest& request);
   Future StartMigrate(const std::string& path, ShardId destination);
   ErrorCode Wait(const Future& future);
@@ -53,6 +56,7 @@ class Scenario {
   void MkdirOnShard(const std::string& path, ShardId shard);
   void Split(const std::string& path, uint32_t fragment_count);
   void Merge(const std::string& path);
+  std::vector<TrashedTree> ListTrash();
 
   // Reads `scan` to its end, and calls `between_pages` after each page.
   std::multiset<std::string> ReadAll(AsyncScan& scan, const std::function<void()>& between_pages);

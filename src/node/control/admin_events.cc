@@ -1,0 +1,85 @@
+#include "node/control/admin_events.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "base/path.h"
+#include "controller/cluster_map.h"
+
+namespace ridgeway {
+namespace {
+
+pb::Event MakeEvent(std::string kind, std::string description) {
+  pb::Event event;
+  event.set_kind(std::move(kind));
+  event.set_description(std::move(description));
+  event.set_reason("requested by an administrator");
+  return event;
+}
+
+std::optional<pb::Event> MakePartitionEvent(std::string kind, std::string_view path,
+                                            const std::string& detail) {
+  const Result<std::string> canonical_path = NormalizePath(path);
+  if (!canonical_path.ok()) return std::nullopt;
+  pb::Event event = MakeEvent(std::move(kind), QuoteText(*canonical_path) + detail);
+  event.set_manual_path(*canonical_path);
+  return event;
+}
+
+std::optional<pb::Event> MakeGarbageEvent(const pb::GarbageCommand& command) {
+  if (command.has_configure()) {
+    const pb::GarbageSettings& settings = command.configure();
+    return MakeEvent("garbage", settings.enabled() ? fmt::format("enabled with a delay of {} s",
+                                                                 settings.delay_s())
+                                                   : "disabled");
+  }
+  if (command.has_suspend()) {
+    return MakeEvent("garbage", "suspended for " + QuoteExcerpt(command.suspend()));
+  }
+  if (command.has_resume()) {
+    return MakeEvent("garbage", "resumed after " + QuoteExcerpt(command.resume()));
+  }
+  return std::nullopt;
+}
+
+std::optional<pb::Event> MakeRelayEvent(const pb::RelayRequest& relay) {
+  const pb::ShardAdminRequest& request = relay.request();
+  // The many repairs of a recovery follow its "group_recovered".
+  if (request.has_describe() || request.has_repair()) return std::nullopt;
+  if (request.has_begin_cut()) return MakeEvent("cut", "for a backup, a restore or a check");
+  return MakeEvent(
+      "shard_command",
+      fmt::format("{} on shard {}", QuoteExcerpt(request.ShortDebugString()), relay.shard()));
+}
+
+std::optional<pb::Event> DescribeRequest(const pb::ControlRequest& request) {
+  switch (request.kind_case()) {
+    case pb::ControlRequest::kMigrate:
+      return MakePartitionEvent("migrate", request.migrate().path(),
+                                fmt::format(" to shard {}", request.migrate().destination()));
+    case pb::ControlRequest::kSplit:
+      return MakePartitionEvent(
+          "split", request.split().path(),
+          fmt::format(" into {} fragments", request.split().fragment_count()));
+    case pb::ControlRequest::kMerge:
+      return MakePartitionEvent("merge", request.merge().path(), "");
+    case pb::ControlRequest::kGarbage:
+      return MakeGarbageEvent(request.garbage().command());
+    case pb::ControlRequest::kReformGroup:
+      return MakeEvent("group_recovered", GetGroupName(request.reform_group().group()));
+    case pb::ControlRequest::kRelay:
+      return MakeRelayEvent(request.relay());
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request) {
+  std::optional<pb::Event> event = DescribeRequest(request);
+  if (event) event->set_credential(request.credential());
+  return event;
+}
+
+}  // namespace ridgeway

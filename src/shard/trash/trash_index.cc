@@ -1,0 +1,110 @@
+#include "shard/trash/trash_index.h"
+
+#include <memory>
+
+#include "namespace/subtree_reader.h"
+#include "namespace/trash.h"
+
+namespace ridgeway {
+namespace {
+
+// A page stores neighboring entries as differences, so an entry has no size of its own. These fit
+// the measured sizes of pages with random object ids (journal/trash.md).
+constexpr uint64_t kEntryBytes = 16;
+constexpr uint64_t kLocationBytes = 10;
+constexpr uint64_t kPartitionBytes = 512;
+// The directory /../trash-SHARD/NUMBER, and the tree's record in the index.
+constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
+
+TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
+  TrashUsage usage;
+  SubtreeReader(tree, entries).Read([&](const EntryKey& key, const StoredEntry& entry) {
+    ++usage.entry_count;
+    usage.memory_bytes +=
+        kEntryBytes + key.name.size() + kLocationBytes * entry.attributes.locations.size();
+    return true;
+  });
+  return usage;
+}
+
+}  // namespace
+
+struct TrashIndex::Measurement {
+  // Runs on a background thread.
+  void Run(const EntryTree& tree) {
+    for (const auto& [id, entries] : partitions) {
+      contents.AddUsage(id, {.memory_bytes = kPartitionBytes});
+      contents.AddUsage(id, MeasureEntries(tree, entries));
+    }
+    if (is_rebuild) {
+      const std::string root_path = FormatTrashRootPath(shard);
+      return tree.Scan(
+          {GetTrashRootId(shard)}, kMaxNameHash, [&](const EntryKey& key, const StoredEntry& item) {
+            MeasureItem(tree, ParseTrashPath(JoinPath(root_path, key.name)).value().id, item);
+            return true;
+          });
+    }
+    for (StoredEntry item; const TrashId id : changed_ids) {
+      if (FindTrashItem(tree, hash_seed, id, item)) MeasureItem(tree, id, item);
+    }
+  }
+
+  void MeasureItem(const EntryTree& tree, TrashId id, const StoredEntry& item) {
+    contents.AddUsage(id, kItemUsage);
+    contents.AddUsage(id, MeasureEntries(tree, {item.children_key}));
+  }
+
+  ShardId shard = 0;
+  uint64_t hash_seed = 0;
+  bool is_rebuild = false;
+  std::set<TrashId> changed_ids;
+  std::vector<std::pair<TrashId, EntryRange>> partitions;
+  Contents contents;
+};
+
+void TrashIndex::Contents::AddUsage(TrashId id, TrashUsage usage) {
+  for (TrashUsage* sum : {&trees[id], &total}) {
+    sum->entry_count += usage.entry_count;
+    sum->memory_bytes += usage.memory_bytes;
+  }
+}
+
+void TrashIndex::Contents::RemoveTree(TrashId id) {
+  const auto node = trees.extract(id);
+  if (node.empty()) return;
+  total.entry_count -= node.mapped().entry_count;
+  total.memory_bytes -= node.mapped().memory_bytes;
+}
+
+void TrashIndex::Refresh() {
+  if (is_measuring_) return;
+  std::set<TrashId> changed_ids = name_space_.TakeTrashChanges();
+  const bool is_rebuild = std::exchange(needs_rebuild_, false);
+  if (changed_ids.empty() && !is_rebuild) return;
+  if (!name_space_.HasTrash()) {
+    contents_ = {};
+    return;
+  }
+
+  const auto measurement = std::make_shared<Measurement>(Measurement{
+      name_space_.shard(), name_space_.hash_seed(), is_rebuild, std::move(changed_ids)});
+  for (const Partition* partition : name_space_.partitions().FindBelow(kTrashPath)) {
+    const TrashId id = ParseTrashPath(partition->prefix).value().id;
+    if (id.number == 0 || (!is_rebuild && !measurement->changed_ids.contains(id))) continue;
+    measurement->partitions.push_back({id, {partition->directory_key, partition->range}});
+  }
+  is_measuring_ = true;
+  loop_.RunInBackground(
+      BackgroundExecutor::kScan,
+      [measurement, tree = name_space_.tree()] { measurement->Run(tree); },
+      guard_.Wrap([this, measurement] { ApplyMeasurement(*measurement); }));
+}
+
+void TrashIndex::ApplyMeasurement(Measurement& measurement) {
+  is_measuring_ = false;
+  if (measurement.is_rebuild) return std::swap(contents_, measurement.contents);
+  for (const TrashId id : measurement.changed_ids) contents_.RemoveTree(id);
+  for (const auto& [id, usage] : measurement.contents.trees) contents_.AddUsage(id, usage);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/trash_path.h"
+#include "namespace/namespace.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeway {
+
+struct TrashUsage {
+  uint64_t entry_count = 0;
+  uint64_t memory_bytes = 0;  // An estimate.
+};
+
+// The trees in the trash of which one replica stores entries, oldest first, with the size of its
+// part of each. It is not replicated: a background walk measures each tree once.
+class TrashIndex {
+ public:
+  using TreeMap = absl::btree_map<TrashId, TrashUsage>;
+
+  TrashIndex(EventLoop& loop, Namespace& name_space) : loop_(loop), name_space_(name_space) {}
+
+  // Starts to measure the trees that have changed, unless a measurement is running.
+  void Refresh();
+
+  // Call it when a snapshot has replaced the namespace.
+  void Invalidate() { needs_rebuild_ = true; }
+
+  const TreeMap& trees() const { return contents_.trees; }
+  const TrashUsage& total() const { return contents_.total; }
+
+ private:
+  struct Contents {
+    TreeMap trees;
+    TrashUsage total;
+
+    void AddUsage(TrashId id, TrashUsage usage);
+    void RemoveTree(TrashId id);
+  };
+  struct Measurement;
+
+  void ApplyMeasurement(Measurement& measurement);
+
+  EventLoop& loop_;
+  Namespace& name_space_;
+  Contents contents_;
+  bool needs_rebuild_ = false;
+  bool is_measuring_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway
