@@ -61,6 +61,7 @@ Command Command::AddCommand(const std::string& name, const std::string& descript
 }
 
 Command& Command::AddFlag(const std::string& name, bool& target, const std::string& description) {
+  if (name.starts_with("-h,")) app_->set_help_flag("--help", "Print this help message and exit");
   app_->add_flag(name, target, description);
   return *this;
 }
@@ -69,6 +70,15 @@ Command& Command::AddText(const std::string& name, std::string& target,
                           const std::string& description, Presence presence) {
   app_->add_option(name, target, description)->required(presence == Presence::kRequired);
   return *this;
+}
+
+Command& Command::AddText(const std::string& name, std::optional<std::string>& target,
+                          const std::string& description, Presence presence) {
+  const auto parse = [&target](const std::string& text) {
+    target = text;
+    return Status();
+  };
+  return AddParsed(name, "TEXT", parse, description, presence);
 }
 
 Command& Command::AddChoice(const std::string& name, std::string& target,

@@ -47,6 +47,9 @@ class Command {
   Command& AddFlag(const std::string& name, bool& target, const std::string& description);
   Command& AddText(const std::string& name, std::string& target, const std::string& description,
                    Presence presence = Presence::kOptional);
+  // Tells an empty argument, as from an unset shell variable, from an absent one.
+  Command& AddText(const std::string& name, std::optional<std::string>& target,
+                   const std::string& description, Presence presence = Presence::kOptional);
   Command& AddChoice(const std::string& name, std::string& target,
                      const std::vector<std::string>& choices, const std::string& description,
                      Presence presence = Presence::kOptional);

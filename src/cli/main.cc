@@ -5,7 +5,7 @@ int main(int argument_count, char** arguments) {
   return RunCommandLine({"ridgeway",
                          "Ridgeway: a replicated metadata service.",
                          {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands,
-                          AddGarbageCommands, AddStatusCommand, AddTopCommand, AddAdminCommands,
-                          AddCredentialCommands, AddDeploymentCommands}},
+                          AddTrashCommands, AddGarbageCommands, AddStatusCommand, AddTopCommand,
+                          AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}},
                         argument_count, arguments);
 }

@@ -176,3 +176,22 @@ def test_update_of_locations_alone_keeps_mtime(cluster, directory):
     assert cluster.run_json("update", path, "--location", "1:2")["mtime_ns"] == 5
     assert cluster.run_json("update", path, "--location", "", "--mtime-ns", 6)["mtime_ns"] == 6
     assert cluster.run_json("update", path, "--location", "3:4", "--size", 1)["mtime_ns"] > 6
+
+
+def test_find_by_name_du_by_depth_and_forced_rm(cluster, directory):
+    sizes = {"top.tar": 1, "a/0.tar": 2048, "a/b/1.tar": 1024, "a/b/c/notes": 8, "d/notes": 16}
+    lines = [json.dumps({"path": f"{directory}/{name}", "size": size})
+             for name, size in sizes.items()]
+    cluster.run("import", "-", stdin="\n".join(lines).encode())
+    assert sorted(cluster.run("find", directory, "--name", "[0-9].t*").stdout.split()) == [
+        f"{directory}/a/0.tar", f"{directory}/a/b/1.tar"]
+    for depth, names in ((0, [""]), (1, ["", "/a", "/d"]), (9, ["", "/a", "/a/b", "/a/b/c", "/d"])):
+        assert cluster.run_json("du", directory, "--depth", depth) == [
+            {"path": directory + name} | cluster.run_json("du", directory + name) for name in names]
+    assert "3.0 KiB" in cluster.run("du", "-h", f"{directory}/a").stdout
+    assert "--depth" in cluster.run("du", "--help").stdout
+    for _ in range(2):
+        cluster.run("rm", "-f", f"{directory}/top.tar")
+        cluster.run("rm", "-rf", f"{directory}/a")
+    cluster.run("rm", "-f", f"{directory}/d", expected_status=1)
+    assert cluster.run("ls", directory).stdout == "d\n"

@@ -210,14 +210,18 @@ Status RunEvents(Session& session, const AdminArguments& arguments) {
   if (events.size() > arguments.limit) events.erase(events.begin(), events.end() - arguments.limit);
 
   std::vector<std::string> objects;
-  std::vector<std::vector<std::string>> rows = {{"SEQUENCE", "TIME", "KIND", "DESCRIPTION"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"SEQUENCE", "TIME", "KIND", "CREDENTIAL", "DESCRIPTION"}};
   for (const pb::Event& event : events) {
     objects.push_back(fmt::format(
-        R"({{"sequence": {}, "wall_time_us": {}, "kind": {}, "description": {}, "reason": {}}})",
+        R"({{"sequence": {}, "wall_time_us": {}, "kind": {}, "description": {}, "reason": {}, )"
+        R"("credential": {}}})",
         event.sequence(), event.wall_time_us(), FormatJsonString(event.kind()),
-        FormatJsonString(event.description()), FormatJsonString(event.reason())));
+        FormatJsonString(event.description()), FormatJsonString(event.reason()),
+        event.credential().empty() ? "null" : FormatJsonString(event.credential())));
     rows.push_back({fmt::to_string(event.sequence()),
                     FormatUtcTime(event.wall_time_us() / 1'000'000), event.kind(),
+                    FormatCell(!event.credential().empty(), QuoteIfNeeded(event.credential())),
                     event.description() + (event.reason().empty() ? "" : ": " + event.reason())});
   }
   return session.PrintResult(fmt::format("[{}]", fmt::join(objects, ",\n ")), FormatTable(rows));
@@ -258,7 +262,9 @@ void AddAdminCommands(Command& root) {
       .AddFlag("--no-wait", arguments->no_wait, "Return before the replicas have moved")
       .AddFlag("--cancel", arguments->cancel, "Put the nodes back in service");
   add_node_command("remove", "Retire the ids of drained or dead nodes", RunRemove);
-  admin.AddCommand("events", "Print the controller's actions and reasons", arguments, RunEvents)
+  admin
+      .AddCommand("events", "Print who changed the cluster or removed a tree, and why", arguments,
+                  RunEvents)
       .AddInteger<uint64_t>("--after", arguments->after_sequence, "Start after this sequence")
       .AddTextList("--kind", arguments->event_kinds, "Only events of this kind")
       .AddInteger<uint64_t>("--limit", arguments->limit, "Only this many of the newest events");

@@ -9,6 +9,7 @@ void AddScanCommands(Command& root);        // ls, find, du, export
 void AddImportCommand(Command& root);       // import
 void AddBackupCommands(Command& root);      // backup, restore
 void AddGarbageCommands(Command& root);     // garbage
+void AddTrashCommands(Command& root);       // trash
 void AddStatusCommand(Command& root);       // status
 void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin

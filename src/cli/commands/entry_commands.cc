@@ -15,6 +15,8 @@ struct EntryArguments {
   MkdirOptions mkdir;
   bool replace = false;
   bool recursive = false;
+  bool force = false;
+  RemoveTreeOptions removal;
 };
 
 std::string FormatEntryJson(std::string_view path, const Entry& entry) {
@@ -84,11 +86,12 @@ Status RunRename(Session& session, const EntryArguments& arguments) {
 Status RunRemove(Session& session, const EntryArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   const Result<Entry> deleted = client->Delete(arguments.path, {arguments.attributes.if_version});
-  if (!arguments.recursive || arguments.attributes.if_version ||
-      deleted.code() != ErrorCode::kIsDirectory) {
-    return PrintWriteResult(session, arguments.path, deleted);
-  }
-  RIDGEWAY_RETURN_IF_ERROR(client->RemoveTree(arguments.path));
+  if (deleted.ok()) return PrintWriteResult(session, arguments.path, deleted);
+  const bool removes_tree = arguments.recursive && !arguments.attributes.if_version &&
+                            deleted.code() == ErrorCode::kIsDirectory;
+  const Status status =
+      removes_tree ? client->RemoveTree(arguments.path, arguments.removal) : deleted.status();
+  if (!arguments.force || status.code() != ErrorCode::kNotFound) RIDGEWAY_RETURN_IF_ERROR(status);
   return session.PrintResult();
 }
 
@@ -134,7 +137,10 @@ void AddEntryCommands(Command& root) {
   add_command("rm", "Delete a file", RunRemove)
       .AddInteger<uint64_t>("--if-version", arguments->attributes.if_version,
                             "Fail unless the path is a file with this version")
-      .AddFlag("-r,--recursive", arguments->recursive, "Remove a directory tree atomically");
+      .AddFlag("-r,--recursive", arguments->recursive,
+               "Move a directory tree to the trash, atomically")
+      .AddFlag("--permanent", arguments->removal.permanent, "With -r, skip the trash")
+      .AddFlag("-f,--force", arguments->force, "Succeed if the path does not exist");
   add_command("mkdir", "Create a directory", RunMkdir)
       .AddFlag("-p,--parents", arguments->mkdir.parents,
                "Create missing ancestors, and accept an existing directory");

@@ -1,4 +1,6 @@
 #include <absl/functional/function_ref.h>
+#include <fmt/ranges.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -6,6 +8,8 @@
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/commands/commands.h"
+#include "cli/concurrent_calls.h"
+#include "cli/json_string.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/transfer/entry_json.h"
@@ -18,6 +22,9 @@ struct ScanArguments {
   ListOptions list;
   WalkOptions walk;
   std::string type;
+  std::optional<std::string> name_pattern;
+  std::optional<uint32_t> depth;
+  bool human_readable = false;
   bool long_format = false;
   bool null_terminated = false;
 };
@@ -30,6 +37,37 @@ using EntryFormatter =
 
 bool MatchesServer(const Entry& entry, std::optional<uint32_t> server) {
   return !server || std::ranges::count(entry.locations, *server, &Location::server) > 0;
+}
+
+// `directory` is the parent of the names that `scan` returns, or empty if those are paths.
+Status PrintScan(Scan& scan, std::string_view directory, EntryFormatter format_entry) {
+  for (std::string output;; output.clear()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, scan.ReadPage());
+    if (page.empty()) return Status();
+    for (auto& [name, entry] : page) {
+      if (!directory.empty()) name = JoinPath(directory, name);
+      format_entry(name, entry, output);
+    }
+    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(output));
+  }
+}
+
+// Prints the files in the trash that were below `path`. Their data is needed as long as they can be
+// restored.
+Status PrintTrashedFiles(Client& client, std::string_view path, const WalkOptions& options,
+                         EntryFormatter format_entry) {
+  RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
+  for (const TrashedTree& tree : trees) {
+    const bool is_part = HasPathPrefix(path, tree.path);
+    if (!is_part && !HasPathPrefix(tree.path, path)) continue;
+    const std::string root =
+        JoinPath(tree.trash_path, is_part ? GetRelativePath(path, tree.path) : "");
+    const Status status = PrintScan(*client.Walk(root, options), "", format_entry);
+    if (status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory)
+      continue;
+    RIDGEWAY_RETURN_IF_ERROR(status);
+  }
+  return Status();
 }
 
 // Prints the entries below the path of `arguments`, or the entry itself if it is a file.
@@ -46,16 +84,10 @@ Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth 
   const std::unique_ptr<Scan> scan = depth == ScanDepth::kChildren
                                          ? client->List(path, arguments.list)
                                          : client->Walk(path, arguments.walk);
-  while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
-    if (page.empty()) return Status();
-    output.clear();
-    for (auto& [name, entry] : page) {
-      if (depth == ScanDepth::kChildren) name = JoinPath(path, name);
-      format_entry(name, entry, output);
-    }
-    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(output));
-  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      PrintScan(*scan, depth == ScanDepth::kChildren ? path : "", format_entry));
+  if (!arguments.walk.server) return Status();
+  return PrintTrashedFiles(*client, path, arguments.walk, format_entry);
 }
 
 void AppendListingLine(const ScanArguments& arguments, std::string_view name, const Entry& entry,
@@ -72,6 +104,10 @@ Status PrintListing(Session& session, const ScanArguments& arguments, ScanDepth 
   bool is_empty = true;
   const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
     if (!arguments.type.empty() && arguments.type.starts_with('d') != entry.is_directory()) return;
+    if (arguments.name_pattern &&
+        fnmatch(arguments.name_pattern->c_str(), std::string(GetBaseName(path)).c_str(), 0) != 0) {
+      return;
+    }
     if (session.json()) {
       output += std::exchange(is_empty, false) ? "[" : ",\n ";
       AppendEntryJson(path, entry, EntryDetail::kFull, output);
@@ -103,15 +139,103 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
                       });
 }
 
+struct DirectoryUsage {
+  std::string path;
+  size_t parent_index = 0;
+  DiskUsage usage;
+};
+
+// A subdirectory that is removed or renamed meanwhile counts as empty.
+Status IgnoreMissingSubdirectory(size_t index, const Status& status) {
+  const bool is_missing =
+      status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
+  return index > 0 && is_missing ? Status() : status;
+}
+
+// Counts the children of `directories[index]`, and appends the subdirectories among them.
+Status ExpandDirectory(Client& client, size_t index, std::vector<DirectoryUsage>& directories) {
+  for (const std::unique_ptr<Scan> scan = client.List(directories[index].path);;) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
+    if (page.empty()) return Status();
+    for (const auto& [name, entry] : page) {
+      DiskUsage& usage = directories[index].usage;
+      ++(entry.is_directory() ? usage.directory_count : usage.file_count);
+      usage.exact_size_bytes += entry.size;
+      if (entry.is_directory())
+        directories.push_back({JoinPath(directories[index].path, name), index});
+    }
+  }
+}
+
+// Returns `path`, and then each directory up to `depth` levels below it. Reads each entry once.
+Result<std::vector<DirectoryUsage>> CountDirectories(Client& client, const std::string& path,
+                                                     uint32_t depth) {
+  std::vector<DirectoryUsage> directories = {{path}};
+  size_t expanded_count = 0;
+  for (; depth > 0 && expanded_count < directories.size(); --depth) {
+    for (const size_t level_end = directories.size(); expanded_count < level_end;
+         ++expanded_count) {
+      RIDGEWAY_RETURN_IF_ERROR(IgnoreMissingSubdirectory(
+          expanded_count, ExpandDirectory(client, expanded_count, directories)));
+    }
+  }
+  const auto count_leaf = [&](AsyncClient& async_client, size_t leaf_index, StatusCallback done) {
+    const size_t index = expanded_count + leaf_index;
+    async_client.GetDiskUsage(
+        directories[index].path,
+        [&directories, index, done = std::move(done)](const Result<DiskUsage>& usage) {
+          if (usage.ok()) directories[index].usage = *usage;
+          done(IgnoreMissingSubdirectory(index, usage.status()));
+        });
+  };
+  RIDGEWAY_RETURN_IF_ERROR(
+      RunConcurrentCalls(client, directories.size() - expanded_count, count_leaf));
+  for (size_t index = directories.size() - 1; index > 0; --index) {
+    const DiskUsage& usage = directories[index].usage;
+    DiskUsage& parent_usage = directories[directories[index].parent_index].usage;
+    parent_usage.file_count += usage.file_count;
+    parent_usage.directory_count += usage.directory_count;
+    parent_usage.exact_size_bytes += usage.exact_size_bytes;
+  }
+  return directories;
+}
+
+std::string FormatUsageFields(const DiskUsage& usage) {
+  return fmt::format(R"("size_bytes": {}, "file_count": {}, "directory_count": {})",
+                     usage.exact_size_bytes, usage.file_count, usage.directory_count);
+}
+
+Status PrintUsageTable(const Session& session, const ScanArguments& arguments,
+                       std::vector<DirectoryUsage> directories) {
+  std::ranges::sort(directories, {}, &DirectoryUsage::path);
+  std::vector<std::string> objects;
+  std::vector<std::vector<std::string>> rows = {{"SIZE", "FILES", "DIRECTORIES", "PATH"}};
+  for (const auto& [path, parent_index, usage] : directories) {
+    objects.push_back(
+        fmt::format(R"({{"path": {}, {}}})", FormatJsonString(path), FormatUsageFields(usage)));
+    rows.push_back({arguments.human_readable ? FormatByteCount(usage.exact_size_bytes)
+                                             : fmt::to_string(usage.exact_size_bytes),
+                    fmt::to_string(usage.file_count), fmt::to_string(usage.directory_count),
+                    QuoteIfNeeded(path)});
+  }
+  return session.PrintResult(fmt::format("[{}]", fmt::join(objects, ",\n ")), FormatTable(rows));
+}
+
 Status RunDiskUsage(Session& session, const ScanArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(entry, client->Lookup(arguments.path));
+  RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
+  const std::vector<DirectoryUsage> file = {
+      {path, 0, {.file_count = 1, .exact_size_bytes = entry.size}}};
   RIDGEWAY_ASSIGN_OR_RETURN(
-      usage, entry.is_directory() ? client->GetDiskUsage(arguments.path)
-                                  : DiskUsage({.file_count = 1, .exact_size_bytes = entry.size}));
+      directories,
+      entry.is_directory() ? CountDirectories(*client, path, arguments.depth.value_or(0)) : file);
+  if (arguments.depth || (arguments.human_readable && !session.json())) {
+    return PrintUsageTable(session, arguments, std::move(directories));
+  }
+  const DiskUsage& usage = directories.front().usage;
   return session.PrintResult(
-      fmt::format(R"({{"size_bytes": {}, "file_count": {}, "directory_count": {}}})",
-                  usage.exact_size_bytes, usage.file_count, usage.directory_count),
+      fmt::format("{{{}}}", FormatUsageFields(usage)),
       fmt::format("{} bytes ({}) in {} files and {} directories\n", usage.exact_size_bytes,
                   FormatByteCount(usage.exact_size_bytes), usage.file_count,
                   usage.directory_count));
@@ -135,9 +259,13 @@ void AddScanCommands(Command& root) {
                             Presence::kOptional, {.minimum = 1});
   add_listing("find", "List everything below a directory", RunFind)
       .AddInteger<uint32_t>("--server", arguments->walk.server,
-                            "Only files with a location on this storage server")
+                            "Only files with a location on this storage server, in the trash too")
+      .AddText("--name", arguments->name_pattern, "Only names that match this shell pattern")
       .AddChoice("--type", arguments->type, {"file", "directory", "f", "d"}, "Only this type");
-  add_command("du", "Count the files, directories and bytes below a directory", RunDiskUsage);
+  add_command("du", "Count the files, directories and bytes below a directory", RunDiskUsage)
+      .AddInteger<uint32_t>("-d,--depth", arguments->depth,
+                            "Print each directory up to this many levels below it too")
+      .AddFlag("-h,--human-readable", arguments->human_readable, "Print sizes with a unit");
   add_command("export", "Print everything below a directory as JSON Lines", RunExport);
 }
 

@@ -79,6 +79,9 @@ Json ConvertShard(const pb::GroupStatus& shard) {
                   {{"entry_count", summary.entry_count()},
                    {"partition_count", summary.partition_count()},
                    {"memory_bytes", summary.memory_bytes()},
+                   {"trash_entry_count", summary.trash_entry_count()},
+                   {"trash_bytes", summary.trash_bytes()},
+                   {"trash_partition_count", summary.trash_partition_count()},
                    {"intent_count", summary.intent_count()},
                    {"transaction_count", summary.transaction_count()}},
                   result);

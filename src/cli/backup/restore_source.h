@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/trash_path.h"
+#include "cli/backup/backup_reader.h"
+#include "ridgeway/operations.h"
+
+namespace ridgeway {
+
+// Which entries of a backup a restore creates, and where.
+struct RestoreScope {
+  std::string path = "/";  // In the backup. The trash is not below "/".
+  std::string destination = "/";
+
+  // If not empty, each tree of the backup's trash is created below this directory, under its id.
+  std::string trash_staging_path;
+  // The former path and the removal time of the trees that an earlier attempt has completed.
+  std::set<std::pair<std::string, int64_t>> completed_trees;
+};
+
+// The records of a backup that are in a RestoreScope, with the paths that they get.
+class RestoreSource final : public RecordSource {
+ public:
+  // `scope` must outlive the source.
+  static Result<std::unique_ptr<RestoreSource>> Open(const std::string& file_path,
+                                                     const RestoreScope& scope);
+
+  Result<std::optional<EntryRecord>> ReadRecord() override;
+  uint64_t record_line_number() const override { return reader_->record_line_number(); }
+  uint64_t consumed_bytes() const override { return reader_->consumed_bytes(); }
+  uint64_t size_bytes() const override { return reader_->size_bytes(); }
+  DirectoryTimes ScanDirectoryTimes() const override { return {}; }
+
+  // The trees below `trash_staging_path`, as far as the records have been read.
+  std::vector<TrashedTree> GetStagedTrees() const;
+
+  // A path in the backup's trash that was RestoreScope::path before its removal, if one was read.
+  const std::string& trashed_scope_path() const { return trashed_scope_path_; }
+
+ private:
+  RestoreSource(std::unique_ptr<BackupReader> reader, const RestoreScope& scope)
+      : reader_(std::move(reader)), scope_(scope) {}
+
+  // Each replaces the path of `record`, or returns false if it is outside the scope.
+  bool TranslatePath(EntryRecord& record);
+  bool TranslateTrashPath(EntryRecord& record);
+
+  const std::unique_ptr<BackupReader> reader_;
+  const RestoreScope& scope_;
+  std::map<TrashId, TrashedTree> trees_;
+  std::string trashed_scope_path_;
+};
+
+}  // namespace ridgeway
