@@ -18,6 +18,7 @@ int GetCostFactor(WorkClass work_class) {
       work_class == WorkClass::kApply) {
     return 1;
   }
+  if (work_class == WorkClass::kOverdue) return 32;
   return work_class == WorkClass::kScan ? 4 : 8;
 }
 

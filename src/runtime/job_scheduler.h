@@ -20,10 +20,11 @@ enum class WorkClass : uint8_t {
   kLookup,      // Answering confirmed lookups.
   kScan,        // Answering confirmed listings and walks.
   kApply,       // Applying committed log entries, and answering their writes.
+  kOverdue,     // Answering confirmed reads that have kRequestIdOverdueFlag.
   kBackground,  // Work that no request waits for.
 };
-inline constexpr std::array<std::string_view, 7> kWorkClassNames = {
-    "event", "receive", "write", "lookup", "scan", "apply", "background"};
+inline constexpr std::array<std::string_view, 8> kWorkClassNames = {
+    "event", "receive", "write", "lookup", "scan", "apply", "overdue", "background"};
 
 // The target length of a time slice. The event loop polls the network after this much work.
 inline constexpr Duration kSliceLength = 50us;

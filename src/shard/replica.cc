@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/injected_bug.h"
+#include "protocol/request_id.h"
 #include "shard/call_service.h"
 #include "shard/cut/cut_store.h"
 #include "shard/heap_compactor.h"
@@ -67,6 +68,7 @@ struct Replica::Components {
         resolver(context, [this](pb::Resolve resolve) { ProposeResolve(std::move(resolve)); }),
         lookups(context, responder, resolver, WorkClass::kLookup),
         scans(context, responder, resolver, WorkClass::kScan),
+        overdue_reads(context, responder, resolver, WorkClass::kOverdue),
         watermark_clock(context),
         load(context),
         cuts(node.loop),
@@ -80,8 +82,7 @@ struct Replica::Components {
   }
 
   void OnIntentsResolved() {
-    lookups.OnIntentsResolved();
-    scans.OnIntentsResolved();
+    for (ReadService* reads : read_services) reads->OnIntentsResolved();
   }
 
   void ApplyWriteBatch(ByteReader& reader) {
@@ -168,6 +169,8 @@ struct Replica::Components {
   // Two queues, so that a lookup waits for one page of a parallel scan and not for all of them.
   ReadService lookups;
   ReadService scans;
+  ReadService overdue_reads;
+  const std::array<ReadService*, 3> read_services{&lookups, &scans, &overdue_reads};
   WatermarkClock watermark_clock;
   LoadTracker load;
   SlowdownDetector slowdowns{context.metrics};
@@ -200,10 +203,9 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   components.admission.ObserveFrame(frame, now, delay);
   components.load.ObserveFrame(origin, frame,
                                components.admission.GetQueue(operation).GetOfferedRatio());
-  if (components.admission.ShouldShed(frame, delay)) {
-    components.responder.RejectFrame(origin, frame, Disposition::kOverloaded);
-  } else if (!IsWrite(operation)) {
-    reads.Enqueue(origin, frame, arrival);
+  if (!IsWrite(operation)) {
+    const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
+    (is_overdue ? components.overdue_reads : reads).Enqueue(origin, frame, arrival);
   } else if (components.leader) {
     components.leader->splitter.ObserveFrame(origin, frame, arrival);
     components.leader->writes.Enqueue(origin, frame, arrival, delay);
@@ -359,8 +361,7 @@ void Replica::OnReadsConfirmed(raft::ReadTicket ticket) {
   if (state().recovery.is_offline() && !IsBugInjected("offline_shard_serves_reads")) {
     return OnReadsFailed(ticket);
   }
-  components_->lookups.OnReadsConfirmed(ticket);
-  components_->scans.OnReadsConfirmed(ticket);
+  for (ReadService* reads : components_->read_services) reads->OnReadsConfirmed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/true);
 }
 
@@ -368,13 +369,11 @@ void Replica::OnLogConfirmed(raft::ReadTicket ticket,
                              std::span<const std::string_view> unapplied_commands) {
   if (state().recovery.is_offline()) return;
   const UnappliedChanges changes(components_->state, unapplied_commands);
-  components_->lookups.OnLogConfirmed(ticket, changes);
-  components_->scans.OnLogConfirmed(ticket, changes);
+  for (ReadService* reads : components_->read_services) reads->OnLogConfirmed(ticket, changes);
 }
 
 void Replica::OnReadsFailed(raft::ReadTicket ticket) {
-  components_->lookups.OnReadsFailed(ticket);
-  components_->scans.OnReadsFailed(ticket);
+  for (ReadService* reads : components_->read_services) reads->OnReadsFailed(ticket);
   components_->read_barrier.Complete(ticket, /*confirmed=*/false);
 }
 

@@ -23,7 +23,7 @@ void CallPool::ReleaseCall(Call& call) {
   call.owner_hook.unlink();
   call.request = {};
   call.prefers_stream = false;
-  call.continues_overdue_work = false;
+  call.is_deferred = false;
   call.done = nullptr;
   call.entry_callback = nullptr;
   call.progress = {};

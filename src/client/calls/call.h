@@ -34,6 +34,9 @@ struct Call {
   // during the call only.
   using Completion = absl::AnyInvocable<void(Call& call, const Reply& reply)>;
 
+  // An older call that cannot be sent at once yields to newer ones.
+  static constexpr Duration kOverdueAge = 500ms;
+
   enum class State : uint8_t { kIdle, kStarted, kAwaitingRoute, kQueued, kInFlight, kBackingOff };
 
   enum class Target : uint8_t {
@@ -68,7 +71,6 @@ struct Call {
     bool has_queried_route = false;
     bool has_confirmed_route = false;
     bool has_checked_space = false;
-    bool was_offline = false;  // An outage explains the age of the call, and not an overload.
     uint32_t redirect_count = 0;
     TimePoint started_at;
     TimePoint wake_at;
@@ -80,9 +82,8 @@ struct Call {
     return IsWrite(request.operation) ? RequestClass::kWrite : RequestClass::kScan;
   }
 
-  // An older call yields to newer ones. An import may queue seconds of writes without any overload.
-  Duration GetOverdueAge(Duration timeout) const {
-    return timeout / (GetRequestClass() == RequestClass::kWrite ? 3 : 7);
+  bool IsOverdue(TimePoint now) const {
+    return is_deferred || now - progress.started_at > kOverdueAge;
   }
 
   bool IsNextPage() const { return request.cursor.directory_id != 0; }
@@ -95,7 +96,7 @@ struct Call {
   std::string path;
   std::string argument;  // The destination of a rename, or the name in a cursor.
   bool prefers_stream = false;
-  bool continues_overdue_work = false;  // The call is overdue from its start.
+  bool is_deferred = false;  // The call is overdue whatever its age, and its attempts say so.
   Completion done;
   ResultCallback<Entry> entry_callback;  // For `done`: capturing it would cost an allocation.
 

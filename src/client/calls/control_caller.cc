@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "client/flow/backoff.h"
 
 namespace ridgeway {
 namespace {
@@ -22,12 +23,11 @@ constexpr Duration kPreferenceLifetime = 10ms;
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
 constexpr Duration kResolutionInterval = 5s;
 
-// Bounds how long a client stays idle after the network returns.
-constexpr Duration kMaxProbeInterval = 800ms;
-
-// Returns a duration between half and all of min(`initial` * 2^`exponent`, kMaxProbeInterval).
+// Returns a duration between half and all of min(`initial` * 2^`exponent`,
+// kMaxOutageProbeInterval).
 Duration GenerateInterval(EventLoop& loop, Duration initial, uint32_t exponent) {
-  const Duration limit = std::min(initial * (1 << std::min(exponent, 10U)), kMaxProbeInterval);
+  const Duration limit =
+      std::min(initial * (1 << std::min(exponent, 10U)), kMaxOutageProbeInterval);
   return limit / 2 + loop.GenerateDuration(limit / 2);
 }
 

@@ -14,12 +14,6 @@ using State = Call::State;
 // Two redirects are normal for a stale cache. More mean a handover or a loop.
 constexpr uint32_t kImmediateRedirectCount = 2;
 
-// Calls that started this recently may have started after the network returned.
-constexpr Duration kMinBacklogAge = 1s;
-
-// A call of the backlog is sent alone when only this much of its timeout is left.
-constexpr Duration kBacklogDeadlineMargin = 100ms;
-
 // After a route change, a queue is searched until this many calls in a row have kept their shard.
 constexpr size_t kMaxUnmovedCallCount = 32;
 
@@ -76,13 +70,6 @@ void Dispatcher::PrefetchSendState(const Call& call) const {
   router_.PrefetchChannel(call);
 }
 
-void Dispatcher::OnRouteChosen(Call& call) {
-  BindCall(call);
-  if (ShardChannel* const channel = call.binding.channel) {
-    sender_.EnqueueBacklog(channel->GetQueue(call.GetRequestClass()));
-  }
-}
-
 void Dispatcher::DispatchCall(Call& call) {
   if (!call.IsInDoubt()) router_.ChooseRoute(call);
   BindCall(call);
@@ -97,6 +84,7 @@ void Dispatcher::BindCall(Call& call) {
     ShardChannel* const channel = router_.ResolveCall(call);
     if (channel != call.binding.channel) {
       sender_.ReleaseWindowSlot(call);
+      call.is_deferred &= call.binding.channel == nullptr;  // The backlog was the old shard's.
       call.binding = {.channel = channel};
     }
   }
@@ -218,11 +206,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   PrefetchState();
   const TimePoint now = loop_.Now();
   freshness_.OnFrame(now);
-  if (outage_.OnFrame(now)) {
-    policy_.OnOutageEnded(now);
-    sender_.Resume();
-    ScheduleBacklog(now);
-  }
+  if (outage_.OnFrame(now)) EndOutage(now);
   ByteReader reader(frame);
   Reply reply;
   bool has_routes = false;
@@ -242,32 +226,23 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
   sender_.ResumeRetries(now);
 }
 
-// All clients return together, each with the calls of the whole outage. Recent calls go at once.
-// The others wait for frames of new calls, but no longer than they took to arrive, so a client that
-// was blocked on its calls sends them at once.
-void Dispatcher::ScheduleBacklog(TimePoint now) {
-  std::vector<Call*> calls;
+// The earlier attempts have not reached a node, so only overdue calls need tokens.
+void Dispatcher::EndOutage(TimePoint now) {
+  policy_.OnOutageEnded(now);
   for (Call& call : calls_) {
     const State state = call.progress.state;
-    if (state == State::kQueued || state == State::kBackingOff) calls.push_back(&call);
-  }
-  if (calls.empty()) return;
-  std::ranges::stable_sort(calls, {}, [](const Call* call) { return call->progress.started_at; });
-  const Duration period = calls.back()->progress.started_at - calls.front()->progress.started_at;
-  const Duration delay = period / 2 + loop_.GenerateDuration(period / 2);
-  for (Call* call : calls) {
-    const bool is_recent = now - call->progress.started_at < kMinBacklogAge;
-    sender_.ReleaseWindowSlot(*call);
-    call->progress.was_offline = true;
-    call->binding.needs_token = false;  // The earlier attempts have not reached a node.
-    call->binding.target = Call::Target::kPreferred;
-    RetryCall(*call, is_recent
-                         ? Duration::zero()
-                         : std::min(delay, GetDeadline(*call) - now - kBacklogDeadlineMargin));
-    if (call->progress.state == State::kBackingOff && call->binding.channel != nullptr) {
-      call->binding.channel->GetQueue(call->GetRequestClass()).backlog.push_back(*call);
+    if (call.binding.attempt_count == 0 ||
+        (state != State::kQueued && state != State::kBackingOff)) {
+      continue;
     }
+    sender_.ReleaseWindowSlot(call);
+    call.binding.needs_token = call.IsOverdue(now);
+    call.binding.target = Call::Target::kPreferred;
+    RetryCall(call, Duration::zero());
   }
+  sender_.Resume(calls_.empty()
+                     ? Duration::zero()
+                     : calls_.back().progress.started_at - calls_.front().progress.started_at);
 }
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
@@ -321,6 +296,7 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
     return FailCall(call, ErrorCode::kUnavailable, "the shard no longer remembers the request");
   }
   UnbindCall(call);
+  call.is_deferred = false;
   if (call.GetRequestClass() == RequestClass::kWrite) OnWriteEnded(channel, call);
   const bool is_redirect = reply.disposition == Disposition::kNotOwner;
   if (is_redirect) ++statistics_.redirect_count;

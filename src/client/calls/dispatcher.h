@@ -52,7 +52,7 @@ class Dispatcher : private ClientTransport::Handler {
 
   // For the scheduler. The first two require a started call whose route is set.
   void PrefetchSendState(const Call& call) const;
-  void OnRouteChosen(Call& call);
+  void OnRouteChosen(Call& call) { BindCall(call); }
   void OnWake(Call& call);
   const Router& router() const { return router_; }
 
@@ -76,7 +76,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
   void ResendWritesToLeader(ShardChannel& channel, const Call& answered_write);
-  void ScheduleBacklog(TimePoint now);
+  void EndOutage(TimePoint now);
 
   void RetryCall(Call& call, Duration delay);
   static void SuspendCall(Call& call);

@@ -19,9 +19,8 @@ constexpr Duration kMinForcedRetryInterval = 125ms;
 // Exceeds the encoded size of a typical request without its path.
 constexpr size_t kRequestOverheadBytes = 64;
 
-// A call that shares a frame costs a node about a fifth of one that has its own. So a backlog
-// drains at twice the rate at which it arrived, for 40% more load.
-constexpr size_t kBacklogCallsPerNewCall = 2;
+// Up to this many requests cost a node less than their datagram does.
+constexpr size_t kMaxSmallFrameCallCount = 8;
 
 // How long a refused write keeps its issue time, which is its priority in lock conflicts.
 constexpr int64_t kMaxInheritedAgeUs = 5'000'000;
@@ -42,6 +41,35 @@ bool AwaitsLateReply(const ShardChannel& channel) {
          oldest.progress.state == Call::State::kInFlight;
 }
 
+void ReleaseSlot(Call& call, SendQueue& queue) {
+  if (std::exchange(call.binding.holds_window_slot, false)) queue.GetWindow(call.binding).Release();
+}
+
+// A retry that follows a hint is not deferred.
+bool CanDefer(const Call& call) {
+  return call.binding.attempt_count == 0 || call.binding.needs_token;
+}
+
+// Work that has begun goes first. A write in doubt also makes its shard retain later results.
+void DeferCall(Call& call, SendQueue& queue) {
+  RIDGEWAY_COVER("client.defers_overdue_call");
+  call.queue_hook.unlink();
+  call.is_deferred = call.binding.needs_token = true;
+  CallQueue& calls = queue.overdue_calls;
+  if (calls.empty() && !queue.overdue_window.IsInUse() && !call.IsNextPage())
+    queue.overdue_window.Restart(0);
+  ReleaseSlot(call, queue);
+  const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
+  calls.insert(has_begun ? calls.begin() : calls.end(), call);
+}
+
+void DeferOldCalls(SendQueue& queue, CallQueue& calls, TimePoint started_before) {
+  while (!calls.empty() && calls.front().progress.started_at < started_before &&
+         CanDefer(calls.front())) {
+    DeferCall(calls.front(), queue);
+  }
+}
+
 }  // namespace
 
 FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, RetryPolicy& policy,
@@ -58,49 +86,47 @@ FrameSender::FrameSender(CallScheduler& scheduler, ClientTransport& transport, R
       // Late replies to a former client on the same address must not match.
       last_serial_(loop_.GenerateRandom() % (1 << 22)) {}
 
-bool FrameSender::IsOverdue(const Call& call, TimePoint now) const {
-  return call.continues_overdue_work ||
-         now - call.progress.started_at > call.GetOverdueAge(call_timeout_);
-}
-
-// In a long overload the oldest call is always about to expire, and every later one would wait as
-// long. So overdue calls wait behind the retries, and need tokens as those do.
-void FrameSender::DeferOverdueCalls(const Flush& flush) {
-  SendQueue& queue = flush.queue;
-  if (flush.request_class == RequestClass::kWrite && !queue.IsOverloaded(flush.now)) return;
-  for (CallQueue* const calls : {&queue.retries, &queue.unsent_calls}) {
-    while (!calls->empty() && IsOverdue(calls->front(), flush.now)) {
-      Call& call = calls->front();
-      if (call.binding.attempt_count > 0 && !call.binding.needs_token) break;
-      if (call.progress.was_offline && !queue.IsOverloaded(flush.now)) break;
-      RIDGEWAY_COVER("client.defers_overdue_call");
-      calls->pop_front();
-      call.binding.needs_token = true;
-      if (std::exchange(call.binding.holds_window_slot, false)) queue.window.Release();
-      queue.overdue_calls.push_back(call);
-    }
-  }
-}
-
 void FrameSender::EnqueueCall(Call& call) {
   const Call::Binding& binding = call.binding;
   SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   const bool is_retry = binding.attempt_count > 0;
-  CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
-  const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
   if (is_retry && !queue.HasRetries()) queue.has_forced_retry = false;
-  calls.insert(goes_first ? calls.begin() : calls.end(), call);
+  if ((is_retry || call.is_deferred) && CanDefer(call) && call.IsOverdue(loop_.Now())) {
+    DeferCall(call, queue);
+  } else {
+    CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
+    const bool goes_first = is_retry ? !binding.needs_token : call.IsNextPage();
+    calls.insert(goes_first ? calls.begin() : calls.end(), call);
+  }
   call.progress.state = Call::State::kQueued;
   scheduler_.timer().ScheduleCall(call, call.progress.started_at + call_timeout_);
   RequestFlush(*binding.channel, call.GetRequestClass());
 }
 
-void FrameSender::EnqueueBacklog(SendQueue& queue) {
-  for (size_t count = 0; count < kBacklogCallsPerNewCall && !queue.backlog.empty(); ++count) {
-    Call& call = queue.backlog.front();
-    queue.backlog.pop_front();
-    EnqueueCall(call);
-  }
+// All clients return from an outage together, so each window opens at a random time. Half of the
+// remaining timeout is left for retries. A client that was blocked on its calls sends them at once.
+void FrameSender::Resume(Duration arrival_period) {
+  is_paused_ = false;
+  const TimePoint now = loop_.Now();
+  VisitBlockedQueues([&](SendQueue& queue) {
+    RequestFlush(queue);
+    // Later calls may have started after the network returned.
+    DeferOldCalls(queue, queue.unsent_calls, now - kMaxOutageProbeInterval);
+    if (queue.overdue_calls.empty()) return;
+    queue.overdue_window.Restart(0);
+    const TimePoint deadline = queue.overdue_calls.front().progress.started_at + call_timeout_;
+    const Duration max_delay = std::max(std::min(arrival_period, (deadline - now) / 2), 0ns);
+    loop_.StartTimer(loop_.GenerateDuration(max_delay), guard_.Wrap([this, &queue] {
+      queue.overdue_window.Restart(1);
+      RequestFlush(queue);
+    }));
+  });
+}
+
+void FrameSender::RequestFlush(SendQueue& queue) {
+  if (queue.IsEmpty()) return;
+  const Call& call = queue.HasRetries() ? queue.GetNextRetry() : queue.unsent_calls.front();
+  RequestFlush(*call.binding.channel, call.GetRequestClass());
 }
 
 void FrameSender::RequestFlush(ShardChannel& channel, RequestClass request_class) {
@@ -139,9 +165,9 @@ void FrameSender::ApplySendInterval(const Call& call, const Address& node, const
 }
 
 void FrameSender::ReleaseWindowSlot(Call& call) {
-  if (!std::exchange(call.binding.holds_window_slot, false)) return;
+  if (!call.binding.holds_window_slot) return;
   SendQueue& queue = call.binding.channel->GetQueue(call.GetRequestClass());
-  queue.window.Release();
+  ReleaseSlot(call, queue);
   if (!queue.IsEmpty()) RequestFlush(*call.binding.channel, call.GetRequestClass());
 }
 
@@ -157,7 +183,13 @@ void FrameSender::VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit) 
 void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) {
   SendQueue& queue = channel.GetQueue(request_class);
   queue.is_flush_pending = false;
-  if (is_paused_ || queue.IsEmpty()) return;
+  if (queue.IsEmpty()) return;
+  if (!is_paused_) SendCalls(channel, request_class);
+  if (!queue.IsEmpty() && !queue.blocked_hook.is_linked()) blocked_queues_.push_back(queue);
+}
+
+void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
+  SendQueue& queue = channel.GetQueue(request_class);
   const TimePoint now = loop_.Now();
   const TimePoint send_at =
       std::min(queue.sent_at + queue.send_interval, queue.send_interval_expiry);
@@ -166,15 +198,13 @@ void FrameSender::FlushQueue(ShardChannel& channel, RequestClass request_class) 
   if (now < send_at && !follows_hint) {
     RIDGEWAY_COVER("client.waits_for_send_interval");
     ScheduleFlush(channel, request_class, send_at);
-  } else if (!queue.window.IsFull() || queue.HasRetries()) {
+  } else {
     Flush flush{channel, request_class, queue, now};
-    DeferOverdueCalls(flush);
     SendFirstAttempts(flush);
+    DeferOldCalls(queue, queue.unsent_calls, now - Call::kOverdueAge);
+    DeferOldCalls(queue, queue.retries, now - Call::kOverdueAge);
     SendRetries(flush);
     SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
-  }
-  if (!queue.IsEmpty() && !queue.blocked_hook.is_linked()) {
-    blocked_queues_.push_back(queue);
   }
 }
 
@@ -185,15 +215,6 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);
-  // The send interval and the window already limit this flush, so a retry that takes the place of a
-  // first attempt needs no token. Otherwise each batch would wait for a few lost calls.
-  CallQueue& retries = flush.queue.retries;
-  while (flush.queue.IsOverloaded(flush.now) && !retries.empty() &&
-         retries.front().binding.needs_token && !IsOverdue(retries.front(), flush.now) &&
-         !flush.queue.window.IsFull()) {
-    AddAttempt(flush, retries.front(),
-               {node, is_sustained ? Delivery::kStream : Delivery::kDatagram});
-  }
   while (!calls.empty() && !flush.queue.window.IsFull()) {
     Call& call = calls.front();
     if (is_bulk_work) flush.queue.bulk_rate.AddCall(flush.now);
@@ -211,6 +232,13 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
   }
 }
 
+// A write costs its shard much more than its share of a frame, so it needs a send interval as its
+// limit.
+bool FrameSender::Flush::HasFreeRetries() const {
+  return call_count < kMaxSmallFrameCallCount &&
+         (request_class == RequestClass::kLookup || queue.IsOverloaded(now));
+}
+
 // Retries use datagrams, in case the node has no room for another connection.
 void FrameSender::SendRetries(Flush& flush) {
   SendQueue& queue = flush.queue;
@@ -220,6 +248,7 @@ void FrameSender::SendRetries(Flush& flush) {
   // call.
   bool fills_frame = false;
   bool has_tokens = false;
+  bool has_window = false;
   const uint64_t random = loop_.GenerateRandom();
   const std::optional<Address> shared_node =
       scheduler_.frame_buffer().empty() ? std::nullopt : std::optional(flush.frame.node);
@@ -233,16 +262,19 @@ void FrameSender::SendRetries(Flush& flush) {
         fills_frame && node == flush.frame.node &&
         scheduler_.frame_buffer().size() + call.path.size() + kRequestOverheadBytes <=
             kMaxDatagramFrameBytes;
-    if (!binding.needs_token) {
+    if (!binding.needs_token || (node == shared_node && flush.HasFreeRetries())) {
       AddAttempt(flush, call, {node, Delivery::kDatagram});
       continue;
     }
     if (!fits_frame) {
-      has_tokens = policy_.HasRetryTokens(node, /*is_overdue=*/queue.retries.empty(), flush.now);
-      if (!has_tokens && !std::exchange(is_forced, false)) break;
+      const bool is_overdue = queue.retries.empty();
+      has_window = is_overdue && !queue.overdue_window.IsFull();
+      // Tokens only test whether a closed window can open.
+      if (is_overdue && !has_window && queue.overdue_window.IsInUse()) return;
+      has_tokens = !has_window && policy_.HasRetryTokens(node, is_overdue, flush.now);
+      if (!has_window && !has_tokens && !std::exchange(is_forced, false)) break;
       // One call is enough to test a shard that refuses work.
-      fills_frame =
-          flush.request_class != RequestClass::kScan && (has_tokens || binding.timeout_count > 0);
+      fills_frame = flush.request_class != RequestClass::kScan && (has_window || has_tokens);
     }
     const bool uses_stream = binding.attempt_count == 0 && call.prefers_stream &&
                              flush.channel.replicas.GetMask(node) != 0;
@@ -252,7 +284,7 @@ void FrameSender::SendRetries(Flush& flush) {
     if (has_tokens) policy_.budget().Withdraw(cost);
     // An answer to a forced retry earns the refund too, which restarts an empty budget.
     binding.cost = cost;
-    binding.earns_refund = true;
+    binding.earns_refund = !has_window;
   }
   if (!queue.HasRetries()) return;
   RIDGEWAY_COVER("client.retry_budget_exhausted");
@@ -265,8 +297,7 @@ SendQueue* FrameSender::FlushNextTokenWaiter() {
     SendQueue& queue = token_waiters_.front();
     token_waiters_.pop_front();
     if (!queue.HasRetries()) continue;
-    const Call& call = queue.GetNextRetry();
-    RequestFlush(*call.binding.channel, call.GetRequestClass());
+    RequestFlush(queue);
     return &queue;
   }
   return nullptr;
@@ -287,19 +318,21 @@ void FrameSender::ScheduleForcedRetry(Duration failure_duration) {
 float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
   call.queue_hook.unlink();
   Call::Binding& binding = call.binding;
-  binding.is_overdue = binding.needs_token && flush.request_class != RequestClass::kWrite &&
-                       IsOverdue(call, flush.now);
-  // The budget limits overdue reads, so they leave the window to newer ones.
-  if (!binding.is_overdue && !std::exchange(binding.holds_window_slot, true)) {
-    flush.queue.window.Acquire();
-  }
+  ReleaseSlot(call, flush.queue);
+  binding.is_overdue = call.is_deferred;
+  ++flush.call_count;
+  binding.holds_window_slot = true;
+  flush.queue.GetWindow(binding).Acquire();
   flush.queue.sent_at = flush.now;
   const std::string& buffer = scheduler_.frame_buffer();
   const size_t previous_bytes = buffer.size();
   AppendAttempt(call, frame, flush.now);
   const size_t max_bytes =
       frame.delivery == Delivery::kStream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes;
-  const bool starts_frame = previous_bytes == 0 || frame.node != flush.frame.node ||
+  // A frame has the priority of its first request, which suits only requests that add little to it.
+  const bool is_overdue_page = binding.is_overdue && flush.request_class == RequestClass::kScan;
+  const bool starts_frame = previous_bytes == 0 || is_overdue_page ||
+                            frame.node != flush.frame.node ||
                             frame.delivery != flush.frame.delivery || buffer.size() > max_bytes;
   if (starts_frame) {
     SendFrame(flush.channel.shard, flush.frame, previous_bytes);

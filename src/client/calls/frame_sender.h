@@ -15,6 +15,11 @@ namespace ridgeway {
 // Sends queued calls at the end of the loop iteration, so that calls to one shard share frames. A
 // call may wait for the shard's send interval, a first attempt also for the shard's window, and a
 // retry for the retry budget.
+//
+// In a long overload the oldest call is always about to expire, and every later one would wait as
+// long. So overdue calls follow all others, and have a window of their own. It is open only while
+// the shard answers them, which it does with its spare capacity. The backlog of an outage drains
+// in the same way.
 class FrameSender {
  public:
   FrameSender(CallScheduler& scheduler, ClientTransport& transport, RetryPolicy& policy,
@@ -23,9 +28,6 @@ class FrameSender {
 
   // Queues a call that is bound to a channel, and wakes it at its deadline.
   void EnqueueCall(Call& call);
-
-  // Queues a few calls of the request class's backlog, to share the frame of a new call.
-  void EnqueueBacklog(SendQueue& queue);
 
   // Call this when a queue may be able to send more calls.
   void RequestFlush(ShardChannel& channel, RequestClass request_class);
@@ -53,7 +55,9 @@ class FrameSender {
 
   // While paused, calls stay in their queues.
   void Pause() { is_paused_ = true; }
-  void Resume() { is_paused_ = false; }
+
+  // `arrival_period` is the time from the start of the oldest call to that of the newest.
+  void Resume(Duration arrival_period);
 
  private:
   template <Call::ListHook SendQueue::*kHook>
@@ -69,16 +73,20 @@ class FrameSender {
 
   // The state of one FlushQueue.
   struct Flush {
+    // Returns true if a retry that shares the frame of first attempts needs no token.
+    bool HasFreeRetries() const;
+
     ShardChannel& channel;
     RequestClass request_class;
     SendQueue& queue;
     TimePoint now;
     Frame frame;  // Of the requests in the frame buffer.
+    size_t call_count = 0;
   };
 
+  void RequestFlush(SendQueue& queue);
+  void SendCalls(ShardChannel& channel, RequestClass request_class);
   void ScheduleFlush(ShardChannel& channel, RequestClass request_class, TimePoint flush_at);
-  bool IsOverdue(const Call& call, TimePoint now) const;
-  void DeferOverdueCalls(const Flush& flush);
   void RemoveUnblockedQueues();
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);

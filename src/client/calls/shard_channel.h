@@ -12,16 +12,24 @@ namespace ridgeway {
 
 // The calls of one request class that wait to be sent to one shard, and what they wait for.
 struct alignas(kCacheLineBytes) SendQueue {
+  // The least window fills a datagram. Also, one write that waits for a lock must not block others.
+  SendQueue(uint16_t initial_window_size, uint16_t max_window_size)
+      : window(std::min<uint16_t>(128, max_window_size), initial_window_size, max_window_size),
+        overdue_window(0, 0, max_window_size) {}
+
   bool IsEmpty() const { return unsent_calls.empty() && !HasRetries(); }
   bool HasRetries() const { return !retries.empty() || !overdue_calls.empty(); }
   Call& GetNextRetry() { return retries.empty() ? overdue_calls.front() : retries.front(); }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
 
+  CongestionWindow& GetWindow(const Call::Binding& binding) {
+    return binding.is_overdue ? overdue_window : window;
+  }
+
   CongestionWindow window;
   CallQueue unsent_calls;
   CallQueue retries;        // Those that need no token of the retry budget come first.
-  CallQueue overdue_calls;  // Sent or not. They count as retries, and follow all others.
-  CallQueue backlog;        // From an outage, oldest first. They share the frames of new calls.
+  CallQueue overdue_calls;  // They follow all others, and need `overdue_window` or tokens.
   TimePoint sent_at;
   TimePoint send_interval_expiry;
   Duration send_interval{};  // Reply::send_interval_us, with jitter.
@@ -30,6 +38,7 @@ struct alignas(kCacheLineBytes) SendQueue {
   // Only a queue that cannot send all its calls uses these.
   TimePoint flush_at = TimePoint::max();  // Of the earliest timer.
   bool has_forced_retry = false;          // The next frame of retries needs no tokens.
+  CongestionWindow overdue_window;
   Call::ListHook blocked_hook;
   Call::ListHook token_wait_hook;
 
@@ -60,8 +69,8 @@ struct ShardChannel {
   bool has_waiting_writes = false;                 // Some write may have Binding::waits_for_space.
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
   // By RequestClass. A page is up to 64 KiB, so its window is small.
-  std::array<SendQueue, kRequestClassCount> queues{SendQueue{{256, 4096}}, SendQueue{{256, 4096}},
-                                                   SendQueue{{8, 8}}};
+  std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),
+                                                   SendQueue(8, 8)};
 };
 
 }  // namespace ridgeway

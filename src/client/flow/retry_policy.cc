@@ -186,6 +186,7 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
     timeout = std::max(timeout, std::min(p99, kMaxQueueTimeout));
   }
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
+  if (binding.is_overdue && IsRead(call.request.operation)) timeout += kMaxOverdueReadDelay;
   if (binding.failure_count == 0) return timeout;
 
   Duration backoff = GetBackoffLimit(now - binding.first_sent_at);
@@ -215,7 +216,12 @@ bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
 void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {
   const Call::Binding& binding = call.binding;
   const RequestClass request_class = call.GetRequestClass();
-  binding.channel->GetQueue(request_class).window.OnAnswer();
+  CongestionWindow& window = binding.channel->GetQueue(request_class).GetWindow(binding);
+  if (binding.is_overdue && reply.send_interval_us != 0) {
+    window.OnCongestion(binding.sent_at, now);
+  } else {
+    window.OnAnswer();
+  }
   const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
   if (is_last_attempt) {
     budget_.OnAttemptAnswered(binding.cost);
@@ -223,7 +229,7 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
     // At an overloaded shard, even a retry that succeeds displaces another request.
     if (binding.earns_refund && reply.send_interval_us == 0) budget_.Deposit(binding.cost);
   }
-  if (!is_last_attempt && IsRetryId(reply.request_id)) return;
+  if (binding.is_overdue || (!is_last_attempt && IsRetryId(reply.request_id))) return;
 
   // One write that waited for a lock must not delay the retransmission of the next ones. A slow
   // read counts in full: otherwise all clients would hedge every read when the network becomes
@@ -248,9 +254,10 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
                                    ? kHedgePeriod
                                    : binding.first_sent_at + kHedgePeriod - now;
   const bool is_lost = retry_delay <= 0ms;
-  if (is_lost || binding.timeout_count > 1) queue.window.OnCongestion(binding.sent_at, now);
+  if (is_lost || binding.timeout_count > 1)
+    queue.GetWindow(binding).OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
-  if (request_class == RequestClass::kLookup) OnSlowRead(binding.node, now);
+  if (request_class == RequestClass::kLookup && !binding.is_overdue) OnSlowRead(binding.node, now);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
     binding.target = Call::Target::kPreferred;
@@ -313,10 +320,13 @@ RetryPolicy::Decision RetryPolicy::OnOverloaded(Call& call, const Reply& reply, 
   RecordFailure(call, /*needs_token=*/true);
   if (call.GetRequestClass() == RequestClass::kWrite) {
     binding.target = Call::Target::kLeader;
-  } else {
+  } else if (!binding.is_overdue) {
+    call.is_deferred = true;  // Otherwise retries would keep the shard overloaded.
     OnSlowRead(binding.node, now);
   }
-  binding.channel->GetQueue(call.GetRequestClass()).window.OnCongestion(binding.sent_at, now);
+  binding.channel->GetQueue(call.GetRequestClass())
+      .GetWindow(binding)
+      .OnCongestion(binding.sent_at, now);
   return {reply.retry_after_us * 1us + GenerateBackoff(now - binding.first_sent_at)};
 }
 

@@ -100,9 +100,9 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   // priority.
   void RecordPageLatency(const Call& call) {
     const TimePoint now = core_.loop().Now();
-    const Duration overdue_age = call.GetOverdueAge(core_.dispatcher().timeout());
-    if (now - call.progress.started_at > overdue_age && !call.progress.was_offline) {
-      overdue_until_ = now + overdue_age;
+    if (now - call.progress.started_at > Call::kOverdueAge ||
+        (call.is_deferred && !call.IsNextPage())) {
+      overdue_until_ = now + Call::kOverdueAge;
     }
   }
 
@@ -128,7 +128,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
       call.request.max_entry_count = std::min<uint64_t>(request_.limit - entry_count_, UINT32_MAX);
     }
     call.prefers_stream = call_count_++ > 0 && UsesStreams();
-    call.continues_overdue_work = core_.loop().Now() < overdue_until_;
+    call.is_deferred = core_.loop().Now() < overdue_until_;
     call.done = [self = shared_from_this(), range = std::move(range)](Call& call,
                                                                       const Reply& reply) mutable {
       --self->call_count_;

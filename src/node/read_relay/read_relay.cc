@@ -25,7 +25,7 @@ bool ReadRelay::HandleFrame(ShardId shard, const ClientOrigin& origin, std::stri
   RelayQueue& queue = GetQueue(shard, request.operation != Operation::kLookup);
   const Duration delay = now - arrival + queue.GetBacklogDelay(now);
   admission_.ObserveFrame(frame, now, delay);
-  const bool is_shed = admission_.ShouldShed(frame, delay);
+  const bool is_shed = queue.GetBacklogDelay(now) > GetMaxReadDelay(request);
   while (true) {
     if (status.ok()) status = CheckRequest(*origin.principal, request);
     if (!status.ok()) {

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/frame.h"
-#include "protocol/request_id.h"
 #include "runtime/event_loop.h"
 #include "runtime/receive_queue.h"
 #include "shard/serving/queue_monitor.h"
@@ -14,7 +13,15 @@
 
 namespace ridgeway {
 
-// Decides from the delays of a replica's queues what to refuse, and what to tell the clients.
+// How long a read may wait for CPU time. New listings are refused first. That keeps the queue short
+// enough for all next pages, whose earlier pages would otherwise be wasted.
+inline Duration GetMaxReadDelay(const Request& request) {
+  const bool is_first_page =
+      request.operation != Operation::kLookup && request.cursor.directory_id == 0;
+  return ReceiveQueue::kMaxQueueDelay / (is_first_page ? 8 : 1);
+}
+
+// Decides from the delays of a replica's queues what to tell the clients.
 class Admission {
  public:
   explicit Admission(EventLoop& loop) : loop_(loop) {}
@@ -25,37 +32,14 @@ class Admission {
     queue.cheap_byte_balance += IsCostly(frame) ? -std::ssize(frame) : std::ssize(frame);
     if (!queue.monitor.ObserveDelay(now, delay)) return;
     const bool is_mostly_cheap = std::exchange(queue.cheap_byte_balance, 0) > 0;
-    // A few costly frames make a queue that is no overload.
-    queue.controller.Update(now, queue.monitor.GetStandingDelay(now),
-                            is_mostly_cheap ? kTargetDelay : kCostlyTargetDelay);
+    // An interval only makes calls share frames. Once those are full, the clients' windows limit
+    // the load, and a longer interval would outlast the overload.
+    queue.controller.Update(now, is_mostly_cheap ? queue.monitor.GetStandingDelay(now) : 0ns,
+                            kTargetDelay);
   }
 
   const QueueMonitor& GetQueue(Operation operation) const {
     return queues_[GetQueueIndex(operation)].monitor;
-  }
-
-  // For a frame with a few lookups or writes, a refusal costs as much as the answer, so only costly
-  // frames are refused. Overdue reads and retries of new listings are refused first, so that a
-  // backlog gets only the spare capacity. Other next pages are refused last, because their earlier
-  // pages would be wasted.
-  bool ShouldShed(std::string_view frame, Duration delay) {
-    if (delay <= kTargetDelay || !IsCostly(frame)) return false;
-    ByteReader reader(frame);
-    Request request;
-    if (!DecodeRequest(reader, request)) return false;
-    const bool is_standing = GetQueue(request.operation).GetStandingDelay(now_) > kTargetDelay;
-    const bool is_next_page = request.cursor.directory_id != 0;
-    const bool is_backlog =
-        (request.request_id & kRequestIdOverdueFlag) != 0 ||
-        (IsScan(request.operation) && !is_next_page && IsRetryId(request.request_id));
-    if (!is_backlog) {
-      return is_next_page ? delay > kMaxQueueDelay : is_standing && delay > kMaxQueueDelay / 2;
-    }
-    // The standing delay is known only after an interval, in which a backlog would refill the
-    // queue.
-    if (!is_standing && now_ - kMaxQueueDelay > retry_shed_at_) return false;
-    retry_shed_at_ = now_;
-    return true;
   }
 
   // The interval stays in force for one more frame if the reply to the next one is lost. A
@@ -118,7 +102,6 @@ class Admission {
   };
 
   static constexpr Duration kTargetDelay = 5ms;
-  static constexpr Duration kCostlyTargetDelay = 20ms;
   static constexpr Duration kLeaderDelayLifetime = 50ms;
   // A node drops older datagrams, so a longer delay shows a pause that has ended, and no queue.
   static constexpr Duration kMaxQueueDelay = ReceiveQueue::kMaxQueueDelay;
@@ -147,7 +130,6 @@ class Admission {
   EventLoop& loop_;
   TimePoint now_;  // Of the last frame. Reading the clock for each reply would cost more.
   std::array<Queue, 3> queues_;  // For lookups, writes and scans.
-  TimePoint retry_shed_at_ = TimePoint::min();
   Duration leader_delay_{};
   TimePoint leader_delay_expiry_;
 };

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "base/prefetch.h"
 #include "namespace/operations/lookup.h"
 #include "namespace/operations/scan.h"
 #include "namespace/trash.h"
-#include "runtime/receive_queue.h"
+#include "protocol/request_id.h"
+#include "shard/serving/admission.h"
 
 namespace ridgeway {
 namespace {
@@ -27,6 +29,7 @@ ReadService::ReadService(const ShardContext& context, Responder& responder,
                          StatusResolver& resolver, WorkClass work_class)
     : context_(context),
       responder_(responder),
+      work_class_(work_class),
       in_doubt_reads_(context, resolver, responder,
                       std::bind_front(&ReadService::AddConfirmedFrame, this)),
       job_(context.loop.GetScheduler(), work_class, context.state.shard(),
@@ -162,9 +165,12 @@ size_t ReadService::DecodeBatch() {
     frame.offset += read.encoded.size();
     if (reader.empty()) ++frame_index;
     if (!accepted || now > GetDeadline(frame.arrival, read.request)) continue;
-    // Frames over TCP have passed no ReceiveQueue, but their senders have repeated them too.
-    if (frame.origin.connection_id != 0 && read.request.operation == Operation::kLookup &&
-        now - frame.confirmed_at > ReceiveQueue::kMaxQueueDelay) {
+    if (now - frame.confirmed_at > (work_class_ == WorkClass::kOverdue ? kMaxOverdueReadDelay : GetMaxReadDelay(read.request))) {
+      RIDGEWAY_COVER("shard.sheds_late_read");
+      // Refusing a lookup costs as much as answering it, and its sender has repeated it by now.
+      if (read.request.operation != Operation::kLookup) {
+        responder_.Send(frame.origin, read.request, {.disposition = Disposition::kOverloaded});
+      }
       continue;
     }
     ++read_count;

@@ -69,6 +69,7 @@ class ReadService {
 
   const ShardContext& context_;
   Responder& responder_;
+  const WorkClass work_class_;
   InDoubtReads in_doubt_reads_;
 
   RingQueue<Frame> frames_;  // The confirmed ones come first.

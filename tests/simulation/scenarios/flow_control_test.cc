@@ -68,7 +68,8 @@ class FlowControlTest : public testing::Test {
     load.OfferRequests(start_request, 0.5 * capacity, 2s);
     const Summary summary = load.Summarize(load.OfferRequests(start_request, 0.5 * capacity, 1s));
     EXPECT_EQ(summary.failed_count, 0);
-    EXPECT_LT(summary.p50_ms, 600);
+    // The backlog keeps the nodes busy, and one slice takes several milliseconds here.
+    EXPECT_LT(summary.p99_ms, 100);
   }
 
   const std::string& ChooseDirectory() {
@@ -112,6 +113,42 @@ TEST_F(FlowControlTest, LookupsRecoverFromAnOverload) {
 
 TEST_F(FlowControlTest, WritesRecoverFromAnOverload) {
   ExpectRecoveryFromOverload(Workload::kWrite, kLookupCapacity / 2);
+}
+
+TEST_F(FlowControlTest, OutageShorterThanTheTimeoutFailsNoRequest) {
+  AddDirectoryOnEachShard();
+  OpenLoopLoad load(test_, 1000);
+  SlowDownNodes();
+  const auto start_request = [look_up = MakeStarter(Workload::kLookup),
+                              write = MakeStarter(Workload::kWrite),
+                              count = 0](AsyncClient& client, const Completion& done) mutable {
+    (++count % 16 == 0 ? write : look_up)(client, done);
+  };
+  constexpr double kRate = 0.6 * kLookupCapacity;
+  const Summary normal = load.Summarize(load.OfferRequests(start_request, kRate, 1s));
+  test_.simulator().GetNetwork().Isolate(load.address());
+  const TimePoint isolated_at = load.OfferRequests(start_request, kRate, 6s);
+  test_.simulator().GetNetwork().Heal();
+  load.OfferRequests(start_request, kRate, 4s);
+  const Summary recovered = load.Summarize(load.OfferRequests(start_request, kRate, 1s));
+  EXPECT_LT(recovered.p99_ms, 2 * normal.p99_ms);
+  EXPECT_EQ(load.Summarize(isolated_at).failed_count, 0);
+  EXPECT_LT(load.Summarize(isolated_at).max_ms, 9000);
+}
+
+TEST_F(FlowControlTest, ListingsAreNotRefusedForAQueueOfLookups) {
+  AddDirectoryOnEachShard();
+  OpenLoopLoad load(test_, 3000);
+  SlowDownNodes();
+  load.OfferRequests(MakeStarter(Workload::kLookup), 2 * kLookupCapacity, 150ms);
+  std::vector<std::unique_ptr<AsyncScan>> scans;
+  const auto list = [&](AsyncClient& client, const Completion& done) {
+    ReadAllPages(*scans.emplace_back(client.List(ChooseDirectory(), {.limit = 1})), done);
+  };
+  EXPECT_EQ(load.Summarize(load.OfferRequests(list, 500, 60ms)).failed_count, 0);
+  for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+    EXPECT_EQ(test_.cluster().FindMember(index)->GetMetrics().requests.shed_count, 0);
+  }
 }
 
 class BacklogTest : public FlowControlTest {

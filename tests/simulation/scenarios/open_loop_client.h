@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/request_id.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
@@ -22,7 +23,7 @@ class OpenLoopClient : private ClientTransport::Handler {
   }
 
   EventLoop& GetLoop() { return process_.GetLoop(); }
-  uint64_t GenerateRequestId() { return GetTime().count(); }
+  uint64_t GenerateRequestId() { return GetTime().count() & ~kRequestIdAttemptMask; }
 
   void SendDatagram(std::string_view frame) {
     transport_->Send(node_, shard_, frame, ClientTransport::Delivery::kDatagram);

@@ -50,24 +50,11 @@ TEST_F(AdmissionTest, SendIntervalIsShorterThanTheOverloadAndEndsWithIt) {
   EXPECT_EQ(GetSendInterval(Operation::kCreate), 0ms);
 }
 
-TEST_F(AdmissionTest, ShedsOnlyCostlyFrames) {
-  ObserveQueue(Operation::kLookup, 500us, /*request_count=*/200);
-  EXPECT_TRUE(admission_.ShouldShed(EncodeFrame({}, 200), 150ms));
-  EXPECT_FALSE(admission_.ShouldShed(EncodeFrame({}), 150ms));
-}
-
-TEST_F(AdmissionTest, ShedsRetriesThenNewListingsThenNextPages) {
-  const std::string retry = EncodeFrame({.operation = Operation::kList, .request_id = 2});
-  const std::string first_page = EncodeFrame({.operation = Operation::kList});
-  const std::string next_page =
-      EncodeFrame({.operation = Operation::kList, .cursor = {.directory_id = 7}});
-  EXPECT_FALSE(admission_.ShouldShed(retry, 150ms));
-  ObserveQueue(Operation::kList, 500us);
-  EXPECT_TRUE(admission_.ShouldShed(retry, 10ms));
-  EXPECT_FALSE(admission_.ShouldShed(first_page, 10ms));
-  EXPECT_TRUE(admission_.ShouldShed(first_page, 150ms));
-  EXPECT_FALSE(admission_.ShouldShed(next_page, 150ms));
-  EXPECT_TRUE(admission_.ShouldShed(next_page, 300ms));
+TEST(ReadDelayTest, NewListingsAreShedBeforeNextPagesAndLookups) {
+  const Duration first_page_delay = GetMaxReadDelay({.operation = Operation::kList});
+  EXPECT_LT(first_page_delay,
+            GetMaxReadDelay({.operation = Operation::kList, .cursor = {.directory_id = 7}}));
+  EXPECT_LT(first_page_delay, GetMaxReadDelay({}));
 }
 
 TEST_F(AdmissionTest, FollowerReportsOnlyALeaderThatIsSlowNow) {
