@@ -56,8 +56,7 @@ void Follower::Flush() {
   const LogIndex index = GetAcknowledgeableIndex();
   if (!session.is_reply_due && index <= session.acknowledged_index) return;
   // A later acknowledgement, or the reply to the next heartbeat, replaces a lost one.
-  const uint16_t datagram_flag =
-      GetFlagIf(state_.conditions.is_batching && !session.is_reply_due, kDatagram);
+  const uint16_t datagram_flag = GetFlagIf(!session.is_reply_due, kDatagram);
   session.is_reply_due = false;
   session.acknowledged_index = index;
   state_.Send(state_.leader, {.type = MessageType::kAppendReply,

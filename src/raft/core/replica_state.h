@@ -29,8 +29,6 @@ struct Conditions {
   bool declines_transfers = false;    // Also if a full or slow disk would delay the election.
   bool is_read_batch_open = false;    // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
-  bool is_batching = false;  // The event loop is under load, so further messages follow soon.
-
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
 };

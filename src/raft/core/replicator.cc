@@ -73,11 +73,10 @@ void Replicator::SendCachedEntries(Progress& follower) {
 }
 
 // A datagram costs less than half as much as a TLS message. If it is lost or overtaken, the
-// follower rejects the next append, which follows soon only under load. Probes and heartbeats use
-// the connection, and so does an append that could overtake large ones.
+// follower rejects the next append or heartbeat. Probes and heartbeats use the connection, and so
+// does an append that could overtake large ones.
 bool Replicator::ShouldSendDatagram(const Progress& follower) const {
-  return state_.conditions.is_batching && !follower.is_reply_needed &&
-         follower.next_index > follower.resend_index &&
+  return !follower.is_reply_needed && follower.next_index > follower.resend_index &&
          follower.inflights.GetBytes() < kFullBatchBytes / 2;
 }
 

@@ -193,7 +193,6 @@ void HostedReplica::UpdateConditions() {
   conditions.avoids_leadership = GetHost().avoids_leadership;
   conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
                                   GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
-  conditions.is_batching = GetHost().loop.GetBatchingInterval() > 0ns;
   conditions.suspicion_time = GetHost().suspicion_time;
 }
 
