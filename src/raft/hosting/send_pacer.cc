@@ -1,13 +1,22 @@
 #include "raft/hosting/send_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ridgeway::raft {
 namespace {
 
-// A shorter period would cost packets, and hardly shorten a request.
 constexpr int kBatchingIntervalsPerPeriod = 4;
-constexpr int kMaxPeriodsPerRoundTrip = 8;
+constexpr Duration kMaxShortRoundTrip = 1ms;
+
+// Packets cost in proportion to 1 / period, and a request slows by period / round trip. The square
+// root minimizes the sum. It gives 1.1 ms for a round trip of 5 ms, and 2.2 ms for one of 20 ms.
+Duration ComputePeriod(Duration batching_interval, Duration round_trip) {
+  const Duration geometric_mean(
+      std::llround(std::sqrt(round_trip.count() * kMaxShortRoundTrip.count())));
+  return std::max(kBatchingIntervalsPerPeriod * batching_interval,
+                  std::min(round_trip, geometric_mean) / 2);
+}
 
 }  // namespace
 
@@ -47,8 +56,7 @@ void SendPacer::ScheduleSend() {
 bool SendPacer::RunSlice() {
   const TimePoint now = loop_.Now();
   const Duration interval = loop_.GetBatchingInterval();
-  const Duration period =
-      kBatchingIntervalsPerPeriod * interval + round_trip_ / kMaxPeriodsPerRoundTrip;
+  const Duration period = ComputePeriod(interval, round_trip_);
   // The times lie between two polls, so that jitter does not postpone a send by a whole interval.
   const TimePoint period_end_time = now + period - interval / 2;
   if (!read_groups_.empty()) {

@@ -290,7 +290,7 @@ TEST_F(LoadedHostTest, RoundTripLengthensTheSendPeriod) {
                          [&] { cluster.FindStateMachine(1, kGroup)->StartRead(); });
   };
   count_rounds();  // Measures the round trip.
-  EXPECT_THAT(count_rounds(), testing::AllOf(testing::Ge(22), testing::Le(26)));
+  EXPECT_THAT(count_rounds(), testing::AllOf(testing::Ge(19), testing::Le(23)));
 }
 
 TEST_F(LoadedHostTest, LostAppendDatagramsAreSentAgainOnTheConnection) {
