@@ -174,8 +174,8 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
     case pb::ControllerRequest::kListReports:
       for (const auto& [id, entry] : tracker_.reports().nodes()) {
         *reply.mutable_reports()->add_reports() = request.list_reports().includes_shard_loads()
-                                                      ? entry.report
-                                                      : CopyWithoutShardLoads(entry.report);
+                                                      ? entry->report
+                                                      : CopyWithoutShardLoads(entry->report);
       }
       return respond(reply);
     case pb::ControllerRequest::kJoin:

@@ -10,7 +10,7 @@ Duration GetReportInterval(size_t node_count) {
 
 const ReportTable::NodeEntry* ReportTable::FindNode(NodeId node) const {
   const auto found = nodes_.find(node);
-  return found == nodes_.end() ? nullptr : &found->second;
+  return found == nodes_.end() ? nullptr : found->second.get();
 }
 
 const pb::GroupReport* ReportTable::FindGroup(GroupId group) const {
@@ -32,7 +32,7 @@ void ReportTable::Put(pb::NodeReport report, TimePoint now) {
     }
   }
   const NodeId node = report.node();
-  nodes_[node] = {std::move(report), now};
+  nodes_[node] = std::make_shared<NodeEntry>(NodeEntry{std::move(report), now});
 }
 
 }  // namespace ridgeway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -15,7 +16,7 @@ Duration GetReportInterval(size_t node_count);
 inline constexpr int kUrgentReportsPerInterval = 25;
 
 // The latest report of each node and each group. Soft state: a new leader starts with none, and has
-// all of them again within two report intervals.
+// all of them again within two report intervals. Copies share the reports.
 class ReportTable {
  public:
   struct NodeEntry {
@@ -23,7 +24,9 @@ class ReportTable {
     TimePoint received;
   };
 
-  const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
+  using NodeEntries = std::map<NodeId, std::shared_ptr<const NodeEntry>>;
+
+  const NodeEntries& nodes() const { return nodes_; }
 
   // Each returns null if there is no report. The result is valid until the next change.
   const NodeEntry* FindNode(NodeId node) const;
@@ -33,7 +36,7 @@ class ReportTable {
   void Erase(NodeId node) { nodes_.erase(node); }
 
  private:
-  std::map<NodeId, NodeEntry> nodes_;
+  NodeEntries nodes_;
   std::map<GroupId, NodeId> leaders_;  // The node that claimed the highest term.
 };
 

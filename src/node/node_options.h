@@ -29,6 +29,9 @@ struct NodeRuntime {
 struct ProcessUsage {
   uint64_t resident_bytes = 0;
   Duration cpu_time{};
+  // Of the event loop's thread. Both are 0 if the kernel does not count them.
+  Duration loop_cpu_time{};
+  Duration loop_core_wait_time{};
 };
 
 struct NodeOptions {

@@ -17,9 +17,13 @@ enum class BackgroundExecutor : uint8_t {
   kLog,   // Log writes and syncs: latency-critical.
   kBulk,  // Snapshot files and other long work, at low CPU priority.
   kScan,  // Walks of pinned trees for migration and sizing.
+  kPlan,  // Work on a copy of the cluster map: the balancer's rounds, and `top`.
   // The executor kBulk, at a higher CPU priority: work on which a replica waits to catch up.
   kRecovery,
 };
+
+// The executors that GetOrderingExecutor returns have the values below this count.
+inline constexpr auto kOrderingExecutorCount = static_cast<size_t>(BackgroundExecutor::kRecovery);
 
 // Returns the executor whose order the work of `executor` follows.
 constexpr BackgroundExecutor GetOrderingExecutor(BackgroundExecutor executor) {

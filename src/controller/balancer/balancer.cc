@@ -19,6 +19,12 @@ constexpr Duration kMergeTimeout = 10s;
 // In the order of BalancerAction::change.
 constexpr std::array kEventKinds = {"split", "migrate", "merge", "leader_move", "split"};
 
+struct Round {
+  ClusterMap map;
+  ReportTable reports;
+  std::vector<BalancerAction> actions;
+};
+
 Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
   if (!reply.ok()) return reply.status();
   if (reply->error() == 0) return {};
@@ -31,7 +37,8 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
     : context_(context),
       editor_(editor),
       reports_(reports),
-      policy_(context.balancer),
+      policy_(std::make_shared<BalancerPolicy>(context.balancer)),
+      hints_(policy_->hints()),
       // The first round waits until every node has reported.
       last_round_(context.loop.Now() + 2 * GetReportInterval(editor.map().nodes().size())),
       timer_(context.loop) {
@@ -39,7 +46,7 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
 }
 
 void Balancer::AddHints(pb::ReportReply& reply) const {
-  if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = policy_.hints();
+  if (editor_.map().settings().balancer_enabled()) *reply.mutable_hints() = hints_;
 }
 
 void Balancer::ScheduleRound(bool is_urgent) {
@@ -50,20 +57,46 @@ void Balancer::ScheduleRound(bool is_urgent) {
   if (!is_urgent) interval = std::max(interval, GetReportInterval(editor_.map().nodes().size()));
   if (last_round_ + interval >= next_round_) return;
   next_round_ = last_round_ + interval;
-  timer_.Start(std::max(next_round_ - context_.loop.Now(), Duration(0)), [this] { RunRound(); });
+  timer_.Start(std::max(next_round_ - context_.loop.Now(), Duration(0)), [this] { StartRound(); });
 }
 
-void Balancer::RunRound() {
+void Balancer::StartRound() {
   last_round_ = context_.loop.Now();
   next_round_ = TimePoint::max();
-  const bool is_enabled = editor_.map().settings().balancer_enabled();
-  if (is_enabled) {
-    const BalancerInput input{editor_.map(), reports_, context_.cluster.hash_seed(), last_round_};
-    for (BalancerAction& action : policy_.PlanActions(input)) {
+  if (!editor_.map().settings().balancer_enabled()) return ScheduleRound(/*is_urgent=*/false);
+  const auto round = std::make_shared<Round>(Round{editor_.map(), reports_});
+  is_round_running_ = true;
+  context_.loop.RunInBackground(
+      BackgroundExecutor::kPlan,
+      [policy = policy_, round, hash_seed = context_.cluster.hash_seed(), now = last_round_] {
+        round->actions = policy->PlanActions({round->map, round->reports, hash_seed, now});
+      },
+      guard_.Wrap([this, round] { FinishRound(std::move(round->actions)); }));
+}
+
+void Balancer::FinishRound(std::vector<BalancerAction> actions) {
+  is_round_running_ = false;
+  for (Task& update : std::exchange(pending_updates_, {})) update();
+  hints_ = policy_->hints();
+  for (BalancerAction& action : actions) {
+    if (editor_.map().settings().balancer_enabled() ||
+        std::holds_alternative<ReportedSplit>(action.change)) {
       StartAction(std::make_shared<BalancerAction>(std::move(action)));
+    } else {
+      FinishAction(action, Status(ErrorCode::kUnavailable, "the balancer was turned off"));
     }
   }
-  ScheduleRound(/*is_urgent=*/is_enabled && policy_.HasPlannedMoves());
+  ScheduleRound(/*is_urgent=*/policy_->HasPlannedMoves());
+}
+
+void Balancer::UpdatePolicy(Task update) {
+  if (!is_round_running_) return update();
+  pending_updates_.push_back(std::move(update));
+}
+
+void Balancer::ObserveManualChange(const std::string& path) {
+  UpdatePolicy(
+      [this, path, now = context_.loop.Now()] { policy_->ObserveManualChange(path, now); });
 }
 
 void Balancer::StartAction(const ActionPointer& action) {
@@ -108,7 +141,9 @@ void Balancer::SendSplitRequest(const ActionPointer& action, size_t request_inde
 }
 
 void Balancer::FinishAction(const BalancerAction& action, const Status& status) {
-  policy_.FinishAction(action.id, status.code(), context_.loop.Now());
+  UpdatePolicy([this, id = action.id, code = status.code(), now = context_.loop.Now()] {
+    policy_->FinishAction(id, code, now);
+  });
   const char* kind = kEventKinds[action.change.index()];
   if (status.ok()) return editor_.RecordEvent(kind, action.description, action.reason);
   spdlog::info("event={}_failed description=[{}] error=[{}]", kind, action.description,

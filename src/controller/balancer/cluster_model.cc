@@ -28,7 +28,7 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   uint64_t entry_count = 0;
   uint64_t memory_bytes = 0;
   for (const auto& [id, entry] : reports.nodes()) {
-    for (const pb::GroupReport& group : entry.report.groups()) {
+    for (const pb::GroupReport& group : entry->report.groups()) {
       entry_count += group.summary().entry_count();
       memory_bytes += group.summary().memory_bytes();
     }
@@ -96,8 +96,8 @@ void ClusterModel::AddNodes() {
   const double bytes_per_entry = ComputeBytesPerEntry(input_.reports);
   for (const auto& [id, entry] : input_.reports.nodes()) {
     const pb::NodeRecord* record = input_.map.FindNode(id);
-    if (record == nullptr || !record->up() || entry.report.stopping()) continue;
-    const pb::NodeLoad& load = entry.report.load();
+    if (record == nullptr || !record->up() || entry->report.stopping()) continue;
+    const pb::NodeLoad& load = entry->report.load();
     const auto limit_bytes = static_cast<double>(load.memory_limit_bytes());
     const double usable_bytes = std::max(limit_bytes - kOtherMemoryBytes, limit_bytes / 2);
     nodes_[id] = {.id = id,
@@ -181,7 +181,7 @@ void ClusterModel::ObserveReports(double weight) {
   absl::flat_hash_map<std::tuple<ShardId, EntryId, NameHash, uint64_t>, Observation> observations;
   observations.reserve(partitions_.size());
   for (const auto& [id, entry] : input_.reports.nodes()) {
-    for (const pb::ShardLoad& shard : entry.report.loads()) {
+    for (const pb::ShardLoad& shard : entry->report.loads()) {
       if (shard.shard() < kFirstShard || shard.shard() > shards_.size()) continue;
       for (const pb::PartitionLoad& load : shard.partitions()) {
         Observation& observation =

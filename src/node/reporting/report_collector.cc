@@ -32,7 +32,8 @@ void ReportCollector::Collect(Detail detail, Duration timeout, DoneCallback done
       caller_, request, step_timeout,
       [this, step_timeout, done = std::move(done)](Result<pb::ControllerReply> reply) mutable {
         if (!reply.ok()) return AskNodes(step_timeout, std::move(done));
-        done({reply->reports().reports().begin(), reply->reports().reports().end()});
+        auto& reports = *reply->mutable_reports()->mutable_reports();
+        done({std::move_iterator(reports.begin()), std::move_iterator(reports.end())});
       });
 }
 
@@ -67,7 +68,7 @@ void ReportCollector::StopWaitingFor(uint64_t query_id, Query& query, NodeId nod
 
 void ReportCollector::Finish(uint64_t query_id) {
   auto entry = queries_.extract(query_id);
-  entry.mapped().done(entry.mapped().reports);
+  entry.mapped().done(std::move(entry.mapped().reports));
 }
 
 }  // namespace ridgeway

@@ -18,7 +18,7 @@ namespace ridgeway {
 class ReportCollector {
  public:
   enum class Detail : uint8_t { kStatus, kShardLoads };
-  using DoneCallback = absl::AnyInvocable<void(const std::vector<pb::NodeReport>&)>;
+  using DoneCallback = absl::AnyInvocable<void(std::vector<pb::NodeReport>)>;
 
   ReportCollector(EventLoop& loop, PeerMessenger& messenger, raft::GroupCaller& caller,
                   const ClusterMap& map)

@@ -13,6 +13,10 @@ constexpr Duration kMaxScanLatency = 1ms;
 // Enough to reach past the last step of an atomic file replacement.
 constexpr uint64_t kMaxMutationsBeforeCrash = 6;
 
+bool UsesDisk(BackgroundExecutor executor) {
+  return executor == BackgroundExecutor::kLog || executor == BackgroundExecutor::kBulk;
+}
+
 }  // namespace
 
 int64_t SimulatedLoop::GetWallTimeNs() const {
@@ -99,14 +103,13 @@ void SimulatedLoop::StartJob(BackgroundExecutor executor) {
   const DiskConditions& conditions = disk_.GetConditions();
   Random& random = scheduler_.GetRandom();
   const Duration latency =
-      executor == BackgroundExecutor::kScan
-          ? random.GenerateDuration(kIterationDuration, kMaxScanLatency)
-          : random.GenerateDuration(conditions.min_latency, conditions.max_latency);
+      !UsesDisk(executor) ? random.GenerateDuration(kIterationDuration, kMaxScanLatency)
+                          : random.GenerateDuration(conditions.min_latency, conditions.max_latency);
   StartTimer(latency, [this, executor] { FinishJob(executor); });
 }
 
 void SimulatedLoop::FinishJob(BackgroundExecutor executor) {
-  if (executor != BackgroundExecutor::kScan && disk_.GetConditions().is_stalled) {
+  if (UsesDisk(executor) && disk_.GetConditions().is_stalled) {
     StartTimer(kStallPollInterval, [this, executor] { FinishJob(executor); });
     return;
   }

@@ -74,8 +74,6 @@ class SimulatedLoop final : public EventLoop {
     Task work;
     Task done;
   };
-  static constexpr size_t kLaneCount = 3;
-
   std::deque<BackgroundJob>& GetJobs(BackgroundExecutor executor) {
     return jobs_.at(static_cast<size_t>(executor));
   }
@@ -92,7 +90,7 @@ class SimulatedLoop final : public EventLoop {
   bool is_stopped_ = false;
   std::deque<Task> deferred_tasks_;
   bool is_deferral_scheduled_ = false;
-  std::array<std::deque<BackgroundJob>, kLaneCount> jobs_;
+  std::array<std::deque<BackgroundJob>, kOrderingExecutorCount> jobs_;
   JobScheduler job_scheduler_{[this] { ScheduleSlice(); }};
   bool is_slice_scheduled_ = false;
   Duration slice_cpu_time_{};

@@ -17,8 +17,8 @@ std::vector<BalancerAction> PlanWithSingleThreshold(const BalancerInput& input) 
   double mean_cpu = 0;
   for (const auto& [id, entry] : input.reports.nodes()) {
     double cpu = 0;
-    for (const pb::PartitionLoad& load : entry.report.loads(0).partitions()) cpu += load.cpu();
-    shards.emplace_back(cpu, &entry.report.loads(0));
+    for (const pb::PartitionLoad& load : entry->report.loads(0).partitions()) cpu += load.cpu();
+    shards.emplace_back(cpu, &entry->report.loads(0));
     mean_cpu += cpu / input.reports.nodes().size();
   }
   std::ranges::stable_sort(shards, {}, [](const auto& shard) { return shard.first; });

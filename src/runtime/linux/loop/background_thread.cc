@@ -11,7 +11,8 @@
 namespace ridgeway {
 namespace {
 
-constexpr std::array kThreadNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan"};
+constexpr std::array kThreadNames = {"ridgeway-log", "ridgeway-bulk", "ridgeway-scan",
+                                     "ridgeway-plan"};
 
 }  // namespace
 

@@ -400,7 +400,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   std::vector<Task> running_tasks_;
   std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;
-  std::array<std::unique_ptr<BackgroundThread>, 3> background_threads_;
+  std::array<std::unique_ptr<BackgroundThread>, kOrderingExecutorCount> background_threads_;
 };
 
 }  // namespace
