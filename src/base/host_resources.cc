@@ -48,6 +48,13 @@ std::optional<Duration> ReadCpuTime(pid_t pid) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+ThreadTimes ReadThreadTimes() {
+  int64_t cpu_time_ns = 0;
+  int64_t core_wait_time_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> cpu_time_ns >> core_wait_time_ns;
+  return {cpu_time_ns * 1ns, core_wait_time_ns * 1ns};
+}
+
 std::optional<uint64_t> ReadResidentBytes(pid_t pid) {
   // /proc/self is right even if /proc belongs to another PID namespace.
   std::ifstream file(pid == getpid() ? "/proc/self/statm" : fmt::format("/proc/{}/statm", pid));

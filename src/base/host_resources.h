@@ -36,6 +36,14 @@ std::optional<uint64_t> ReadDiskWriteBytes(pid_t pid);
 // The user and system time of the calling thread.
 Duration GetThreadCpuTime();
 
+struct ThreadTimes {
+  Duration cpu_time{};
+  Duration core_wait_time{};  // In which the thread was runnable, but had no core.
+};
+
+// Of the calling thread. Both are 0 if the kernel has no scheduler statistics.
+ThreadTimes ReadThreadTimes();
+
 // The time for which the hypervisor has withheld a core since the boot, summed over all cores.
 Duration ReadStealTime();
 

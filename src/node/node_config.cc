@@ -82,8 +82,9 @@ Status ReadKey(std::string_view key, const toml::node& value, NodeConfig& config
   if (key == "replace_after_seconds") {
     return ReadInteger(key, value, 2, 30 * 86'400, config.replace_after_seconds);
   }
-  if (key == "balancer_cost_factor") {
-    return ReadInteger(key, value, 1, 100, config.balancer_cost_factor);
+  if (key == "balancer_cost_factor") return {};  // Of earlier releases. The balancer measures it.
+  if (key == "balancer_write_capacity") {
+    return ReadInteger(key, value, 100, 10'000'000, config.balancer_write_capacity);
   }
   if (key == "core_index") return ReadInteger(key, value, 0, 4095, config.core_index.emplace());
   if (key == "batching_interval_us") {

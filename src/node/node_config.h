@@ -50,7 +50,7 @@ struct NodeConfig {
   // How long a node stays down before the controller replaces its replicas.
   uint32_t replace_after_seconds = 20;
 
-  uint32_t balancer_cost_factor = 1;  // See BalancerOptions::cost_factor.
+  uint32_t balancer_write_capacity = 0;  // See BalancerOptions::write_capacity.
 
   // Above 10,000 requests/s the node polls its sockets at this interval. 0 wakes it for each
   // packet.

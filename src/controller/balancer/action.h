@@ -6,6 +6,8 @@
 
 #include "base/ids.h"
 #include "base/name_hash.h"
+#include "base/time.h"
+#include "protocol/cluster_map.pb.h"
 #include "protocol/shard_admin.pb.h"
 #include "ridgeway/status.h"
 
@@ -31,7 +33,11 @@ struct MergeAction {
 
 struct LeaderAction {
   ShardId shard = 0;
-  NodeId leader_override = kNoNode;  // kNoNode leaves the choice to placement.
+  NodeId former_leader = kNoNode;
+  NodeId leader = kNoNode;
+
+  // Sets the leader override, and records the former leader for later leaders of the controller.
+  void ApplyTo(pb::GroupRecord& group, Duration wall_time) const;
 };
 
 // A split that a shard has made by itself. It only needs its event.

@@ -68,8 +68,10 @@ void Balancer::StartRound() {
   is_round_running_ = true;
   context_.loop.RunInBackground(
       BackgroundExecutor::kPlan,
-      [policy = policy_, round, hash_seed = context_.cluster.hash_seed(), now = last_round_] {
-        round->actions = policy->PlanActions({round->map, round->reports, hash_seed, now});
+      [policy = policy_, round, hash_seed = context_.cluster.hash_seed(), now = last_round_,
+       wall_time = context_.time.GetWallTime(last_round_)] {
+        round->actions =
+            policy->PlanActions({round->map, round->reports, hash_seed, now, wall_time});
       },
       guard_.Wrap([this, round] { FinishRound(std::move(round->actions)); }));
 }
@@ -121,7 +123,7 @@ void Balancer::StartAction(const ActionPointer& action) {
   } else {
     const auto& leader = std::get<LeaderAction>(action->change);
     pb::GroupRecord group = *editor_.map().FindGroup(leader.shard);
-    group.set_leader_override(leader.leader_override);
+    leader.ApplyTo(group, context_.time.GetWallTime(context_.loop.Now()));
     editor_.PutGroup(std::move(group));
     FinishAction(*action, {});
   }

@@ -19,6 +19,12 @@ constexpr double kDefaultBytesPerEntry = 64;
 // What a busy node uses beside its entries, for logs, buffers and connections.
 constexpr double kOtherMemoryBytes = 160 << 20;
 constexpr uint64_t kMinEntryCountForDensity = 100'000;
+// A node is overloaded above this utilization, within these multiples of the mean.
+constexpr double kHighUtilization = 0.8;
+constexpr double kMinOverloadRatio = 1.1;
+constexpr double kMaxOverloadRatio = 1.2;
+// A partition with less than this part of that limit fits on another node without a split.
+constexpr double kMinSplitLoadRatio = 0.2;
 
 using Partition = ClusterModel::Partition;
 
@@ -35,6 +41,14 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   }
   if (entry_count < kMinEntryCountForDensity || memory_bytes == 0) return kDefaultBytesPerEntry;
   return static_cast<double>(memory_bytes) / entry_count;
+}
+
+// Returns an empty report if `node`, which must have reported, has none for `shard`.
+const pb::ShardLoad& FindShardLoad(const ReportTable& reports, NodeId node, ShardId shard) {
+  for (const pb::ShardLoad& load : reports.FindNode(node)->report.loads()) {
+    if (load.shard() == shard) return load;
+  }
+  return pb::ShardLoad::default_instance();
 }
 
 // A piece of the balancer's own split starts with the size that the split planned for it.
@@ -77,22 +91,21 @@ double CountEntries(std::span<const Partition> partitions) {
 
 ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& options,
                            BalancerHistory& history)
-    : input_(input), options_(options) {
-  AddNodes();
+    : input_(input),
+      options_(options),
+      // The first round takes the reports as they are, or every partition would look cold.
+      elapsed_(history.last_round ? input.now - *history.last_round : options.smoothing_time),
+      report_weight_(elapsed_ >= options.smoothing_time
+                         ? 1
+                         : -std::expm1(-ToSeconds(elapsed_) / ToSeconds(options.smoothing_time))) {
+  AddNodes(history);
   AddShards();
   AddPartitions(history);
-  // The first round takes the reports as they are, or every partition would look cold.
-  const Duration elapsed =
-      history.last_round ? input_.now - *history.last_round : options_.smoothing_time;
-  const double weight = elapsed >= options_.smoothing_time
-                            ? 1
-                            : -std::expm1(-ToSeconds(elapsed) / ToSeconds(options_.smoothing_time));
-  ObserveReports(weight);
-  ObserveFollowerReads(weight, history);
+  ObserveReports();
   max_fragment_count_ = std::min({nodes_.size(), shards_.size(), options.max_fragment_count});
 }
 
-void ClusterModel::AddNodes() {
+void ClusterModel::AddNodes(BalancerHistory& history) {
   const double bytes_per_entry = ComputeBytesPerEntry(input_.reports);
   for (const auto& [id, entry] : input_.reports.nodes()) {
     const pb::NodeRecord* record = input_.map.FindNode(id);
@@ -100,10 +113,13 @@ void ClusterModel::AddNodes() {
     const pb::NodeLoad& load = entry->report.load();
     const auto limit_bytes = static_cast<double>(load.memory_limit_bytes());
     const double usable_bytes = std::max(limit_bytes - kOtherMemoryBytes, limit_bytes / 2);
-    nodes_[id] = {.id = id,
-                  .utilization = load.cpu_utilization(),
-                  .max_entry_count = usable_bytes / bytes_per_entry,
-                  .accepts_entries = load.space_level() == 0};
+    nodes_[id] = {
+        .id = id,
+        .history = &history.nodes[id],
+        .process_utilization = load.cpu_utilization(),
+        .max_entry_count = usable_bytes / bytes_per_entry,
+        .accepts_entries = load.space_level() == 0,
+        .can_lead = record->lifecycle() == pb::NodeRecord::ACTIVE && !load.certificate_expired()};
   }
 }
 
@@ -120,17 +136,15 @@ void ClusterModel::AddShards() {
       shard.replicas.push_back(&node->second);
       if (voter == group->observation().leader()) shard.leader = &node->second;
     }
+    ObserveLoadShares(shard);
     if (shard.leader == nullptr) continue;
-    ++shard.leader->leader_count;
+    shard.preferred_leader = input_.map.FindGroup(id)->preferred_leader();
     shard.has_all_replicas =
         std::ssize(shard.replicas) == group->observation().voters_size() &&
         shard.replicas.size() >=
             std::min<size_t>(input_.map.settings().replica_count(), nodes_.size());
     shard.summary = &group->summary();
-    shard.report = &pb::ShardLoad::default_instance();
-    for (const pb::ShardLoad& load : input_.reports.FindNode(shard.leader->id)->report.loads()) {
-      if (load.shard() == id) shard.report = &load;
-    }
+    shard.report = &FindShardLoad(input_.reports, shard.leader->id, id);
   }
 }
 
@@ -172,7 +186,7 @@ void ClusterModel::AddPartitions(BalancerHistory& history) {
   }
 }
 
-void ClusterModel::ObserveReports(double weight) {
+void ClusterModel::ObserveReports() {
   // A partition's offered load is the sum over the replicas that serve it.
   struct Observation {
     const pb::PartitionLoad* leader_report = nullptr;
@@ -206,31 +220,66 @@ void ClusterModel::ObserveReports(double weight) {
       known.is_measured = true;
     }
     if (input_.now >= known.load_frozen_until) {
-      known.usage.cpu += weight * (cpu - known.usage.cpu);
-      known.usage.follower_cpu += weight * (report->follower_cpu() - known.usage.follower_cpu);
+      known.usage.cpu += report_weight_ * (cpu - known.usage.cpu);
+      known.usage.follower_cpu +=
+          report_weight_ * (report->follower_cpu() - known.usage.follower_cpu);
     }
+    partition.has_lost_load = known.usage.cpu > 2 * cpu + options_.cold_cpu;
     if (cpu > options_.cold_cpu) known.last_warm = input_.now;
   }
 }
 
-// A usage charges all reads to the leader, so this moves the followers' part to their nodes.
-void ClusterModel::ObserveFollowerReads(double weight, BalancerHistory& history) {
-  absl::flat_hash_map<NodeId, double> observations;
-  for (const auto& [id, node] : nodes_) {
-    for (const pb::ShardLoad& shard : input_.reports.FindNode(id)->report.loads()) {
-      if (shard.shard() < kFirstShard || shard.shard() > shards_.size()) continue;
-      const Node* leader = GetShard(shard.shard()).leader;
-      if (leader == nullptr || leader == &node) continue;
-      for (const pb::PartitionLoad& load : shard.partitions()) {
-        observations[id] += load.cpu();
-        observations[leader->id] -= load.cpu();
-      }
+void ClusterModel::ObserveLoadShares(Shard& shard) const {
+  for (const Node* node : shard.replicas) {
+    // The leader serves the first requests of an idle shard.
+    shard.load_shares.push_back(FindShardLoad(input_.reports, node->id, shard.id).total().cpu() +
+                                (node == shard.leader ? options_.cold_cpu : 0));
+  }
+  const double total_cpu = std::reduce(shard.load_shares.begin(), shard.load_shares.end());
+  for (double& share : shard.load_shares) share /= std::max(total_cpu, options_.cold_cpu);
+}
+
+// Takes the load from the reports, which lag behind a move as the measured utilization does.
+void ClusterModel::CalibrateNodes() {
+  absl::flat_hash_map<NodeId, double> follower_cpus;
+  for (const Shard& shard : shards_) {
+    for (const Node* node : shard.replicas) {
+      if (node != shard.leader) follower_cpus[node->id] += shard.usage.follower_cpu;
     }
   }
+  std::vector<CpuCalibration*> calibrations;
   for (auto& [id, node] : nodes_) {
-    double& cpu = history.nodes[id].follower_read_cpu;
-    cpu += weight * (observations[id] - cpu);
-    node.cpu += cpu;
+    const pb::NodeReport& report = input_.reports.FindNode(id)->report;
+    CpuSample sample{follower_cpus[id], report.load().loop_utilization(),
+                     report.load().core_wait_fraction()};
+    for (const pb::ShardLoad& load : report.loads()) sample.reported_cpu += load.total().cpu();
+    node.history->calibration.average.AddSample(sample, report_weight_);
+    calibrations.push_back(&node.history->calibration);
+  }
+  const double utilization_per_core = CalibrateCpu(calibrations, elapsed_);
+  for (auto& [id, node] : nodes_) {
+    node.loop_utilization = node.history->calibration.average.utilization;
+    node.utilization_per_core = utilization_per_core * node.history->calibration.slowdown;
+    mean_utilization_ += node.PredictUtilization() / nodes_.size();
+  }
+  utilization_limit_ = std::max(options_.min_busy_utilization,
+                                std::clamp(kHighUtilization, kMinOverloadRatio * mean_utilization_,
+                                           kMaxOverloadRatio * mean_utilization_));
+  if (utilization_per_core > 0) {
+    min_load_split_cpu_ = kMinSplitLoadRatio * utilization_limit_ / utilization_per_core;
+  }
+}
+
+void ClusterModel::DetectOverloads() {
+  for (auto& [id, node] : nodes_) {
+    NodeHistory& history = *node.history;
+    const bool is_overloaded = node.PredictUtilization() > utilization_limit_;
+    if (!is_overloaded || elapsed_ >= options_.smoothing_time) {
+      history.overloaded_since = input_.now;
+      history.is_overload_inherited = is_overloaded;
+    }
+    node.overload_duration = input_.now - history.overloaded_since;
+    node.is_shedding_load = input_.now < history.shedding_until;
   }
 }
 
@@ -256,7 +305,8 @@ void ClusterModel::SumUsage() {
   for (const Partition& partition : partitions_) {
     AddUsage(*partition.shard, partition.usage());
   }
-  for (const auto& [id, node] : nodes_) mean_node_cpu_ += node.cpu / nodes_.size();
+  CalibrateNodes();
+  DetectOverloads();
   for (const Shard& shard : shards_) {
     mean_shard_entry_count_ += shard.usage.entry_count / shards_.size();
   }
@@ -270,7 +320,7 @@ void ClusterModel::AddUsage(Shard& shard, const ResourceUsage& usage) {
   shard.usage.follower_cpu += usage.follower_cpu;
   for (Node* node : shard.replicas) {
     node->entry_count += usage.entry_count;
-    node->cpu += node == shard.leader ? usage.cpu : usage.follower_cpu;
+    node->cpu += shard.GetCpuOn(*node, usage);
   }
 }
 
@@ -353,12 +403,12 @@ void ClusterModel::ApplyMove(const PlannedMove& move) {
 }
 
 void ClusterModel::TransferLeadership(Shard& shard, Node& leader) {
-  const double cpu = shard.usage.cpu - shard.usage.follower_cpu;
-  shard.leader->cpu -= cpu;
-  --shard.leader->leader_count;
+  const ResourceUsage usage = shard.usage;
+  AddUsage(shard, usage.Scale(-1));
+  std::swap(shard.load_shares[shard.FindReplicaIndex(*shard.leader)],
+            shard.load_shares[shard.FindReplicaIndex(leader)]);
   shard.leader = &leader;
-  leader.cpu += cpu;
-  ++leader.leader_count;
+  AddUsage(shard, usage);
 }
 
 }  // namespace ridgeway

@@ -19,6 +19,7 @@ struct BalancerInput {
   const ReportTable& reports;
   uint64_t hash_seed = 0;
   TimePoint now;
+  Duration wall_time{};  // See ClusterTime.
 };
 
 // The sizes and loads of the cluster as they will be once the planned moves are done. It lives for
@@ -27,12 +28,22 @@ class ClusterModel {
  public:
   struct Node {
     NodeId id = kNoNode;
-    double utilization = 0;  // Measured, in cores.
-    double cpu = 0;
+    NodeHistory* history = nullptr;
+    double process_utilization = 0;  // From the last report.
+    double loop_utilization = 0;     // Measured and smoothed.
+    double cpu = 0;                  // In the units of the replicas' reports.
+    double utilization_per_core = 0;
+    Duration overload_duration{};   // For which the prediction has exceeded utilization_limit().
+    bool is_shedding_load = false;  // A shard that it leads has just moved load away.
     double entry_count = 0;
     double max_entry_count = 0;  // That fill the memory limit. 0 if there is none.
     bool accepts_entries = false;
-    size_t leader_count = 0;
+    bool can_lead = false;
+
+    // Exceeds 1 if the node is offered more than it can serve.
+    double PredictUtilization(double added_cpu = 0) const {
+      return utilization_per_core * (cpu + added_cpu);
+    }
 
     double GetMemoryFraction(double added_entry_count = 0) const {
       return max_entry_count == 0 ? 0 : (entry_count + added_entry_count) / max_entry_count;
@@ -45,6 +56,9 @@ class ClusterModel {
     ShardId id = 0;
     Node* leader = nullptr;       // Null if none reports. The balancer leaves such a shard alone.
     std::vector<Node*> replicas;  // Those that are up.
+    std::vector<double>
+        load_shares;  // For each of `replicas`, the part of the load that it serves.
+    NodeId preferred_leader = kNoNode;
     bool has_all_replicas = false;
     const pb::ShardSummary* summary = nullptr;
     const pb::ShardLoad* report = nullptr;  // The leader's.
@@ -52,6 +66,18 @@ class ClusterModel {
     std::vector<Partition*> partitions;  // Those that it has now.
     size_t incoming_count = 0;
     size_t outgoing_count = 0;
+
+    bool HasReplicaOn(const Node& node) const { return FindReplicaIndex(node) < replicas.size(); }
+    size_t FindReplicaIndex(const Node& node) const {
+      return std::ranges::find(replicas, &node) - replicas.begin();
+    }
+
+    // Returns the load on `node` from a partition of this shard that has `partition_usage`.
+    double GetCpuOn(const Node& node, const ResourceUsage& partition_usage) const {
+      if (!HasReplicaOn(node)) return 0;
+      return load_shares[FindReplicaIndex(node)] * partition_usage.cpu +
+             (&node == leader ? 0 : partition_usage.follower_cpu);
+    }
 
     // True if all replicas are up, and none is out of space.
     bool CanStoreEntries() const {
@@ -65,7 +91,9 @@ class ClusterModel {
     PartitionHistory* history = nullptr;
     const pb::PartitionLoad* report = nullptr;  // The leader's; never null.
     bool is_locked = false;                     // It takes part in an action.
+    bool has_lost_load = false;  // The last reports have under half of its smoothed load.
 
+    bool IsMovable() const { return !is_locked && history->is_measured; }
     const std::string& path() const { return route->prefix(); }
     HashRange range() const { return {route->first_hash(), route->last_hash()}; }
     const ResourceUsage& usage() const { return history->usage; }
@@ -97,7 +125,15 @@ class ClusterModel {
   Shard& GetShard(ShardId shard) { return shards_[shard - kFirstShard]; }
   std::vector<Partition>& partitions() { return partitions_; }  // By path and first hash.
 
-  double mean_node_cpu() const { return mean_node_cpu_; }
+  double mean_utilization() const { return mean_utilization_; }
+  // A node whose predicted utilization exceeds this is overloaded.
+  double utilization_limit() const { return utilization_limit_; }
+  // See pb::BalancerHints. 0 while nothing is measured.
+  double min_load_split_cpu() const { return min_load_split_cpu_; }
+  bool HasShareOfLoad(const Node& node) const {
+    return node.PredictUtilization() >= std::max(mean_utilization_, options_.min_busy_utilization);
+  }
+
   double mean_shard_entry_count() const { return mean_shard_entry_count_; }
   double size_cap() const { return size_cap_; }
 
@@ -122,24 +158,29 @@ class ClusterModel {
   void TransferLeadership(Shard& shard, Node& leader);
 
  private:
-  void AddNodes();
+  void AddNodes(BalancerHistory& history);
   void AddShards();
   void AddPartitions(BalancerHistory& history);
-  // `weight` is that of the reports in the moving averages.
-  void ObserveReports(double weight);
-  void ObserveFollowerReads(double weight, BalancerHistory& history);
+  void ObserveReports();
+  void ObserveLoadShares(Shard& shard) const;
+  void CalibrateNodes();
+  void DetectOverloads();
   void EstimateUnknownSizes();
   void AddUsage(Shard& shard, const ResourceUsage& usage);
   const std::vector<double>& GetEntryCountsBelow(std::string_view path);
 
   const BalancerInput& input_;
   const BalancerOptions& options_;
+  const Duration elapsed_;      // Since the previous round.
+  const double report_weight_;  // In the moving averages.
   std::map<NodeId, Node> nodes_;
   std::vector<Shard> shards_;
   std::vector<Partition> partitions_;
   std::vector<const PlannedMove*> applied_moves_;
   std::map<std::string, std::vector<double>, std::less<>> entry_counts_below_;
-  double mean_node_cpu_ = 0;
+  double mean_utilization_ = 0;
+  double utilization_limit_ = 0;
+  double min_load_split_cpu_ = 0;
   double mean_shard_entry_count_ = 0;
   double size_cap_ = 0;
   bool awaits_shard_sizes_ = false;

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/name_hash.h"
 #include "base/time.h"
+#include "controller/balancer/cpu_calibration.h"
 
 // What the balancer remembers between rounds. It is soft state of the controller's leader.
 namespace ridgeway {
@@ -18,12 +19,16 @@ namespace ridgeway {
 // The resources that a partition takes.
 struct ResourceUsage {
   double entry_count = 0;
-  double cpu = 0;           // On the leader's node.
+  double cpu = 0;           // On the nodes that serve its requests.
   double follower_cpu = 0;  // On each follower's node.
 
   ResourceUsage Scale(double factor) const {
     return {entry_count * factor, cpu * factor, follower_cpu * factor};
   }
+
+  // The part of `cpu` that reads cause. A single write costs a follower a fifth as much as a
+  // leader.
+  double GetReadFraction() const { return cpu > 5 * follower_cpu ? 1 - 5 * follower_cpu / cpu : 0; }
 };
 
 enum class PartitionOrigin : uint8_t {
@@ -42,8 +47,6 @@ struct PartitionHistory {
   TimePoint first_seen;
   TimePoint load_frozen_until;  // The replicas' rates still reflect the time before a change.
   TimePoint locked_until;       // The reports may still predate an action.
-  TimePoint cooldown_end;
-  Duration cooldown{};
 };
 
 struct MigrationRecord {
@@ -75,17 +78,14 @@ struct PlannedMove {
 };
 
 struct NodeHistory {
-  TimePoint settle_start;  // When it was last below the low watermark, or began to shed load.
-  std::optional<TimePoint> overloaded_since;
-  TimePoint last_relief;  // When it last shed load, or did not have to.
-  // Smoothed: the reads that it serves as a follower, less those that its followers serve for it.
-  double follower_read_cpu = 0;
-  bool is_shedding_load = false;
-  bool is_shedding_memory = false;
+  CpuCalibration calibration;
+  TimePoint overloaded_since;
+  bool is_overload_inherited = false;  // It began before the first round, or between distant ones.
+  TimePoint shedding_until;
+  TimePoint last_relief;  // When a shard that it leads last had a planned move.
 };
 
 struct BalancerHistory {
-  TimePoint first_round;
   std::optional<TimePoint> last_round;
   uint64_t last_action_id = 0;
   // By directory id and first hash. Its iteration order must not affect a decision.
@@ -94,7 +94,6 @@ struct BalancerHistory {
   std::list<PlannedMove> moves;
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;
-  std::map<ShardId, TimePoint> leader_changes;
   std::map<std::string, TimePoint, std::less<>> manual_changes;  // By path.
   // By shard and transaction number: when each pb::HotDirectorySplit was last reported.
   std::map<std::pair<ShardId, uint64_t>, TimePoint> reported_splits;

@@ -26,43 +26,44 @@ constexpr double kMinMeasuredCpu = 0.05;
 // A busy node batches more, so it takes further requests at less than the mean cost.
 constexpr double kMinSpareFraction = 0.1;
 constexpr size_t kMaxDestinationCount = 128;
+// A fragment adds little load, so only a node that is far above the limit gets none.
+constexpr double kDestinationUtilizationMargin = 0.5;
 
 // The single writes a second that take one core of the median busy node.
 double EstimateWriteCapacity(PlanningRound& round) {
+  if (round.options().write_capacity != 0) return round.options().write_capacity;
   std::vector<double> ratios;
   for (const auto& [id, node] : round.model().nodes()) {
     double cpu = 0;
     for (const pb::ShardLoad& load : round.input().reports.FindNode(id)->report.loads()) {
       cpu += load.total().cpu();
     }
-    if (node.utilization >= kMinMeasuredUtilization && cpu >= kMinMeasuredCpu) {
-      ratios.push_back(std::min(node.utilization / cpu, kMaxCostRatio));
+    if (node.process_utilization >= kMinMeasuredUtilization && cpu >= kMinMeasuredCpu) {
+      ratios.push_back(std::min(node.process_utilization / cpu, kMaxCostRatio));
     }
   }
   std::ranges::sort(ratios);
-  const double cost_factor = round.options().cost_factor;
-  const double ratio = ratios.empty() ? std::max(kDefaultCostRatio, cost_factor)
-                                      : std::max(ratios[ratios.size() / 2] * cost_factor, 1.0);
+  const double ratio =
+      ratios.empty() ? kDefaultCostRatio : std::max(ratios[ratios.size() / 2], 1.0);
   return 1 / (ratio * kWriteCpuSeconds);
 }
 
 // One shard for each of the least loaded nodes. Unlike other moves, the split of a hot directory
 // may pass the memory watermark and the balancer's limit of partitions.
 std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
-  const double max_cpu = round.options().high_watermark * round.model().mean_node_cpu() +
-                         round.options().hot_write_cpu;
+  const double max_utilization = round.model().utilization_limit() + kDestinationUtilizationMargin;
   std::vector<std::pair<bool, const Shard*>> candidates;
   for (const Shard& shard : round.model().shards()) {
-    if (shard.CanStoreEntries() && shard.leader->cpu <= max_cpu) {
-      candidates.emplace_back(!round.CanAccept(shard, {}), &shard);
+    if (shard.CanStoreEntries() && shard.leader->PredictUtilization() <= max_utilization) {
+      candidates.emplace_back(!round.CanAccept(shard, {}) || shard.incoming_count > 0, &shard);
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const auto& candidate) {
-    return std::pair(candidate.first, candidate.second->leader->cpu);
+    return std::pair(candidate.first, candidate.second->leader->PredictUtilization());
   });
   std::vector<const Shard*> shards;
   std::set<NodeId> leaders;
-  for (const auto& [is_above_watermark, shard] : candidates) {
+  for (const auto& [is_last_resort, shard] : candidates) {
     if (shards.size() < kMaxDestinationCount && leaders.insert(shard->leader->id).second) {
       shards.push_back(shard);
     }
@@ -109,7 +110,8 @@ pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round) {
   double spare_fraction = 0;
   for (const Shard* shard : shards) {
     hints.add_destinations(shard->id);
-    spare_fraction += std::max(1 - shard->leader->utilization, kMinSpareFraction) / shards.size();
+    spare_fraction +=
+        std::max(1 - shard->leader->process_utilization, kMinSpareFraction) / shards.size();
   }
   hints.set_hot_writes_per_second(round.options().hot_write_cpu * capacity);
   hints.set_spare_writes_per_second(spare_fraction * capacity);

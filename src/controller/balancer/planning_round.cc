@@ -10,8 +10,6 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kMaxQueueTime = 10s;
-// The ratio of a follower's load to the leader's when about a fifth of the requests are writes.
-constexpr double kReadMostlyFollowerRatio = 0.06;
 
 // One request for each directory, a parent before its subdirectories.
 std::vector<pb::SplitRequest> MakeSplitRequests(const ClusterModel::Partition& partition,
@@ -40,12 +38,12 @@ bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usa
   return destination.CanStoreEntries() &&
          destination.summary->partition_count() < kMaxPlannedPartitionCount &&
          std::ranges::all_of(destination.replicas, [&](const Node* node) {
-           return node->GetMemoryFraction(usage.entry_count) < options_.high_memory_watermark;
+           return node->GetMemoryFraction(usage.entry_count) < options_.max_memory_fraction;
          });
 }
 
-bool PlanningRound::HasRecentlyLeft(const Partition& partition, HashRange range,
-                                    const Shard& shard) const {
+bool PlanningRound::HasRecentlyLeft(const Partition& partition, const Shard& shard) const {
+  const HashRange range = partition.range();
   const EntryId directory_id = partition.route->directory_id();
   const auto is_recent = [&](const pb::DepartedPartition& record) {
     return record.directory_id() == directory_id &&
@@ -68,25 +66,27 @@ bool PlanningRound::WasChangedManually(std::string_view path, Duration period) c
   return found != history_.manual_changes.end() && now() - found->second < period;
 }
 
-bool PlanningRound::IsMovable(const Partition& partition, bool is_urgent) const {
-  return !partition.is_locked && partition.history->is_measured &&
-         now() >= partition.history->cooldown_end &&
-         (is_urgent || !WasChangedManually(partition.path(), options_.manual_change_cooldown));
+bool PlanningRound::HasRecentlyLed(const Node& node, const Shard& shard) const {
+  return std::ranges::any_of(
+      input_.map.FindGroup(shard.id)->former_leaders(), [&](const pb::FormerLeader& record) {
+        // The wall time may have jumped back.
+        return record.node() == node.id &&
+               std::chrono::abs(input_.wall_time - record.wall_time_us() * 1us) <
+                   options_.return_delay;
+      });
 }
 
-bool PlanningRound::IsReadMostly(const ResourceUsage& usage) const {
-  return usage.cpu > options_.cold_cpu && usage.follower_cpu < kReadMostlyFollowerRatio * usage.cpu;
-}
-
-void PlanningRound::StartCooldown(Partition& partition) const {
-  PartitionHistory& history = *partition.history;
-  if (now() > history.cooldown_end + options_.max_cooldown) history.cooldown = {};
-  history.cooldown = std::clamp(2 * history.cooldown, options_.min_cooldown, options_.max_cooldown);
-  history.cooldown_end = now() + history.cooldown;
+void PlanningRound::PlanLeaderChange(Shard& shard, Node& leader, std::string reason) {
+  AddAction({.change = LeaderAction{shard.id, shard.leader->id, leader.id},
+             .description = fmt::format("shard {} from node {} to node {}", shard.id,
+                                        shard.leader->id, leader.id),
+             .reason = std::move(reason)});
+  // The reports show the former leader for a while, so its overload must be observed anew.
+  shard.leader->history->overloaded_since = now();
+  model_.TransferLeadership(shard, leader);
 }
 
 void PlanningRound::PlanMove(Partition& partition, Shard& destination, std::string reason) {
-  StartCooldown(partition);
   QueueMove({.path = partition.path(),
              .range = partition.range(),
              .source = partition.shard->id,

@@ -146,15 +146,12 @@ void ControlService::GetStatus(Duration timeout, DoneCallback done) {
 }
 
 void ControlService::GetTop(Duration timeout, DoneCallback done) {
+  auto on_reports = [this, done = std::move(done)](std::vector<pb::NodeReport> reports) mutable {
+    BuildTopReplyInBackground(loop_, dependencies_.copy.map(), std::move(reports),
+                              guard_.Wrap(std::move(done)));
+  };
   dependencies_.collector.Collect(ReportCollector::Detail::kShardLoads, timeout,
-                                  [this, done = std::move(done)](const auto& reports) mutable {
-                                    const ClusterMap& map = dependencies_.copy.map();
-                                    pb::ControlReply reply;
-                                    *reply.mutable_top() =
-                                        BuildTopReply(BuildClusterStatus(map, reports), reports);
-                                    AddTopPartitions(map, reports, *reply.mutable_top());
-                                    done(std::move(reply));
-                                  });
+                                  std::move(on_reports));
 }
 
 // The local map may lack the newest revocation, but a backup must work without the controller.

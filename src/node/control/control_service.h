@@ -62,6 +62,7 @@ class ControlService {
   PacedQueue queries_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> active_requests_;  // Connection and request.
   uint64_t route_query_count_ = 0;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

@@ -72,8 +72,11 @@ std::vector<Address> ResolveSeedsOrWarn(const std::vector<std::string>& seeds) {
 }
 
 ProcessUsage MeasureProcessUsage() {
+  const ThreadTimes loop_times = ReadThreadTimes();
   return {.resident_bytes = ReadResidentBytes(getpid()).value_or(0),
-          .cpu_time = ReadCpuTime(getpid()).value_or(0s)};
+          .cpu_time = ReadCpuTime(getpid()).value_or(0s),
+          .loop_cpu_time = loop_times.cpu_time,
+          .loop_core_wait_time = loop_times.core_wait_time};
 }
 
 // The data on disk is crash-consistent at every moment, so nothing needs an orderly teardown, which
@@ -221,7 +224,7 @@ class Daemon {
         .max_warm_connection_count = std::min(GetMemoryLimitBytes() >> 20, RaiseFileLimit() / 4),
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
         .raft = {.use_leader_leases = config_.leader_leases},
-        .balancer = {.cost_factor = config_.balancer_cost_factor},
+        .balancer = {.write_capacity = config_.balancer_write_capacity},
         .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
         .generate_ticket_secret =
             [] {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "runtime/security/credentials.h"
@@ -68,7 +69,7 @@ void LoadMonitor::TakeSample() {
 void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   const double seconds = ToSeconds(runtime_.loop.Now() - window_start_);
   const ReplicaMetrics metrics = replicas_.GetTotalMetrics();
-  load_.set_cpu_utilization(ToSeconds(usage.cpu_time - window_cpu_time_) / seconds);
+  UpdateUtilization(usage, seconds);
   load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
   load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
   load_.set_lookup_p99_ms(ToMilliseconds(
@@ -76,8 +77,22 @@ void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   load_.set_write_p99_ms(ToMilliseconds(
       (metrics.write_latency - window_metrics_.write_latency).EstimateQuantile(0.99)));
   window_start_ = runtime_.loop.Now();
-  window_cpu_time_ = usage.cpu_time;
   window_metrics_ = metrics;
+}
+
+void LoadMonitor::UpdateUtilization(const ProcessUsage& usage, double seconds) {
+  const ProcessUsage previous = std::exchange(window_usage_, usage);
+  load_.set_cpu_utilization(ToSeconds(usage.cpu_time - previous.cpu_time) / seconds);
+  const Duration wait_time = usage.loop_core_wait_time - previous.loop_core_wait_time;
+  const Duration runnable_time = usage.loop_cpu_time - previous.loop_cpu_time + wait_time;
+  // Unlike the kernel's counts, the length of the tasks includes the hypervisor's steal time.
+  const Duration busy_time = runtime_.loop.GetBusyTime() - window_busy_time_;
+  window_busy_time_ += busy_time;
+  const auto get_fraction = [&](Duration time) {
+    return std::clamp(ToSeconds(time) / seconds, 0.0, 1.0);
+  };
+  load_.set_loop_utilization(get_fraction(std::max(runnable_time, busy_time)));
+  load_.set_core_wait_fraction(get_fraction(wait_time));
 }
 
 void LoadMonitor::CheckClockAndCertificate() {

@@ -29,6 +29,7 @@ class LoadMonitor {
  private:
   void TakeSample();
   void UpdateRates(const ProcessUsage& usage);
+  void UpdateUtilization(const ProcessUsage& usage, double seconds);
   void MeasureDiskSpace();
   void CheckClockAndCertificate();
 
@@ -43,7 +44,8 @@ class LoadMonitor {
 
   // At the start of the current rate window.
   TimePoint window_start_;
-  Duration window_cpu_time_{};
+  ProcessUsage window_usage_;
+  Duration window_busy_time_{};
   ReplicaMetrics window_metrics_;
 
   TimePoint next_disk_measurement_;

@@ -32,6 +32,8 @@ Duration GetUrgentInterval(const LocalReplicas& replicas, Duration report_interv
 // Leaves out the fields that change on an idle node.
 std::string SerializeStableContent(pb::NodeReport report) {
   report.mutable_load()->clear_cpu_utilization();
+  report.mutable_load()->clear_loop_utilization();
+  report.mutable_load()->clear_core_wait_fraction();
   report.mutable_load()->clear_resident_bytes();
   report.mutable_load()->clear_clock_skew_ms();
   report.mutable_load()->clear_free_disk_bytes();

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 
 #include "base/ids.h"
+#include "node/control/cluster_status.h"
 
 namespace ridgeway {
 namespace {
@@ -27,6 +29,34 @@ void AppendHottest(const std::map<Key, Row>& totals, GetCpu get_cpu,
   for (const auto& [key, row] : totals) rows.push_back(row);
   std::ranges::stable_sort(rows, std::greater(), get_cpu);
   output.Assign(rows.begin(), rows.begin() + std::min(rows.size(), kMaxRowCount));
+}
+
+void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& reports,
+                      pb::TopReply& reply) {
+  std::map<std::tuple<ShardId, EntryId, NameHash>, pb::TopPartition> partitions;
+  for (const auto& [shard, routes] : map.routes()) {
+    for (const auto& [key, route] : routes->routes) {
+      pb::TopPartition& row = partitions[{shard, route.directory_id(), route.first_hash()}];
+      row.mutable_load()->set_key(route.prefix());
+      row.set_first_hash(route.first_hash());
+      row.set_last_hash(route.last_hash());
+      row.set_shard(shard);
+    }
+  }
+  for (const pb::NodeReport& report : reports) {
+    for (const pb::ShardLoad& shard : report.loads()) {
+      for (const pb::PartitionLoad& load : shard.partitions()) {
+        const auto found = partitions.find({shard.shard(), load.directory_id(), load.first_hash()});
+        if (found == partitions.end()) continue;
+        pb::TopPartition& row = found->second;
+        row.mutable_load()->set_cpu(row.load().cpu() + load.cpu());
+        if (load.has_entry_count()) row.set_entry_count(load.entry_count());
+      }
+    }
+  }
+  AppendHottest(
+      partitions, [](const pb::TopPartition& row) { return row.load().cpu(); },
+      *reply.mutable_partitions());
 }
 
 }  // namespace
@@ -69,32 +99,19 @@ pb::TopReply BuildTopReply(const pb::StatusReply& status,
   return reply;
 }
 
-void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& reports,
-                      pb::TopReply& reply) {
-  std::map<std::tuple<ShardId, EntryId, NameHash>, pb::TopPartition> partitions;
-  for (const auto& [shard, routes] : map.routes()) {
-    for (const auto& [key, route] : routes->routes) {
-      pb::TopPartition& row = partitions[{shard, route.directory_id(), route.first_hash()}];
-      row.mutable_load()->set_key(route.prefix());
-      row.set_first_hash(route.first_hash());
-      row.set_last_hash(route.last_hash());
-      row.set_shard(shard);
-    }
-  }
-  for (const pb::NodeReport& report : reports) {
-    for (const pb::ShardLoad& shard : report.loads()) {
-      for (const pb::PartitionLoad& load : shard.partitions()) {
-        const auto found = partitions.find({shard.shard(), load.directory_id(), load.first_hash()});
-        if (found == partitions.end()) continue;
-        pb::TopPartition& row = found->second;
-        row.mutable_load()->set_cpu(row.load().cpu() + load.cpu());
-        if (load.has_entry_count()) row.set_entry_count(load.entry_count());
-      }
-    }
-  }
-  AppendHottest(
-      partitions, [](const pb::TopPartition& row) { return row.load().cpu(); },
-      *reply.mutable_partitions());
+void BuildTopReplyInBackground(EventLoop& loop, const ClusterMap& map,
+                               std::vector<pb::NodeReport> reports,
+                               absl::AnyInvocable<void(pb::ControlReply)> done) {
+  const auto reply = std::make_shared<pb::ControlReply>();
+  pb::StatusReply status = BuildClusterStatus(map, reports);
+  loop.RunInBackground(
+      BackgroundExecutor::kPlan,
+      [map, status = std::move(status), reports = std::move(reports), reply]() mutable {
+        *reply->mutable_top() = BuildTopReply(status, reports);
+        AddTopPartitions(map, reports, *reply->mutable_top());
+        reports.clear();  // The event loop destroys this task.
+      },
+      [reply, done = std::move(done)]() mutable { done(std::move(*reply)); });
 }
 
 }  // namespace ridgeway

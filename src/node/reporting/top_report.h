@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <vector>
 
 #include "controller/cluster_map.h"
 #include "protocol/controller.pb.h"
+#include "runtime/event_loop.h"
 
 namespace ridgeway {
 
@@ -12,8 +15,10 @@ namespace ridgeway {
 pb::TopReply BuildTopReply(const pb::StatusReply& status,
                            const std::vector<pb::NodeReport>& reports);
 
-// Adds the hottest of the partitions in `map` to `reply`.
-void AddTopPartitions(const ClusterMap& map, const std::vector<pb::NodeReport>& reports,
-                      pb::TopReply& reply);
+// Also lists the hottest partitions. That takes time in proportion to the routes, so it runs on a
+// background thread, with a copy of `map`.
+void BuildTopReplyInBackground(EventLoop& loop, const ClusterMap& map,
+                               std::vector<pb::NodeReport> reports,
+                               absl::AnyInvocable<void(pb::ControlReply)> done);
 
 }  // namespace ridgeway

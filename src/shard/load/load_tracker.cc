@@ -18,7 +18,7 @@ constexpr double kDecaySeconds = 0.5;
 constexpr Duration kDecayStep = 10ms;
 
 // Fixed costs, unlike measured CPU time, do not depend on batching, on other processes of the host,
-// or on whether the request was shed. journal/balancer.md compares them with measurements.
+// or on whether the request was shed. The controller scales them to the measured CPU time.
 constexpr double kFrameCpuSeconds = 8e-6;
 constexpr double kLookupCpuSeconds = 1.5e-6;
 constexpr double kScanCpuSeconds = 20e-6;
@@ -31,9 +31,8 @@ constexpr size_t kMaxSizeSplitCount = 4;
 constexpr size_t kMaxLoadSplitCount = 2;
 constexpr size_t kLoadSplitPieceCount = 4;
 constexpr size_t kMinLoadSplitSampleCount = 48;
-constexpr double kMinLoadSplitCpu = 0.02;
 constexpr double kMinReportedCpu = 1e-5;
-constexpr Duration kMigrationRecordLifetime = 60s;
+constexpr Duration kMigrationRecordLifetime = 5min;  // BalancerOptions::return_delay.
 constexpr size_t kMaxMigrationRecordCount = 256;
 
 double GetCpuSeconds(Operation operation) {
@@ -114,8 +113,8 @@ void LoadTracker::ScheduleNextSample(double unit_count) {
 
 RequestRates LoadTracker::RecordRequest(const Request& request, double request_count,
                                         double frame_count) {
-  RequestRates rates{GetCostFactor() * (frame_count * kFrameCpuSeconds +
-                                        request_count * GetCpuSeconds(request.operation))};
+  RequestRates rates{frame_count * kFrameCpuSeconds +
+                     request_count * GetCpuSeconds(request.operation)};
   (IsWrite(request.operation) ? rates.writes_per_second : rates.reads_per_second) = request_count;
   rates.Scale(1 / kDecaySeconds);
 
@@ -229,7 +228,7 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
     load.set_version(partition->version);
     load.set_cpu(rates.cpu);
     if (!is_leader) continue;
-    load.set_follower_cpu(GetCostFactor() * rates.writes_per_second * kFollowerWriteCpuSeconds);
+    load.set_follower_cpu(rates.writes_per_second * kFollowerWriteCpuSeconds);
     sizer_.DescribePartition(*partition, load);
     if (report.partitions().size() <= int{kMaxLoadSplitCount}) AddLoadSplit(*partition, load);
   }
@@ -237,7 +236,7 @@ void LoadTracker::AddPartitions(pb::ShardLoad& report) {
 }
 
 void LoadTracker::AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const {
-  if (load.cpu() < kMinLoadSplitCpu) return;
+  if (hints_.min_load_split_cpu() == 0 || load.cpu() < hints_.min_load_split_cpu()) return;
   const Namespace& name_space = context_.state.name_space;
   std::vector<WeightedKey> samples;
   for (const RecentRequest& recent : recent_requests_) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
@@ -28,7 +27,7 @@ class LoadTracker {
   }
 
   // Called on every replica when the partition of `route` has migrated away. The reports repeat it
-  // for a minute, so that a new leader of the controller does not send the partition back.
+  // for 5 minutes, so that a new leader of the controller does not send the partition back.
   void ObserveMigration(const pb::Route& route);
 
   // Keeps the last `hot_directories` if the balancer is on and `hints` omits them.
@@ -49,8 +48,6 @@ class LoadTracker {
 
   // A unit is about one request.
   static int64_t CountUnits(std::string_view frame) { return 1 + frame.size() / 256; }
-
-  double GetCostFactor() const { return std::max(hints_.cost_factor(), 1U); }
 
   void SampleFrame(const ClientOrigin& origin, std::string_view frame, double offered_ratio);
 

@@ -16,8 +16,6 @@ class BalancerTest : public ClusterFixture {
     StartCluster({.node_count = kNodeCount, .configure_node = [](size_t, NodeOptions& options) {
                     options.balancer.min_size_cap = 3000;
                     options.balancer.hot_write_cpu = 0.025;
-                    options.balancer.min_busy_cpu = 0.01;
-                    options.balancer.max_overload_delay = 3s;
                   }});
   }
 
@@ -72,14 +70,13 @@ class BalancerTest : public ClusterFixture {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BalancerTest, GetTestSeeds());
 
-using CostFactorTest = ClusterFixture;
+using LoadReportTest = ClusterFixture;
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CostFactorTest, GetTestSeeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadReportTest, GetTestSeeds());
 
-TEST_P(CostFactorTest, LowRateIsMeasuredPreciselyAndScaled) {
+TEST_P(LoadReportTest, LowRateIsMeasuredPrecisely) {
   constexpr int kRate = 500;
-  StartCluster(
-      {.configure_node = [](size_t, NodeOptions& options) { options.balancer.cost_factor = 10; }});
+  StartCluster({});
   for (int index = 0; index < 3 * kRate; ++index) {
     client_->Lookup("/missing", {}, [](const auto&) {});
     simulator_.RunFor(Duration(1s) / kRate);
@@ -88,7 +85,7 @@ TEST_P(CostFactorTest, LowRateIsMeasuredPreciselyAndScaled) {
   request.mutable_top();
   const pb::HotKey load = cluster_->Control(request)->top().shards(0).load();
   EXPECT_NEAR(load.reads_per_second(), kRate, 0.2 * kRate);
-  EXPECT_NEAR(load.cpu() / load.reads_per_second(), 10 * 9.5e-6, 1e-6);
+  EXPECT_NEAR(load.cpu() / load.reads_per_second(), 9.5e-6, 1e-7);
 }
 
 TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndMergesOnceEmpty) {
@@ -162,7 +159,8 @@ TEST_P(BalancerTest, LargeDirectoryIsScatteredWhileItGrowsSlowly) {
 TEST_P(BalancerTest, ReadHotDirectoryIsSplitAndTopShowsIt) {
   MakeDirectory("/hot");
   CreateFiles("/hot", 200, 200);
-  LookUpFiles("/hot", 200, 40'000, 5000);
+  simulator_.GetCpuCosts() = {.client_frame = 50us, .client_reply = 150us};
+  LookUpFiles("/hot", 200, 100'000, 5000);
   EXPECT_GE(CountShardsOf("/hot"), 3);
   EXPECT_THAT(GetReasons("split"), testing::HasSubstr("was offered"));
 
@@ -179,7 +177,7 @@ TEST_P(BalancerTest, ReadHotDirectoryIsSplitAndTopShowsIt) {
   EXPECT_GT(top.partitions(0).entry_count(), 0);
 }
 
-TEST_P(BalancerTest, ShardReportsMigrationRecordsForAMinuteAcrossAFailover) {
+TEST_P(BalancerTest, ShardReportsMigrationRecordsForFiveMinutesAcrossAFailover) {
   const auto count_migration_records = [this] {
     ClusterMember& leader = *cluster_->FindMember(GetLeaderIndex(kFirstShard));
     return leader.replicas().FindReplica(kFirstShard)->CreateLoadReport().departures_size();
@@ -187,9 +185,9 @@ TEST_P(BalancerTest, ShardReportsMigrationRecordsForAMinuteAcrossAFailover) {
   MakeDirectory("/moved");
   ASSERT_TRUE(Split("/moved", kNodeCount).ok());
   cluster_->StopNode(GetLeaderIndex(kFirstShard));
-  simulator_.RunFor(50s);
+  simulator_.RunFor(290s);
   EXPECT_EQ(count_migration_records(), kNodeCount - 1);
-  // The replica that replaces the stopped one replays the log, so its minute starts later.
+  // The replica that replaces the stopped one replays the log, so its period starts later.
   simulator_.RunFor(60s);
   EXPECT_EQ(count_migration_records(), 0);
 }

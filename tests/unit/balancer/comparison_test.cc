@@ -88,7 +88,7 @@ TEST_P(RecordedComparisonTest, PolicyReducesTheSkewWithFewMovesAndNoReturn) {
   const ReplayResult baseline = ReplayRecording(PlanWithSingleThreshold, recording, 0.4);
   const ReplayResult result = ReplayRecording(BalancerOptions(), recording, 0.4);
   const ReplayResult unbalanced =
-      ReplayRecording(BalancerOptions{.min_busy_cpu = 1000}, recording, 0.4);
+      ReplayRecording(BalancerOptions{.min_busy_utilization = 1000}, recording, 0.4);
   EXPECT_LT(result.mean_imbalance, 0.8 * unbalanced.mean_imbalance);
   EXPECT_GT(baseline.return_count, 0);
   EXPECT_EQ(result.return_count, 0);

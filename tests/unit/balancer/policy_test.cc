@@ -70,7 +70,7 @@ TEST_P(PolicyTest, IdleOrEvenClusterMovesNothing) {
 }
 
 TEST_P(PolicyTest, SkewOnNodesThatAreNotBusyMovesNothing) {
-  EXPECT_EQ(CountActions(cluster_.Replay(MakeOscillationTrace(0.2, kForever), 30s)), 0);
+  EXPECT_EQ(CountActions(cluster_.Replay(MakeOscillationTrace(0.1, kForever), 30s)), 0);
   EXPECT_GT(cluster_.GetLoadImbalance(), 1.25);
 }
 
@@ -87,8 +87,9 @@ TEST_P(PolicyTest, NodesWithSpareCapacityIgnoreAShortSkewButBalanceASteadyOne) {
   EXPECT_EQ(CountActions(cluster_.Replay(MakeOscillationTrace(kLightCpu, kForever), 10s)), 0);
   cluster_.Replay(MakeUniformTrace(kLightCpu), 20s);
   const ReplayResult result = cluster_.Replay(MakeOscillationTrace(kLightCpu, kForever), 90s);
+  EXPECT_GT(result.move_count, 0);
   EXPECT_LE(ToSeconds(result.last_move_time), 30);
-  EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.4);  // That is 1.16 times the mean CPU time.
 }
 
 TEST_P(PolicyTest, GrowthOfADatasetThatIsBeingReadSplitsItButMovesNothing) {
@@ -141,13 +142,15 @@ TEST_P(PolicyTest, NewLeaderKeepsTheCooldownsOfRecentMoves) {
   const Trace trace = [&](Duration, std::vector<Cell>& cells) {
     for (const size_t index : hot_indexes) cells[index].cpu = 1.0 / hot_indexes.size();
   };
+  cluster_.Replay(KeepUnchanged, 2min);
   cluster_.ReplacePolicy(BalancerOptions());
-  const Duration interval = cluster_.Replay(trace, 30s).min_move_interval;
-  EXPECT_GE(interval / 1s, BalancerOptions().min_cooldown / 1s);
-  EXPECT_LT(interval / 1s, 30);
+  const ReplayResult result = cluster_.Replay(trace, 30s);
+  EXPECT_GT(result.move_count, 0);
+  EXPECT_EQ(result.return_count, 0);
 }
 
 TEST_P(PolicyTest, NewNodeReceivesItsShareOfTheEntries) {
+  cluster_.Replay(KeepUnchanged, 30s);  // Or the lower size cap would split the new partitions.
   cluster_.AddNode();
   const ReplayResult result = cluster_.Replay(KeepUnchanged, 30s);
   EXPECT_GE(cluster_.SumByShard(&Cell::entry_count).back(), 0.8 * 10e6 / (kNodeCount + 1));
@@ -288,14 +291,15 @@ TEST_P(LargeHotSpotTest, ReadsMoveDataOnlyOnceTheCopyIsAmortized) {
     std::ranges::copy(partition.cell_indexes, std::back_inserter(hot_indexes));
   }
   const Trace trace = [&](Duration, std::vector<Cell>& cells) {
+    for (Cell& cell : cells) cell.cpu = 4 * 0.2 / cells.size();
     for (const size_t index : hot_indexes) {
-      cells[index].cpu = 0.6 / hot_indexes.size();
+      cells[index].cpu = 0.4 / hot_indexes.size();
       cells[index].write_frames_per_second =
           GetParam() ? cells[index].cpu / TraceCluster::kCpuPerWrite : 0;
     }
   };
   EXPECT_EQ(cluster.Replay(trace, 20s).move_count > 0, GetParam());
-  cluster.Replay(trace, 60s);
+  cluster.Replay(trace, 2min);
   EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
 }
 

@@ -16,12 +16,14 @@ namespace {
 constexpr uint64_t kHashSeed = 7;
 constexpr Duration kCopyTimePerEntry = 2us;
 constexpr double kFollowerCpuPerWrite = 3e-6;
+constexpr double kIdleLoad = 0.004;            // Of heartbeats and confirmations.
 constexpr double kCpuPerSample = 32 * 9.5e-6;  // The most that the replicas' sampler has.
 
 pb::ShardLoad ScaleLoad(pb::ShardLoad load, double factor) {
   for (pb::PartitionLoad& partition : *load.mutable_partitions()) {
     partition.set_cpu(factor * partition.cpu());
   }
+  load.mutable_total()->set_cpu(factor * load.total().cpu());
   return load;
 }
 
@@ -89,6 +91,9 @@ void TraceCluster::AddCells(const std::vector<Cell>& cells) {
 void TraceCluster::AddNode() {
   const NodeId id = leaders_.size() + 1;
   leaders_[id] = id;
+  groups_[id].set_id(id);
+  groups_[id].set_preferred_leader(id);
+  hosts_.emplace_back();
 }
 
 void TraceCluster::SplitManually(const std::string& path) {
@@ -107,7 +112,7 @@ ReplayResult TraceCluster::Replay(const Trace& trace, Duration duration) {
     ClusterMap map;
     ReportTable reports;
     PublishState(map, reports);
-    const BalancerInput input{map, reports, kHashSeed, now_};
+    const BalancerInput input{map, reports, kHashSeed, now_, now_.time_since_epoch()};
     for (const BalancerAction& action : plan_ ? plan_(input) : policy_->PlanActions(input)) {
       ApplyAction(action);
     }
@@ -132,15 +137,60 @@ std::vector<double> TraceCluster::SumByShard(
   return sums;
 }
 
-double TraceCluster::GetLoadImbalance() const {
+TraceCluster::ServedLoad TraceCluster::ComputeServedLoad() const {
   const std::vector<double> shard_loads = SumByShard(&Cell::cpu);
-  std::vector<double> node_loads(leaders_.size());
+  ServedLoad served{std::vector<double>(leaders_.size()), std::vector<double>(leaders_.size(), 1)};
+  std::vector<double>& node_loads = served.node_loads;
   for (const auto& [shard, leader] : leaders_) node_loads[leader - 1] += shard_loads[shard - 1];
   for (const auto& [shard, share] : follower_shares_) {
     node_loads[leaders_.at(shard) - 1] -= share * shard_loads[shard - 1];
     node_loads[shard % leaders_.size()] += share * shard_loads[shard - 1];
   }
-  return ComputeImbalance(node_loads);
+  if (has_relays_) RelayHotShards(shard_loads, served);
+  const std::vector<double> write_rates = SumByShard(&Cell::write_frames_per_second);
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    for (const size_t offset : {1, 2}) {
+      node_loads[(index + offset) % hosts_.size()] += write_rates[index] * kFollowerCpuPerWrite;
+    }
+  }
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    node_loads[index] /= hosts_[index].speed * hosts_[index].core_share;
+  }
+  return served;
+}
+
+void TraceCluster::RelayHotShards(const std::vector<double>& shard_loads,
+                                  ServedLoad& served) const {
+  constexpr size_t kMaxPlanCount = 96;
+  constexpr double kMaxRelayCount = 125;
+  constexpr double kQuietNormalLoad = 0.075;  // Takes 40% of an event loop.
+  const std::vector<double> offered_loads = served.node_loads;
+  std::vector<size_t> indexes(leaders_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, std::greater(),
+                           [&](size_t index) { return shard_loads[index]; });
+  const double normal_load = std::max(shard_loads[indexes[indexes.size() / 2]], kQuietNormalLoad);
+  std::vector<size_t> relays;
+  for (size_t index = 0; index < offered_loads.size(); ++index) {
+    if (offered_loads[index] <= normal_load) relays.push_back(index);
+  }
+  indexes.resize(std::min(indexes.size(), kMaxPlanCount));
+  size_t next_relay = 0;
+  for (const size_t index : indexes) {
+    double& leader_load = served.node_loads[leaders_.at(index + kFirstShard) - 1];
+    if (leader_load <= 1.4 * normal_load || shard_loads[index] <= normal_load) continue;
+    const double excess = std::min(leader_load - 1.3 * normal_load, shard_loads[index]);
+    leader_load -= excess;
+    served.replica_shares[index] = 1 - excess / shard_loads[index];
+    const auto count = std::lround(std::clamp(excess / (0.2 * normal_load), 1.0, kMaxRelayCount));
+    for (int64_t relay = 0; relay < count; ++relay) {
+      served.node_loads[relays[next_relay++ % relays.size()]] += excess / count;
+    }
+  }
+}
+
+double TraceCluster::GetLoadImbalance() const {
+  return ComputeImbalance(ComputeServedLoad().node_loads);
 }
 
 double TraceCluster::GetSizeImbalance() const {
@@ -229,11 +279,7 @@ void TraceCluster::FinishMigrations() {
     Partition& partition = partitions_.at(migration.partition);
     const auto record = partition.migration_times.find(migration.destination);
     result_.return_count +=
-        record != partition.migration_times.end() && now_ - record->second < 60s;
-    if (partition.last_move) {
-      result_.min_move_interval = std::min(result_.min_move_interval, now_ - *partition.last_move);
-    }
-    partition.last_move = now_;
+        record != partition.migration_times.end() && now_ - record->second < kReturnWindow;
     ++result_.move_count;
     result_.last_move_time = now_ - replay_start_;
     partition.migration_times[partition.route.shard()] = now_;
@@ -242,6 +288,22 @@ void TraceCluster::FinishMigrations() {
     FinishAction(migration.action_id, true);
     return true;
   });
+}
+
+void TraceCluster::SetLeader(ShardId shard, NodeId leader) {
+  leaders_[shard] = leader;
+  groups_[shard].set_leader_override(leader);
+}
+
+void TraceCluster::ChangeLeader(const LeaderAction& change) {
+  pb::GroupRecord& group = groups_[change.shard];
+  change.ApplyTo(group, now_.time_since_epoch());
+  leadership_end_times_[{change.shard, leaders_[change.shard]}] = now_;
+  leaders_[change.shard] = GetDesiredLeader(group);
+  const auto record = leadership_end_times_.find({change.shard, leaders_[change.shard]});
+  result_.return_count +=
+      record != leadership_end_times_.end() && now_ - record->second < kReturnWindow;
+  ++result_.leader_change_count;
 }
 
 void TraceCluster::ApplyAction(const BalancerAction& action) {
@@ -255,10 +317,8 @@ void TraceCluster::ApplyAction(const BalancerAction& action) {
   } else if (const auto* merge = std::get_if<MergeAction>(&action.change)) {
     ++result_.merge_count;
     Merge(*merge);
-  } else if (std::holds_alternative<LeaderAction>(action.change)) {
-    ++result_.leader_change_count;
-    const auto [shard, leader] = std::get<LeaderAction>(action.change);
-    leaders_[shard] = leader == kNoNode ? shard : leader;
+  } else if (const auto* change = std::get_if<LeaderAction>(&action.change)) {
+    ChangeLeader(*change);
   }
   FinishAction(action.id, true);
 }
@@ -286,6 +346,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   const double noise = std::normal_distribution()(random_) * std::sqrt(usage.cpu * kCpuPerSample);
   load.set_follower_cpu(usage.follower_cpu);
   load.set_cpu(std::max(usage.cpu + noise, 0.0));
+  report.mutable_total()->set_cpu(report.total().cpu() + load.cpu());
 
   const auto plan_split = [&](double Cell::*weight, size_t piece_count, auto& output) {
     std::vector<WeightedKey> samples;
@@ -307,13 +368,24 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
 void TraceCluster::DescribeMigrations(const Partition& partition,
                                       std::map<ShardId, pb::ShardLoad>& loads) const {
   for (const auto& [shard, time] : partition.migration_times) {
-    if (now_ - time >= 60s) continue;
+    if (now_ - time >= kReturnWindow) continue;
     pb::DepartedPartition& record = *loads[shard].add_departures();
     record.set_directory_id(partition.route.directory_id());
     record.set_first_hash(partition.route.first_hash());
     record.set_last_hash(partition.route.last_hash());
     record.set_age_ms((now_ - time) / 1ms);
   }
+}
+
+// The curve is a fit to 150 servers under `peak`; see journal/planner.md.
+void TraceCluster::DescribeNode(NodeId node, double load, pb::NodeReport& report) {
+  load += kIdleLoad / hosts_[node - 1].core_share;
+  const double noise = std::normal_distribution(1.0, 0.05)(random_);
+  const double utilization = std::min(noise * 0.65 * std::pow(load / 0.22, 0.45), 1.0);
+  report.set_node(node);
+  report.mutable_load()->set_memory_limit_bytes(memory_limits_[node]);
+  report.mutable_load()->set_loop_utilization(utilization);
+  report.mutable_load()->set_core_wait_fraction(utilization * (1 - hosts_[node - 1].core_share));
 }
 
 void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
@@ -325,6 +397,7 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     DescribeMigrations(partition, loads);
   }
   const std::vector<double> entry_counts = SumByShard(&Cell::entry_count);
+  const ServedLoad served = ComputeServedLoad();
   std::map<NodeId, pb::NodeReport> node_reports;
   for (const auto& [shard, leader] : leaders_) {
     routes[shard].mutable_routes()->set_shard(shard);
@@ -334,25 +407,26 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     change.mutable_node()->set_up(true);
     change.mutable_node()->set_lifecycle(pb::NodeRecord::ACTIVE);
     map.ApplyChange(change);
-    change.mutable_group()->set_id(shard);
-    change.mutable_group()->set_preferred_leader(shard);
+    groups_[shard].clear_target_voters();
+    for (size_t offset = 0; offset < 3; ++offset) {
+      groups_[shard].add_target_voters((shard - 1 + offset) % leaders_.size() + 1);
+    }
+    *change.mutable_group() = groups_[shard];
     map.ApplyChange(change);
 
-    node_reports[shard].set_node(shard);
-    node_reports[shard].mutable_load()->set_memory_limit_bytes(memory_limits_[shard]);
+    DescribeNode(shard, served.node_loads[shard - 1], node_reports[shard]);
     if (now_ < election_times_[shard]) continue;
     pb::GroupReport& group = *node_reports[leader].add_groups();
     group.set_group(shard);
     group.mutable_observation()->set_leader(leader);
-    for (size_t offset = 0; offset < 3; ++offset) {
-      group.mutable_observation()->add_voters((shard - 1 + offset) % leaders_.size() + 1);
-    }
+    *group.mutable_observation()->mutable_voters() = groups_[shard].target_voters();
     pb::ShardSummary& summary = *group.mutable_summary();
     summary.set_can_import(std::ranges::count(migrations_, shard, &Migration::destination) == 0);
     summary.set_entry_count(std::llround(entry_counts[shard - kFirstShard]));
     summary.set_partition_count(routes[shard].routes().added_size());
     summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
     loads[shard].set_shard(shard);
+    loads[shard] = ScaleLoad(std::move(loads[shard]), served.replica_shares[shard - kFirstShard]);
     if (const auto share = follower_shares_.find(shard); share != follower_shares_.end()) {
       *node_reports[shard % leaders_.size() + 1].add_loads() =
           ScaleLoad(loads[shard], share->second);

@@ -11,28 +11,32 @@
 
 namespace ridgeway::balancer_test {
 
+inline constexpr Duration kReturnWindow = 5min;
+
 struct ReplayResult {
   size_t split_count = 0;
   size_t move_count = 0;
   size_t merge_count = 0;
   size_t leader_change_count = 0;
-  size_t return_count = 0;  // Moves to a shard that the partition left in the last 60 s.
-  Duration min_move_interval = Duration::max();  // Between two moves of one partition.
+  size_t return_count = 0;  // Of a partition or a leadership, within kReturnWindow.
   size_t refused_move_count = 0;
   Duration last_move_time{};
   double mean_imbalance = 0;  // Of the busiest node's load to the mean, over the steps.
 };
 
 // Replays traces against a policy. It models a shard for each node, with replicas on the next two
-// nodes, migrations that take time, and reports with sampling noise.
+// nodes, migrations that take time, reports with sampling noise, and hosts of different speeds.
 class TraceCluster {
  public:
   struct Partition {
     pb::Route route;
     std::vector<size_t> cell_indexes;
     std::map<ShardId, TimePoint> migration_times;
-    std::optional<TimePoint> last_move;
     TimePoint measurement_time;  // Earlier reports have no entry count for it.
+  };
+  struct Host {
+    double speed = 1;
+    double core_share = 1;  // Other processes take the rest of the event loop's core.
   };
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;
   using PlanFunction = std::function<std::vector<BalancerAction>(const BalancerInput&)>;
@@ -57,20 +61,24 @@ class TraceCluster {
   // Does what the leader of its shard does with a write-hot directory that is no boundary.
   void SplitHotDirectory(const std::string& path);
   void AddNode();
-  void SetLeader(ShardId shard, NodeId leader) { leaders_[shard] = leader; }
+  void SetLeader(ShardId shard, NodeId leader);
   void SetMemoryLimit(NodeId node, uint64_t limit_bytes) { memory_limits_[node] = limit_bytes; }
   // The node after the shard's own serves `share` of its load.
   void SetFollowerShare(ShardId shard, double share) { follower_shares_[shard] = share; }
+  void SetHost(NodeId node, const Host& host) { hosts_[node - 1] = host; }
+  // From now on, relays take the excess load of hot shards, as docs/hot-reads.md describes.
+  void EnableRelays() { has_relays_ = true; }
   void SplitManually(const std::string& path);
 
   const pb::BalancerHints& hints() const { return policy_->hints(); }
   const Partitions& partitions() const { return partitions_; }
+  NodeId GetLeader(ShardId shard) const { return leaders_.at(shard); }
   size_t CountFragments(const std::string& path) const;
 
   // Sums `get_value` over each shard's cells. Indexed by shard id minus 1.
   std::vector<double> SumByShard(const std::function<double(const Cell&)>& get_value) const;
 
-  // The ratios of the maximum to the mean.
+  // The ratios of the maximum to the mean. A node's load is relative to its host's capacity.
   double GetLoadImbalance() const;
   double GetSizeImbalance() const;
 
@@ -85,6 +93,15 @@ class TraceCluster {
     TimePoint end;
   };
 
+  struct ServedLoad {
+    std::vector<double> node_loads;      // Relative to each host's capacity.
+    std::vector<double> replica_shares;  // By shard: the part that relays do not serve.
+  };
+
+  ServedLoad ComputeServedLoad() const;
+  void RelayHotShards(const std::vector<double>& shard_loads, ServedLoad& served) const;
+  void DescribeNode(NodeId node, double load, pb::NodeReport& report);
+  void ChangeLeader(const LeaderAction& change);
   Partition& FindOwner(std::string_view directory, NameHash hash);
   Partition& PutPartition(const std::string& path, HashRange range, ShardId shard);
   void ReassignCells(const std::vector<size_t>& cell_indexes);
@@ -103,6 +120,10 @@ class TraceCluster {
   Partitions partitions_;
   std::map<std::string, EntryId> directory_ids_;
   std::map<ShardId, NodeId> leaders_;
+  std::map<ShardId, pb::GroupRecord> groups_;
+  std::map<std::pair<ShardId, NodeId>, TimePoint> leadership_end_times_;
+  std::vector<Host> hosts_;
+  bool has_relays_ = false;
   std::map<ShardId, TimePoint> election_times_;
   std::map<NodeId, uint64_t> memory_limits_;
   std::map<ShardId, double> follower_shares_;

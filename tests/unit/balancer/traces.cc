@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <random>
 
 namespace ridgeway::balancer_test {
@@ -55,6 +57,25 @@ Trace MakeOscillationTrace(double cpu, Duration swap_interval) {
     for (Cell& cell : cells) {
       cell.cpu = (1 - kHotShare) * cpu / cells.size();
       if (cell.dataset == hot_dataset) cell.cpu += kHotShare * cpu / normalizer / rank++;
+    }
+  };
+}
+
+Trace MakePeakTrace(double cpu) {
+  return [=](Duration time, std::vector<Cell>& cells) {
+    constexpr double kDirectoryCount = 600'000;
+    constexpr double kWritesPerCpuSecond = 6500;
+    const double top_cpu = 0.35 * cpu / (std::log(kDirectoryCount) + std::numbers::egamma);
+    const double uniform_cpu = 0.35 * cpu + top_cpu * std::log(kDirectoryCount / cells.size());
+    std::vector<size_t> ranks(cells.size());
+    std::iota(ranks.begin(), ranks.end(), 1);
+    std::ranges::shuffle(ranks, std::mt19937_64(time / 30s));
+    const size_t released_dataset = time / 60s % kDatasetCount;
+    for (size_t index = 0; index < cells.size(); ++index) {
+      Cell& cell = cells[index];
+      cell.cpu = uniform_cpu / cells.size() + top_cpu / ranks[index];
+      cell.write_frames_per_second = cell.cpu * kWritesPerCpuSecond;
+      if (cell.dataset == released_dataset) cell.cpu += 0.3 * cpu * kDatasetCount / cells.size();
     }
   };
 }

@@ -38,4 +38,8 @@ Trace MakeUniformTrace(double cpu);
 // over its cells. The rest is uniform.
 Trace MakeOscillationTrace(double cpu, Duration swap_interval);
 
+// The benchmark's `peak` without checkpoints. 30% of `cpu` reads one dataset, which changes every
+// minute. Half of the rest is uniform, and half follows Zipf's law, with new ranks every 30 s.
+Trace MakePeakTrace(double cpu);
+
 }  // namespace ridgeway::balancer_test

@@ -33,6 +33,14 @@ TEST(NodeConfigTest, AcceptsAByteOrderMarkAndCrlf) {
   EXPECT_EQ(config->memory_limit_mib, 512);
 }
 
+TEST(NodeConfigTest, ObsoleteCostFactorIsAccepted) {
+  EXPECT_TRUE(
+      ParseNodeConfig(
+          "data_directory = 'data'\ncredentials_file = 'node.pem'\nbalancer_cost_factor = 50\n",
+          "/etc")
+          .ok());
+}
+
 TEST(NodeConfigTest, ErrorsNameTheKey) {
   const std::pair<const char*, const char*> cases[] = {
       {"listen_adress = 'a:1'", "line 3: key \"listen_adress\" is unknown"},
@@ -41,7 +49,7 @@ TEST(NodeConfigTest, ErrorsNameTheKey) {
       {"seeds = [7]", "\"seeds\" must be a string"},
       {"nodes_per_host = 0", "\"nodes_per_host\" must be an integer from 1"},
       {"memory_limit_mib = '1G'", "\"memory_limit_mib\" must be an integer"},
-      {"balancer_cost_factor = 0", "\"balancer_cost_factor\" must be an integer from 1"},
+      {"balancer_write_capacity = 0", "\"balancer_write_capacity\" must be an integer from 1"},
       {"leader_leases = 1", "\"leader_leases\" must be true or false"},
       {"log_level = 'loud'", "\"log_level\" must be one of"},
       {"failure_domain = \"a\\nb\"", "\"failure_domain\" must not hold control"},

@@ -13,7 +13,7 @@ from .probes import create_directory_on_shard
 from .sessions import pause_nodes
 from .workers import Worker, run_workers
 
-COST_FACTOR = 50  # Makes a directory hot at about 330 writes a second.
+WRITE_CAPACITY = 1333  # Makes a directory hot at about 330 writes a second.
 SPLIT_TIMEOUT_S = 6
 FAULT_DURATION_S = 0.6
 
@@ -65,7 +65,7 @@ def wait_for_split(context: Context, leader: int, initial_count: float) -> int:
 def record_hot_splits(context: Context, network: PrivateNetwork) -> None:
     """The source gets no reply from one node, so a handover is still open when the fault starts."""
     cluster = context.cluster
-    cluster.restart_with_setting(f"balancer_cost_factor = {COST_FACTOR}")
+    cluster.restart_with_setting(f"balancer_write_capacity = {WRITE_CAPACITY}")
     directories = [f"{FLAT_ROOT}/hot-{inject_fault.__name__}" for inject_fault in FAULTS]
     for index, (directory, inject_fault) in enumerate(zip(directories, FAULTS)):
         shard = cluster.nodes[index % len(cluster.nodes)]

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "controller/balancer/cost_function.h"
 #include "controller/balancer/planning_round.h"
 
 // Removes the partitions that no longer pay for their routes.
@@ -15,9 +16,9 @@ using Shard = ClusterModel::Shard;
 constexpr size_t kMinRunningMergeCount = 2;
 // The destination copies them one after another.
 constexpr size_t kMaxJoinedCount = 32;
-// The delay before a merge falls with the shard's partition count, to its minimum at this count.
-constexpr double kCrowdedPartitionCount = kMaxPlannedPartitionCount / 4.0;
-constexpr double kNormalPartitionCount = 64;
+constexpr Duration kMinColdDuration = 30s;
+// The reason for a boundary that the balancer did not make is unknown, and may recur.
+constexpr int kForeignHorizonDivisor = 6;
 // Parts of the size cap. A split leaves pieces of about half, so neither undoes the other.
 constexpr double kSmallSize = 0.125;
 constexpr double kMaxMergedSize = 0.75;
@@ -25,21 +26,14 @@ constexpr double kMaxMergedSize = 0.75;
 // large parent would keep a partition for each child that was ever write-hot.
 constexpr double kNegligibleSize = 1.0 / 64;
 
-// How long the peak load of `partition` must have stayed low.
-Duration GetMergeDelay(const BalancerOptions& options, const Partition& partition, bool is_empty) {
-  const bool is_foreign = partition.history->origin == PartitionOrigin::kForeign;
-  if (is_empty && !is_foreign) return options.empty_merge_delay;
-  const double fraction = std::clamp((kCrowdedPartitionCount - partition.shard->partitions.size()) /
-                                         (kCrowdedPartitionCount - kNormalPartitionCount),
-                                     0.0, 1.0);
-  const Duration delay = is_foreign ? options.foreign_merge_delay : options.merge_delay;
-  return std::max(std::chrono::duration_cast<Duration>(delay * fraction),
-                  options.empty_merge_delay);
-}
-
+// A partition is expected to stay cold as long again as it has been.
 bool IsCold(PlanningRound& round, const Partition& partition, bool is_empty) {
-  return round.now() - partition.history->last_warm >=
-         GetMergeDelay(round.options(), partition, is_empty);
+  const Duration duration = round.now() - partition.history->last_warm;
+  if (duration < kMinColdDuration) return false;
+  if (partition.history->origin == PartitionOrigin::kForeign) {
+    return EvaluateMerge(partition, duration / kForeignHorizonDivisor) > 0;
+  }
+  return is_empty || EvaluateMerge(partition, duration) > 0;
 }
 
 // A split by size may leave a small remainder. Merging it would move data in an idle cluster.
@@ -56,15 +50,16 @@ bool CanGather(PlanningRound& round, std::span<const Partition> fragments,
                const Shard& destination) {
   const double entry_count = CountEntries(fragments);
   // Shards that are full of partitions, or of entries too, have no other way to get rid of some.
-  const bool has_space = destination.partitions.size() >= kCrowdedPartitionCount
-                             ? destination.CanStoreEntries()
-                             : round.CanAccept(destination, {entry_count});
+  const bool has_space = HasExcessRoutes(destination) ? destination.CanStoreEntries()
+                                                      : round.CanAccept(destination, {entry_count});
   if (!has_space || IsNeededForSize(fragments)) return false;
   for (size_t index = 0; index < fragments.size(); ++index) {
     const Partition& fragment = fragments[index];
+    // Merges must keep up with a series of hot directories, and an empty one has no data to move.
+    const bool may_return = entry_count == 0 || HasExcessRoutes(*fragment.shard);
     if ((index > 0 && fragments[index - 1].range().last + 1 != fragment.range().first) ||
-        !IsCold(round, fragment, entry_count == 0) || !round.IsMovable(fragment) ||
-        round.HasRecentlyLeft(fragment, fragment.range(), destination)) {
+        !IsCold(round, fragment, entry_count == 0) || !fragment.IsMovable() ||
+        (!may_return && round.HasRecentlyLeft(fragment, destination))) {
       return false;
     }
   }
@@ -81,7 +76,6 @@ void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shar
   for (Partition& fragment : fragments) {
     last_warm = std::max(last_warm, fragment.history->last_warm);
     fragment.is_locked = true;
-    round.StartCooldown(fragment);
   }
   const uint64_t action_id = round.AddAction(
       {.change = merge,
@@ -123,8 +117,7 @@ void JoinNeighbors(PlanningRound& round, std::span<Partition> fragments) {
     for (double entry_count = 0; count < std::min(fragments.size(), max_count); ++count) {
       entry_count += fragments[count].usage().entry_count;
       if (entry_count > kSmallSize * round.model().size_cap() ||
-          !IsCold(round, fragments[count], entry_count == 0) ||
-          !round.IsMovable(fragments[count])) {
+          !IsCold(round, fragments[count], entry_count == 0) || !fragments[count].IsMovable()) {
         break;
       }
     }
