@@ -35,7 +35,7 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   uint64_t memory_bytes = 0;
   for (const auto& [id, entry] : reports.nodes()) {
     for (const pb::GroupReport& group : entry->report.groups()) {
-      entry_count += group.summary().entry_count();
+      entry_count += group.summary().entry_count() + group.summary().trash_entry_count();
       memory_bytes += group.summary().memory_bytes();
     }
   }
