@@ -30,3 +30,9 @@ before its own disconnection signal does.
 Stalls after a kill grew during a long fault test, up to 684 ms. The history of one 184 ms stall and the logs showed that it
 came after the restart: the controller gave the leadership back to a node whose log matched, but which took another 169 ms to
 apply it. A follower with more than 1 MiB of unapplied entries now declines a transfer, and campaigns after the other voters.
+
+## A shorter timeout where it is safe
+
+A write waited at least 315 ms for a paused leader: 240 ms, and up to a third of that for the client's backoff. A fixed timeout of 120 ms would elect on hosts that stall for
+100 to 300 ms, and each election doubles the load of one node. Faster heartbeats would double the idle traffic. So a follower halves its timeout only after 30 s in which no two
+messages of its leader were 60 ms apart, and adds eight round trips. A leader that receives nothing still steps down after 240 ms.

@@ -70,3 +70,5 @@ whose other load changed between runs. The simulator does not model this.
 With a fixed limit of 2 ms, that rule broke isolation on loopback. In the setup of [core-sharing.md](core-sharing.md), the neighbours' lookup p99 was
 15.4 and 13.6 ms with it, against 4.9 and 3.1 without, although the overloaded shard's p50 fell from 84 and 54 ms to 18 and 25. So the limit is
 also an eighth of the round trip.
+
+The detector of hot directories and the queue's timer were later removed; see [checkpoint-start.md](checkpoint-start.md) and [write-deadline.md](write-deadline.md).
