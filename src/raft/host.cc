@@ -227,7 +227,7 @@ void HostImpl::FlushReplicas(std::vector<GroupId>& groups, TimePoint (HostedRepl
 }
 
 void HostImpl::StartReads(std::vector<GroupId>& groups) {
-  Duration round_trip = options.tick_interval;
+  round_trip = options.tick_interval;
   for (const GroupId id : groups) {
     const HostedReplica* replica = directory_.FindReplica(id);
     if (replica != nullptr) round_trip = std::min(round_trip, replica->GetReadRoundTrip());

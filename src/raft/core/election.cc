@@ -189,11 +189,13 @@ void Election::QueryMembership() {
 }
 
 // A needless election doubles the load of one node. So the timeout is halved only where neither the
-// hosts nor the network have recently delayed a heartbeat.
+// hosts nor the network have recently delayed a heartbeat. Long round trips have long tails.
 Duration Election::GetLeaderTimeout() const {
-  const bool is_halved =
-      !state_.options.use_leader_leases && leader_contact_time_ >= last_gap_time_ + kGapLifetime;
-  return state_.options.election_timeout / (is_halved ? 2 : 1);
+  const Duration max_timeout = state_.options.election_timeout;
+  if (state_.options.use_leader_leases || leader_contact_time_ < last_gap_time_ + kGapLifetime) {
+    return max_timeout;
+  }
+  return std::min(max_timeout / 2 + 8 * state_.conditions.round_trip, max_timeout);
 }
 
 // The limit is below the election timeout, since the followers' last contacts differ a little.

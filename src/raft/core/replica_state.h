@@ -31,6 +31,7 @@ struct Conditions {
   bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
+  Duration round_trip{};  // Of the node's last read rounds. 0 if it has confirmed no read.
 };
 
 inline EntryView ViewEntry(const LogEntry& entry) {

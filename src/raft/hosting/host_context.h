@@ -56,6 +56,7 @@ class HostContext {
   bool is_disk_stalled = false;
   bool is_disk_slow = false;  // A recent sync took half of Options::disk_stall_timeout.
   TimePoint suspicion_time;   // See Conditions.
+  Duration round_trip{};      // See Conditions.
 };
 
 }  // namespace ridgeway::raft

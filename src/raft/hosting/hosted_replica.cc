@@ -194,6 +194,7 @@ void HostedReplica::UpdateConditions() {
   conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
                                   GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.suspicion_time = GetHost().suspicion_time;
+  conditions.round_trip = GetHost().round_trip;
 }
 
 bool HostedReplica::CanApply() const {

@@ -178,6 +178,26 @@ TEST(LeaderTimeoutTest, WriteWaits200MillisecondsAtMostOnASteadyNetwork) {
   }
 }
 
+TEST(LeaderTimeoutTest, FirstStallOnASlowNetworkCausesNoElection) {
+  Scenario test;
+  for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+    test.MkdirOnShard(fmt::format("/{}", shard), shard);
+  }
+  test.simulator().GetNetwork().GetConditions() = {.min_latency = 10ms, .max_latency = 10ms};
+  for (int index = 0; index < 300; ++index) {
+    const std::string path = fmt::format("/{}/missing", 1 + index % Scenario::kShardCount);
+    ASSERT_EQ(test.Lookup(path), ErrorCode::kNotFound);
+  }
+  test.simulator().RunFor(31s);
+  const uint64_t term_sum = SumTerms(test);
+  {
+    const ScopedFault fault(test, Fault::kPause, test.GetLeaderIndex(kShard));
+    test.simulator().RunFor(190ms);
+  }
+  test.simulator().RunFor(1s);
+  EXPECT_EQ(SumTerms(test), term_sum);
+}
+
 TEST(LeaderTimeoutTest, LongStallAfterShortOnesCausesNoElection) {
   Scenario test;
   Machine& leader = test.GetLeaderMachine(kShard);
