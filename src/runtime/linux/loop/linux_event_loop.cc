@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -41,9 +42,11 @@ class CallbackWatcher final : public LinuxEventLoop::Watcher {
 };
 
 std::mt19937_64 CreateRandomGenerator() {
-  // The default source executes CPUID and RDSEED, which take 70 µs in a virtual machine.
-  std::random_device device("getentropy");
-  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  // The default std::random_device executes CPUID and RDSEED, which take 70 µs in a virtual
+  // machine, and conda's libstdc++ refuses the token "getentropy".
+  std::array<uint32_t, 6> entropy{};
+  RIDGEWAY_CHECK(getentropy(entropy.data(), sizeof(entropy)) == 0);
+  std::seed_seq seed(entropy.begin(), entropy.end());
   return std::mt19937_64(seed);
 }
 
