@@ -1,4 +1,4 @@
-"""A read-only fsspec file system, whose results equal those of the installed LocalFileSystem.
+"""An fsspec file system, whose results equal those of the installed LocalFileSystem.
 
 As there, a returned path starts with the caller's spelling of the root, such as "/a//b/.".
 """
@@ -13,11 +13,13 @@ import posixpath
 import re
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
-from typing import Any, NoReturn
+from typing import Any
 
 import fsspec
 
 from ridgeway import Client, Entry
+from ridgeway._contents import Contents, FileReader, FileWriter
+from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
 _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__)] < [2023, 9]
@@ -51,27 +53,37 @@ def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
 
 
 class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
-    """Makes `config` absolute before fsspec records it, for its instance cache and for pickles."""
+    """Makes local paths absolute before fsspec records them, for its cache and for pickles."""
 
     def __call__(cls, config: str | os.PathLike[str] | None = None, timeout: float | None = None,
+                 object_store: ObjectStore | str | os.PathLike[str] | None = None,
                  **options: Any) -> Any:
         if config is None:
             config = os.environ.get("RIDGEWAY_CONFIG")
+        if object_store is None:
+            object_store = os.environ.get("RIDGEWAY_OBJECT_STORE") or None
+        if isinstance(object_store, (str, os.PathLike)) and "://" not in os.fspath(object_store):
+            object_store = os.path.abspath(os.path.expanduser(object_store))
         return super().__call__(config=config and os.path.abspath(config), timeout=timeout,
-                                **options)
+                                object_store=object_store, **options)
 
 
 class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
-    """Names and attributes under ridgeway:// URLs. The service stores no file data to open."""
+    """Serves ridgeway:// URLs. Without an object store, it is read-only and opens no file."""
 
     protocol = "ridgeway"
     root_marker = "/"
 
     def __init__(self, config: str | None = None, timeout: float | None = None,
-                 **options: Any) -> None:
-        """`config` and `timeout` are those of ridgeway.Client."""
+                 object_store: ObjectStore | str | None = None, **options: Any) -> None:
+        """`config` and `timeout` are those of ridgeway.Client.
+
+        `object_store` holds the contents of the files. A string is the URL of an FsspecObjectStore.
+        """
         super().__init__(**options)
         self.client = Client(config, timeout)
+        self.object_store = (FsspecObjectStore(object_store) if isinstance(object_store, str)
+                             else object_store)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -266,13 +278,122 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         sizes = {name: item["size"] for name, item in items.items()}
         return sum(sizes.values()) if total else sizes
 
-    def _open(self, path: str, *arguments: Any, **options: Any) -> NoReturn:
-        raise OSError(errno.ENOTSUP, "Ridgeway stores locations, not file data; see info()", path)
+    def _check_writable(self, path: Any) -> ObjectStore:
+        if self.object_store is None:
+            raise OSError(errno.EROFS, "the file system is read-only without an object_store", path)
+        return self.object_store
 
-    def _refuse_write(self, path: Any = None, *arguments: Any, **options: Any) -> NoReturn:
-        raise OSError(errno.EROFS, "the file system is read-only; use ridgeway.Client", path)
+    def _get_contents(self, path: str) -> Contents:
+        if self.object_store is None:
+            raise OSError(errno.ENOTSUP,
+                          "Ridgeway stores locations, not file data; pass an object_store", path)
+        path = self._strip_protocol(path)
+        return Contents(self.object_store, path, self.client.lookup(path))
 
-    mkdir = makedirs = rmdir = rm = rm_file = mv = cp_file = touch = _refuse_write
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+        if mode == "rb":
+            return FileReader(self, path, self._get_contents(path), **options)
+        store = self._check_writable(path)
+        if mode not in ("wb", "xb", "ab"):
+            raise ValueError(f"mode {mode!r} is not supported; use r, w, x or a")
+        if mode == "xb" and self.exists(path):
+            raise FileExistsError(errno.EEXIST, "File exists", path)
+        contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
+        writer = FileWriter(self, store, path, mode, autocommit)
+        if contents is not None:
+            writer.copy_from(contents)
+        return writer
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None,
+                 **options: Any) -> bytes:
+        """Takes one lookup, and reads only the requested bytes."""
+        return self._get_contents(path).read_range(start, end)
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
+            file.write(value)
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        """Copies the bytes, because a location has only one owner."""
+        self._check_writable(path2)
+        try:
+            contents = self._get_contents(path1)
+        except IsADirectoryError:
+            return self.makedirs(path2, exist_ok=True)
+        with self.open(path2, "wb") as file:
+            file.copy_from(contents)
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        self._check_writable(path)
+        if truncate or not self.exists(path):
+            self.pipe_file(path, b"", mode="overwrite" if truncate else "create")
+        else:
+            self.client.update(self._strip_protocol(path))
+
+    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
+        self._check_writable(path)
+        self.client.mkdir(self._strip_protocol(path), parents=create_parents)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        self._check_writable(path)
+        self.client.mkdir(self._strip_protocol(path), parents=True, exist_ok=exist_ok)
+
+    def rmdir(self, path: str) -> None:
+        self._check_writable(path)
+        self.client.rmdir(self._strip_protocol(path))
+
+    def rm_file(self, path: str) -> None:
+        self._check_writable(path)
+        self.client.delete(self._strip_protocol(path))
+
+    def _is_pattern(self, path: Any) -> bool:
+        """An existing path stands for itself, even if it has a wildcard character."""
+        return bool(_WILDCARD.search(self._strip_protocol(path))) and not self.exists(path)
+
+    def _expand_patterns(self, paths: Any) -> list[str]:
+        return [match for path in (paths if isinstance(paths, list) else [paths])
+                for match in (self.expand_path(self._strip_protocol(path)) if self._is_pattern(path)
+                              else [self._strip_protocol(path)])]
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """With `recursive` and no `maxdepth`, moves a directory to the trash, as remove_tree does."""
+        self._check_writable(path)
+        is_limited = recursive and maxdepth is not None
+        paths = sorted(set(self.expand_path(path, recursive, maxdepth) if is_limited
+                           else self._expand_patterns(path)), reverse=True)
+        for name, result in zip(paths, self.client.delete_many(paths)):
+            if not isinstance(result, IsADirectoryError):
+                if isinstance(result, OSError):
+                    raise result
+            elif recursive and not is_limited:
+                self.client.remove_tree(name)
+            elif not is_limited or not list(self.client.list(name, limit=1)):
+                self.client.rmdir(name)
+
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None,
+           **options: Any) -> None:
+        """Renames each source atomically. It moves into `path2` if that is a directory."""
+        self._check_writable(path1)
+        if maxdepth is not None:
+            raise ValueError("mv renames whole directories, so it takes no maxdepth")
+        sources = self._expand_patterns(path1)
+        target = self._strip_protocol(path2)
+        if isinstance(path2, list):
+            destinations = target
+        elif (isinstance(path1, list) or self._is_pattern(path1) or str(path2).endswith("/")
+              or (sources != [target] and self.isdir(target))):
+            destinations = [posixpath.join(target, posixpath.basename(name)) for name in sources]
+        else:
+            destinations = [target]
+        if not len(sources) == len(destinations) == len(set(destinations)):
+            raise ValueError(f"mv needs a different destination for each of {len(sources)} sources")
+        for source, destination in zip(sources, destinations):
+            try:
+                self.client.rename(source, destination, replace=True)
+            except FileNotFoundError:
+                self.client.lookup(source)  # Raises if it is the source that is missing.
+                self.makedirs(posixpath.dirname(destination), exist_ok=True)
+                self.client.rename(source, destination, replace=True)
 
 
 fsspec.register_implementation("ridgeway", RidgewayFileSystem, clobber=True)

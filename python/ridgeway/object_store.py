@@ -1,0 +1,112 @@
+"""The storage of file contents, for the fsspec file system. The service stores only locations."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import posixpath
+import secrets
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+import fsspec
+from fsspec.implementations.local import LocalFileSystem
+
+from ridgeway import Location
+
+
+class ObjectWriter(Protocol):
+    """Receives the bytes of one new object."""
+
+    def write(self, data: bytes) -> object:
+        """Appends all of `data`."""
+
+    def close(self) -> None:
+        """Returns when the object is durable and every reader can read it."""
+
+
+class ObjectStore(Protocol):
+    """Maps a location to immutable bytes. It must be picklable to reach a worker process."""
+
+    def read_range(self, location: Location, start: int, end: int) -> bytes:
+        """Returns the bytes from offset `start` to before `end`."""
+
+    def get_size(self, location: Location) -> int:
+        """Is called only for a file that has several locations."""
+
+    def create_object(self) -> tuple[Location, ObjectWriter]:
+        """Starts an object at a location that no other object has or had."""
+
+    def delete_object(self, location: Location) -> None:
+        """Succeeds if the object does not exist."""
+
+
+class _SyncingWriter:
+    """Writes a new local file, and syncs it and the directories that lead to it."""
+
+    def __init__(self, path: str) -> None:
+        self._changed_directories = [os.path.dirname(path)]
+        while not os.path.isdir(self._changed_directories[-1]):
+            self._changed_directories.append(os.path.dirname(self._changed_directories[-1]))
+        os.makedirs(self._changed_directories[0], exist_ok=True)
+        self._file = open(path, "xb")
+
+    def write(self, data: bytes) -> int:
+        return self._file.write(data)
+
+    def close(self) -> None:
+        with self._file:
+            self._file.flush()
+            os.fsync(self._file.fileno())
+        for directory in self._changed_directories:
+            descriptor = os.open(directory, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+
+class FsspecObjectStore:
+    """Keeps each object in one file of any fsspec file system."""
+
+    def __init__(self, url: str | os.PathLike[str], servers: Sequence[int] = (0,),
+                 **storage_options: Any) -> None:
+        """`url` is a directory, or a format string whose path has {object} and optionally {server}.
+
+        A new object gets one of `servers` at random. `storage_options` go to the file system.
+        """
+        if not servers:
+            raise ValueError("servers must not be empty")
+        self._servers = tuple(servers)
+        self._file_system, path = fsspec.core.url_to_fs(os.fspath(url), **storage_options)
+        if "{object" not in path:
+            directory = path.replace("{", "{{").replace("}", "}}")
+            path = posixpath.join(directory, "{server}/{group:03x}/{object}")
+        self._path_format: str = path
+        self._get_path(Location(0, 0))  # Raises for a malformed format string.
+
+    def _get_path(self, location: Location) -> str:
+        server, object_id = location
+        return self._path_format.format(server=server, object=object_id, group=object_id % 4096)
+
+    def read_range(self, location: Location, start: int, end: int) -> bytes:
+        return self._file_system.cat_file(self._get_path(location), start=start, end=end)
+
+    def get_size(self, location: Location) -> int:
+        return self._file_system.size(self._get_path(location))
+
+    def create_object(self) -> tuple[Location, ObjectWriter]:
+        # Among billions of random 63-bit ids, some are equal.
+        while True:
+            location = Location(secrets.choice(self._servers), secrets.randbits(63))
+            path = self._get_path(location)
+            if not self._file_system.exists(path):
+                break
+        if isinstance(self._file_system, LocalFileSystem):
+            return location, _SyncingWriter(path)
+        self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
+        return location, self._file_system.open(path, "wb")
+
+    def delete_object(self, location: Location) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._file_system.rm_file(self._get_path(location))
