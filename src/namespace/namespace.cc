@@ -122,13 +122,7 @@ Partition Namespace::ExtractPartition(Partition& partition) {
   return partitions_.Extract(partition);
 }
 
-void Namespace::InsertTrashRoot() {
-  const EntryId id = GetTrashRootId(shard_);
-  partitions_.Insert({.prefix = FormatTrashRootPath(shard_),
-                      .directory_id = id,
-                      .directory_key = id,
-                      .version = kTrashRootVersion});
-}
+void Namespace::InsertTrashRoot() { partitions_.Insert(MakeTrashRoot(shard_)); }
 
 bool Namespace::HasTrash() const {
   return partitions_.trash_size() > 1 || !store_.IsEmpty({GetTrashRootId(shard_)});

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
-#include "base/path.h"
+#include "base/trash_path.h"
 #include "namespace/nesting.h"
 #include "namespace/relative_paths.h"
 #include "namespace/repartition.h"
@@ -112,6 +112,7 @@ void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
   const AddressedSlot slot(name_space, entry);
   if (!slot.has_addressed_entry()) return;
   ExtractEntry(name_space, slot);
+  name_space.RecordTrashChange(slot.path);
   if (slot.is_directory() && !slot.is_delegated()) {
     name_space.store().AddGarbage(GarbageKind::kMigrated, {slot.entry.children_key});
   }
@@ -119,6 +120,19 @@ void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
 
 void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
                      bool may_rename_others) {
+  int64_t ancestor_mtime_ns = attach.mtime_ns();
+  if (attach.entry().directory_id() == GetTrashRootId(name_space.shard())) {
+    const std::string path =
+        JoinPath(name_space.GetTrashRoot().prefix, attach.entry().relative_path());
+    const std::optional<TrashPath> trashed = ParseTrashPath(path);
+    if (!trashed || !trashed->IsInTree()) return;
+    RIDGEWAY_COVER("recovery.attached_in_trash");
+    // The ancestors are the tree's chain, whose time is that of the removal.
+    const auto removal_time_us = static_cast<int64_t>(trashed->id.number);
+    ancestor_mtime_ns = std::min(removal_time_us, INT64_MAX / 1000) * 1000;
+    name_space.AllocateTrashId(removal_time_us);  // No later tree gets this number.
+    name_space.RecordTrashChange(path);
+  }
   // Each iteration vacates or creates one component.
   while (true) {
     const AddressedSlot slot(name_space, attach.entry());
@@ -130,7 +144,7 @@ void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
     } else if (!slot.is_last_component()) {
       RIDGEWAY_COVER("recovery.ancestor_created");
       const EntryId id = name_space.AllocateId();
-      name_space.PutEntry(partition, slot.key, MakeDirectory(id, id, attach.mtime_ns()));
+      name_space.PutEntry(partition, slot.key, MakeDirectory(id, id, ancestor_mtime_ns));
     } else {
       StoredEntry directory =
           MakeDirectory(attach.entry().id(), attach.directory_key(), attach.mtime_ns());

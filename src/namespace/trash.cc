@@ -40,6 +40,14 @@ std::string FollowChain(const EntryTree& tree, StoredEntry directory, std::strin
 
 }  // namespace
 
+Partition MakeTrashRoot(ShardId shard) {
+  const EntryId id = GetTrashRootId(shard);
+  return {.prefix = FormatTrashRootPath(shard),
+          .directory_id = id,
+          .directory_key = id,
+          .version = kTrashRootVersion};
+}
+
 void MoveEntryToTrash(Namespace& name_space, const EntrySlot& source, std::string_view trash_path,
                       int64_t removed_at_ns) {
   Partition& root = name_space.GetTrashRoot();

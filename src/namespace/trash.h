@@ -14,6 +14,9 @@
 // own entry is the one record of it: a restore renames that entry, and a purge removes it.
 namespace ridgeway {
 
+// The initial partition /../trash-SHARD.
+Partition MakeTrashRoot(ShardId shard);
+
 // Moves the entry of the directory in `source` to `trash_path`. The directory is delegated, or has
 // no boundary below it. Its descendants stay where they are.
 void MoveEntryToTrash(Namespace& name_space, const EntrySlot& source, std::string_view trash_path,

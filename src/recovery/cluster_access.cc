@@ -8,6 +8,7 @@ namespace ridgeway::recovery {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kReportInterval = 10s;
 
 }  // namespace
 
@@ -33,9 +34,13 @@ Result<pb::ShardAdminReply> ClusterAccess::CallShard(ShardId shard, pb::ShardAdm
 }
 
 Status ClusterAccess::RetryUntilAvailable(absl::FunctionRef<Status()> attempt, Duration timeout) {
+  TimePoint report_time = Now() + kReportInterval;
   for (const TimePoint deadline = Now() + timeout;; Sleep(kRetryInterval)) {
     Status status = attempt();
     if (status.code() != ErrorCode::kUnavailable || Now() >= deadline) return status;
+    if (Now() < report_time) continue;
+    ReportProgress("still waiting: " + status.message());
+    report_time = Now() + kReportInterval;
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
+#include "base/path.h"
 #include "recovery/duplicate_ids.h"
 #include "recovery/inventory_cut.h"
 #include "shard/recovery/id_set.h"
@@ -26,8 +27,8 @@ constexpr size_t kMaxRequestBytes = 256 << 10;
 // no plan depends on the effect of another, and the last round verifies the result.
 class Reconciler {
  public:
-  Reconciler(ClusterAccess& cluster, ReconciliationReport& report)
-      : cluster_(cluster), report_(report) {}
+  Reconciler(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report)
+      : cluster_(cluster), final_step_(final_step), report_(report) {}
 
   Status Run() {
     for (size_t round_count = 0; phase_ != Phase::kDone; ++round_count) {
@@ -129,7 +130,8 @@ class Reconciler {
       const pb::ShardInventory& inventory = graph.inventories()[shard - kFirstShard];
       auto& summary = report_.shards[shard] = {inventory.recovery().last_write_time_us()};
       for (const pb::Partition& partition : inventory.space().partitions()) {
-        summary.prefixes.insert(partition.route().prefix());
+        if (!IsTrashPath(partition.route().prefix()))
+          summary.prefixes.insert(partition.route().prefix());
       }
     }
     uint64_t published_version = 0;
@@ -138,6 +140,7 @@ class Reconciler {
       published_version = std::max(published_version, reply->replica_probe().route_version());
     }
     RIDGEWAY_RETURN_IF_ERROR(ExecutePlan(PlanRouteReset(graph, published_version)));
+    RIDGEWAY_RETURN_IF_ERROR(final_step_(offline_shards_));
     return ExecuteAndAdvance(plan, Phase::kDone);
   }
 
@@ -168,6 +171,7 @@ class Reconciler {
   }
 
   ClusterAccess& cluster_;
+  const FinalStep final_step_;
   ReconciliationReport& report_;
   Phase phase_ = Phase::kDeliverCommits;
   std::set<ShardId> offline_shards_;
@@ -177,8 +181,8 @@ class Reconciler {
 
 }  // namespace
 
-Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report) {
-  return Reconciler(cluster, report).Run();
+Status Reconcile(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report) {
+  return Reconciler(cluster, final_step, report).Run();
 }
 
 }  // namespace ridgeway::recovery

@@ -20,9 +20,12 @@ struct ReconciliationReport {
   uint64_t duplicate_count = 0;  // Of the entries that were removed, since another shard has them.
 };
 
+// Gets the offline shards when their entries are final, before they serve. It may run repeatedly.
+using FinalStep = absl::FunctionRef<Status(const std::set<ShardId>&)>;
+
 // Repairs the offline shards until they form one valid tree with the others, which keep serving,
 // and then puts them online. Needs a leader for every shard. A new call continues an interrupted
 // one. After an error, `report` has the findings so far.
-Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report);
+Status Reconcile(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report);
 
 }  // namespace ridgeway::recovery

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
-#include "base/path.h"
+#include "base/trash_path.h"
 #include "protocol/frame.h"
 #include "recovery/repair_plan.h"
 
@@ -31,6 +31,9 @@ class TreeRepairer {
 
   RepairPlan Run() && {
     VisitTree(kRootId, "/");
+    for (const pb::ShardInventory& inventory : graph_.inventories()) {
+      VisitTree(GetTrashRootId(inventory.shard()), FormatTrashRootPath(inventory.shard()));
+    }
     if (plan_.repairs.empty()) AttachOrphans();
     if (plan_.repairs.empty()) BreakCycle();
     return std::move(plan_);
@@ -154,6 +157,8 @@ class TreeRepairer {
   // An online shard knows that it has no such entry.
   bool CanAttachAtPrefix(const BoundaryDirectory& orphan) const {
     if (!FindOwner(GetPrefix(orphan)).is_offline) return false;
+    // An offline shard may have missed a restore, and the trash would then purge a live tree.
+    if (IsTrashPath(GetPrefix(orphan)) && !orphan.HasOnlineCopy()) return false;
     const auto occupant = directories_by_path_.find(GetPrefix(orphan));
     return occupant == directories_by_path_.end() ||
            (orphan.HasOnlineCopy() && !occupant->second->HasOnlineCopy());

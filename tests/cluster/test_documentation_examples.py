@@ -15,6 +15,7 @@ import sys
 import pytest
 import ridgeway
 
+from disaster import Disaster
 from documentation import Page
 from local_cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, run_program
 from write_load import run_write_load
@@ -181,6 +182,16 @@ def test_backup_and_restore(create_cluster):
     create_dataset(cluster)
     run_operation("Back up and restore", cluster, {"new-cluster.toml": new_cluster.config_path})
     assert new_cluster.export_entries() == cluster.export_entries()
+
+
+def test_recover_a_shard(create_cluster):
+    disaster = Disaster(create_cluster(node_count=5))
+    expected_entries = disaster.cluster.export_entries()
+    disaster.stop_survivor()
+    disaster.lose_majority()
+    groups = " ".join(map(str, disaster.get_groups_without_majority()))
+    run_operation("Recover a shard", disaster.cluster, {"0 2": groups})
+    assert disaster.cluster.export_entries() == expected_entries
 
 
 def test_drain_and_remove(create_cluster):

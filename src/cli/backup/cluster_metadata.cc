@@ -57,6 +57,9 @@ Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& 
   pb::BackupMetadata metadata;
   metadata.set_cluster_id(cut.cluster_id());
   *metadata.mutable_ids() = GetIdUsage(cut);
+  for (const ClusterCut::Shard& shard : cut.shards()) {
+    if (shard.is_skipped) metadata.add_skipped_shards(shard.id);
+  }
   *metadata.mutable_security() = std::move(*reply.mutable_security_state());
   return metadata;
 }

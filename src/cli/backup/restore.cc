@@ -153,6 +153,10 @@ Result<EntryCounts> RestoreBackup(Session& session, const std::string& file_path
         "warning: a backup of release 0.1.0 has no revocations; repeat each 'ridgeway credentials "
         "revoke' in a new cluster");
   }
+  if (!metadata.skipped_shards().empty()) {
+    PrintMessage(fmt::format("warning: the backup lacks the entries of shards {}",
+                             fmt::join(metadata.skipped_shards(), ", ")));
+  }
   if (request.verify_only) {
     if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
     return VerifyBackup(file_path, scope, nullptr);

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/backup/backup_reader.h"
@@ -9,6 +11,7 @@
 #include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "cli/wait.h"
 #include "protocol/frame.h"
 
 namespace ridgeway {
@@ -16,6 +19,7 @@ namespace {
 
 struct BackupArguments {
   std::string file_path;
+  bool skips_unavailable = false;
   RestoreRequest restore;
 };
 
@@ -34,19 +38,44 @@ Status PrintSummary(const Session& session, std::string_view verb, const EntryCo
                   counts.directory_count, trash_text, FormatByteCount(size_bytes), elapsed_s));
 }
 
+Result<std::unique_ptr<ClusterCut>> BeginBackupCut(Session& session, bool skips_unavailable) {
+  if (skips_unavailable) {
+    // An election is no reason to skip a shard.
+    const auto is_serving = [&] {
+      const Result<pb::StatusReply> status = session.GetClusterStatus();
+      return status.ok() && status->serving();
+    };
+    WaitUntil(is_serving, /*timeout=*/2s);
+    return ClusterCut::Begin(session, IsShardServing);
+  }
+  Result<std::unique_ptr<ClusterCut>> cut = ClusterCut::Begin(session);
+  if (cut.code() != ErrorCode::kUnavailable) return cut;
+  return Status(cut.code(), cut.status().message() +
+                                "; --skip-unavailable leaves out the shards that do not serve");
+}
+
+Status WalkAvailableShards(ClusterCut& cut, const pb::BackupMetadata& metadata, CutVisitor visit) {
+  if (metadata.skipped_shards().empty()) return WalkCut(cut, visit);
+  RIDGEWAY_ASSIGN_OR_RETURN(incomplete_paths, WalkPartialCut(cut, visit));
+  PrintMessage(fmt::format("warning: the backup skips shards {}, and lacks entries in and below:",
+                           fmt::join(metadata.skipped_shards(), ", ")));
+  for (const std::string& path : incomplete_paths) PrintMessage("  " + QuoteText(path));
+  return Status();
+}
+
 Status RunBackup(Session& session, const BackupArguments& arguments) {
   if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
   RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
   ProgressBar progress("backup", 0);
   RIDGEWAY_ASSIGN_OR_RETURN(garbage_positions, CollectGarbagePositions(session));
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, arguments.skips_unavailable));
   RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
   EntryCounts counts;
   uint64_t long_path_count = 0;
-  RIDGEWAY_RETURN_IF_ERROR(
-      WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+  RIDGEWAY_RETURN_IF_ERROR(WalkAvailableShards(
+      *cut, metadata, [&](std::string_view directory, std::string_view name, const Entry& entry) {
         counts.AddEntry(entry.type, IsTrashPath(directory));
         progress.AddEntries(1);
         if (directory.size() + 1 + name.size() > kMaxScanPathBytes) ++long_path_count;
@@ -81,7 +110,9 @@ void AddBackupCommands(Command& root) {
   const auto arguments = std::make_shared<BackupArguments>();
   root.AddCommand("backup", "Write a consistent cut of the namespace to a file", arguments,
                   RunBackup)
-      .AddText("file", arguments->file_path, "The file to create or replace", Presence::kRequired);
+      .AddText("file", arguments->file_path, "The file to create or replace", Presence::kRequired)
+      .AddFlag("--skip-unavailable", arguments->skips_unavailable,
+               "Leave out the shards that do not serve");
   root.AddCommand("restore", "Verify a backup and create its entries", arguments, RunRestore)
       .AddText("file", arguments->file_path, "A file that backup wrote", Presence::kRequired)
       .AddFlag("--verify-only", arguments->restore.verify_only,

@@ -4,10 +4,12 @@
 #include "base/errors.h"
 #include "cli/commands/check_command.h"
 #include "cli/commands/commands.h"
+#include "cli/garbage/recovery_guard.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "cli/parsing.h"
 #include "cli/remote_cluster.h"
+#include "raft/incarnation.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
 
@@ -17,6 +19,7 @@ namespace {
 using recovery::Finding;
 
 constexpr size_t kMaxPrintedDirectoryCount = 20;
+constexpr Duration kElectionTimeout = 60s;
 
 struct RecoverArguments {
   std::set<GroupId> groups;
@@ -114,21 +117,61 @@ std::string FormatText(const RecoveryResult& result) {
   return text + (result.check ? result.check->text : "");
 }
 
-Status ListUnavailableShards(RemoteCluster& cluster, RecoveryResult& result) {
+bool HasRunningMajority(const pb::StatusReply& status, const pb::GroupStatus& group) {
+  const auto is_running_voter = [&](const pb::NodeStatus& node) {
+    return node.state() != pb::NODE_STATE_DOWN &&
+           std::ranges::count(group.replicas(), node.id()) > 0;
+  };
+  return 2 * std::ranges::count_if(status.nodes(), is_running_voter) > group.replicas_size();
+}
+
+// Fails with unavailable while a shard that has a majority elects its leader.
+Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& reformed_groups,
+                             RecoveryResult& result) {
   RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
+  result.leaderless_shards.clear();
+  result.offline_shards.clear();
   for (const pb::GroupStatus& shard : status.shards()) {
-    if (shard.leader() == kNoNode) result.leaderless_shards.push_back(shard.id());
     if (shard.summary().is_offline()) result.offline_shards.push_back(shard.id());
+    if (shard.leader() != kNoNode) continue;
+    if (reformed_groups.contains(shard.id()) || HasRunningMajority(status, shard)) {
+      return Status(ErrorCode::kUnavailable, fmt::format("shard {} has no leader", shard.id()));
+    }
+    result.leaderless_shards.push_back(shard.id());
   }
   return {};
 }
 
-Status CompleteRecovery(Session& session, RemoteCluster& cluster, RecoveryResult& result) {
-  if (!result.offline_shards.empty()) {
+// Returns the shards that are past their first incarnation.
+Result<std::set<ShardId>> ListRecoveredShards(RemoteCluster& cluster) {
+  RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
+  std::set<ShardId> shards;
+  for (const pb::GroupStatus& shard : status.shards()) {
+    recovery::ControlCall call;
+    call.request.mutable_probe_replica()->set_group(shard.id());
+    RIDGEWAY_ASSIGN_OR_RETURN(reply, cluster.SendCall(call));
+    if (raft::GetIncarnation(reply.replica_probe().observed_term()) > 0) shards.insert(shard.id());
+  }
+  return shards;
+}
+
+// An earlier command may have put some shards online before it was interrupted, so the guard reads
+// all that were ever recovered.
+Status CompleteRecovery(Session& session, RemoteCluster& cluster, RecoveryGuard& guard,
+                        RecoveryResult& result) {
+  RIDGEWAY_ASSIGN_OR_RETURN(recovered_shards, ListRecoveredShards(cluster));
+  const auto collect_locations = [&](const std::set<ShardId>& offline_shards) {
+    recovered_shards.insert(offline_shards.begin(), offline_shards.end());
+    return guard.CollectLiveLocations(recovered_shards);
+  };
+  if (result.offline_shards.empty()) {
+    RIDGEWAY_RETURN_IF_ERROR(collect_locations({}));
+  } else {
     PrintMessage(fmt::format("reconciling shards {} with the others", result.offline_shards));
-    RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, result.report));
+    RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, collect_locations, result.report));
     result.offline_shards.clear();
   }
+  RIDGEWAY_RETURN_IF_ERROR(guard.ResumeDelivery());
   RIDGEWAY_ASSIGN_OR_RETURN(check, CheckCluster(session));
   result.check = std::move(check);
   return {};
@@ -147,13 +190,18 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
   }
-  RIDGEWAY_RETURN_IF_ERROR(ListUnavailableShards(*cluster, result));
-  if (requests.empty() && result.offline_shards.empty()) {
+  RIDGEWAY_RETURN_IF_ERROR(cluster->RetryUntilAvailable(
+      [&] { return ListUnavailableShards(*cluster, arguments.groups, result); }, kElectionTimeout));
+  RecoveryGuard guard(session);
+  if (!result.offline_shards.empty()) RIDGEWAY_RETURN_IF_ERROR(guard.SuspendDelivery());
+  RIDGEWAY_ASSIGN_OR_RETURN(is_suspended, guard.IsDeliverySuspended());
+  if (requests.empty() && result.offline_shards.empty() && !is_suspended) {
     return MakeArgumentError("shard {} has a leader, so it needs no recovery",
                              fmt::join(arguments.groups, ", "));
   }
-  const Status status =
-      result.leaderless_shards.empty() ? CompleteRecovery(session, *cluster, result) : Status();
+  const Status status = result.leaderless_shards.empty()
+                            ? CompleteRecovery(session, *cluster, guard, result)
+                            : Status();
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
   RIDGEWAY_RETURN_IF_ERROR(AddContext("the recovery is incomplete; run the command again", status));
   return result.check ? result.check->status : Status();

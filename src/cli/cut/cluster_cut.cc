@@ -26,35 +26,56 @@ constexpr Duration kRequestTimeout = 1h;
 
 struct PinnedCut {
   pb::StatusReply status;
-  std::vector<uint64_t> cut_ids;
+  std::map<ShardId, uint64_t> cut_ids;  // Of the selected shards.
 };
 
-Result<PinnedCut> TryPinCut(Session& session, size_t attempt_index) {
+Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_selected,
+                            size_t attempt_index) {
   RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
   if (status.shards().empty()) return Status(ErrorCode::kUnavailable, "the cluster has no shards");
-  for (const pb::GroupStatus& shard : status.shards()) {
-    if (shard.leader() != 0) continue;
-    return Status(ErrorCode::kUnavailable, fmt::format("shard {} has no leader", shard.id()));
-  }
-  const size_t shard_count = status.shards().size();
+  PinnedCut cut{std::move(status)};
   pb::ControlRequest request;
-  request.mutable_relay()->set_shard(kFirstShard +
-                                     attempt_index / kAttemptsPerCoordinator % shard_count);
-  request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(shard_count);
+  pb::BeginCutRequest& begin = *request.mutable_relay()->mutable_request()->mutable_begin_cut();
+  begin.set_shard_count(cut.status.shards_size());
+  std::vector<ShardId> pinned_shards;
+  for (const pb::GroupStatus& shard : cut.status.shards()) {
+    if (is_selected && !is_selected(shard)) {
+      begin.add_skipped_shards(shard.id());
+    } else if (IsShardServing(shard)) {
+      pinned_shards.push_back(shard.id());
+    } else if (is_selected && shard.summary().is_offline()) {
+      begin.add_skipped_shards(shard.id());
+      cut.cut_ids[shard.id()] = 0;  // Its present state, which only a recovery changes.
+    } else {
+      return Status(
+          ErrorCode::kUnavailable,
+          fmt::format("shard {} {}", shard.id(),
+                      shard.leader() == kNoNode ? "has no leader" : "is being recovered"));
+    }
+  }
+  if (pinned_shards.empty()) {
+    if (cut.cut_ids.empty()) return Status(ErrorCode::kUnavailable, "no shard has a leader");
+    return cut;
+  }
+  request.mutable_relay()->set_shard(
+      pinned_shards[attempt_index / kAttemptsPerCoordinator % pinned_shards.size()]);
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
   const pb::ShardAdminReply& result = reply.relay();
   if (result.error() != 0) return Status(static_cast<ErrorCode>(result.error()), result.message());
-  if (result.cut_ids_size() != status.shards_size()) {
+  if (result.cut_ids_size() != std::ssize(pinned_shards)) {
     return Status(ErrorCode::kUnavailable, "a shard was added during the cut");
   }
-  return PinnedCut{std::move(status), {result.cut_ids().begin(), result.cut_ids().end()}};
+  for (int index = 0; index < result.cut_ids_size(); ++index) {
+    cut.cut_ids[pinned_shards[index]] = result.cut_ids(index);
+  }
+  return cut;
 }
 
-Result<PinnedCut> PinCut(Session& session) {
+Result<PinnedCut> PinCut(Session& session, const ClusterCut::ShardFilter& is_selected) {
   const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kBeginTimeout);
   Duration interval = kMinBeginInterval;
   for (size_t attempt_index = 0;; ++attempt_index) {
-    Result<PinnedCut> cut = TryPinCut(session, attempt_index);
+    Result<PinnedCut> cut = TryPinCut(session, is_selected, attempt_index);
     if (cut.ok()) return cut;
     if (cut.code() != ErrorCode::kUnavailable ||
         std::chrono::steady_clock::now() + interval > deadline) {
@@ -67,9 +88,10 @@ Result<PinnedCut> PinCut(Session& session) {
 
 }  // namespace
 
-Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session) {
+Result<std::unique_ptr<ClusterCut>> ClusterCut::Begin(Session& session,
+                                                      const ShardFilter& is_selected) {
   for (int attempt_count = 1;; ++attempt_count) {
-    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session));
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, PinAndDescribe(session, is_selected));
     if (!cut->IsMissingOnAnyReplica() || attempt_count == kMaxPinCount) {
       RIDGEWAY_RETURN_IF_ERROR(cut->CheckShardsAreReadable());
       return std::move(cut);
@@ -86,14 +108,19 @@ bool ClusterCut::IsMissingOnAnyReplica() const {
   });
 }
 
-Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session) {
+Result<std::unique_ptr<ClusterCut>> ClusterCut::PinAndDescribe(Session& session,
+                                                               const ShardFilter& is_selected) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
-  RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session));
+  RIDGEWAY_ASSIGN_OR_RETURN(pinned, PinCut(session, is_selected));
   std::unique_ptr<ClusterCut> cut(new ClusterCut(std::move(context), config.timeout));
   cut->cluster_id_ = pinned.status.cluster_id();
-  for (int index = 0; index < pinned.status.shards_size(); ++index) {
-    cut->AddShard(pinned.status, pinned.status.shards(index), pinned.cut_ids[index], config);
+  for (const pb::GroupStatus& shard : pinned.status.shards()) {
+    if (pinned.cut_ids.contains(shard.id())) {
+      cut->AddShard(pinned.status, shard, pinned.cut_ids[shard.id()], config);
+    } else {
+      cut->shards_.push_back({.id = shard.id(), .is_skipped = true});
+    }
   }
   cut->DescribeShards();
   return cut;
@@ -114,6 +141,7 @@ void ClusterCut::AddShard(const pb::StatusReply& status, const pb::GroupStatus& 
                           uint64_t cut_id, const ClientConfig& config) {
   Shard& shard = shards_.emplace_back(Shard{.id = group.id()});
   for (const NodeId node : group.replicas()) {
+    if (cut_id == 0 && node != group.leader()) continue;  // A follower may lack the last repair.
     shard.replicas.push_back({shard.id, node, cut_id, Connect(status, node, config)});
   }
   std::stable_partition(shard.replicas.begin(), shard.replicas.end(),
@@ -153,7 +181,8 @@ void ClusterCut::DescribeShards() {
 Status ClusterCut::CheckShardsAreReadable() const {
   for (const Shard& shard : shards_) {
     const auto is_readable = [](const Replica& replica) { return replica.failure.ok(); };
-    if (std::ranges::none_of(shard.replicas, is_readable)) return MakeUnreadableError(shard);
+    if (!shard.is_skipped && std::ranges::none_of(shard.replicas, is_readable))
+      return MakeUnreadableError(shard);
   }
   return Status();
 }

@@ -12,7 +12,11 @@
 
 namespace ridgeway {
 
-// A consistent cut of all shards, and connections to the replicas that hold its parts. While
+inline bool IsShardServing(const pb::GroupStatus& shard) {
+  return shard.leader() != kNoNode && !shard.summary().is_offline();
+}
+
+// A consistent cut of the shards, and connections to the replicas that hold its parts. While
 // WaitForReplies runs, it keeps the cut pinned on those replicas and detects their failures. For
 // one thread.
 class ClusterCut {
@@ -26,7 +30,8 @@ class ClusterCut {
 
   struct Shard {
     ShardId id = 0;
-    std::vector<Replica> replicas;  // The leader is last.
+    bool is_skipped = false;
+    std::vector<Replica> replicas;  // The leader is last. A skipped shard has none.
     std::vector<pb::Route> partitions;
     pb::IdUsage ids;
   };
@@ -34,8 +39,12 @@ class ClusterCut {
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
   using AuditCallback = std::function<void(pb::ShardAudit)>;
 
-  // Fails with unavailable unless every shard has a leader and a replica that holds the cut.
-  static Result<std::unique_ptr<ClusterCut>> Begin(Session& session);
+  using ShardFilter = std::function<bool(const pb::GroupStatus&)>;
+
+  // Fails with unavailable unless every shard serves, and has a replica that holds the cut. With
+  // `is_selected`, it skips the other shards, and also accepts a selected one that is offline.
+  static Result<std::unique_ptr<ClusterCut>> Begin(Session& session,
+                                                   const ShardFilter& is_selected = nullptr);
 
   // Releases the cut on the replicas.
   ~ClusterCut();
@@ -69,7 +78,8 @@ class ClusterCut {
   ClusterCut(std::unique_ptr<ClientContext> context, Duration timeout)
       : context_(std::move(context)), timeout_(timeout) {}
 
-  static Result<std::unique_ptr<ClusterCut>> PinAndDescribe(Session& session);
+  static Result<std::unique_ptr<ClusterCut>> PinAndDescribe(Session& session,
+                                                            const ShardFilter& is_selected);
 
   void AddShard(const pb::StatusReply& status, const pb::GroupStatus& group, uint64_t cut_id,
                 const ClientConfig& config);

@@ -6,8 +6,10 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/path.h"
 #include "base/trash_path.h"
+#include "cli/cut/partial_layout.h"
 #include "client/scans/scan_frontier.h"
 #include "protocol/page.h"
 
@@ -57,6 +59,19 @@ class CutWalker {
                                             unstarted_partitions_.begin()->first));
   }
 
+  // Starts each partition at its own prefix, after all partitions with fewer components.
+  Status RunPartial(PartialLayout& layout) {
+    partial_layout_ = &layout;
+    for (const auto& [depth, routes] : layout.partitions_by_depth) {
+      for (const pb::Route& route : routes) {
+        if (error_.ok()) error_ = VisitMissingAncestors(route.prefix());
+        StartPartition(route, route.prefix());
+      }
+      cut_.WaitForReplies();
+    }
+    return error_;
+  }
+
  private:
   struct ShardWalk {
     ClusterCut::Shard* shard = nullptr;
@@ -65,18 +80,49 @@ class CutWalker {
     size_t next_replica_index = 0;
   };
 
+  void StartPartition(const pb::Route& route, const std::string& path) {
+    ShardWalk& walk = shards_.at(route.shard() - kFirstShard);
+    walk.frontier.PushRange({.path = path,
+                             .directory_id = route.directory_id(),
+                             .hash = route.first_hash(),
+                             .last_hash = route.last_hash()});
+    RequestPages(walk);
+  }
+
+  // A visit removes a directory from PartialLayout::ancestor_paths.
+  Status VisitMissingAncestors(std::string_view prefix) {
+    std::vector<std::string_view> missing_paths;
+    for (std::string_view path = prefix;
+         partial_layout_->ancestor_paths.erase(std::string(path)) > 0; path = GetParentPath(path)) {
+      missing_paths.push_back(path);
+      partial_layout_->incomplete_paths.emplace(GetParentPath(path));
+    }
+    for (auto path = missing_paths.rbegin(); path != missing_paths.rend(); ++path) {
+      RIDGEWAY_RETURN_IF_ERROR(
+          visit_(GetParentPath(*path), GetBaseName(*path), {.type = EntryType::kDirectory}));
+    }
+    return Status();
+  }
+
+  Status FollowContinuation(ShardWalk& walk, const ScanRange& range, ScanRange rest) {
+    if (partial_layout_ != nullptr) {
+      const bool is_other_partition = rest.directory_id != range.directory_id &&
+                                      partial_layout_->boundary_ids.contains(rest.directory_id);
+      if (is_other_partition) return Status();
+    } else if (unstarted_partitions_.contains(rest.directory_id)) {
+      return StartPartitions(rest.directory_id, rest.path);
+    }
+    walk.frontier.PushRange(std::move(rest));
+    return Status();
+  }
+
   Status StartPartitions(EntryId directory_id, const std::string& path) {
     const auto fragments = unstarted_partitions_.extract(directory_id);
     if (fragments.empty()) return MakeDamageError(path, "has no partition");
     uint64_t hash_count = 0;
     for (const pb::Route* route : fragments.mapped()) {
       hash_count += uint64_t{route->last_hash()} - route->first_hash() + 1;
-      ShardWalk& walk = shards_.at(route->shard() - kFirstShard);
-      walk.frontier.PushRange({.path = path,
-                               .directory_id = directory_id,
-                               .hash = route->first_hash(),
-                               .last_hash = route->last_hash()});
-      RequestPages(walk);
+      StartPartition(*route, path);
     }
     if (hash_count == uint64_t{kMaxNameHash} + 1) return Status();
     return MakeDamageError(path, "has a gap or an overlap in its fragments");
@@ -127,15 +173,14 @@ class CutWalker {
       if (!DecodePageItem(reader, item)) return MakeDamageError(range.path, "has a malformed page");
       if (item.kind == PageItem::Kind::kEntry) {
         RIDGEWAY_RETURN_IF_ERROR(visit_(directory, item.text, item.entry));
+        if (partial_layout_ != nullptr && item.entry.is_directory()) {
+          partial_layout_->ancestor_paths.erase(JoinPath(directory, item.text));
+        }
       } else if (item.kind == PageItem::Kind::kDirectory) {
         directory = JoinPath(range.path, item.text);
       } else if (item.kind == PageItem::Kind::kContinuation) {
-        ScanRange rest = GetContinuationRange(range, item);
-        if (unstarted_partitions_.contains(rest.directory_id)) {
-          RIDGEWAY_RETURN_IF_ERROR(StartPartitions(rest.directory_id, rest.path));
-        } else {
-          walk.frontier.PushRange(std::move(rest));
-        }
+        RIDGEWAY_RETURN_IF_ERROR(
+            FollowContinuation(walk, range, GetContinuationRange(range, item)));
       }
     }
     return Status();
@@ -145,11 +190,18 @@ class CutWalker {
   CutVisitor visit_;
   std::vector<ShardWalk> shards_;
   std::map<EntryId, std::vector<const pb::Route*>> unstarted_partitions_;
+  PartialLayout* partial_layout_ = nullptr;
   Status error_;
 };
 
 }  // namespace
 
 Status WalkCut(ClusterCut& cut, CutVisitor visit) { return CutWalker(cut, visit).Run(); }
+
+Result<std::set<std::string>> WalkPartialCut(ClusterCut& cut, CutVisitor visit) {
+  RIDGEWAY_ASSIGN_OR_RETURN(layout, ReadPartialLayout(cut));
+  RIDGEWAY_RETURN_IF_ERROR(CutWalker(cut, visit).RunPartial(layout));
+  return std::move(layout.incomplete_paths);
+}
 
 }  // namespace ridgeway

@@ -37,6 +37,12 @@ bool NodeDirectory::HasData() const {
 
 bool NodeDirectory::HasJoined() const { return fs::exists(GetDataPath() / kIdentityFileName); }
 
+bool NodeDirectory::HasExitedAsRevoked() const {
+  const std::string log_tail = ReadFileTail(GetLogPath(), /*max_bytes=*/400);
+  const std::string_view lines = TrimSpace(log_tail);
+  return lines.find("has revoked node", lines.rfind('\n') + 1) != std::string_view::npos;
+}
+
 Status NodeDirectory::Configure(const NodeSettings& settings) const {
   if (IsConfigured()) return Status();
   fs::create_directories(path_);

@@ -35,6 +35,9 @@ class NodeDirectory {
   // True once the node has stored its id.
   bool HasJoined() const;
 
+  // True if the node has exited because a recovery revoked its id. Its next start joins again.
+  bool HasExitedAsRevoked() const;
+
   // Keeps an existing node.toml, which an operator may have edited.
   Status Configure(const NodeSettings& settings) const;
 

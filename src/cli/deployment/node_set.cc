@@ -78,7 +78,10 @@ Status NodeSet::StartNodes(Duration ordering_timeout) {
     } else if (const auto spawned = spawned_pids_.find(node.number());
                spawned != spawned_pids_.end()) {
       const Status exit_status = WaitForChild(spawned->second);
-      return node.DescribeFailure(exit_status.ok() ? "exited" : exit_status.message());
+      if (!node.HasExitedAsRevoked()) {
+        return node.DescribeFailure(exit_status.ok() ? "exited" : exit_status.message());
+      }
+      down_nodes.push_back(node);
     } else {
       RIDGEWAY_RETURN_IF_ERROR(node.CheckPorts());
       down_nodes.push_back(node);

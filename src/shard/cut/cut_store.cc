@@ -79,7 +79,9 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     cuts_.erase(request.cut_id());
     return respond(pb::CutReply());
   }
-  if (request.cut_id() == 0 && request.inventory().offset() == 0 && state.recovery.is_offline()) {
+  const bool is_first_request =
+      request.has_describe() || (request.has_inventory() && request.inventory().offset() == 0);
+  if (request.cut_id() == 0 && is_first_request && state.recovery.is_offline()) {
     cuts_.erase(0);
     Pin(0, state);
   }

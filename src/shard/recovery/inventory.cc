@@ -4,6 +4,7 @@
 
 #include "namespace/moved_entries.h"
 #include "namespace/relative_paths.h"
+#include "namespace/trash.h"
 #include "shard/recovery/id_set.h"
 
 namespace ridgeway {
@@ -92,7 +93,10 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
   *inventory.mutable_space()->mutable_forwardings() = name_space.forwardings();
   inventory.mutable_space()->set_id_base(name_space.id_base());
   inventory.mutable_space()->set_version_clock(name_space.version_clock());
-  for (const pb::Partition& partition : name_space.partitions()) {
+  if (name_space.last_trash_number() == 0) {
+    *inventory.mutable_space()->add_partitions() = MakeTrashRoot(image.shard).ToProto(image.shard);
+  }
+  for (const pb::Partition& partition : inventory.space().partitions()) {
     DescribePartition(image, partition, inventory);
   }
   DescribeTransactions(image.metadata, inventory);

@@ -2,8 +2,9 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
-#include "base/path.h"
+#include "base/trash_path.h"
 #include "namespace/repairs.h"
+#include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
 
 // The commands of a recovery from a lost majority.
@@ -52,6 +53,7 @@ void AbortTransactions(ShardState& state) {
 
 // Returns the partition that has the first hash and the version of `route`, or null.
 Partition* FindUnchangedPartition(const Namespace& name_space, const pb::Route& route) {
+  if (route.directory_id() == GetTrashRootId(name_space.shard())) return nullptr;
   Partition* partition =
       name_space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
   return partition != nullptr && partition->version == route.version() ? partition : nullptr;
@@ -91,7 +93,11 @@ void AddPartition(Namespace& name_space, const pb::Partition& message, bool rest
 void ResetRoutes(Namespace& name_space, uint64_t version) {
   name_space.forwardings().clear();
   name_space.ObserveVersion(version);
-  for (Partition* partition : name_space.partitions().FindBelow("/")) partition->version = version;
+  for (const std::string_view root : {std::string_view("/"), kTrashPath}) {
+    for (Partition* partition : name_space.partitions().FindBelow(root))
+      partition->version = version;
+  }
+  name_space.GetTrashRoot().version = kTrashRootVersion;
 }
 
 void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
@@ -178,6 +184,7 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   }
   recovery.set_incarnation(begin.incarnation());
   recovery.set_is_offline(true);
+  state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // A client may still retry a write that the lost part of the log has executed.
   if (IsBugInjected("recovery_keeps_earlier_writes")) return;
   state.retries.AdvanceWatermark(std::max(begin.issue_time_us(), newest_issue_time_us + 1));

@@ -99,7 +99,7 @@ class RandomLostMajorityTest : public testing::TestWithParam<uint64_t> {
     std::multiset<std::string> paths;
     std::set<EntryId> ids;
     for (const auto& [path, id] : entries) {
-      paths.insert(path);
+      if (!IsTrashPath(path)) paths.insert(path);
       EXPECT_TRUE(ids.insert(id).second) << "another entry has the id of " << path;
     }
     for (const auto& [path, id] : expected_entries) {
@@ -113,6 +113,11 @@ class RandomLostMajorityTest : public testing::TestWithParam<uint64_t> {
     for (const std::string& name : test_.ReadAll(*test_.StartList("/"), [] {})) {
       EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/" + name)), ErrorCode::kOk) << name;
     }
+    for (const TrashedTree& tree : test_.ListTrash()) {
+      EXPECT_EQ(test_.Wait(test_.StartPurge(tree.id)), ErrorCode::kOk) << tree.trash_path;
+    }
+    test_.WaitUntilQuiescent();
+    EXPECT_THAT(CollectSettledEntries(), testing::IsEmpty());
   }
 
   Scenario test_{GetParam(), [](size_t, NodeOptions& options) {

@@ -1,0 +1,64 @@
+"""A real cluster in which one shard loses the majority of its replicas."""
+
+from __future__ import annotations
+
+from pathlib import Path
+
+import ridgeway
+from local_cluster import LocalCluster
+
+FILE_COUNT = 200
+
+
+class Disaster:
+    """Five nodes, of which two hold the majority of the shard that owns /lost.
+
+    The shard that owns the root and /other keeps its majority without them.
+    """
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        cluster.run("admin", "balancer", "off")
+        cluster.run("status", "--wait")
+        status = cluster.get_status()
+        numbers = {node["id"]: int(Path(node["data_directory"]).parent.name.split("-")[1])
+                   for node in status["nodes"]}
+        replicas = {shard["id"]: [numbers[node] for node in shard["replicas"]]
+                    for shard in status["shards"]}
+        self.lost_shard = 2
+        self.survivor, *self.lost_nodes = replicas[self.lost_shard]
+        self.other_shard = next(shard for shard, nodes in replicas.items()
+                                if not set(self.lost_nodes) <= set(nodes))
+        self.client = ridgeway.Client(cluster.config_path, timeout=60)
+        cluster.run("admin", "migrate", "/", "--to", self.other_shard)
+        for path in ["/other", "/lost", "/lost/plain", "/lost/plain/delegated"]:
+            self.client.mkdir(path)
+            for index in range(FILE_COUNT):
+                self.client.create(f"{path}/{index}")
+        cluster.run("admin", "migrate", "/lost", "--to", self.lost_shard)
+        cluster.run("admin", "migrate", "/lost/plain/delegated", "--to", self.other_shard)
+
+    def stop_survivor(self) -> None:
+        self.cluster.run("admin", "check")  # Every replica has then applied the earlier writes.
+        self.cluster.stop_nodes(self.survivor)
+
+    def lose_majority(self) -> None:
+        """Moves the lost nodes' directories away, so that `cluster start` does not start them."""
+        self.cluster.stop_nodes(*self.lost_nodes)
+        for number in self.lost_nodes:
+            directory = self.cluster.get_node_directory(number)
+            directory.rename(directory.with_suffix(".lost"))
+        self.cluster.run("cluster", "start", "--directory", self.cluster.directory,
+                         "--timeout", 2, expected_status=1)
+
+    def return_lost_nodes(self) -> None:
+        for number in self.lost_nodes:
+            directory = self.cluster.get_node_directory(number)
+            directory.with_suffix(".lost").rename(directory)
+        self.cluster.start()
+
+    def get_groups_without_majority(self) -> list[int]:
+        status = self.cluster.run_json("status", expected_status=None)
+        running = {node["id"] for node in status["nodes"] if node["state"] == "up"}
+        return [group.get("id", 0) for group in [status["controller"], *status["shards"]]
+                if 2 * len(running.intersection(group["replicas"])) <= len(group["replicas"])]
