@@ -13,7 +13,8 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kRecordLocationCount = 64;
+// With smaller records, the locations of large files would take more space than the files did.
+constexpr size_t kRecordLocationCount = kMaxLocationCount;
 constexpr int kMaxSuspensionCount = 64;
 constexpr size_t kMaxReasonBytes = 256;
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_library(ridgeway_simulated_faults STATIC
-  fault_injector.cc invariant_checker.cc random_repartitioner.cc seed_run.cc)
+  fault_injector.cc garbage_checker.cc invariant_checker.cc random_repartitioner.cc seed_run.cc)
 target_link_libraries(ridgeway_simulated_faults PUBLIC
   ridgeway_simulated_cluster ridgeway_client ridgeway_verify)
 

@@ -11,6 +11,7 @@
 #include "client/client_factory.h"
 #include "simulation/cluster/domain_checker.h"
 #include "simulation/faults/fault_injector.h"
+#include "simulation/faults/garbage_checker.h"
 #include "simulation/faults/invariant_checker.h"
 #include "simulation/faults/random_repartitioner.h"
 
@@ -72,7 +73,9 @@ class SeedRun {
                    .flat_fraction = 0.15,
                    .moving_fraction = random_.GenerateBool(0.2) ? 0.2 : 0,
                    .may_purge_trash = seed % 8 == 0},
-                  CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {}
+                  CreateClients(), [this] { return simulator_.Now().time_since_epoch(); }) {
+    if (seed % 3 != 0) garbage_checker_.emplace(simulator_, cluster_);
+  }
 
   SeedResult Run() {
     const Status status = RunPhases();
@@ -99,6 +102,7 @@ class SeedRun {
   Status RunPhases() {
     if (!cluster_.WaitUntilSettled()) return Fail("the cluster did not form");
     const DomainChecker domain_checker(simulator_, cluster_);
+    if (garbage_checker_) RIDGEWAY_RETURN_IF_ERROR(garbage_checker_->StartCollectors());
     RIDGEWAY_RETURN_IF_ERROR(Await("preparation", &verify::Workload::Prepare));
     RunFaultPhase();
     if (!cluster_.WaitUntilSettled(kProgressTimeout)) {
@@ -116,7 +120,10 @@ class SeedRun {
     if (!checker_.violations().empty()) return Fail(absl::StrJoin(checker_.violations(), "\n"));
     if (!domain_checker.violations().empty()) return Fail(domain_checker.violations().front());
     const verify::CheckResult result = verify::CheckHistory(workload_.history());
-    return result.passed() ? Status() : Fail(result.explanation);
+    if (!result.passed()) return Fail(result.explanation);
+    const std::string violation =
+        garbage_checker_ ? garbage_checker_->FindViolation(workload_.history()) : "";
+    return violation.empty() ? Status() : Fail(violation);
   }
 
   Status Await(std::string_view name, void (verify::Workload::*start)(StatusCallback)) {
@@ -166,7 +173,8 @@ class SeedRun {
     simulator_.RunFor(operations_end_ + 2s - std::min(operations_end_ + 2s, simulator_.Now()));
     const TimePoint deadline = simulator_.Now() + kProgressTimeout;
     for (;; simulator_.RunFor(50ms)) {
-      const std::string work = checker_.DescribeRemainingWork();
+      std::string work = checker_.DescribeRemainingWork();
+      if (work.empty() && garbage_checker_) work = garbage_checker_->DescribeBacklog();
       if (work.empty()) return {};
       if (simulator_.Now() > deadline) return Fail("no quiescence: " + work);
     }
@@ -177,6 +185,7 @@ class SeedRun {
   Random& random_;
   SimulatedCluster cluster_;
   InvariantChecker checker_;
+  std::optional<GarbageChecker> garbage_checker_;
   std::vector<Process*> client_processes_;
   std::vector<Address> client_addresses_;
   verify::Workload workload_;

@@ -32,8 +32,8 @@ TEST(SeedTest, OneSeedGivesOneRun) {
 // The branches on which an answer or the replicated state depends.
 bool IsRequiredMark(std::string_view name) {
   constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"shard.", "namespace.", "call.resent_after_loss", "migration.large_directory_split",
-       "raft.append_arrived_early", "raft.entries_from_follower",
+      {"shard.", "namespace.", "garbage.", "call.resent_after_loss",
+       "migration.large_directory_split", "raft.append_arrived_early", "raft.entries_from_follower",
        "raft.log_confirmed_without_leader", "raft.log_replayed_from_disk",
        "raft.state_dropped_for_snapshot", "relay.deduplicated", "relay.redirected"});
   return std::ranges::any_of(kPrefixes,

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "bench/verify/history.h"
+#include "ridgeway/async_client.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace ridgeway::simulation {
+
+// Collects garbage during a run, and compares it with the history. The object id of each location
+// in the history is unique.
+class GarbageChecker {
+ public:
+  GarbageChecker(Simulator& simulator, SimulatedCluster& cluster)
+      : simulator_(simulator), cluster_(cluster) {}
+
+  // Enables the queue, and starts two collectors that leave some batches unacknowledged.
+  Status StartCollectors();
+
+  // Returns which queue is not empty yet, or an empty string.
+  std::string DescribeBacklog();
+
+  // Requires quiescence and no backlog. Returns an empty string if each location that was ever
+  // stored is either still stored, or was queued once and delivered after its file had lost it.
+  std::string FindViolation(const verify::History& history);
+
+ private:
+  void ScheduleRead(EventLoop& loop, AsyncClient& client);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  std::map<uint64_t, Duration> delivery_times_;  // The first one of each object id.
+};
+
+}  // namespace ridgeway::simulation

@@ -1,0 +1,284 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Objects = std::vector<uint64_t>;
+
+std::vector<Location> MakeLocations(const Objects& objects) {
+  std::vector<Location> locations;
+  for (const uint64_t object : objects) locations.push_back({7, object});
+  return locations;
+}
+
+Objects GetObjects(const GarbageBatch& batch) {
+  Objects objects;
+  for (const Location& location : batch.locations) objects.push_back(location.object);
+  return objects;
+}
+
+class GarbageScenarioTest : public testing::Test {
+ protected:
+  GarbageScenarioTest() {
+    test_.MkdirOnShard("/a", 2);
+    test_.MkdirOnShard("/b", 3);
+    Configure(/*enabled=*/true, /*delay_s=*/0);
+  }
+
+  void RunCommand(const pb::GarbageCommand& command) {
+    pb::ControlRequest request;
+    *request.mutable_garbage()->mutable_command() = command;
+    EXPECT_EQ(test_.Wait(test_.StartControl(request)), kOk);
+  }
+
+  void Configure(bool enabled, uint64_t delay_s) {
+    pb::GarbageCommand command;
+    command.mutable_configure()->set_version(++version_);
+    command.mutable_configure()->set_enabled(enabled);
+    command.mutable_configure()->set_delay_s(delay_s);
+    RunCommand(command);
+  }
+
+  // `start` gets the client and a callback for any result.
+  template <typename Start>
+  Future StartCall(Start start) {
+    return test_.StartOnLoop([start](AsyncClient& client, const auto& done) {
+      start(client, [done](const auto& result) { done(result.code()); });
+    });
+  }
+
+  Future StartCreate(const std::string& path, const Objects& objects, bool replace = false) {
+    return StartCall([=](auto& client, auto done) {
+      client.Create(path, {.locations = MakeLocations(objects), .replace = replace}, done);
+    });
+  }
+
+  void Create(const std::string& path, const Objects& objects) {
+    EXPECT_EQ(test_.Wait(StartCreate(path, objects)), kOk);
+  }
+
+  // Returns their objects, one for each.
+  Objects CreateFiles(const std::string& directory, size_t file_count) {
+    test_.Mkdir(directory);
+    Objects objects;
+    std::vector<Future> futures;
+    while (objects.size() < file_count) {
+      objects.push_back(++last_object_);
+      futures.push_back(StartCreate(fmt::format("{}/{}", directory, last_object_), {last_object_}));
+    }
+    for (const Future& future : futures) EXPECT_EQ(test_.Wait(future), kOk);
+    return objects;
+  }
+
+  void ReleaseObjects(const std::string& directory, const Objects& objects) {
+    Create(directory + "/file", objects);
+    EXPECT_EQ(test_.Wait(test_.StartDelete(directory + "/file")), kOk);
+  }
+
+  Result<GarbageBatch> ReadGarbage(size_t limit = 1000) {
+    Result<GarbageBatch> result = GarbageBatch();
+    test_.Wait(StartCall([&](auto& client, auto done) {
+      client.ReadGarbage(
+          limit, [&result, done](Result<GarbageBatch> batch) { done(result = std::move(batch)); });
+    }));
+    return result;
+  }
+
+  ErrorCode AcknowledgeGarbage(const GarbageBatch& batch) {
+    return test_.Wait(
+        StartCall([&](auto& client, auto done) { client.AcknowledgeGarbage(batch, done); }));
+  }
+
+  // Sorted.
+  Objects DrainGarbage() {
+    test_.WaitUntilQuiescent();
+    Objects objects;
+    for (GarbageBatch batch; !(batch = *ReadGarbage()).locations.empty();) {
+      std::ranges::copy(GetObjects(batch), std::back_inserter(objects));
+      EXPECT_EQ(AcknowledgeGarbage(batch), kOk);
+    }
+    std::ranges::sort(objects);
+    return objects;
+  }
+
+  void RestartAllNodes() {
+    for (size_t index = 0; index < Scenario::kShardCount; ++index)
+      test_.cluster().GetMachine(index).LosePower();
+    for (size_t index = 0; index < Scenario::kShardCount; ++index) test_.cluster().StartNode(index);
+    ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  }
+
+  Scenario test_;
+  uint64_t version_ = 0;
+  uint64_t last_object_ = 1000;
+};
+
+TEST_F(GarbageScenarioTest, EachWriteReleasesTheOldLocationsMinusTheNew) {
+  Create("/a/f", {1, 2, 3});
+  EXPECT_EQ(test_.Wait(StartCall([](auto& client, auto done) {
+    client.Update("/a/f", {.locations = MakeLocations({3, 4, 2})}, done);
+  })),
+            kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+  EXPECT_EQ(test_.Wait(StartCall(
+                [](auto& client, auto done) { client.Update("/a/f", {.size = 1}, done); })),
+            kOk);
+  EXPECT_EQ(test_.Wait(StartCreate("/a/f", {9})), kExists);
+  EXPECT_THAT(DrainGarbage(), IsEmpty());
+  EXPECT_EQ(test_.Wait(StartCreate("/a/f", {3, 4, 5}, /*replace=*/true)), kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(2));
+  Create("/a/g", {4, 5});
+  EXPECT_EQ(test_.Wait(test_.StartRename("/a/g", "/a/f", /*replace=*/true)), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/a/f", "/a/f", /*replace=*/true)), kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(3));
+  Create("/b/g", {5});
+  EXPECT_EQ(test_.Wait(test_.StartRename("/b/g", "/a/f", /*replace=*/true)), kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(4));
+}
+
+TEST_F(GarbageScenarioTest, OldCopiesOfMovedFilesReleaseNothing) {
+  CreateFiles("/a/carried", 10);
+  CreateFiles("/a/streamed", 1000);
+  CreateFiles("/a/split", 100);
+  Create("/a/f", {1});
+  for (const std::string name : {"carried", "streamed", "f"}) {
+    EXPECT_EQ(test_.Wait(test_.StartRename("/a/" + name, "/b/" + name)), kOk);
+  }
+  EXPECT_EQ(test_.Wait(test_.StartMigrate("/b", 4)), kOk);
+  test_.Split("/a/split", 4);
+  test_.Merge("/a/split");
+  EXPECT_THAT(DrainGarbage(), IsEmpty());
+}
+
+TEST_F(GarbageScenarioTest, RemovedTreeReleasesItsFilesOnAllShards) {
+  Objects expected = CreateFiles("/a/tree/local/nested", 3000);
+  std::ranges::copy(CreateFiles("/a/tree/split", 500), std::back_inserter(expected));
+  test_.Mkdir("/a/tree/local/empty");
+  test_.Split("/a/tree/split", 4);
+  EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/a/tree")), kOk);
+  RestartAllNodes();
+  EXPECT_EQ(DrainGarbage(), expected);
+}
+
+// Both shards erase a copy of the tree.
+TEST_F(GarbageScenarioTest, RemovalDuringAMigrationIsQueuedOnce) {
+  const Objects expected = CreateFiles("/a/removed", 50);
+  CreateFiles("/a", 6000);
+  const Future migration = test_.StartMigrate("/a", 3);
+  test_.WaitForState(3, [](const ShardState& state) {
+    return state.intents.import() != nullptr && state.intents.import()->staged().chunk_count() > 0;
+  });
+  EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/a/removed")), kOk);
+  EXPECT_FALSE(migration->has_value());
+  EXPECT_EQ(test_.Wait(migration), kOk);
+  EXPECT_EQ(DrainGarbage(), expected);
+}
+
+TEST_F(GarbageScenarioTest, NewShardGetsTheSettingsWithItsFirstPartition) {
+  test_.cluster().AddNode();
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  test_.MkdirOnShard("/new", Scenario::kShardCount + 1);
+  ReleaseObjects("/new", {1});
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+}
+
+TEST_F(GarbageScenarioTest, ReadersShareABacklogAndUnacknowledgedBatchesReturn) {
+  ReleaseObjects("/a", {1, 2, 3, 4, 5});
+  const GarbageBatch first = *ReadGarbage(2);
+  const GarbageBatch second = *ReadGarbage(2);
+  EXPECT_THAT(GetObjects(first), ElementsAre(1, 2));
+  EXPECT_THAT(GetObjects(second), ElementsAre(3, 4));
+  EXPECT_EQ(AcknowledgeGarbage(second), kOk);
+  EXPECT_THAT(GetObjects(*ReadGarbage(2)), ElementsAre(5));
+  ReleaseObjects("/a", {6});
+  EXPECT_THAT(GetObjects(*ReadGarbage(3)), ElementsAre(1, 2, 5));
+  RestartAllNodes();
+  EXPECT_EQ(AcknowledgeGarbage(first), kOk);
+  EXPECT_EQ(AcknowledgeGarbage(second), kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(5, 6));
+  EXPECT_EQ(ReadGarbage(0).code(), kInvalidArgument);
+  EXPECT_EQ(AcknowledgeGarbage({.receipt = "malformed"}), kInvalidArgument);
+}
+
+// The lagging voter could be the only survivor of its shard, and would still have the file.
+TEST_F(GarbageScenarioTest, DeliveryWaitsForEveryVoter) {
+  size_t follower_index = 0;
+  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+    if (replica.state().shard() == 2 && !group.IsLeader()) follower_index = index;
+  });
+  test_.cluster().GetMachine(follower_index).Kill();
+  ReleaseObjects("/a", {1});
+  test_.simulator().RunFor(3s);
+  EXPECT_THAT(DrainGarbage(), IsEmpty());
+  test_.cluster().StartNode(follower_index);
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+}
+
+TEST_F(GarbageScenarioTest, UnreachableShardStopsNoOtherAndIsNotReportedAsEmpty) {
+  ReleaseObjects("/a", {1});
+  ReleaseObjects("/b", {2});
+  // The leader's own node would reach it without the network.
+  test_.simulator().GetNetwork().BlockOneWay(test_.client_address(),
+                                             test_.GetLeaderMachine(2).GetAddress());
+  test_.BlockCallsTo(2);
+  const GarbageBatch batch = *ReadGarbage();
+  EXPECT_THAT(GetObjects(batch), ElementsAre(2));
+  EXPECT_EQ(AcknowledgeGarbage(batch), kOk);
+  EXPECT_EQ(ReadGarbage().code(), kUnavailable);
+  test_.UnblockCalls();
+  test_.simulator().GetNetwork().Heal();
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+}
+
+TEST_F(GarbageScenarioTest, DelayOutlastsARestartAndOneWrongClock) {
+  Configure(/*enabled=*/true, /*delay_s=*/64);
+  ReleaseObjects("/a", {1});
+  const TimePoint due_time = test_.simulator().Now() + 64s;
+  test_.simulator().RunFor(10s);
+  ReleaseObjects("/a", {2});
+  RestartAllNodes();
+  test_.GetLeaderMachine(2).JumpWallClock(24h);
+  test_.simulator().RunFor(due_time - 500ms - test_.simulator().Now());
+  EXPECT_THAT(DrainGarbage(), IsEmpty());
+  test_.simulator().RunFor(2s);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+  Configure(/*enabled=*/true, /*delay_s=*/0);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(2));
+}
+
+TEST_F(GarbageScenarioTest, SuspensionIsDurableAndCancelledLocationsAreNeverDelivered) {
+  ReleaseObjects("/a", {1});
+  EXPECT_THAT(GetObjects(*ReadGarbage()), ElementsAre(1));
+  pb::GarbageCommand command;
+  command.set_suspend("test");
+  RunCommand(command);
+  ReleaseObjects("/a", {2, 3});
+  RestartAllNodes();
+  EXPECT_THAT(DrainGarbage(), IsEmpty());
+  pb::SequenceRange& range = *command.mutable_cancel()->add_ranges();
+  range.set_first(1);
+  range.set_end(2);
+  RunCommand(command);
+  command.set_resume("test");
+  RunCommand(command);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1, 3));
+}
+
+TEST_F(GarbageScenarioTest, DisabledQueueKeepsItsLocationsAndTakesNoMore) {
+  ReleaseObjects("/a", {1});
+  Configure(/*enabled=*/false, /*delay_s=*/0);
+  ReleaseObjects("/a", {2});
+  CreateFiles("/a/tree", 10);
+  EXPECT_EQ(test_.Wait(test_.StartRemoveTree("/a/tree")), kOk);
+  EXPECT_THAT(DrainGarbage(), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation

@@ -1,0 +1,117 @@
+#include "namespace/garbage_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+namespace ridgeway {
+namespace {
+
+using Model = std::map<uint64_t, Location>;
+
+Model ScanQueue(const GarbageQueue& queue, const EntryTree& tree, uint64_t first, uint64_t end) {
+  Model found;
+  queue.Scan(first, end, tree, [&](uint64_t sequence, std::span<const Location> locations) {
+    for (const Location& location : locations)
+      EXPECT_TRUE(found.emplace(sequence++, location).second);
+    return true;
+  });
+  return found;
+}
+
+pb::GarbageSettings MakeSettings(uint64_t version, uint64_t delay_s) {
+  pb::GarbageSettings settings;
+  settings.set_version(version);
+  settings.set_delay_s(delay_s);
+  return settings;
+}
+
+// The sequences cross 2^32, where the records change their directory key.
+TEST(GarbageQueueTest, RandomOperationsMatchAModel) {
+  constexpr uint64_t kFirstSequence = (uint64_t{1} << 32) - 5000;
+  pb::GarbageQueueState state;
+  state.mutable_header()->set_next_sequence(kFirstSequence);
+  GarbageQueue queue(state);
+  EntryTree tree;
+  Model model;
+  uint64_t next_sequence = kFirstSequence;
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 3000; ++step) {
+    const uint64_t first = kFirstSequence + random() % (next_sequence - kFirstSequence + 10);
+    const uint64_t end = first + random() % (step % 2 == 0 ? 5 : 300);
+    ASSERT_EQ(ScanQueue(queue, tree, first, end),
+              Model(model.lower_bound(first), model.lower_bound(end)));
+    if (random() % 4 == 0) {
+      queue.Remove(first, end, tree);
+      model.erase(model.lower_bound(first), model.lower_bound(end));
+    } else {
+      std::vector<Location> locations(random() % (step % 100 == 0 ? 1024 : 20));
+      for (Location& location : locations) {
+        model[next_sequence++] = location = {static_cast<uint32_t>(random()), random()};
+      }
+      queue.Push(locations, tree);
+    }
+    if (step % 7 == 0) queue = GarbageQueue(queue.SaveState());
+    ASSERT_EQ(queue.header().location_count(), model.size());
+    ASSERT_EQ(queue.header().record_count(), tree.entry_count());
+  }
+  EXPECT_EQ(ScanQueue(queue, tree, 0, UINT64_MAX), model);
+  queue.Remove(0, UINT64_MAX, tree);
+  EXPECT_EQ(tree.entry_count(), 0);
+}
+
+// Otherwise the deletes on a full node would exhaust its memory.
+TEST(GarbageQueueTest, LocationsTakeNoMoreMemoryThanTheirFiles) {
+  for (const size_t location_count : {1, 3, 100, 1024}) {
+    EntryTree files;
+    EntryTree records;
+    GarbageQueue queue;
+    std::mt19937_64 random(1);
+    for (size_t index = 0; index < 300'000 / location_count; ++index) {
+      StoredEntry file;
+      file.attributes.locations.resize(location_count);
+      for (Location& location : file.attributes.locations) {
+        location = {static_cast<uint32_t>(random() % 900), random()};
+      }
+      files.Put({1, static_cast<NameHash>(random()), std::to_string(index)}, file);
+      queue.Push(file.attributes.locations, records);
+    }
+    EXPECT_LE(records.GetMemoryBytes(), files.GetMemoryBytes()) << location_count;
+  }
+}
+
+TEST(GarbageQueueTest, DroppedTimestampsNeverShortenTheDelay) {
+  GarbageQueue queue;
+  EntryTree tree;
+  queue.Configure(MakeSettings(/*version=*/2, /*delay_s=*/1000));
+  queue.Configure(MakeSettings(/*version=*/1, /*delay_s=*/0));
+  for (int64_t time_s = 1; time_s <= 300; ++time_s) {
+    queue.Push(std::vector<Location>(1), tree);
+    pb::GarbageTimestamp timestamp;
+    timestamp.set_end_sequence(queue.header().next_sequence());
+    timestamp.set_time_us(time_s * 1'000'000);
+    queue.AddTimestamp(timestamp);
+  }
+  EXPECT_EQ(queue.header().timestamps_size(), GarbageQueue::kMaxTimestampCount);
+  EXPECT_EQ(queue.GetDueEnd(1'100'000'000), 0);
+  EXPECT_EQ(queue.GetDueEnd(1'249'999'999), 249);
+  EXPECT_EQ(queue.GetDueEnd(1'250'000'000), 250);
+}
+
+TEST(GarbageQueueTest, EachReasonSuspendsTheDeliveryByItself) {
+  GarbageQueue queue;
+  EntryTree tree;
+  queue.Push(std::vector<Location>(2), tree);
+  EXPECT_FALSE(queue.Suspend(std::string(257, 'x')));
+  for (const char* reason : {"a", "b", "b"}) EXPECT_TRUE(queue.Suspend(reason));
+  queue.Resume("b");
+  queue.RaiseDeliverableEnd(2);
+  EXPECT_EQ(queue.header().deliverable_end(), 0);
+  queue.Resume("a");
+  queue.RaiseDeliverableEnd(2);
+  EXPECT_EQ(queue.header().deliverable_end(), 2);
+}
+
+}  // namespace
+}  // namespace ridgeway
