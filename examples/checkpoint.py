@@ -1,13 +1,18 @@
 #!/usr/bin/env python3
 """Writes a checkpoint from several processes, and commits it with one atomic rename.
 
-Readers see either no step directory or a complete one, even if a writer crashes.
+Readers see either no step directory or a complete one, even if a writer crashes. With the garbage
+queue enabled, no object leaks: each file is created before its data is written, and the staging
+directory of a failed attempt is removed by that attempt or by the next one.
 """
 
 import argparse
+import contextlib
 import multiprocessing
 import random
 import uuid
+from pathlib import Path
+from typing import Optional
 
 import ridgeway
 
@@ -15,17 +20,31 @@ SERVER_COUNT = 900
 FILE_SIZE_BYTES = 64 << 20
 
 
-def store_data() -> list[tuple[int, int]]:
-    """Stands for writing a file's data to three storage servers. Returns its locations."""
-    return [(server, random.getrandbits(48)) for server in random.sample(range(SERVER_COUNT), 3)]
+def allocate_locations() -> list[tuple[int, int]]:
+    return [(server, random.getrandbits(64)) for server in random.sample(range(SERVER_COUNT), 3)]
 
 
-def write_rank(client: ridgeway.Client, directory: str, rank: int, file_count: int) -> None:
-    files = [(f"{directory}/rank-{rank:05}-part-{index:06}", FILE_SIZE_BYTES, store_data())
+def store_data(storage_directory: Path, locations: list[ridgeway.Location]) -> None:
+    """Stands for writing a file's data to its storage servers."""
+    for server, object_id in locations:
+        (storage_directory / str(server)).mkdir(parents=True, exist_ok=True)
+        (storage_directory / str(server) / str(object_id)).touch()
+
+
+def write_rank(client: ridgeway.Client, directory: str, rank: int, file_count: int,
+               storage_directory: Optional[Path]) -> None:
+    files = [(f"{directory}/rank-{rank:05}-part-{index:06}", FILE_SIZE_BYTES, allocate_locations())
              for index in range(file_count)]
     for result in client.create_many(files):
         if isinstance(result, OSError):
             raise result
+        if storage_directory:
+            store_data(storage_directory, result.locations)
+
+
+def remove_attempts(client: ridgeway.Client, attempts_directory: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        client.remove_tree(attempts_directory)
 
 
 def main() -> None:
@@ -34,19 +53,24 @@ def main() -> None:
     parser.add_argument("--config", help="client.toml; default: $RIDGEWAY_CONFIG")
     parser.add_argument("--ranks", type=int, default=4, help="the number of writer processes")
     parser.add_argument("--files-per-rank", type=int, default=1000)
+    parser.add_argument("--storage-directory", type=Path,
+                        help="gets an empty file SERVER/OBJECT for each location")
     arguments = parser.parse_args()
 
     client = ridgeway.Client(arguments.config)
-    staging_directory = f"{arguments.directory.rstrip('/')}.{uuid.uuid4().hex}.tmp"
-    client.mkdir(staging_directory, parents=True)
+    attempts_directory = f"{arguments.directory.rstrip('/')}.attempts"
+    # The unique name keeps the writers of an earlier attempt out of this one.
+    staging_directory = f"{attempts_directory}/{uuid.uuid4().hex}"
+    remove_attempts(client, attempts_directory)
     try:
+        client.mkdir(staging_directory, parents=True)
         with multiprocessing.Pool(arguments.ranks) as pool:
-            pool.starmap(write_rank, [(client, staging_directory, rank, arguments.files_per_rank)
+            pool.starmap(write_rank, [(client, staging_directory, rank, arguments.files_per_rank,
+                                       arguments.storage_directory)
                                       for rank in range(arguments.ranks)])
         client.rename(staging_directory, arguments.directory)
-    except OSError:
-        client.remove_tree(staging_directory)
-        raise
+    finally:
+        remove_attempts(client, attempts_directory)
 
     usage = client.get_disk_usage(arguments.directory)
     print(f"committed {usage.file_count} files, {usage.size_bytes} bytes")

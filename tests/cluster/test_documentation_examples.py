@@ -116,6 +116,18 @@ def test_command_line_page(cluster):
     assert len(cluster.run_json("lookup", "/a/b")["locations"]) == 2
 
 
+def test_garbage_queue_section(create_cluster):
+    cluster = create_cluster(node_count=1)
+    create_dataset(cluster)
+    page = Page("docs/freeing-data.md")
+    assert "86400 s" in run_shell(page.get_code("sh", "The garbage queue"), cluster)
+    cluster.run("rm", "/datasets/train/shard-0.tar")
+    collector = [sys.executable, "-c", *page.get_code("python", "The garbage queue")]
+    assert run_code(collector, cluster, cluster.directory) == ""
+    cluster.run("garbage", "enable")
+    assert run_code(collector, cluster, cluster.directory) == "free 17 991\n"
+
+
 def test_balancer_page(cluster):
     run_shell(Page("docs/balancer.md").get_code("sh", "Balancer"), cluster)  # Not the benchmarks.
     assert not cluster.get_status()["balancer_enabled"]
@@ -206,10 +218,10 @@ def test_drain_and_remove(create_cluster):
 def test_storage_repair(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("import", "-", stdin=b"path,locations\n/a/b,17:1 3:8\n/a/c,4:2\n")
-    version = cluster.run_json("lookup", "/a/b")["version"]
-    output = run_operation("Replace a storage server's locations", cluster,
-                           {r"(?<=--if-version )\d+": version})
-    assert [entry["path"] for entry in json.loads(output)] == ["/a/b"]
+    expected_entries = cluster.export_entries()
+    expected_entries["/a/b"]["locations"][0]["server"] = 901
+    run_operation("Replace a storage server's locations", cluster)
+    assert cluster.export_entries() == expected_entries
     assert cluster.run("find", "/", "--server", 17).stdout == ""
 
 

@@ -77,7 +77,8 @@ TEST(GarbageQueueTest, LocationsTakeNoMoreMemoryThanTheirFiles) {
       files.Put({1, static_cast<NameHash>(random()), std::to_string(index)}, file);
       queue.Push(file.attributes.locations, records);
     }
-    EXPECT_LE(records.GetMemoryBytes(), files.GetMemoryBytes()) << location_count;
+    // A record is as large as the largest file, and each page is rounded up to cache lines.
+    EXPECT_LE(records.GetMemoryBytes(), files.GetMemoryBytes() * 101 / 100) << location_count;
   }
 }
 

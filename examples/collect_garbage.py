@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Frees the data of deleted files. Needs `ridgeway garbage enable` and the admin role.
+
+Run any number of collectors, and kill them at any time: a batch that is not acknowledged is
+delivered again. Here, the files STORAGE_DIRECTORY/SERVER/OBJECT stand for the storage servers.
+"""
+
+import argparse
+import logging
+import time
+from pathlib import Path
+
+import ridgeway
+
+BATCH_SIZE = 50_000
+POLL_INTERVAL_S = 1.0
+
+
+def collect_batch(client: ridgeway.Client, storage_directory: Path) -> int:
+    """Frees one batch, and returns the number of its locations."""
+    batch = client.read_garbage(limit=BATCH_SIZE)
+    for server, object_id in batch.locations:
+        # Another collector may have freed the object already.
+        (storage_directory / str(server) / str(object_id)).unlink(missing_ok=True)
+    client.acknowledge_garbage(batch)
+    return len(batch.locations)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("storage_directory", type=Path)
+    parser.add_argument("--config", help="client.toml; default: $RIDGEWAY_CONFIG")
+    parser.add_argument("--exit-when-empty", action="store_true")
+    arguments = parser.parse_args()
+    if not arguments.storage_directory.is_dir():
+        parser.error(f"{arguments.storage_directory} is not a directory")
+
+    client = ridgeway.Client(arguments.config)
+    freed_count = 0
+    while True:
+        try:
+            location_count = collect_batch(client, arguments.storage_directory)
+        except (ridgeway.UnavailableError, ridgeway.OutcomeUnknownError) as error:
+            logging.warning("retrying after: %s", error)
+            continue
+        freed_count += location_count
+        if location_count == 0 and arguments.exit_when_empty:
+            break
+        if location_count == 0:
+            time.sleep(POLL_INTERVAL_S)
+    print(f"freed {freed_count} objects")
+
+
+if __name__ == "__main__":
+    main()
