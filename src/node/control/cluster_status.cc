@@ -10,6 +10,7 @@
 #include "base/path.h"
 #include "controller/balancer/options.h"
 #include "controller/placement_input.h"
+#include "protocol/garbage_messages.h"
 #include "runtime/cluster_time.h"
 #include "runtime/security/credentials.h"
 
@@ -198,14 +199,13 @@ class StatusBuilder {
   }
 
   void AddGarbageWarnings() {
-    constexpr uint64_t kTypicalLocationBytes = 10;
     std::vector<ShardId> suspended_shards;
     std::vector<ShardId> backlogged_shards;
     for (const pb::GroupStatus& shard : status_.shards()) {
       const pb::ShardSummary& summary = shard.summary();
       if (summary.is_garbage_suspended()) suspended_shards.push_back(shard.id());
-      if (!full_nodes_.empty() &&
-          summary.garbage_location_count() * kTypicalLocationBytes > summary.memory_bytes() / 10) {
+      if (!full_nodes_.empty() && summary.garbage_location_count() * kTypicalGarbageLocationBytes >
+                                      summary.memory_bytes() / 10) {
         backlogged_shards.push_back(shard.id());
       }
     }

@@ -132,7 +132,9 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
       }
       pb::GarbageBatch& batch = *reply_.mutable_garbage_batch();
       batch.mutable_locations()->MergeFrom(reply.locations());
-      pb::SequenceRange& range = (*batch.mutable_receipt()->mutable_ranges())[reply.shard()];
+      pb::GarbageReceipt::ShardRange& shard_range = *batch.mutable_receipt()->add_ranges();
+      shard_range.set_shard(reply.shard());
+      pb::SequenceRange& range = *shard_range.mutable_range();
       range.set_first(reply.ranges().begin()->first());
       range.set_end(reply.ranges().rbegin()->end());
     });
@@ -184,17 +186,16 @@ void GarbageGateway::ReadBatch(uint32_t limit, uint64_t random_bits, Callback do
 
 void GarbageGateway::AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const {
   std::vector<pb::GarbageRequest> requests;
-  for (const auto& [shard, range] : receipt.ranges()) {
-    if (receipt.cluster_id() != cluster_id || shard < kFirstShard) {
+  for (const pb::GarbageReceipt::ShardRange& shard_range : receipt.ranges()) {
+    const ShardId shard = shard_range.shard();
+    if (receipt.cluster_id() != cluster_id || shard < kFirstShard || requests.size() == kMaxShard) {
       return done(MakeArgumentError("the batch was not read from this cluster"));
     }
     if (shard > shard_count) return done(MakeUnknownShardError(shard));
     pb::GarbageRequest& request = requests.emplace_back();
     request.set_shard(shard);
-    *request.mutable_command()->mutable_acknowledge() = range;
+    *request.mutable_command()->mutable_acknowledge() = shard_range.range();
   }
-  // The order of a protobuf map is random, and a simulation must be reproducible.
-  std::ranges::sort(requests, {}, &pb::GarbageRequest::shard);
   CallShards(caller, requests,
              [done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
                for (const pb::GarbageReply& reply : result->garbage().replies()) {

@@ -53,6 +53,28 @@ TEST_F(ShardStateTest, LockBarsItsPathAndTheRemovalOfAncestorsOnly) {
   EXPECT_FALSE(Write(Operation::kCreate, "/a/f2").conflict);
 }
 
+// A released location keeps its memory, so exchanging a location grows the state.
+TEST_F(ShardStateTest, FullShardWithAGarbageQueueRefusesOnlyNewLocations) {
+  pb::GarbageCommand command;
+  command.mutable_configure()->set_version(1);
+  command.mutable_configure()->set_enabled(true);
+  ApplyGarbageCommand(state_, command);
+  const auto write = [&](Operation operation, std::vector<Location> locations, bool is_full) {
+    const Request request{.operation = operation,
+                          .path = "/f",
+                          .has_locations = true,
+                          .locations = std::move(locations),
+                          .replace = true};
+    return state_.executor.Execute(request, {.space_exhausted = is_full}).result.error;
+  };
+  ASSERT_EQ(write(Operation::kCreate, {{1, 1}, {2, 2}}, false), ErrorCode::kOk);
+  EXPECT_EQ(write(Operation::kCreate, {{3, 3}}, true), ErrorCode::kNoSpace);
+  EXPECT_EQ(write(Operation::kUpdate, {{3, 3}}, true), ErrorCode::kNoSpace);
+  EXPECT_EQ(write(Operation::kUpdate, {{2, 2}}, true), ErrorCode::kOk);
+  EXPECT_EQ(write(Operation::kDelete, {}, true), ErrorCode::kOk);
+  EXPECT_EQ(state_.name_space.store().garbage_queue().header().location_count(), 2);
+}
+
 // The coordinator's record still says committed when the duplicate's intent is resolved.
 TEST_F(ShardStateTest, DelayedDuplicatePrepareDoesNotRestoreDeletedFile) {
   const pb::Intent intent = MakeDestinationIntent("/f");
