@@ -4,6 +4,7 @@
 #include <cmath>
 #include <memory>
 
+#include "protocol/garbage_messages.h"
 #include "shard/load/partition_walk.h"
 
 namespace ridgeway {
@@ -47,10 +48,13 @@ void PartitionSizer::AddGrowth(const Partition& partition, double entry_count) {
 
 uint64_t PartitionSizer::EstimateBytes(const Partition& partition) const {
   const Measurement* measurement = FindMeasurement(partition);
-  const EntryTree& tree = context_.state.name_space.tree();
-  if (measurement == nullptr || tree.entry_count() == 0) return 0;
-  const double fraction = std::min(measurement->EstimateEntryCount() / tree.entry_count(), 1.0);
-  return std::llround(fraction * tree.GetMemoryBytes());
+  const EntryStore& store = context_.state.name_space.store();
+  if (measurement == nullptr || store.GetEntryCount() == 0) return 0;
+  const double fraction = std::min(measurement->EstimateEntryCount() / store.GetEntryCount(), 1.0);
+  const uint64_t tree_bytes = store.tree().GetMemoryBytes();
+  const uint64_t queue_bytes =
+      store.garbage_queue().header().location_count() * kTypicalGarbageLocationBytes;
+  return std::llround(fraction * (tree_bytes - std::min(tree_bytes, queue_bytes)));
 }
 
 void PartitionSizer::DescribePartition(const Partition& partition, pb::PartitionLoad& load) const {
@@ -104,7 +108,7 @@ void PartitionSizer::PlanWalks() {
   }
   if (!planned_walks_.empty() || walked_partition_) return;
   // Samples miss remove_tree and incoming renames, but the shard's exact count reveals them.
-  const auto exact_count = static_cast<double>(state.name_space.tree().entry_count());
+  const auto exact_count = static_cast<double>(state.name_space.store().GetEntryCount());
   const bool is_comparable =
       !state.name_space.store().HasGarbage() && state.intents.import() == nullptr;
   const bool is_wrong =
