@@ -44,7 +44,7 @@ def write_rank(client: ridgeway.Client, directory: str, rank: int, file_count: i
 
 def remove_attempts(client: ridgeway.Client, attempts_directory: str) -> None:
     with contextlib.suppress(FileNotFoundError):
-        client.remove_tree(attempts_directory)
+        client.remove_tree(attempts_directory, permanent=True)
 
 
 def main() -> None:

@@ -48,7 +48,7 @@ def test_queue_is_off_by_default_and_survives_the_loss_of_all_processes(create_c
     cluster.run("admin", "split", "/tree", "--fragments", 3)
     client.delete("/tree/1")
     assert client.read_garbage().locations == [(7, 1)]
-    client.remove_tree("/tree")
+    client.remove_tree("/tree", permanent=True)
     cluster.kill_all_nodes()
     cluster.start()
     wait_until(lambda: cluster.run_json("garbage", "status")["location_count"] == 4999, "backlog")
