@@ -1,5 +1,7 @@
 #include "shard/watermark_clock.h"
 
+#include "base/injected_bug.h"
+
 namespace ridgeway {
 namespace {
 
@@ -23,7 +25,12 @@ std::optional<int64_t> WatermarkClock::ChooseWatermarkUs() const {
 }
 
 void WatermarkClock::OnWatermarkChanged() const {
-  context_.node.time.AdvanceIssueTime(context_.state.retries.watermark_us() + kRetention / 1us);
+  // A recovery sets the watermark to the present. A jump of the issue time by kRetention would
+  // shorten the delay of every garbage queue.
+  const bool was_recovered =
+      context_.state.recovery.incarnation() > 0 && !IsBugInjected("recovery_advances_issue_time");
+  const Duration min_age = was_recovered ? Duration() : kRetention;
+  context_.node.time.AdvanceIssueTime(context_.state.retries.watermark_us() + min_age / 1us);
 }
 
 void WatermarkClock::SampleIssueTime() {

@@ -187,7 +187,7 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // A client may still retry a write that the lost part of the log has executed.
   if (IsBugInjected("recovery_keeps_earlier_writes")) return;
-  state.retries.AdvanceWatermark(std::max(begin.issue_time_us(), newest_issue_time_us + 1));
+  state.retries.AdvanceWatermark(begin.issue_time_us());
 }
 
 CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {

@@ -1,7 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "base/check.h"
+#include "client/control.h"
+#include "node/rpc/peer_envelope.h"
 #include "raft/incarnation.h"
 #include "recovery/reformation.h"
 #include "simulation/scenarios/scenario.h"
@@ -20,7 +21,10 @@ using testing::Pair;
 // shard `other_` owns the root and /other, and keeps its majority.
 class LostMajorityScenario : public Scenario {
  public:
-  explicit LostMajorityScenario(uint64_t seed = 1) : Scenario(seed) {
+  explicit LostMajorityScenario(uint64_t snapshot_log_bytes = 1 << 20)
+      : Scenario(/*seed=*/1, [=](size_t, NodeOptions& options) {
+          options.raft.min_snapshot_log_bytes = snapshot_log_bytes;
+        }) {
     const size_t leader_index = GetLeaderIndex(lost_);
     std::set<size_t> followers = GetReplicaIndexes(lost_);
     followers.erase(leader_index);
@@ -183,6 +187,20 @@ TEST_F(LostMajorityTest, RenamedEntriesKeepOnlyTheirNewNames) {
   EXPECT_EQ(recovery_.report().duplicate_count, 3);
 }
 
+// The destination's intent is then the only copy of the file.
+TEST_F(LostMajorityTest, CommittedRenameReachesItsDestination) {
+  Create("/lost/file");
+  StartRename("/lost/file", "/other/file");
+  WaitForState(other_, [](const ShardState& state) { return state.intents.has_locks(); });
+  BlockCallsTo(other_);
+  WaitForState(lost_, [](const ShardState& state) { return !state.transactions.empty(); });
+  LoseMajority();
+  ASSERT_TRUE(FindLeaderState(other_)->intents.has_locks());
+  UnblockCalls();
+  Recover();
+  EXPECT_THAT(Walk("/"), ElementsAre("/lost", "/other", "/other/file"));
+}
+
 TEST_F(LostMajorityTest, PartitionOfAnotherShardKeepsItsPathBelowLostDirectories) {
   Create("/lost/name");
   MkdirOnShard("/lost/old", other_);
@@ -340,6 +358,75 @@ TEST_F(LostMajorityTest, ShardWithoutASurvivorStartsEmptyOnlyOnRequest) {
   EXPECT_TRUE(recovery_.RecoverAll(/*allows_empty=*/true).ok());
   EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/child", "/lost/child/file"));
   EXPECT_EQ(raft::GetIncarnation(FindGroup(GetLeaderIndex(lost_), lost_)->GetTerm()), 2);
+}
+
+// The delay of the garbage queue and the expiry of the trash count in issue time.
+TEST(LostMajorityClockTest, SnapshotOfARecoveredShardDoesNotAdvanceTheIssueTime) {
+  LostMajorityScenario test(/*snapshot_log_bytes=*/1);
+  const auto get_issue_time_offset = [&] {
+    pb::ControlRequest request;
+    request.mutable_route_query();
+    const int64_t issue_time_us = test.cluster().Control(request)->routes().issue_time_us();
+    return ToSeconds(issue_time_us * 1us - test.simulator().Now().time_since_epoch());
+  };
+  const double initial_offset_s = get_issue_time_offset();
+  test.LoseMajorityAndRecover();
+  test.CreateFiles("/lost", 1000);
+  test.simulator().RunFor(5s);
+  test.cluster().GetMachine(test.survivor_index_).Kill();
+  test.cluster().StartNode(test.survivor_index_);
+  test.simulator().RunFor(5s);
+  EXPECT_NEAR(get_issue_time_offset(), initial_offset_s, 1);
+}
+
+TEST(LostMajorityOfFiveTest, ContinuesFromTheMostAdvancedSurvivor) {
+  Scenario test(/*seed=*/1, nullptr, /*replica_count=*/5);
+  std::vector<size_t> indexes;
+  VisitReplicas(test.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+    if (replica.state().shard() == kFirstShard) indexes.push_back(index);
+  });
+  test.cluster().GetMachine(indexes[0]).Kill();
+  test.Create("/file");
+  test.simulator().RunFor(100ms);
+  for (const size_t index : std::span(indexes).subspan(2)) test.cluster().GetMachine(index).Kill();
+  test.cluster().StartNode(indexes[0]);
+  test.simulator().RunFor(1s);
+  EXPECT_TRUE(SimulatedRecovery(test.simulator(), test.cluster()).RecoverAll().ok());
+  EXPECT_EQ(test.Lookup("/file"), ErrorCode::kOk);
+}
+
+// The survivor has logged the commit of a migration that its successor has aborted.
+TEST_F(LostMajorityTest, DeposedLeaderKeepsThePartitionOfAnUncommittedHandover) {
+  CreateFiles("/lost", 10);
+  const std::multiset<std::string> paths = Walk("/");
+  lost_indexes_ = GetReplicaIndexes(lost_);
+  survivor_index_ = lost_indexes_.extract(GetLeaderIndex(lost_)).value();
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(lost_);
+  pb::MigrateRequest& migrate = *request.mutable_relay()->mutable_request()->mutable_migrate();
+  migrate.set_directory_id(
+      FindLeaderState(lost_)->name_space.partitions().FindBelow("/")[0]->directory_id);
+  migrate.set_last_hash(kMaxNameHash);
+  migrate.set_destination(other_);
+  StartOnLoop(
+      [&](AsyncClient& client, auto) { SendControlRequest(client, request, 100ms, [](auto) {}); });
+  WaitForState(other_, [](const ShardState& state) {
+    return !state.intents.imports().empty() && state.intents.imports()[0]->staged().has_prepared();
+  });
+  const Address survivor = cluster().GetMachine(survivor_index_).GetAddress();
+  simulator().GetNetwork().SetFilter([&](const Message& message) {
+    std::string_view body = message.bytes;
+    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+    return message.source != survivor || !envelope || envelope->channel != PeerChannel::kRaft ||
+           FindGroup(survivor_index_, lost_)->GetUnappliedBytes() == 0;
+  });
+  simulator().RunFor(50ms);
+  cluster().GetMachine(survivor_index_).LosePower();
+  UnblockCalls();
+  simulator().RunFor(1s);
+  LoseMajorityAndRecover();
+  EXPECT_THAT(recovery_.report().findings, ElementsAre(Pair(Finding::kIncomplete, "/lost")));
+  EXPECT_EQ(Walk("/"), paths);
 }
 
 struct TransactionCase {

@@ -58,6 +58,11 @@ class RandomLostMajorityTest : public testing::TestWithParam<uint64_t> {
       RunWorkloadFor(random_.GenerateDuration({}, 2ms));
     }
     if (!lost_indexes_.contains(lagging_index)) cluster_.StartNode(lagging_index);
+    for (const size_t index : lost_indexes_) {
+      if (!random_.GenerateBool(0.3)) continue;
+      cluster_.GetMachine(index).GetDisk().Erase();
+      cluster_.StartNode(index);
+    }
   }
 
   // Leaves out what an unresolved transaction may still change.
@@ -165,8 +170,7 @@ TEST_P(RandomLostMajorityTest, RecoveryLeavesOneTreeWithAllEntriesOfTheOtherShar
   } while (status.code() == ErrorCode::kIoError);
   EXPECT_TRUE(status.ok()) << status.ToString();
   for (const size_t index : lost_indexes_) {
-    if (random_.GenerateBool(0.3)) cluster_.GetMachine(index).GetDisk().Erase();
-    cluster_.StartNode(index);
+    if (!cluster_.GetMachine(index).IsRunning()) cluster_.StartNode(index);
   }
   simulator_.RunFor(500ms);
   repartitioner.reset();

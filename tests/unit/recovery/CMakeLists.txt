@@ -1,0 +1,1 @@
+ridgeway_add_test(recovery ridgeway_recovery)
