@@ -7,15 +7,12 @@ import errno
 import io
 import posixpath
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from fsspec.spec import AbstractBufferedFile
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Entry, Location, OutcomeUnknownError
 from ridgeway.object_store import ObjectStore, ObjectWriter
-
-if TYPE_CHECKING:
-    from ridgeway.fsspec import RidgewayFileSystem
 
 
 class Contents:
@@ -58,7 +55,7 @@ class Contents:
 class FileReader(AbstractBufferedFile):
     """Reads the version of a file that was current when it was opened."""
 
-    def __init__(self, file_system: RidgewayFileSystem, path: str, contents: Contents,
+    def __init__(self, file_system: AbstractFileSystem, path: str, contents: Contents,
                  **options: Any) -> None:
         self._contents = contents
         super().__init__(file_system, path, "rb", **{**options, "size": contents.entry.size})
@@ -73,7 +70,7 @@ class FileWriter(io.BufferedIOBase):
     After an error of `write`, or an exception in its `with` block, it changes nothing.
     """
 
-    def __init__(self, file_system: RidgewayFileSystem, store: ObjectStore, path: str, mode: str,
+    def __init__(self, file_system: AbstractFileSystem, store: ObjectStore, path: str, mode: str,
                  autocommit: bool) -> None:
         self.fs = file_system
         self.path = path

@@ -39,8 +39,9 @@ def _compile_glob(pattern: str) -> re.Pattern[str]:
     if not _IS_LEGACY_FSSPEC:
         return re.compile(fsspec.utils.glob_translate(pattern))
     wildcards = {"**": ".*", "*": "[^/]*", "?": "."}
-    return re.compile(re.sub(r"\*\*|[*?\\.+()|^${}]",
-                             lambda token: wildcards.get(token[0], "\\" + token[0]), pattern) + "$")
+    expression = re.sub(r"\*\*|[*?\\.+()|^${}]",
+                        lambda token: wildcards.get(token[0], "\\" + token[0]), pattern)
+    return re.compile(expression + "$")
 
 
 def _count_components(path: str) -> int:
@@ -356,7 +357,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
                               else [self._strip_protocol(path)])]
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        """With `recursive` and no `maxdepth`, moves a directory to the trash, as remove_tree does."""
+        """With `recursive` and no `maxdepth`, removes a directory with Client.remove_tree."""
         self._check_writable(path)
         is_limited = recursive and maxdepth is not None
         paths = sorted(set(self.expand_path(path, recursive, maxdepth) if is_limited

@@ -1,7 +1,6 @@
 #include "cli/cut/partial_layout.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "base/errors.h"
 #include "base/trash_path.h"
@@ -10,15 +9,27 @@
 namespace ridgeway {
 namespace {
 
-Result<pb::ShardAudit> ReadAnyAudit(ClusterCut& cut, ClusterCut::Shard& shard) {
-  for (ClusterCut::Replica& replica : shard.replicas) {
-    if (!replica.failure.ok()) continue;
-    std::optional<pb::ShardAudit> result;
-    cut.RequestAudit(replica, [&](pb::ShardAudit audit) { result = std::move(audit); });
-    cut.WaitForReplies();
-    if (result) return *std::move(result);
+// Asks one replica of each shard at a time, and all shards in parallel.
+Result<std::map<ShardId, pb::ShardAudit>> ReadAudits(ClusterCut& cut) {
+  std::map<ShardId, pb::ShardAudit> audits;
+  for (bool is_complete = false; !is_complete; cut.WaitForReplies()) {
+    is_complete = true;
+    std::vector<ClusterCut::Replica*> replicas;
+    for (ClusterCut::Shard& shard : cut.shards()) {
+      if (shard.is_skipped || audits.contains(shard.id)) continue;
+      const auto replica =
+          std::ranges::find_if(shard.replicas, &Status::ok, &ClusterCut::Replica::failure);
+      if (replica == shard.replicas.end()) return ClusterCut::MakeUnreadableError(shard);
+      replicas.push_back(&*replica);
+      is_complete = false;
+    }
+    for (ClusterCut::Replica* replica : replicas) {
+      cut.RequestAudit(*replica, [&, replica](pb::ShardAudit audit) {
+        audits[replica->shard] = std::move(audit);
+      });
+    }
   }
-  return ClusterCut::MakeUnreadableError(shard);
+  return audits;
 }
 
 void AddPartition(const pb::Route& route, PartialLayout& layout) {
@@ -37,9 +48,8 @@ Result<PartialLayout> ReadPartialLayout(ClusterCut& cut) {
   PartialLayout layout;
   std::map<EntryId, std::string> boundary_paths = {{kRootId, "/"}};
   std::map<EntryId, FragmentMap> fragments;
-  for (ClusterCut::Shard& shard : cut.shards()) {
-    if (shard.is_skipped) continue;
-    RIDGEWAY_ASSIGN_OR_RETURN(audit, ReadAnyAudit(cut, shard));
+  RIDGEWAY_ASSIGN_OR_RETURN(audits, ReadAudits(cut));
+  for (const auto& [shard, audit] : audits) {
     for (const pb::Partition& partition : audit.space().partitions()) {
       const pb::Route& route = partition.route();
       AddPartition(route, layout);

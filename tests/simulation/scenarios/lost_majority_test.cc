@@ -201,6 +201,30 @@ TEST_F(LostMajorityTest, CommittedRenameReachesItsDestination) {
   EXPECT_THAT(Walk("/"), ElementsAre("/lost", "/other", "/other/file"));
 }
 
+TEST(LostCoordinatorTest, RenameThatOnlyOneParticipantCommittedFollowsItsDestination) {
+  for (const bool has_destination_committed : {false, true}) {
+    LostMajorityScenario test;
+    ShardId owner = test.other_ + 1;
+    while (test.CountLostReplicas(owner) > 1) ++owner;
+    test.MkdirOnShard("/lost/moved", owner);
+    test.Create("/lost/moved/file");
+    test.StopSurvivor();
+    test.StartRename("/lost/moved", "/other/moved");
+    test.WaitForState(owner, [](const ShardState& state) { return state.intents.has_locks(); });
+    const ShardId blocked_shard = has_destination_committed ? owner : test.other_;
+    test.BlockCallsTo(blocked_shard);
+    test.WaitForState(has_destination_committed ? test.other_ : owner,
+                      [](const ShardState& state) { return !state.intents.has_locks(); });
+    test.LoseMajority();
+    ASSERT_TRUE(test.FindLeaderState(blocked_shard)->intents.has_locks());
+    test.UnblockCalls();
+    test.Recover();
+    const std::string path = has_destination_committed ? "/other/moved" : "/lost/moved";
+    EXPECT_THAT(test.Walk("/"),
+                testing::UnorderedElementsAre("/lost", "/other", path, path + "/file"));
+  }
+}
+
 TEST_F(LostMajorityTest, PartitionOfAnotherShardKeepsItsPathBelowLostDirectories) {
   Create("/lost/name");
   MkdirOnShard("/lost/old", other_);
