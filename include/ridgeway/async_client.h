@@ -104,6 +104,12 @@ class AsyncClient {
   // Counted on the shards, in parallel.
   void GetDiskUsage(std::string_view path, ResultCallback<DiskUsage> done);
 
+  // Below a directory that has reached a limit, growth fails with quota_exceeded. SetQuota keeps a
+  // limit that `limits` lacks. It and ClearQuota need the admin role.
+  void SetQuota(std::string_view path, const QuotaLimits& limits, ResultCallback<Quota> done);
+  void GetQuota(std::string_view path, ResultCallback<std::optional<Quota>> done);
+  void ClearQuota(std::string_view path, StatusCallback done);
+
   // Delivers up to `limit` locations of the garbage queue, or none if no shard has one to deliver.
   // Any reader may get them again until the batch is acknowledged. Both need the admin role.
   void ReadGarbage(size_t limit, ResultCallback<GarbageBatch> done);

@@ -63,6 +63,10 @@ class Client {
   std::unique_ptr<Scan> Walk(std::string_view path, const WalkOptions& options = {});
   Result<DiskUsage> GetDiskUsage(std::string_view path);
 
+  Result<Quota> SetQuota(std::string_view path, const QuotaLimits& limits);
+  Result<std::optional<Quota>> GetQuota(std::string_view path);
+  Status ClearQuota(std::string_view path);
+
   Result<GarbageBatch> ReadGarbage(size_t limit = 1000);
   Status AcknowledgeGarbage(const GarbageBatch& batch);
 

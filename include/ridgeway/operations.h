@@ -111,6 +111,19 @@ struct DiskUsage {
   bool operator==(const DiskUsage&) const = default;
 };
 
+// The limits of all that is below a directory.
+struct QuotaLimits {
+  std::optional<uint64_t> entry_count;  // Files and directories.
+  std::optional<uint64_t> size_bytes;   // The sum of the files' sizes.
+};
+
+struct Quota {
+  QuotaLimits limits;
+  uint64_t entry_count = 0;
+  ByteTotal size_bytes = 0;
+  bool is_exact = false;  // False while a shard counts its entries, or does not answer.
+};
+
 // Counted since the client was created.
 struct ClientStatistics {
   uint64_t request_count = 0;      // One for each path or page that needed a shard's answer.

@@ -25,6 +25,7 @@ enum class ErrorCode : uint8_t {
   kOutcomeUnknown = 12,  // The deadline passed while a write was in doubt.
   kIoError = 13,
   kCorruption = 14,
+  kQuotaExceeded = 15,
 };
 
 // Returns the snake_case name of `code`, such as "not_found".

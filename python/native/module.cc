@@ -30,11 +30,25 @@ py::object ConvertResult(const Status& status, const Path& path) {
   return py::none();
 }
 
+py::int_ FromByteTotal(ByteTotal size_bytes) { return py::str(fmt::to_string(size_bytes)); }
+
 py::object ConvertResult(const Result<DiskUsage>& result, const Path& path) {
   const DiskUsage usage = GetValueOrRaise(result, &path);
   return py::module_::import("ridgeway._types")
       .attr("DiskUsage")(usage.file_count, usage.directory_count,
-                         py::int_(py::str(fmt::to_string(usage.exact_size_bytes))));
+                         FromByteTotal(usage.exact_size_bytes));
+}
+
+py::object ConvertResult(const Result<Quota>& result, const Path& path) {
+  const Quota quota = GetValueOrRaise(result, &path);
+  return py::module_::import("ridgeway._types")
+      .attr("Quota")(quota.limits.entry_count, quota.limits.size_bytes, quota.entry_count,
+                     FromByteTotal(quota.size_bytes), quota.is_exact);
+}
+
+py::object ConvertResult(const Result<std::optional<Quota>>& result, const Path& path) {
+  const std::optional<Quota> quota = GetValueOrRaise(result, &path);
+  return quota ? ConvertResult(Result<Quota>(*quota), path) : py::none();
 }
 
 py::list ConvertLookups(BatchResults results) {
@@ -166,6 +180,15 @@ py::object WriteMany(Backend& backend, py::handle items) {
       ConvertWrites);
 }
 
+py::object SetQuota(Backend& backend, py::handle path_object, py::handle entries,
+                    py::handle bytes) {
+  const QuotaLimits limits{ToOptionalUnsigned(entries, "entries"),
+                           ToOptionalUnsigned(bytes, "bytes")};
+  return ExecuteOnPath(backend, path_object, [=](auto& client, const auto& path, auto done) {
+    client.SetQuota(path, limits, std::move(done));
+  });
+}
+
 py::object ReadGarbage(Backend& backend, py::handle limit_object) {
   return backend.Execute([limit = ToUnsigned(limit_object, "limit")](AsyncClient& client,
                                                                      const Completion& completion) {
@@ -277,6 +300,9 @@ PYBIND11_MODULE(_native, module) {
       .def("create_many", WriteMany<ToNewFiles, MakeCreateBatch>)
       .def("update_many", WriteMany<ToFileUpdates, MakeUpdateBatch>)
       .def("delete_many", WriteMany<ToPaths, MakeDeleteBatch>)
+      .def("set_quota", SetQuota)
+      .def("get_quota", ExecuteMethod<&AsyncClient::GetQuota>)
+      .def("clear_quota", ExecuteMethod<&AsyncClient::ClearQuota>)
       .def("read_garbage", ReadGarbage)
       .def("acknowledge_garbage", AcknowledgeGarbage)
       .def("get_statistics", GetStatistics);

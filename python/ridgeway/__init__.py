@@ -9,7 +9,7 @@ from ridgeway._async_client import AsyncClient
 from ridgeway._client import Client
 from ridgeway._errors import OutcomeUnknownError, UnavailableError, VersionMismatchError
 from ridgeway._native import Entry, __version__
-from ridgeway._types import DiskUsage, GarbageBatch, Location, Statistics, TrashedTree
+from ridgeway._types import DiskUsage, GarbageBatch, Location, Quota, Statistics, TrashedTree
 
 __all__ = [
     "AsyncClient",
@@ -19,6 +19,7 @@ __all__ = [
     "GarbageBatch",
     "Location",
     "OutcomeUnknownError",
+    "Quota",
     "Statistics",
     "TrashedTree",
     "UnavailableError",

@@ -10,7 +10,7 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Statistics, TrashedTree)
+                             Quota, Statistics, TrashedTree)
 
 
 class _Connection:
@@ -136,6 +136,16 @@ class AsyncClient(BaseClient[_Connection]):
 
     async def get_disk_usage(self, path: Path) -> DiskUsage:
         return await self._run_operation(AsyncBackend.get_disk_usage, path)
+
+    async def set_quota(self, path: Path, entries: int | None = None,
+                        bytes: int | None = None) -> Quota:
+        return await self._run_operation(AsyncBackend.set_quota, path, entries, bytes)
+
+    async def get_quota(self, path: Path) -> Quota | None:
+        return await self._run_operation(AsyncBackend.get_quota, path)
+
+    async def clear_quota(self, path: Path) -> None:
+        await self._run_operation(AsyncBackend.clear_quota, path)
 
     async def read_garbage(self, limit: int = 1000) -> GarbageBatch:
         return await self._run_operation(AsyncBackend.read_garbage, limit)

@@ -9,7 +9,7 @@ from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
-                             Statistics, TrashedTree)
+                             Quota, Statistics, TrashedTree)
 
 
 def _iterate_scan(scan: _native.Scan) -> Iterator[Any]:
@@ -122,6 +122,18 @@ class Client(BaseClient[_native.BlockingBackend]):
     def get_disk_usage(self, path: Path) -> DiskUsage:
         """Counts everything below a directory, on the shards."""
         return self._get_connection().get_disk_usage(path)
+
+    def set_quota(self, path: Path, entries: int | None = None, bytes: int | None = None) -> Quota:
+        """Limits all that is below a directory. A limit of None is kept. Needs the admin role."""
+        return self._get_connection().set_quota(path, entries, bytes)
+
+    def get_quota(self, path: Path) -> Quota | None:
+        """Returns None if the directory has no quota of its own."""
+        return self._get_connection().get_quota(path)
+
+    def clear_quota(self, path: Path) -> None:
+        """Removes both limits of a directory, if it has any. Needs the admin role."""
+        self._get_connection().clear_quota(path)
 
     def read_garbage(self, limit: int = 1000) -> GarbageBatch:
         """Returns up to `limit` locations to free; none if none is waiting. Needs the admin role.

@@ -28,6 +28,7 @@ _ERRORS: dict[str, tuple[type[OSError], int]] = {
     "name_too_long": (OSError, errno.ENAMETOOLONG),
     "permission_denied": (OSError, errno.EACCES),
     "no_space": (OSError, errno.ENOSPC),
+    "quota_exceeded": (OSError, errno.EDQUOT),
     "version_mismatch": (VersionMismatchError, errno.ESTALE),
     "unavailable": (UnavailableError, errno.EAGAIN),
     "outcome_unknown": (OutcomeUnknownError, errno.ETIMEDOUT),

@@ -42,6 +42,16 @@ class TrashedTree(NamedTuple):
     trash_path: str  # Where lookup, list, walk, get_disk_usage and update find it now.
 
 
+class Quota(NamedTuple):
+    """A directory's limits, of which one may be None, and the usage of everything below it."""
+
+    entry_limit: Optional[int]
+    byte_limit: Optional[int]
+    entry_count: int
+    size_bytes: int
+    is_exact: bool
+
+
 class Statistics(NamedTuple):
     """Counted since the client was created, or since the fork in a child."""
 

@@ -2,10 +2,11 @@
 
 int main(int argument_count, char** arguments) {
   using namespace ridgeway;
-  return RunCommandLine({"ridgeway",
-                         "Ridgeway: a replicated metadata service.",
-                         {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands,
-                          AddTrashCommands, AddGarbageCommands, AddStatusCommand, AddTopCommand,
-                          AddAdminCommands, AddCredentialCommands, AddDeploymentCommands}},
-                        argument_count, arguments);
+  return RunCommandLine(
+      {"ridgeway",
+       "Ridgeway: a replicated metadata service.",
+       {AddEntryCommands, AddScanCommands, AddImportCommand, AddBackupCommands, AddTrashCommands,
+        AddGarbageCommands, AddQuotaCommands, AddStatusCommand, AddTopCommand, AddAdminCommands,
+        AddCredentialCommands, AddDeploymentCommands}},
+      argument_count, arguments);
 }

@@ -158,6 +158,21 @@ Result<DiskUsage> Client::GetDiskUsage(std::string_view path) {
       [&](AsyncClient& client, const auto& done) { client.GetDiskUsage(path, done); });
 }
 
+Result<Quota> Client::SetQuota(std::string_view path, const QuotaLimits& limits) {
+  return driver_->Await<Result<Quota>>(
+      [&](AsyncClient& client, const auto& done) { client.SetQuota(path, limits, done); });
+}
+
+Result<std::optional<Quota>> Client::GetQuota(std::string_view path) {
+  return driver_->Await<Result<std::optional<Quota>>>(
+      [&](AsyncClient& client, const auto& done) { client.GetQuota(path, done); });
+}
+
+Status Client::ClearQuota(std::string_view path) {
+  return driver_->Await<Status>(
+      [&](AsyncClient& client, const auto& done) { client.ClearQuota(path, done); });
+}
+
 Result<GarbageBatch> Client::ReadGarbage(size_t limit) {
   return driver_->Await<Result<GarbageBatch>>(
       [&](AsyncClient& client, const auto& done) { client.ReadGarbage(limit, done); });

@@ -62,6 +62,8 @@ std::string_view DescribeError(const Request& request, ErrorCode code) {
       return "the credentials do not grant this access";
     case ErrorCode::kNoSpace:
       return "the shard has no memory or disk space left";
+    case ErrorCode::kQuotaExceeded:
+      return "a directory above it has reached its quota";
     case ErrorCode::kVersionMismatch:
       return "the entry's version differs from if_version";
     default:

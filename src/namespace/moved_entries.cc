@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "namespace/quota.h"
 #include "namespace/subtree_reader.h"
 
 namespace ridgeway {
@@ -69,6 +70,7 @@ void InsertMovedEntries(Namespace& name_space, const EntrySlot& slot, std::strin
       entry.children_key = new_keys[old_entry.children_key] = name_space.AllocateId();
     }
     name_space.PutEntry(partition, key, entry);
+    AddUsage(partition, Usage::FromEntry(entry.attributes));
     return true;
   };
   RIDGEWAY_CHECK(VisitEntryBatch(batch, insert).ok());

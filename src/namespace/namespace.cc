@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "namespace/effects.h"
+#include "namespace/quota.h"
 #include "namespace/subtree_reader.h"
 #include "namespace/trash.h"
 
@@ -29,6 +30,7 @@ Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState
   if (last_trash_number_ == 0) InsertTrashRoot();
   for (const pb::Partition& partition : state.partitions()) {
     partitions_.Insert(Partition::FromProto(partition));
+    may_have_quota_states_ |= partition.has_quota();
   }
   for (const pb::Route& route : state.forwardings()) {
     forwardings_[route.directory_id()].Assign(ToFragment(route));
@@ -81,17 +83,20 @@ void Namespace::PutEntry(Partition& partition, const EntryKey& key, const Stored
 void Namespace::EraseEntry(const EntrySlot& slot) {
   Partition& partition = *slot.parent.partition;
   store_.Erase(slot.key);
+  AddUsage(partition, -GetUsage(slot));
   if (slot.entry.delegated) partition.RemoveBoundary(slot.path);
   if (std::string* effects = CountEffect(partition)) AppendEraseEffect(slot.key, *effects);
   if (IsTrashPath(slot.path)) RemoveTrashChain(*this, slot.path);
 }
 
 void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind) {
+  TransferUsage(tree(), {directory}, &partition, nullptr);
   store_.AddGarbage(kind, {directory});
   if (std::string* effects = CountEffect(partition)) AppendDiscardEffect(directory, *effects);
 }
 
 void Namespace::DetachChildren(Partition& partition, DirectoryKey directory) {
+  TransferUsage(tree(), {directory}, &partition, nullptr);
   if (std::string* effects = CountEffect(partition)) {
     RIDGEWAY_COVER("namespace.tree_trashed_during_export");
     if (!IsBugInjected("import_keeps_trashed_copy")) AppendDetachEffect(directory, *effects);
@@ -99,6 +104,7 @@ void Namespace::DetachChildren(Partition& partition, DirectoryKey directory) {
 }
 
 void Namespace::AdoptChildren(Partition& partition, DirectoryKey directory) {
+  TransferUsage(tree(), {directory}, nullptr, &partition);
   if (partition.outgoing.transaction == 0) return;
   SubtreeReader(tree(), {directory}).Read([&](const EntryKey& key, const StoredEntry& entry) {
     if (std::string* effects = CountEffect(partition, /*may_start_chunk=*/true)) {
@@ -113,6 +119,7 @@ Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_versi
   ++version_clock_;
   partition.version = agreed_version != 0 ? agreed_version : version_clock_;
   RecordTrashChange(partition.prefix);
+  may_have_quota_states_ |= partition.quota.has_value();
   return partitions_.Insert(std::move(partition));
 }
 

@@ -93,7 +93,8 @@ class Namespace {
     LoadEntry(slot);
   }
 
-  // Mutations of a live partition. They record effects while it is exported.
+  // Mutations of a live partition. They record effects while it is exported. All but PutEntry,
+  // which does not know the replaced entry, also update its usage.
   void PutEntry(Partition& partition, const EntryKey& key, const StoredEntry& entry);
   // Also removes the boundary of a delegated entry, and the chain above a tree in the trash. A
   // directory's children stay in the store, and a file's locations are not released.
@@ -128,6 +129,14 @@ class Namespace {
   Partition& InsertPartition(Partition partition, uint64_t agreed_version = 0);
   Partition ExtractPartition(Partition& partition);
 
+  // Starts to track the usage of `partition`, with an estimate of 0.
+  void AddQuotaState(Partition& partition) {
+    partition.quota.emplace();
+    may_have_quota_states_ = true;
+  }
+  // False if no partition has had a quota state. Not a part of the replicated state.
+  bool may_have_quota_states() const { return may_have_quota_states_; }
+
   // The partition /../trash-SHARD. See namespace/trash.h.
   Partition& GetTrashRoot() const {
     return *partitions_.FindByDirectory(GetTrashRootId(shard_), 0);
@@ -155,6 +164,7 @@ class Namespace {
   uint64_t version_clock_ = 0;
   uint64_t last_trash_number_ = 0;
   std::set<TrashId> trash_changes_;
+  bool may_have_quota_states_ = false;
   EffectSink effect_sink_;
 };
 

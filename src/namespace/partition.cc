@@ -48,6 +48,7 @@ Partition Partition::FromProto(const pb::Partition& message) {
                                    message.export_held()},
                       .nesting_bytes = static_cast<uint16_t>(message.nesting_bytes())};
   ApplyBoundaryChanges(message.boundaries(), partition.boundaries);
+  if (message.has_quota()) partition.quota = message.quota();
   return partition;
 }
 
@@ -67,6 +68,14 @@ pb::Partition Partition::ToProtoWithoutBoundaries(ShardId shard) const {
   message.set_export_effect_count(outgoing.effect_count);
   message.set_export_held(outgoing.held);
   message.set_nesting_bytes(nesting_bytes);
+  if (quota) *message.mutable_quota() = *quota;
+  return message;
+}
+
+pb::Quota Partition::DescribeQuota() const {
+  pb::Quota message;
+  message.set_path(prefix);
+  *message.mutable_limits() = quota->limits();
   return message;
 }
 

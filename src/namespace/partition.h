@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -44,12 +45,17 @@ struct Partition {
   BoundaryMap boundaries;
   bool created_by_rename = false;  // Nobody chose this boundary, so the shard removes it again.
   Export outgoing;
-  uint16_t nesting_bytes = 0;  // See nesting.h.
+  uint16_t nesting_bytes = 0;           // See nesting.h.
+  std::optional<pb::QuotaState> quota;  // See quota.h.
 
   static Partition FromProto(const pb::Partition& message);
   pb::Partition ToProto(ShardId shard) const;
   pb::Partition ToProtoWithoutBoundaries(ShardId shard) const;
   pb::Route GetRoute(ShardId shard) const;
+
+  bool HasQuotaLimits() const { return quota && quota->has_limits(); }
+  // Returns the path and the limits. Requires HasQuotaLimits.
+  pb::Quota DescribeQuota() const;
 
   Entry GetDirectoryAttributes() const {
     return {.id = directory_id, .type = EntryType::kDirectory, .mtime_ns = mtime_ns};

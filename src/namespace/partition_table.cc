@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/path.h"
 #include "base/prefetch.h"
+#include "protocol/quota_messages.h"
 
 namespace ridgeway {
 namespace {
@@ -44,10 +45,12 @@ Partition& PartitionTable::Insert(Partition partition) {
   by_prefix_hash_[HashPrefixKey(stored->prefix)].push_back(
       {stored->range, stored->prefix, stored.get()});
   CountPartition(stored->prefix, 1);
+  by_prefix_[{stored->prefix, stored->directory_id, stored->range.first}] = stored.get();
   return *stored;
 }
 
 Partition PartitionTable::Extract(Partition& partition) {
+  by_prefix_.erase({partition.prefix, partition.directory_id, partition.range.first});
   const auto bucket = by_prefix_hash_.find(HashPrefixKey(partition.prefix));
   bucket->second.erase(std::ranges::find(bucket->second, &partition, &IndexEntry::partition));
   if (bucket->second.empty()) by_prefix_hash_.erase(bucket);
@@ -111,6 +114,34 @@ std::vector<Partition*> PartitionTable::FindBelow(std::string_view prefix) const
         IsTrashPath(partition->prefix) == IsTrashPath(prefix)) {
       partitions.push_back(partition.get());
     }
+  }
+  return partitions;
+}
+
+void PartitionTable::VisitBelow(std::string_view prefix,
+                                absl::FunctionRef<void(Partition&)> visit) const {
+  const auto visit_range = [&](std::string_view first, std::string_view end) {
+    for (auto item = by_prefix_.lower_bound({first, 0, 0});
+         item != by_prefix_.end() && item->second->prefix < end; ++item) {
+      if (IsTrashPath(item->second->prefix) == IsTrashPath(prefix)) visit(*item->second);
+    }
+  };
+  // "/a-b" sorts between "/a" and "/a/b". The character after '/' is '0'.
+  const std::string path(IsRootPath(prefix) ? "" : prefix);
+  visit_range(path, path + '\0');
+  visit_range(path + '/', path + '0');
+}
+
+std::vector<const Partition*> PartitionTable::ListQuotas(std::string_view last_prefix) const {
+  constexpr size_t kPageBytes = 16 << 10;
+  std::vector<const Partition*> partitions;
+  size_t page_bytes = 0;
+  for (auto item = by_prefix_.upper_bound({last_prefix, UINT64_MAX, kMaxNameHash});
+       item != by_prefix_.end() && page_bytes < kPageBytes; ++item) {
+    const Partition& partition = *item->second;
+    if (!partition.quota || !HasLimit(partition.quota->limits())) continue;
+    partitions.push_back(&partition);
+    page_bytes += partition.prefix.size() + sizeof(Quota);
   }
   return partitions;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <bitset>
@@ -39,6 +40,12 @@ class PartitionTable {
   std::vector<Partition*> FindFragments(EntryId directory_id, HashRange range) const;
   std::vector<Partition*> FindBelow(std::string_view prefix) const;  // `prefix` itself included.
 
+  // Visits the result of FindBelow in the order of the prefixes, without a scan of the whole table.
+  void VisitBelow(std::string_view prefix, absl::FunctionRef<void(Partition&)> visit) const;
+
+  // Returns a page of the partitions with a limit whose prefixes sort after `last_prefix`.
+  std::vector<const Partition*> ListQuotas(std::string_view last_prefix) const;
+
  private:
   static constexpr unsigned kFilterBitCount = 12;
 
@@ -57,6 +64,7 @@ class PartitionTable {
   uint64_t hash_seed_;
   size_t trash_size_ = 0;
   std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
+  std::map<std::tuple<std::string_view, EntryId, NameHash>, Partition*> by_prefix_;
   absl::flat_hash_map<size_t, absl::InlinedVector<IndexEntry, 1>> by_prefix_hash_;
   // A filter of the prefixes outside the trash, with which FindByKey skips most ancestors unhashed,
   // and the number of partitions for each of its bits.

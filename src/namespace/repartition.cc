@@ -4,6 +4,7 @@
 #include "base/injected_bug.h"
 #include "base/path.h"
 #include "namespace/nesting.h"
+#include "namespace/quota.h"
 
 namespace ridgeway {
 
@@ -27,6 +28,7 @@ Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot) {
                   .directory_key = slot.entry.children_key,
                   .mtime_ns = slot.entry.attributes.mtime_ns,
                   .nesting_bytes = std::exchange(slot.entry.nesting_bytes, 0)};
+  child.quota = SplitQuotaState(name_space.tree(), parent, {child.directory_key});
   const std::string start = std::string(GetRelativePath(slot.path, parent.prefix)) + '/';
   for (auto iterator = parent.boundaries.lower_bound(start);
        iterator != parent.boundaries.end() && iterator->first.starts_with(start);
@@ -45,12 +47,15 @@ Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot) {
 void CutPartition(Namespace& name_space, Partition& partition, NameHash hash) {
   RIDGEWAY_CHECK(partition.range.first < hash && hash <= partition.range.last);
   Partition low = name_space.ExtractPartition(partition);
+  auto high_quota =
+      SplitQuotaState(name_space.tree(), low, {low.directory_key, {hash, low.range.last}});
   BoundaryMap boundaries = std::exchange(low.boundaries, {});
   low.outgoing = {};
   low.created_by_rename = false;
   Partition high = low;
   low.range.last = hash - 1;
   high.range.first = hash;
+  high.quota = std::move(high_quota);
   for (auto& [relative_path, boundary] : boundaries) {
     const bool is_low = HashName(name_space.hash_seed(), GetFirstComponent(relative_path)) < hash;
     (is_low ? low : high).boundaries.emplace(relative_path, std::move(boundary));
@@ -66,6 +71,7 @@ Partition& JoinFragments(Namespace& name_space, Partition& low, Partition& high)
   joined.range.last = absorbed.range.last;
   joined.boundaries.merge(absorbed.boundaries);
   joined.nesting_bytes = std::max(joined.nesting_bytes, absorbed.nesting_bytes);
+  MergeQuotaState(joined, absorbed);
   joined.outgoing = {};
   return name_space.InsertPartition(std::move(joined));
 }
@@ -74,6 +80,7 @@ void MergeIntoParent(Namespace& name_space, Partition& partition, EntrySlot& slo
   RIDGEWAY_CHECK(partition.range.IsFull() && slot.entry.attributes.id == partition.directory_id);
   Partition& parent = *slot.parent.partition;
   parent.outgoing = {};
+  MergeQuotaState(parent, partition);
   parent.RemoveBoundary(slot.path);
   slot.entry.delegated = false;
   slot.entry.nesting_bytes = partition.nesting_bytes;
@@ -91,6 +98,7 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
                       std::string_view new_prefix) {
   for (Partition* partition : name_space.partitions().FindBelow(old_prefix)) {
     Partition renamed = name_space.ExtractPartition(*partition);
+    RenameRestrictions(renamed, old_prefix, new_prefix);
     renamed.prefix = JoinPath(new_prefix, GetRelativePath(renamed.prefix, old_prefix));
     if (IsTrashPath(new_prefix)) renamed.outgoing = {};
     name_space.InsertPartition(std::move(renamed));

@@ -32,6 +32,12 @@ pb::ShardReply ToAdminReply(const pb::ShardReply& result) {
   return reply;
 }
 
+ShardReplyCallback ToReplyCallback(raft::CallCallback respond) {
+  return [respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+    respond(std::string_view(reply.SerializeAsString()));
+  };
+}
+
 Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   return [respond = std::move(respond)](const pb::ShardAdminReply& result) mutable {
     pb::ShardReply reply;
@@ -117,6 +123,8 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
   if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
+  if (QuotaService::IsQuotaCall(request))
+    return quotas_.HandleCall(request, ToReplyCallback(std::move(respond)));
   if (!request.has_command() && !request.has_purge_trash() &&
       (!request.has_admin() || request.admin().has_describe())) {
     // Only a leader knows its open transactions, so the read must not outlive the leadership.
@@ -128,9 +136,7 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
           respond(std::string_view(AnswerRead(request).SerializeAsString()));
         }));
   }
-  ShardReplyCallback send_reply = [respond = std::move(respond)](const auto& reply) mutable {
-    respond(std::string_view(reply.SerializeAsString()));
-  };
+  ShardReplyCallback send_reply = ToReplyCallback(std::move(respond));
   if (request.has_purge_trash()) {
     return PurgeTrash(context_, commands_, coordinator_, request.purge_trash(),
                       std::move(send_reply));

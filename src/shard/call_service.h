@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/garbage/garbage_service.h"
+#include "shard/quota/quota_service.h"
 #include "shard/read_barrier.h"
 #include "shard/transaction/coordinator.h"
 
@@ -20,9 +21,12 @@ class CallService {
         coordinator_(coordinator),
         renames_(renames),
         writes_(writes),
-        garbage_(context, read_barrier, commands) {}
+        garbage_(context, read_barrier, commands),
+        quotas_(context, read_barrier, commands) {}
 
   void HandleCall(std::string_view bytes, raft::CallCallback respond);
+
+  QuotaService& quotas() { return quotas_; }
 
  private:
   pb::ShardReply AnswerRead(const pb::ShardRequest& request) const;
@@ -41,6 +45,7 @@ class CallService {
   const OptimisticRenames& renames_;
   WriteService& writes_;
   GarbageService garbage_;
+  QuotaService quotas_;
   CallbackGuard guard_;
 };
 

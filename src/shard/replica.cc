@@ -152,6 +152,7 @@ struct Replica::Components {
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);
     if (leader) leader->commands.OnCommandApplied(entry, std::move(result));
+    if (leader && command.has_quota()) leader->calls.quotas().ScheduleTick();
     if (command.has_resolve() || command.has_resolve_batch() || command.has_decide() ||
         command.has_repair()) {
       OnIntentsResolved();
@@ -251,6 +252,7 @@ pb::ShardSummary Replica::GetSummary() const {
   summary.set_garbage_location_count(garbage_queue.header().location_count());
   summary.set_is_garbage_suspended(garbage_queue.is_suspended());
   summary.set_memory_bytes(state.name_space.tree().GetMemoryBytes());
+  CountQuotas(state.name_space, summary);
   summary.set_retry_bytes(state.retries.GetBytes());
   summary.set_partition_count(state.name_space.partitions().size());
   // An offline shard reports no route, since its partitions may belong to other shards.
@@ -321,6 +323,7 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
     components.leader->maintenance.Schedule();
   }
   if (components.state.name_space.version_clock() != version_clock) {
+    if (components.leader) components.leader->calls.quotas().ScheduleTick();
     components.context.node.on_routes_changed(components.state.shard());
   }
 }

@@ -62,6 +62,9 @@ struct ReplicaMetrics {
   uint64_t shed_count = 0;
   uint64_t leaderless_read_count = 0;  // Frames that were confirmed without the leader.
   uint64_t malformed_count = 0;
+  uint64_t quota_refusal_count = 0;
+  uint64_t quota_poll_count = 0;
+  uint64_t quota_recount_count = 0;
 
   // From arrival to reply, for one request in kLatencySamplePeriod, since a sample reads the clock.
   // The period is prime, so that it does not follow the size of the clients' batches.

@@ -54,7 +54,7 @@ Entry DecodeEntry(const Json& json) {
 }
 
 Result<ErrorCode> DecodeError(const std::string& name) {
-  for (int number = 0; number <= static_cast<int>(ErrorCode::kCorruption); ++number) {
+  for (int number = 0; number <= static_cast<int>(ErrorCode::kQuotaExceeded); ++number) {
     if (const auto code = static_cast<ErrorCode>(number); GetErrorName(code) == name) return code;
   }
   return MakeArgumentError("unknown result {}", QuoteExcerpt(name));

@@ -21,6 +21,7 @@ enum class BackupRecordKind : uint8_t {
   kDirectory = 1,  // The name and mtime_ns. Precedes the records of the directory's children.
   kFile = 2,       // The name, mtime_ns, size and locations.
   kMetadata = 3,   // A pb::BackupMetadata. The first record, and no other.
+  kQuota = 4,      // A pb::Quota with the path and the limits.
 };
 
 }  // namespace ridgeway

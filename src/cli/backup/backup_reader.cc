@@ -79,6 +79,10 @@ Result<std::optional<EntryRecord>> BackupReader::DecodeNextEntry() {
     const auto kind = records_.ReadFixed<BackupRecordKind>();
     if (kind == BackupRecordKind::kFile) return DecodeEntryRecord(EntryType::kFile);
     if (kind == BackupRecordKind::kDirectory) return DecodeEntryRecord(EntryType::kDirectory);
+    if (kind == BackupRecordKind::kQuota) {
+      RIDGEWAY_RETURN_IF_ERROR(DecodeQuotaRecord());
+      continue;
+    }
     parent_path_ = records_.ReadBytes();
     if (kind != BackupRecordKind::kParent || !IsCanonicalPath(parent_path_)) {
       return MakeDamageError("a record is malformed");
@@ -106,6 +110,14 @@ Result<std::optional<EntryRecord>> BackupReader::DecodeEntryRecord(EntryType typ
     return MakeDamageError("a name is invalid");
   }
   return std::optional(std::move(record));
+}
+
+Status BackupReader::DecodeQuotaRecord() {
+  const std::string_view bytes = records_.ReadBytes();
+  pb::Quota& quota = quotas_.emplace_back();
+  const bool is_valid = quota.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+                        IsCanonicalPath(quota.path());
+  return is_valid ? Status() : MakeDamageError("a quota is malformed");
 }
 
 Status BackupReader::ReadBlock() {

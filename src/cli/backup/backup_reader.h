@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "cli/transfer/record_source.h"
 #include "protocol/backup.pb.h"
+#include "protocol/quota.pb.h"
 
 namespace ridgeway {
 
@@ -32,11 +33,15 @@ class BackupReader final : public RecordSource {
   // Empty, because each directory precedes its children.
   DirectoryTimes ScanDirectoryTimes() const override { return {}; }
 
+  // As far as the records have been read.
+  const std::vector<pb::Quota>& quotas() const { return quotas_; }
+
  private:
   explicit BackupReader(std::string path);
 
   Status ReadHeader();
   Status ReadMetadata();
+  Status DecodeQuotaRecord();
   Status ReadBlock();
   Status CheckEnd();
   Result<std::optional<EntryRecord>> DecodeNextEntry();
@@ -56,6 +61,7 @@ class BackupReader final : public RecordSource {
   std::string block_;
   ByteReader records_{{}};
   std::optional<pb::BackupMetadata> metadata_;
+  std::vector<pb::Quota> quotas_;
   std::string parent_path_;
   uint64_t entry_count_ = 0;
   bool is_at_end_ = false;

@@ -79,6 +79,12 @@ Status BackupWriter::AddMetadata(const pb::BackupMetadata& metadata) {
   return WriteBlock();
 }
 
+Status BackupWriter::AddQuota(const pb::Quota& quota) {
+  AppendFixed(BackupRecordKind::kQuota, block_);
+  AppendBytes(quota.SerializeAsString(), block_);
+  return block_.size() < kTargetBlockBytes ? Status() : WriteBlock();
+}
+
 Status BackupWriter::AddEntry(std::string_view parent_path, std::string_view name,
                               const Entry& entry) {
   if (parent_path != parent_path_) {

@@ -9,6 +9,7 @@
 
 #include "base/descriptor.h"
 #include "protocol/backup.pb.h"
+#include "protocol/quota.pb.h"
 #include "ridgeway/entry.h"
 #include "ridgeway/status.h"
 
@@ -25,6 +26,8 @@ class BackupWriter {
 
   // Must be called once, before AddEntry.
   Status AddMetadata(const pb::BackupMetadata& metadata);
+
+  Status AddQuota(const pb::Quota& quota);
 
   // A directory must be added before its children.
   Status AddEntry(std::string_view parent_path, std::string_view name, const Entry& entry);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cli/backup/backup_quotas.h"
 #include "cli/backup/cluster_metadata.h"
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
@@ -135,6 +136,7 @@ Status CreateEntries(Session& session, const std::string& file_path, const Resto
   config.allow_long_paths = true;
   RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, options));
   RIDGEWAY_RETURN_IF_ERROR(summary.status);
+  RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, source->GetQuotas()));
   if (scope.trash_staging_path.empty()) return Status();
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   return MoveStagedTreesToTrash(*client, scope.trash_staging_path, source->GetStagedTrees());

@@ -63,4 +63,13 @@ std::vector<TrashedTree> RestoreSource::GetStagedTrees() const {
   return trees;
 }
 
+std::vector<pb::Quota> RestoreSource::GetQuotas() {
+  std::vector<pb::Quota> quotas;
+  for (const pb::Quota& quota : reader_->quotas()) {
+    EntryRecord directory{.path = quota.path()};
+    if (TranslatePath(directory)) quotas.emplace_back(quota).set_path(directory.path);
+  }
+  return quotas;
+}
+
 }  // namespace ridgeway

@@ -38,6 +38,9 @@ class RestoreSource final : public RecordSource {
   // The trees below `trash_staging_path`, as far as the records have been read.
   std::vector<TrashedTree> GetStagedTrees() const;
 
+  // The quotas in the scope, with the paths that they get. Requires that all records were read.
+  std::vector<pb::Quota> GetQuotas();
+
   // A path in the backup's trash that was RestoreScope::path before its removal, if one was read.
   const std::string& trashed_scope_path() const { return trashed_scope_path_; }
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/path.h"
+#include "cli/backup/backup_quotas.h"
 #include "cli/backup/backup_reader.h"
 #include "cli/backup/backup_writer.h"
 #include "cli/backup/cluster_metadata.h"
@@ -72,6 +73,7 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
+  RIDGEWAY_RETURN_IF_ERROR(WriteQuotas(*cut, *writer));
   EntryCounts counts;
   uint64_t long_path_count = 0;
   RIDGEWAY_RETURN_IF_ERROR(WalkAvailableShards(

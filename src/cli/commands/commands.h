@@ -10,6 +10,7 @@ void AddImportCommand(Command& root);       // import
 void AddBackupCommands(Command& root);      // backup, restore
 void AddGarbageCommands(Command& root);     // garbage
 void AddTrashCommands(Command& root);       // trash
+void AddQuotaCommands(Command& root);       // quota
 void AddStatusCommand(Command& root);       // status
 void AddTopCommand(Command& root);          // top
 void AddAdminCommands(Command& root);       // route, admin

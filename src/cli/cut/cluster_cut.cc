@@ -171,6 +171,7 @@ void ClusterCut::DescribeShards() {
         if (!reply.ok()) return;
         shard.partitions.assign(reply->partitions().begin(), reply->partitions().end());
         shard.ids = reply->ids();
+        shard.has_quotas = reply->has_quotas();
         ScheduleKeepAlive(replica);
       });
     }

@@ -34,6 +34,7 @@ class ClusterCut {
     std::vector<Replica> replicas;  // The leader is last. A skipped shard has none.
     std::vector<pb::Route> partitions;
     pb::IdUsage ids;
+    bool has_quotas = false;
   };
 
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;

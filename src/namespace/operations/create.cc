@@ -1,4 +1,5 @@
 #include "namespace/operations/write_executor.h"
+#include "namespace/quota.h"
 
 namespace ridgeway {
 
@@ -10,12 +11,17 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
     return Finish(ErrorCode::kExists, is_mkdir ? &attributes : nullptr);
   }
   if (source_.is_directory()) return Finish(ErrorCode::kIsDirectory);
+  Partition& partition = *source_.parent.partition;
+  const uint64_t size = is_mkdir ? 0 : request.size.value_or(0);
+  const Usage growth = Usage{1, size} - GetUsage(source_);
+  if (ExceedsQuota(partition, growth)) return Finish(ErrorCode::kQuotaExceeded);
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
 
+  AddUsage(partition, growth);
   if (source_.exists) name_space_.store().ReleaseLocations(attributes.locations, request.locations);
   attributes.id = name_space_.AllocateId();
   attributes.type = is_mkdir ? EntryType::kDirectory : EntryType::kFile;
-  attributes.size = is_mkdir ? 0 : request.size.value_or(0);
+  attributes.size = size;
   attributes.mtime_ns = request.mtime_ns.value_or(environment.wall_time_ns);
   attributes.version = 1;
   attributes.locations.clear();
@@ -23,7 +29,7 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   source_.entry.children_key = is_mkdir ? attributes.id : 0;
   source_.entry.delegated = false;
   source_.entry.nesting_bytes = 0;
-  name_space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+  name_space_.PutEntry(partition, source_.key, source_.entry);
 
   attributes.locations.clear();  // The client knows them, so the retry table need not keep them.
   return Finish(ErrorCode::kOk, &attributes);

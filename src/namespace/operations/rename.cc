@@ -2,6 +2,7 @@
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
 #include "namespace/operations/write_executor.h"
+#include "namespace/quota.h"
 
 namespace ridgeway {
 
@@ -44,6 +45,9 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     const Partition* from = source_.parent.partition;
     const Partition* to = destination_.parent.partition;
     if (to->outgoing.held) return {.kind = WriteOutcome::Kind::kHeld, .partition = to};
+    if (RenameExceedsQuota(request.path, source_.entry.attributes, destination_)) {
+      return Finish(ErrorCode::kQuotaExceeded);
+    }
     // An export forwards only effects, which do not show that children changed their partition.
     const bool children_can_follow =
         !has_local_children ||
@@ -71,7 +75,13 @@ WriteOutcome WriteExecutor::RenameLocally() {
                                          source_.entry.attributes.locations);
   }
   name_space_.EraseEntry(source_);
-  name_space_.PutEntry(*destination_.parent.partition, destination_.key, source_.entry);
+  Partition& partition = *destination_.parent.partition;
+  name_space_.PutEntry(partition, destination_.key, source_.entry);
+  AddUsage(partition, Usage::FromEntry(source_.entry.attributes) - GetUsage(destination_));
+  if (source_.is_directory()) {
+    TransferUsage(name_space_.tree(), {source_.entry.children_key}, source_.parent.partition,
+                  &partition);
+  }
   return Finish(ErrorCode::kOk, destination_.exists ? &destination_.entry.attributes : nullptr);
 }
 

@@ -1,4 +1,5 @@
 #include "namespace/operations/write_executor.h"
+#include "namespace/quota.h"
 
 namespace ridgeway {
 
@@ -7,6 +8,9 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
     return Finish(error);
   }
   Entry& attributes = source_.entry.attributes;
+  Partition& partition = *source_.parent.partition;
+  const Usage growth = Usage{1, request.size.value_or(attributes.size)} - GetUsage(source_);
+  if (ExceedsQuota(partition, growth)) return Finish(ErrorCode::kQuotaExceeded);
   EntryStore& store = name_space_.store();
   if (environment.space_exhausted) {
     // A released location keeps its space in the garbage queue.
@@ -16,6 +20,7 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
       return Finish(ErrorCode::kNoSpace);
   }
 
+  AddUsage(partition, growth);
   attributes.size = request.size.value_or(attributes.size);
   attributes.mtime_ns = request.mtime_ns.value_or(request.keeps_mtime ? attributes.mtime_ns
                                                                       : environment.wall_time_ns);
@@ -24,7 +29,7 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
     store.ReleaseLocations(attributes.locations, request.locations);
     attributes.locations = request.locations;
   }
-  name_space_.PutEntry(*source_.parent.partition, source_.key, source_.entry);
+  name_space_.PutEntry(partition, source_.key, source_.entry);
   return Finish(ErrorCode::kOk, &attributes);
 }
 

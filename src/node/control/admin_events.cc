@@ -42,10 +42,18 @@ std::optional<pb::Event> MakeGarbageEvent(const pb::GarbageCommand& command) {
   return std::nullopt;
 }
 
+std::optional<pb::Event> MakeQuotaEvent(const pb::QuotaRequest& request) {
+  if (request.kind_case() == pb::QuotaRequest::KIND_NOT_SET) return std::nullopt;
+  return MakeEvent("quota",
+                   fmt::format("{} {}", QuoteExcerpt(request.path()),
+                               request.has_set() ? request.set().ShortDebugString() : "cleared"));
+}
+
 std::optional<pb::Event> MakeRelayEvent(const pb::RelayRequest& relay) {
   const pb::ShardAdminRequest& request = relay.request();
   // The many repairs of a recovery follow its "group_recovered".
-  if (request.has_describe() || request.has_repair()) return std::nullopt;
+  if (request.has_describe() || request.has_list_quotas_after() || request.has_repair())
+    return std::nullopt;
   if (request.has_begin_cut()) return MakeEvent("cut", "for a backup, a restore or a check");
   return MakeEvent(
       "shard_command",
@@ -65,6 +73,8 @@ std::optional<pb::Event> DescribeRequest(const pb::ControlRequest& request) {
       return MakePartitionEvent("merge", request.merge().path(), "");
     case pb::ControlRequest::kGarbage:
       return MakeGarbageEvent(request.garbage().command());
+    case pb::ControlRequest::kQuota:
+      return MakeQuotaEvent(request.quota());
     case pb::ControlRequest::kReformGroup:
       return MakeEvent("group_recovered", GetGroupName(request.reform_group().group()));
     case pb::ControlRequest::kRelay:

@@ -11,6 +11,7 @@
 #include "node/control/cluster_status.h"
 #include "node/control/frame_replies.h"
 #include "node/control/garbage_gateway.h"
+#include "node/control/quota_gateway.h"
 #include "node/control/route_service.h"
 #include "node/reporting/top_report.h"
 #include "node/rpc/controller_call.h"
@@ -58,7 +59,7 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
     Respond(origin, id, AnswerRouteQuery(dependencies_.copy, principal, request.route_query()));
   } else if (request.has_locate()) {
     Respond(origin, id, LocatePath(dependencies_.copy, principal, request.locate()));
-  } else if (principal.role != Role::kAdmin) {
+  } else if (principal.role != Role::kAdmin && !MayReadQuota(principal, request)) {
     Respond(origin, id,
             Status(ErrorCode::kPermissionDenied,
                    fmt::format("credential {} lacks the admin role", QuoteText(principal.name))));
@@ -78,8 +79,10 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, "this node has no cluster map yet"));
   }
-  if (active_requests_.size() >= kMaxActiveRequestCount ||
-      (IsCostlyQuery(request) && queries_.IsFull())) {
+  // Readers of quotas must not lock out the administrators.
+  const size_t max_count =
+      kMaxActiveRequestCount / (origin.principal->role == Role::kAdmin ? 1 : 2);
+  if (active_requests_.size() >= max_count || (IsCostlyQuery(request) && queries_.IsFull())) {
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, fmt::format("{} admin requests are in progress",
                                                                active_requests_.size())));
@@ -119,6 +122,9 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return garbage.ReadBatch(request.read_garbage(), loop_.GenerateRandom(), std::move(done));
     case pb::ControlRequest::kAcknowledgeGarbage:
       return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
+    case pb::ControlRequest::kQuota:
+      return QuotaGateway{loop_, dependencies_.caller, dependencies_.copy, dependencies_.executor}
+          .ServeRequest(request.quota(), timeout, std::move(done));
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kProbeReplica:

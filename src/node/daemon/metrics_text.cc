@@ -149,12 +149,18 @@ void AddShardMetrics(const NodeMetrics::Group& shard, MetricList& list) {
            "Read frames that followers confirmed without the leader.");
   list.Add("shed_requests_total", requests.shed_count, "Requests shed under overload.");
   list.Add("malformed_requests_total", requests.malformed_count, "Malformed requests.");
+  list.Add("quota_refusals_total", requests.quota_refusal_count, "Writes that a quota refused.");
+  list.Add("quota_polls_total", requests.quota_poll_count, "Polls of the shards below a quota.");
+  list.Add("quota_recounts_total", requests.quota_recount_count,
+           "Background counts of partitions below a quota.");
 
   const pb::ShardSummary& summary = shard.summary;
   list.Add("entries", summary.entry_count(), "Entries in this replica.");
   list.Add("retry_bytes", summary.retry_bytes(), "Results that clients may still ask for.");
   list.Add("garbage_locations", summary.garbage_location_count(),
            "Locations in the garbage queue.");
+  list.Add("quotas", summary.quota_count(), "Quotas that the shard stores.");
+  list.Add("full_quotas", summary.full_quota_count(), "Those of them that have reached a limit.");
   list.Add("state_bytes", summary.memory_bytes(), "Memory of this replica's state.");
   list.Add("partitions", summary.partition_count(), "Partitions that the shard owns.");
   list.Add("trash_entries", summary.trash_entry_count(), "Entries of this replica in the trash.");

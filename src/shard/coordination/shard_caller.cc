@@ -8,7 +8,8 @@ constexpr Duration kAbortTimeout = 1s;
 }  // namespace
 
 struct ShardCaller::RoutedCall {
-  std::string path;
+  std::string directory;
+  NameHash hash = 0;
   pb::ShardRequest request;
   TimePoint deadline;
   OwnerReplyCallback done;
@@ -39,17 +40,23 @@ void ShardCaller::SendAbort(ShardId shard, const pb::TransactionId& transaction)
   Call(shard, request, kAbortTimeout, [](const pb::ShardReply& /*reply*/) {});
 }
 
-void ShardCaller::CallOwner(std::string path, pb::ShardRequest request, Duration timeout,
+void ShardCaller::CallOwner(const std::string& path, pb::ShardRequest request, Duration timeout,
                             OwnerReplyCallback done) {
-  pb::Route route = FindFirstHop(GetEntryRouteKey(context_.node.hash_seed, path));
-  CallNextHop(std::make_unique<RoutedCall>(RoutedCall{std::move(path), std::move(request),
-                                                      context_.loop.Now() + timeout,
-                                                      std::move(done), std::move(route)}));
+  CallKeyOwner(GetEntryRouteKey(context_.node.hash_seed, path), std::move(request), timeout,
+               std::move(done));
+}
+
+void ShardCaller::CallKeyOwner(const RouteKey& key, pb::ShardRequest request, Duration timeout,
+                               OwnerReplyCallback done) {
+  pb::Route route = FindFirstHop(key);
+  CallNextHop(std::make_unique<RoutedCall>(
+      RoutedCall{std::string(key.directory), key.hash, std::move(request),
+                 context_.loop.Now() + timeout, std::move(done), std::move(route)}));
 }
 
 void ShardCaller::CallNextHop(std::unique_ptr<RoutedCall> call) {
   RoutedCall& current = *call;
-  const RouteKey key = GetEntryRouteKey(context_.node.hash_seed, current.path);
+  const RouteKey key{current.directory, current.hash};
   locator_.SetRouteHint(key, current.route, current.request);
   auto on_reply = [this, key, call = std::move(call)](const auto& reply) mutable {
     if (reply.outcome() != pb::ShardReply::NOT_OWNER ||

@@ -23,8 +23,12 @@ class ShardCaller {
   void SendAbort(ShardId shard, const pb::TransactionId& transaction);
 
   // Calls the shard that stores the entry `path`, following redirects.
-  void CallOwner(std::string path, pb::ShardRequest request, Duration timeout,
+  void CallOwner(const std::string& path, pb::ShardRequest request, Duration timeout,
                  OwnerReplyCallback done);
+
+  // The same for the shard that owns `key`.
+  void CallKeyOwner(const RouteKey& key, pb::ShardRequest request, Duration timeout,
+                    OwnerReplyCallback done);
 
   // The route with which CallOwner starts.
   pb::Route FindFirstHop(const RouteKey& key) const { return locator_.FindFirstHop(key); }

@@ -102,6 +102,13 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     return ReadReport(cut, request, std::move(respond));
   }
   pb::CutReply reply;
+  const auto quota_partitions = cut.name_space.partitions().ListQuotas(request.quotas_after());
+  if (request.has_quotas_after()) {
+    for (const Partition* partition : quota_partitions)
+      *reply.add_quotas() = partition->DescribeQuota();
+    return respond(std::move(reply));
+  }
+  reply.set_has_quotas(!quota_partitions.empty());
   reply.mutable_ids()->set_id_base(cut.name_space.id_base());
   reply.mutable_ids()->set_max_id(cut.name_space.GetMaxId());
   for (const pb::Partition& partition : cut.image->metadata.space().partitions()) {

@@ -4,6 +4,7 @@
 
 #include "base/path.h"
 #include "namespace/effects.h"
+#include "namespace/quota.h"
 #include "namespace/subtree_reader.h"
 #include "shard/cut/audit.h"
 
@@ -40,6 +41,7 @@ class ShardAuditor {
   void AuditPartition(const Partition& partition) {
     size_t delegated_count = 0;
     path_.clear();
+    usage_ = {};
     ScanChildren(partition, {partition.directory_key, partition.range});
     while (!pending_.empty()) {
       const Subdirectory directory = std::move(pending_.back());
@@ -59,6 +61,10 @@ class ShardAuditor {
     }
     if (delegated_count != partition.boundaries.size()) {
       Report(partition, "", "has a boundary record without a delegated entry");
+    }
+    if (partition.quota && partition.quota->is_exact() &&
+        Usage::FromProto(partition.quota->usage()) != usage_) {
+      Report(partition, "", "has a quota usage that differs from its entries");
     }
   }
 
@@ -102,6 +108,7 @@ class ShardAuditor {
       } else {
         audit_.set_entry_count(audit_.entry_count() + 1);
       }
+      usage_ += Usage::FromEntry(entry.attributes);
       if (key.hash != HashName(image_.hash_seed, key.name)) {
         SetPath(path_bytes, key.name);
         Report(partition, path_, "is stored under the wrong hash");
@@ -123,6 +130,7 @@ class ShardAuditor {
   const ShardImage& image_;
   pb::ShardAudit& audit_;
   std::string path_;  // Relative to the partition. The walk is depth-first.
+  Usage usage_;       // Of the partition.
   std::vector<Subdirectory> pending_;
   absl::flat_hash_set<DirectoryKey> directory_keys_;
   uint64_t unreachable_count_ = 0;

@@ -100,6 +100,8 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
       return ApplyPurgeTrash(state, command.purge_trash_number());
     case pb::ShardCommand::kGarbage:
       return ApplyGarbageCommand(state, command.garbage());
+    case pb::ShardCommand::kQuota:
+      return ApplyQuotaCommand(state, command.quota());
     case pb::ShardCommand::kReleaseResults:
       for (const pb::ClientWrite& write : command.release_results().lowest_writes()) {
         state.retries.ReleaseRecords({write.client_high(), write.client_low()}, write.sequence());

@@ -41,6 +41,9 @@ WriteResult GetWriteResult(const pb::Decide& decide);
 // garbage_commands.cc
 CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& command);
 
+// quota_commands.cc
+CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& command);
+
 // repair.cc. ApplyRepair stops at the first repair that meets a conflict.
 void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin);
 CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request);

@@ -5,6 +5,7 @@
 #include "namespace/effects.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
+#include "namespace/quota.h"
 #include "shard/state/apply_command.h"
 
 // The prepare step of each kind of intent. A repeated prepare returns the existing intent.
@@ -75,6 +76,11 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
       CheckRename(state.name_space, destination.source_path(), source_type, slot,
                   destination.replace(), destination.requires_directory());
   if (error != ErrorCode::kOk) return CommandResult::FromError(error);
+  if (is_new && slot.parent.partition->quota &&
+      RenameExceedsQuota(destination.source_path(), GetMovedEntry(destination.entries()).attributes,
+                         slot)) {
+    return CommandResult::FromError(ErrorCode::kQuotaExceeded);
+  }
   if (is_new && destination.has_stream() && !CanAcceptStream(state, destination.stream())) {
     return CommandResult::FromError(ErrorCode::kUnavailable);
   }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 #include "base/path.h"
 #include "shard/state/apply_command.h"
 
@@ -59,6 +60,10 @@ CommandResult SplitDirectory(ShardState& state, std::string_view path) {
 CommandResult RemoveBoundary(ShardState& state, Partition& partition) {
   const std::string path = partition.prefix;
   if (IsRootPath(path)) return DescribeFragments(state, kRootId);
+  if (partition.HasQuotaLimits() && !IsBugInjected("merge_drops_quota")) {
+    return CommandResult::FromError(ErrorCode::kInvalidArgument,
+                                    "a directory with a quota cannot merge into its parent");
+  }
   EntrySlot slot;
   state.name_space.FindEntry(path, slot);
   if (!partition.range.IsFull() || !slot.is_delegated()) {

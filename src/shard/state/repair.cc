@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "base/trash_path.h"
+#include "namespace/quota.h"
 #include "namespace/repairs.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
@@ -63,6 +64,7 @@ void SetPrefix(Namespace& name_space, const pb::Route& route) {
   Partition* partition = FindUnchangedPartition(name_space, route);
   if (partition == nullptr) return;
   Partition renamed = name_space.ExtractPartition(*partition);
+  RenameRestrictions(renamed, renamed.prefix, route.prefix());
   renamed.prefix = route.prefix();
   renamed.outgoing = {};
   name_space.InsertPartition(std::move(renamed));
@@ -199,6 +201,7 @@ CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {
                                       "the shard has changed since its inventory");
   }
   if (is_offline) recovery.set_repair_count(recovery.repair_count() + 1);
+  state.name_space.partitions().VisitBelow("/", InvalidateUsage);
   for (const pb::Repair& repair : request.repairs()) {
     if (!is_offline && HasConflict(state, repair, request.offline_shards())) {
       RIDGEWAY_COVER("recovery.repair_meets_conflict");

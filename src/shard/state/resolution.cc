@@ -5,6 +5,7 @@
 #include "base/injected_bug.h"
 #include "namespace/moved_entries.h"
 #include "namespace/nesting.h"
+#include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
 
@@ -58,6 +59,7 @@ void CommitDestination(Namespace& name_space, const pb::DestinationIntent& desti
   StoredEntry directory = GetMovedEntry(destination.entries());
   directory.children_key = destination.staged().root().directory_key();
   name_space.PutEntry(*slot.parent.partition, slot.key, directory);
+  AddUsage(*slot.parent.partition, Usage::FromEntry(directory.attributes));
   name_space.AdoptChildren(*slot.parent.partition, directory.children_key);
 }
 

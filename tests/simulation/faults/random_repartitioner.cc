@@ -7,11 +7,12 @@
 namespace ridgeway::simulation {
 
 RandomRepartitioner::RandomRepartitioner(Simulator& simulator, SimulatedCluster& cluster,
-                                         Duration mean_interval)
+                                         Duration mean_interval, bool sets_quotas)
     : simulator_(simulator),
       cluster_(cluster),
       random_(simulator.GetRandom()),
-      mean_interval_(mean_interval) {
+      mean_interval_(mean_interval),
+      sets_quotas_(sets_quotas) {
   ScheduleAction();
 }
 
@@ -36,7 +37,11 @@ void RandomRepartitioner::Act() {
   if (shard_count == 0) return;
   if (random_.GenerateBool(0.15)) return SplitHotDirectory(node_index, *state, shard_count);
   pb::ShardRequest request;
-  *request.mutable_admin() = GenerateRequest(*state, shard_count);
+  if (sets_quotas_ && random_.GenerateBool(0.1)) {
+    *request.mutable_quota() = GenerateQuotaRequest(*state);
+  } else {
+    *request.mutable_admin() = GenerateRequest(*state, shard_count);
+  }
   cluster_.GetMachine(node_index)
       .GetProcess()
       ->GetLoop()
@@ -99,6 +104,19 @@ std::string RandomRepartitioner::GenerateDirectory(const ShardState& state,
     entries = {children_key};
   } while (random_.GenerateBool(0.6));
   return path;
+}
+
+pb::QuotaRequest RandomRepartitioner::GenerateQuotaRequest(const ShardState& state) {
+  const Partition& partition = SelectPartition(state);
+  pb::QuotaRequest request;
+  request.set_path(random_.GenerateBool(0.6) ? partition.prefix
+                                             : GenerateDirectory(state, partition));
+  if (random_.GenerateBool(0.3)) {
+    request.set_clears(true);
+  } else {
+    request.mutable_set()->set_entry_count(UINT64_MAX);
+  }
+  return request;
 }
 
 pb::ShardAdminRequest RandomRepartitioner::GenerateRequest(const ShardState& state,

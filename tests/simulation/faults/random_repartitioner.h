@@ -12,12 +12,15 @@ namespace ridgeway::simulation {
 // stale state of a random replica, and sometimes starts a cut. Requests overlap, and may fail.
 class RandomRepartitioner {
  public:
-  RandomRepartitioner(Simulator& simulator, SimulatedCluster& cluster, Duration mean_interval);
+  // No workload reaches the limits of the quotas. The shards' audits check their usage.
+  RandomRepartitioner(Simulator& simulator, SimulatedCluster& cluster, Duration mean_interval,
+                      bool sets_quotas = false);
 
  private:
   void ScheduleAction();
   void Act();
   pb::ShardAdminRequest GenerateRequest(const ShardState& state, uint32_t shard_count);
+  pb::QuotaRequest GenerateQuotaRequest(const ShardState& state);
   void SplitHotDirectory(size_t node_index, const ShardState& state, uint32_t shard_count);
   const Partition& SelectPartition(const ShardState& state);
   std::string GenerateDirectory(const ShardState& state, const Partition& partition);
@@ -26,6 +29,7 @@ class RandomRepartitioner {
   SimulatedCluster& cluster_;
   Random& random_;
   Duration mean_interval_;
+  bool sets_quotas_;
   CallbackGuard guard_;
 };
 

@@ -61,7 +61,8 @@ ClusterOptions GenerateClusterOptions(Random& random, const bool* is_first_node_
 class SeedRun {
  public:
   explicit SeedRun(uint64_t seed)
-      : simulator_(seed),
+      : sets_quotas_(seed % 3 == 0),
+        simulator_(seed),
         random_(simulator_.GetRandom()),
         cluster_(simulator_,
                  GenerateClusterOptions(random_, seed % 8 == 0 ? &is_first_node_full_ : nullptr)),
@@ -138,7 +139,7 @@ class SeedRun {
 
   void RunFaultPhase() {
     const RandomRepartitioner repartitioner(simulator_, cluster_,
-                                            random_.GenerateDuration(3ms, 40ms));
+                                            random_.GenerateDuration(3ms, 40ms), sets_quotas_);
     FaultInjector& injector = injector_.emplace(simulator_, cluster_, client_addresses_);
     operations_end_ = simulator_.Now() + kFaultPhase;
     max_interval_ = random_.GenerateBool(0.3) ? 2ms : 20ms;
@@ -180,6 +181,7 @@ class SeedRun {
     }
   }
 
+  const bool sets_quotas_;
   bool is_first_node_full_ = false;
   Simulator simulator_;
   Random& random_;

@@ -8,7 +8,7 @@ from pathlib import Path
 from ..history import Entry
 
 HEADER = b"RWBACKUP" + struct.pack("<I", 2)
-PARENT_RECORD, DIRECTORY_RECORD, FILE_RECORD, METADATA_RECORD = range(4)
+PARENT_RECORD, DIRECTORY_RECORD, FILE_RECORD, METADATA_RECORD, QUOTA_RECORD = range(5)
 
 
 def read_varint(stream: io.BytesIO) -> int:
@@ -37,7 +37,7 @@ def read_backup(path: Path) -> list[tuple[str, Entry]]:
     parent = ""
     while kind := records.read(1):
         first_field = records.read(read_varint(records))
-        if kind[0] == METADATA_RECORD:
+        if kind[0] in (METADATA_RECORD, QUOTA_RECORD):
             continue
         name = first_field.decode()
         if kind[0] == PARENT_RECORD:

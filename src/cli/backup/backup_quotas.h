@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "cli/backup/backup_writer.h"
+#include "cli/cut/cluster_cut.h"
+
+namespace ridgeway {
+
+// Writes the path and the limits of each quota in `cut`, those in the trash too.
+Status WriteQuotas(ClusterCut& cut, BackupWriter& writer);
+
+// Call this after the entries are created, since a quota may have been exceeded at the backup.
+Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas);
+
+}  // namespace ridgeway

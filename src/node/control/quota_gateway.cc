@@ -1,0 +1,77 @@
+#include "node/control/quota_gateway.h"
+
+#include "base/coverage.h"
+#include "base/errors.h"
+#include "base/path.h"
+#include "base/trash_path.h"
+#include "controller/call_reply.h"
+#include "protocol/quota_messages.h"
+#include "protocol/shard.pb.h"
+
+namespace ridgeway {
+namespace {
+
+Status CheckQuotaRequest(const pb::QuotaRequest& request) {
+  const std::string& path = request.path();
+  if (path.size() > kMaxScanPathBytes) return MakePathLengthError(path, kMaxScanPathBytes);
+  if (!IsCanonicalPath(path) || IsTrashPath(path)) {
+    return MakeArgumentError("the path must be canonical and outside the trash");
+  }
+  if (request.has_set() && !HasLimit(request.set())) {
+    return MakeArgumentError("a quota needs a limit of entries or of bytes");
+  }
+  return Status();
+}
+
+Result<pb::ControlReply> ToControlReply(const Result<pb::ShardReply>& reply) {
+  if (!reply.ok()) return reply.status();
+  if (reply->outcome() == pb::ShardReply::FAILED) {
+    return Status(static_cast<ErrorCode>(reply->error()), reply->message());
+  }
+  if (reply->outcome() != pb::ShardReply::OK) {
+    return Status(ErrorCode::kUnavailable,
+                  reply->message().empty() ? "the directory is migrating" : reply->message());
+  }
+  pb::ControlReply result;
+  *result.mutable_quota() = reply->quota();
+  return result;
+}
+
+}  // namespace
+
+bool MayReadQuota(const Principal& principal, const pb::ControlRequest& request) {
+  const pb::QuotaRequest& quota = request.quota();
+  return request.has_quota() && quota.kind_case() == pb::QuotaRequest::KIND_NOT_SET &&
+         CheckQuotaRequest(quota).ok() && principal.Permits(quota.path(), Access::kRead);
+}
+
+void QuotaGateway::ServeRequest(const pb::QuotaRequest& request, Duration timeout,
+                                Callback done) const {
+  if (const Status status = CheckQuotaRequest(request); !status.ok()) return done(status);
+  const TimePoint deadline = loop.Now() + timeout;
+  auto on_reply = [*this, request, deadline,
+                   done = std::move(done)](Result<pb::ControlReply> reply) mutable {
+    if (reply.code() != ErrorCode::kNoSpace) return done(std::move(reply));
+    RIDGEWAY_COVER("quota.directory_migrated");
+    auto retry = [*this, request, deadline, done = std::move(done)](const auto& migration) mutable {
+      migration.ok() ? CallShard(request, deadline, std::move(done)) : done(migration.status());
+    };
+    executor.Migrate(request.path(), kFirstShard + loop.GenerateRandom() % cluster.GetShardCount(),
+                     deadline - loop.Now(), std::move(retry));
+  };
+  CallShard(request, deadline, std::move(on_reply));
+}
+
+void QuotaGateway::CallShard(const pb::QuotaRequest& request, TimePoint deadline,
+                             Callback done) const {
+  const std::optional<pb::Route> route = cluster.FindRoute({request.path(), 0});
+  pb::ShardRequest call;
+  *call.mutable_quota() = request;
+  caller.Call(route ? route->shard() : kFirstShard, call.SerializeAsString(), PeerPriority::kUrgent,
+              std::max(deadline - loop.Now(), Duration::zero()),
+              [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
+                done(ToControlReply(ParseCallReply<pb::ShardReply>(bytes)));
+              });
+}
+
+}  // namespace ridgeway

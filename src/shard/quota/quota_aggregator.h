@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/quota_messages.h"
+
+namespace ridgeway {
+
+// Sums the usage of one quota from the last replies of its shards, and decides its restriction and
+// the shards to poll. Does no I/O.
+class QuotaAggregator {
+ public:
+  // An estimate, or a sum that lacks or repeats a partition, must persist for this long before it
+  // changes the restriction. Either is normal for a moment after a split or a migration.
+  static constexpr Duration kConfirmationDelay = 700ms;
+
+  // `shard` stores the quota, and has logged `restriction`.
+  QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaLimits limits,
+                  pb::QuotaRestriction restriction);
+
+  const Usage& usage() const { return usage_; }
+  bool is_exact() const { return is_exact_; }
+  const pb::QuotaLimits& limits() const { return limits_; }
+  const pb::QuotaRestriction& restriction() const { return restriction_; }
+  uint64_t round() const { return round_; }
+  size_t pending_poll_count() const { return pending_poll_count_; }
+
+  void SetLimits(const pb::QuotaLimits& limits);
+
+  // Returns the shards to poll, which omit those with a pending poll. If partitions are missing, it
+  // sometimes searches the shards up to `shard_count`.
+  std::vector<ShardId> StartRound(ShardId shard_count, TimePoint now);
+
+  // `reply` is null if the shard did not answer. Its previous reply then stays in the sum.
+  void FinishPoll(ShardId shard, const pb::QuotaPollReply* reply);
+
+  // Updates the usage and the restriction. Returns true if the next round should start at once.
+  bool SumReplies(TimePoint now);
+
+  // Returns true if the last sum was exact, and all its replies were to polls that started in
+  // `first_round` or later and had the present restriction.
+  bool IsSettledSince(uint64_t first_round) const;
+
+ private:
+  struct Member {
+    pb::QuotaPollReply reply;
+    uint64_t replied_round = 0;
+    uint64_t pending_round = 0;  // 0 without a pending poll.
+  };
+
+  bool UpdateRestriction(TimePoint now);
+  bool ReplaceRestriction(const pb::QuotaRestriction& restriction);
+
+  EntryId directory_id_;
+  ShardId shard_;
+  pb::QuotaLimits limits_;
+  pb::QuotaRestriction restriction_;
+  uint64_t restriction_round_ = 1;  // The first one that has `restriction_`.
+  std::optional<TimePoint> unconfirmed_since_;
+
+  std::map<ShardId, Member> members_;
+  uint64_t round_ = 0;
+  size_t pending_poll_count_ = 0;
+
+  // The results of SumReplies.
+  Usage usage_;
+  bool is_exact_ = false;
+  uint64_t missing_checksum_ = 0;  // 0 if the replies cover each partition once.
+  uint64_t oldest_replied_round_ = 0;
+
+  uint64_t first_search_round_ = 0;
+  TimePoint search_time_;
+  Duration search_interval_{};
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,167 @@
+#include "shard/quota/quota_monitor.h"
+
+#include "namespace/quota.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kPollTimeout = 1s;
+constexpr Duration kMaxReadTime = 2s;
+constexpr Duration kEarlyRoundDelay = 20ms;
+constexpr size_t kPollsPerSlice = 8;
+// Above this, no quota starts to search all shards.
+constexpr size_t kMaxPendingPollCount = 4096;
+
+}  // namespace
+
+QuotaMonitor::QuotaMonitor(const ShardContext& context, CommandRunner& commands)
+    : context_(context),
+      commands_(commands),
+      caller_(context),
+      early_round_timer_(context.loop),
+      job_(context.loop.GetScheduler(), WorkClass::kBackground, context.state.shard(),
+           [this] { return RunSlice(); }) {}
+
+const Partition* QuotaMonitor::FindPartition(EntryId directory_id) const {
+  const Partition* partition =
+      context_.state.name_space.partitions().FindByDirectory(directory_id, 0);
+  return partition != nullptr && partition->HasQuotaLimits() && !IsTrashPath(partition->prefix)
+             ? partition
+             : nullptr;
+}
+
+const QuotaMonitor::QuotaPointer& QuotaMonitor::TrackQuota(const Partition& partition) {
+  const pb::QuotaState& state = *partition.quota;
+  QuotaPointer& quota = quotas_[partition.directory_id];
+  if (!quota) {
+    quota = std::make_shared<PolledQuota>(
+        PolledQuota{partition.directory_id,
+                    {partition.directory_id, context_.state.shard(), state.limits(),
+                     GetRestriction(state, partition.prefix)}});
+  } else if (quota->aggregator.limits().SerializeAsString() != state.limits().SerializeAsString()) {
+    quota->aggregator.SetLimits(state.limits());
+  }
+  return quota;
+}
+
+void QuotaMonitor::StartRounds() {
+  const auto needs_polls = [](const Partition& partition) {
+    return !HoldsWholeSubtree(partition) || !HasLimit(partition.quota->limits()) ||
+           IsRestrictive(GetRestriction(*partition.quota, partition.prefix));
+  };
+  std::erase_if(quotas_, [&](const auto& item) {
+    const Partition* partition = FindPartition(item.first);
+    if (partition != nullptr) return !needs_polls(*partition) && item.second->readers.empty();
+    for (Reader& reader : std::exchange(item.second->readers, {})) {
+      reader.respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT, "the quota moved").reply);
+    }
+    return true;
+  });
+  context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
+    if (partition.HasQuotaLimits() && needs_polls(partition)) RequestRound(TrackQuota(partition));
+  });
+}
+
+void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback respond) {
+  const QuotaPointer& quota = TrackQuota(partition);
+  quota->readers.push_back(
+      {quota->aggregator.round() + 1, context_.loop.Now() + kMaxReadTime, std::move(respond)});
+  HoldsWholeSubtree(partition) ? RequestRound(quota) : RequestEarlyRound(quota->directory_id);
+}
+
+pb::Quota QuotaMonitor::DescribeQuota(const Partition& partition) const {
+  pb::Quota quota = partition.DescribeQuota();
+  const auto polled = quotas_.find(partition.directory_id);
+  if (polled != quotas_.end() && !HoldsWholeSubtree(partition)) {
+    polled->second->aggregator.usage().CopyTo(*quota.mutable_usage());
+    quota.set_is_exact(polled->second->aggregator.is_exact());
+  } else {
+    *quota.mutable_usage() = partition.quota->usage();
+    quota.set_is_exact(partition.quota->is_exact() && HoldsWholeSubtree(partition));
+  }
+  return quota;
+}
+
+void QuotaMonitor::RequestRound(const QuotaPointer& quota) {
+  quota->needs_round = true;
+  if (!std::exchange(quota->is_queued, true)) queue_.push_back(quota);
+  job_.Wake();
+}
+
+void QuotaMonitor::RequestEarlyRound(EntryId directory_id) {
+  early_rounds_.push_back(directory_id);
+  if (early_round_timer_.IsRunning()) return;
+  early_round_timer_.Start(kEarlyRoundDelay, [this] {
+    for (const EntryId id : std::exchange(early_rounds_, {})) {
+      if (const auto quota = quotas_.find(id); quota != quotas_.end()) RequestRound(quota->second);
+    }
+  });
+}
+
+bool QuotaMonitor::RunSlice() {
+  if (queue_.empty()) return false;
+  const QuotaPointer quota = queue_.front();
+  const auto current = quotas_.find(quota->directory_id);
+  const Partition* partition = FindPartition(quota->directory_id);
+  if (current != quotas_.end() && current->second == quota && partition != nullptr) {
+    std::vector<ShardId>& shards = quota->unsent_polls;
+    if (shards.empty() && std::exchange(quota->needs_round, false)) {
+      // A slow shard does not delay the use of the other replies.
+      if (quota->aggregator.pending_poll_count() > 0) EvaluateReplies(*quota);
+      const bool may_search = pending_poll_count_ < kMaxPendingPollCount;
+      shards = quota->aggregator.StartRound(may_search ? context_.node.cluster.GetShardCount() : 0,
+                                            context_.loop.Now());
+    }
+    for (size_t count = 0; count < kPollsPerSlice && !shards.empty(); ++count) {
+      SendPoll(quota, *partition, shards.back());
+      shards.pop_back();
+    }
+    if (!shards.empty()) return true;
+  }
+  quota->is_queued = false;
+  queue_.pop_front();
+  return !queue_.empty();
+}
+
+void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partition, ShardId shard) {
+  pb::ShardRequest request;
+  request.mutable_quota_poll()->set_path(partition.prefix);
+  *request.mutable_quota_poll()->mutable_restriction() = quota->aggregator.restriction();
+  ++pending_poll_count_;
+  ++context_.metrics.quota_poll_count;
+  caller_.Call(shard, request, kPollTimeout,
+               [this, weak_quota = std::weak_ptr(quota), shard](const pb::ShardReply& reply) {
+                 --pending_poll_count_;
+                 const QuotaPointer polled = weak_quota.lock();
+                 if (!polled) return;
+                 polled->aggregator.FinishPoll(
+                     shard, reply.has_quota_poll() ? &reply.quota_poll() : nullptr);
+                 if (polled->aggregator.pending_poll_count() == 0) EvaluateReplies(*polled);
+               });
+}
+
+void QuotaMonitor::EvaluateReplies(PolledQuota& quota) {
+  const Partition* partition = FindPartition(quota.directory_id);
+  if (partition == nullptr) return;
+  const TimePoint now = context_.loop.Now();
+  const bool needs_early_round = quota.aggregator.SumReplies(now);
+  for (Reader& reader : std::exchange(quota.readers, {})) {
+    const bool is_settled = quota.aggregator.IsSettledSince(reader.first_round);
+    if (!is_settled && now < reader.deadline) {
+      quota.readers.push_back(std::move(reader));
+      continue;
+    }
+    pb::ShardReply reply;
+    *reply.mutable_quota() = DescribeQuota(*partition);
+    if (!is_settled) reply.mutable_quota()->set_is_exact(false);
+    reader.respond(reply);
+  }
+  if (needs_early_round || !quota.readers.empty()) RequestEarlyRound(quota.directory_id);
+  if (!HasLimit(quota.aggregator.limits()) && quota.aggregator.IsSettledSince(0)) {
+    pb::ShardCommand command;
+    command.mutable_quota()->set_cleared_directory_id(quota.directory_id);
+    commands_.Run(command, nullptr);
+  }
+}
+
+}  // namespace ridgeway

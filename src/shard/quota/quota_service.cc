@@ -1,0 +1,123 @@
+#include "shard/quota/quota_service.h"
+
+#include "base/path.h"
+#include "namespace/quota.h"
+#include "shard/state/redirect.h"
+
+namespace ridgeway {
+namespace {
+
+constexpr Duration kTickInterval = 250ms;
+constexpr Duration kForwardTimeout = 4s;
+
+}  // namespace
+
+void CountQuotas(const Namespace& name_space, pb::ShardSummary& summary) {
+  if (!name_space.may_have_quota_states()) return;
+  name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
+    if (!partition.quota || !HasLimit(partition.quota->limits())) return;
+    summary.set_quota_count(summary.quota_count() + 1);
+    if (ExceedsQuota(partition, {1, 1},
+                     IsRootPath(partition.prefix) ? "" : GetParentPath(partition.prefix))) {
+      summary.set_full_quota_count(summary.full_quota_count() + 1);
+    }
+  });
+}
+
+QuotaService::QuotaService(const ShardContext& context, ReadBarrier& read_barrier,
+                           CommandRunner& commands)
+    : context_(context),
+      read_barrier_(read_barrier),
+      commands_(commands),
+      caller_(context),
+      counter_(context, commands),
+      reporter_(context, commands, counter_),
+      monitor_(context, commands),
+      timer_(context.loop) {
+  ScheduleTick();
+}
+
+void QuotaService::ScheduleTick() {
+  if (!context_.state.name_space.may_have_quota_states() || timer_.IsRunning()) return;
+  timer_.Start(kTickInterval, [this] { Tick(); });
+}
+
+void QuotaService::Tick() {
+  reporter_.RemoveExpiredStates();
+  counter_.StartCount();
+  monitor_.StartRounds();
+  context_.state.name_space.partitions().VisitBelow("/", [this](const Partition& partition) {
+    if (partition.quota) ScheduleTick();
+  });
+}
+
+void QuotaService::HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond) {
+  if (request.has_quota()) return ForwardRequest(request.quota(), std::move(respond));
+  if (request.has_quota_poll())
+    return reporter_.HandlePoll(request.quota_poll(), std::move(respond));
+  if (request.has_routed_quota()) {
+    return read_barrier_.Wait(
+        guard_.Wrap([this, request, respond = std::move(respond)](bool is_confirmed) mutable {
+          // Without a reply, the caller looks for the leader again.
+          if (is_confirmed) ServeRequest(request, std::move(respond));
+        }));
+  }
+  pb::ShardReply reply;
+  for (const Partition* partition :
+       context_.state.name_space.partitions().ListQuotas(request.admin().list_quotas_after())) {
+    *reply.mutable_admin()->add_quotas() = monitor_.DescribeQuota(*partition);
+  }
+  respond(reply);
+}
+
+void QuotaService::ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond) {
+  pb::ShardRequest routed;
+  *routed.mutable_routed_quota() = request;
+  caller_.CallKeyOwner(
+      {request.path(), 0}, std::move(routed), kForwardTimeout,
+      [respond = std::move(respond)](ShardId, const auto& reply) mutable { respond(reply); });
+}
+
+void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond) {
+  const pb::QuotaRequest& quota = request.routed_quota();
+  const Namespace& name_space = context_.state.name_space;
+  const RouteKey key{quota.path(), 0};
+  if (auto conflict = FindLockConflict(context_.state, quota.path(), LockScope::kPath)) {
+    return respond(CommandResult::FromConflict(*std::move(conflict)).reply);
+  }
+  const Resolution directory = name_space.Resolve(key);
+  if (!directory.owned()) {
+    pb::ShardReply redirect = CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER).reply;
+    AddRedirectRoutes(name_space, key, {request.route_directory_id(), request.route_hash()},
+                      *redirect.mutable_routes());
+    return respond(redirect);
+  }
+  if (!directory.found()) {
+    return respond(CommandResult::FromError(directory.error, "not an existing directory").reply);
+  }
+  if (!quota.has_set() && (!quota.has_clears() || FindQuotaPartition(quota.path()) == nullptr)) {
+    return ReadQuota(quota.path(), std::move(respond));
+  }
+  pb::ShardCommand command;
+  *command.mutable_quota()->mutable_request() = quota;
+  commands_.Run(command, [this, path = quota.path(),
+                          respond = std::move(respond)](const pb::ShardReply& reply) mutable {
+    reply.outcome() == pb::ShardReply::OK ? ReadQuota(path, std::move(respond)) : respond(reply);
+  });
+}
+
+void QuotaService::ReadQuota(const std::string& path, ShardReplyCallback respond) {
+  const Partition* partition = FindQuotaPartition(path);
+  if (partition == nullptr) return respond({});
+  counter_.StartCount();
+  monitor_.ReadQuota(*partition, std::move(respond));
+}
+
+const Partition* QuotaService::FindQuotaPartition(std::string_view path) const {
+  const Partition* partition = context_.state.name_space.partitions().FindByKey({path, 0});
+  return partition != nullptr && partition->prefix == path && partition->HasQuotaLimits()
+             ? partition
+             : nullptr;
+}
+
+}  // namespace ridgeway

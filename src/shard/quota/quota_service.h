@@ -1,0 +1,45 @@
+#pragma once
+
+#include "shard/quota/quota_monitor.h"
+#include "shard/quota/usage_reporter.h"
+#include "shard/read_barrier.h"
+
+namespace ridgeway {
+
+void CountQuotas(const Namespace& name_space, pb::ShardSummary& summary);
+
+// The leader's part of quotas. It has no timer unless a partition has a pb::QuotaState.
+class QuotaService {
+ public:
+  QuotaService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands);
+
+  // Call this when the shard's partitions have changed.
+  void ScheduleTick();
+
+  static bool IsQuotaCall(const pb::ShardRequest& request) {
+    return request.has_quota() || request.has_routed_quota() || request.has_quota_poll() ||
+           request.admin().has_list_quotas_after();
+  }
+
+  // Requires IsQuotaCall.
+  void HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond);
+
+ private:
+  void Tick();
+  void ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond);
+  void ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond);
+  void ReadQuota(const std::string& path, ShardReplyCallback respond);
+  const Partition* FindQuotaPartition(std::string_view path) const;
+
+  const ShardContext& context_;
+  ReadBarrier& read_barrier_;
+  CommandRunner& commands_;
+  ShardCaller caller_;
+  UsageCounter counter_;
+  UsageReporter reporter_;
+  QuotaMonitor monitor_;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,81 @@
+#include "base/coverage.h"
+#include "base/injected_bug.h"
+#include "namespace/quota.h"
+#include "shard/state/apply_command.h"
+
+// A migration may already have sent the state of a held partition. Only a change of limits must
+// wait for that; the destination repeats any other change.
+namespace ridgeway {
+namespace {
+
+// A quota's boundary never merges, and the shard needs room for the splits of hot directories.
+// From this partition count on, QuotaGateway first moves the directory to another shard.
+constexpr size_t kQuotaBoundaryLimit = kMaxPartitionsPerShard / 4;
+
+CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
+  const PartitionTable& partitions = state.name_space.partitions();
+  const Resolution directory = state.name_space.Resolve({request.path(), 0});
+  if (!directory.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
+  if (directory.found() && directory.partition->prefix != request.path() &&
+      partitions.size() >= kQuotaBoundaryLimit) {
+    return CommandResult::FromError(ErrorCode::kNoSpace, "the shard has too many partitions");
+  }
+  pb::SplitRequest split;
+  split.set_path(request.path());
+  split.set_keeps_boundary(true);
+  CommandResult result = ApplySplit(state, split);
+  if (result.reply.outcome() != pb::ShardReply::OK) return result;
+
+  Partition& partition = *partitions.FindByKey({request.path(), 0});
+  if (auto conflict = FindHoldConflict(partition)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  if (!partition.quota) state.name_space.AddQuotaState(partition);
+  pb::QuotaLimits& limits = *partition.quota->mutable_limits();
+  request.has_set() ? limits.MergeFrom(request.set()) : limits.Clear();
+  return {};
+}
+
+void ApplyPoll(Namespace& name_space, const pb::QuotaPoll& poll) {
+  name_space.partitions().VisitBelow(poll.path(), [&](Partition& partition) {
+    if (!partition.quota) name_space.AddQuotaState(partition);
+    SetRestriction(*partition.quota, poll.path(), poll.restriction());
+  });
+}
+
+void ApplyCorrection(const PartitionTable& partitions, const pb::UsageCorrection& correction) {
+  Partition* const partition =
+      partitions.FindByDirectory(correction.directory_id(), correction.first_hash());
+  if (partition == nullptr || !partition->quota) return;
+  pb::QuotaState& quota = *partition->quota;
+  if (!correction.has_difference()) {
+    // An estimate stays, because a count of it may be in progress.
+    if (!quota.has_limits() && quota.is_exact()) partition->quota.reset();
+    return;
+  }
+  if (quota.is_exact()) return;
+  // After a further uncounted change, the difference still improves the estimate.
+  AddUsage(quota, Usage::FromProto(correction.difference()));
+  const bool is_current = partition->version == correction.version() &&
+                          quota.uncounted_change_count() == correction.uncounted_change_count();
+  if (!is_current) RIDGEWAY_COVER("quota.count_outdated");
+  quota.set_is_exact(is_current || IsBugInjected("quota_trusts_outdated_count"));
+}
+
+}  // namespace
+
+CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& command) {
+  if (command.has_request()) return ApplyLimits(state, command.request());
+  if (command.has_poll()) ApplyPoll(state.name_space, command.poll());
+  const PartitionTable& partitions = state.name_space.partitions();
+  for (const pb::UsageCorrection& correction : command.corrections()) {
+    ApplyCorrection(partitions, correction);
+  }
+  Partition* const cleared = partitions.FindByDirectory(command.cleared_directory_id(), 0);
+  if (cleared != nullptr && cleared->quota && !HasLimit(cleared->quota->limits())) {
+    cleared->quota->clear_limits();
+  }
+  return {};
+}
+
+}  // namespace ridgeway

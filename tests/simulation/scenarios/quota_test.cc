@@ -1,0 +1,290 @@
+// Quotas across shards, through repartitioning and faults. Scenario's destructor also compares the
+// usage of every partition with its entries.
+
+#include <fmt/format.h>
+
+#include "shard/quota/usage_reporter.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+constexpr Duration kEnforcementDelay = 2s;
+
+class QuotaTest : public testing::Test {
+ protected:
+  // /team has 4 entries, on the shards 1 to 3.
+  QuotaTest() {
+    test_.MkdirOnShard("/team/a", 2);
+    test_.MkdirOnShard("/team/b/c", 3);
+    test_.Create("/team/a/f");
+    test_.MkdirOnShard("/other", 4);
+  }
+
+  ErrorCode SetQuota(const std::string& path, const QuotaLimits& limits) {
+    return test_.Wait(test_.StartOnLoop([=](AsyncClient& client, const auto& done) {
+      client.SetQuota(path, limits, [done](const Result<Quota>& quota) { done(quota.code()); });
+    }));
+  }
+
+  ErrorCode ClearQuota(const std::string& path) {
+    return test_.Wait(test_.StartOnLoop([=](AsyncClient& client, const auto& done) {
+      client.ClearQuota(path, [done](const Status& status) { done(status.code()); });
+    }));
+  }
+
+  std::optional<Quota> GetQuota(const std::string& path) {
+    std::optional<Quota> quota;
+    const Future future = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.GetQuota(path, [&quota, done](const Result<std::optional<Quota>>& result) {
+        if (result.ok()) quota = *result;
+        done(result.code());
+      });
+    });
+    EXPECT_EQ(test_.Wait(future), kOk);
+    return quota;
+  }
+
+  uint64_t GetExactEntryCount(const std::string& path) {
+    const Quota quota = GetQuota(path).value_or(Quota());
+    EXPECT_TRUE(quota.is_exact) << path;
+    return quota.entry_count;
+  }
+
+  ErrorCode Create(const std::string& path, uint64_t size = 0) {
+    return test_.Wait(test_.StartOnLoop([=](AsyncClient& client, const auto& done) {
+      client.Create(path, {.size = size}, [done](const auto& entry) { done(entry.code()); });
+    }));
+  }
+
+  ErrorCode Rename(const std::string& source, const std::string& destination) {
+    return test_.Wait(test_.StartRename(source, destination));
+  }
+
+  void WaitForEnforcement() { test_.simulator().RunFor(kEnforcementDelay); }
+
+  void ExpectRefusals(const std::string& root = "/team") {
+    for (const char* path : {"/new", "/a/new", "/b/c/new"}) {
+      EXPECT_EQ(Create(root + path), kQuotaExceeded) << path;
+    }
+  }
+
+  size_t CountQuotaStates() {
+    size_t state_count = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      test_.FindLeaderState(shard)->name_space.partitions().VisitBelow(
+          "/", [&](const Partition& partition) { state_count += partition.quota ? 1 : 0; });
+    }
+    return state_count;
+  }
+
+  uint64_t CountPolls() {
+    uint64_t poll_count = 0;
+    VisitReplicas(test_.cluster(), [&](size_t, raft::Group&, const Replica& replica) {
+      poll_count += replica.metrics().quota_poll_count;
+    });
+    return poll_count;
+  }
+
+  Scenario test_;
+};
+
+TEST_F(QuotaTest, LimitsTheSumOfAllShardsAndPermitsLookupsAndDeletes) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
+  EXPECT_EQ(GetExactEntryCount("/team"), 4);
+  test_.CreateFiles("/team/a", 50);
+  test_.CreateFiles("/team/b/c", 45);
+  WaitForEnforcement();
+  test_.Create("/team/last");
+  WaitForEnforcement();
+  ExpectRefusals();
+  EXPECT_EQ(Create("/team/a/f"), kExists);
+  EXPECT_EQ(Create("/other/f"), kOk);
+  EXPECT_EQ(Create("/team-2"), kOk);
+  EXPECT_EQ(test_.Lookup("/team/a/f"), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartDelete("/team/a/f")), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/b/c/new"), kOk);
+}
+
+TEST_F(QuotaTest, ChangeOfLimitsIsInEffectWhenItReturns) {
+  ASSERT_EQ(Create("/team/a/large", 600), kOk);
+  ASSERT_EQ(Create("/team/b/c/large", 600), kOk);
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 1000}), kOk);
+  ExpectRefusals();
+  ASSERT_EQ(SetQuota("/team", {.size_bytes = 2000}), kOk);
+  EXPECT_EQ(Create("/team/a/small", 1), kOk);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 1}), kOk);
+  EXPECT_EQ(GetQuota("/team").value_or(Quota()).limits.size_bytes, 2000);
+  ExpectRefusals();
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  EXPECT_EQ(Create("/team/b/c/new"), kOk);
+  EXPECT_FALSE(GetQuota("/team"));
+}
+
+TEST_F(QuotaTest, NestedQuotasApplyIndependently) {
+  ASSERT_EQ(SetQuota("/team/b", {.entry_count = 1}), kOk);
+  ASSERT_EQ(SetQuota("/", {.entry_count = 1000}), kOk);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  ExpectRefusals();
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  EXPECT_EQ(Create("/team/b/c/new"), kQuotaExceeded);
+  EXPECT_EQ(Create("/team/a/new"), kOk);
+  EXPECT_EQ(GetExactEntryCount("/"), 7);
+}
+
+TEST_F(QuotaTest, FullQuotaRefusesOnlyRenamesFromOutside) {
+  test_.Create("/other/f");
+  test_.Create("/local");
+  test_.Mkdir("/other/d");
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  EXPECT_EQ(Rename("/local", "/team/f"), kQuotaExceeded);
+  for (const char* source : {"/other/f", "/other/d", "/other"}) {
+    EXPECT_EQ(Rename(source, "/team/a/moved"), kQuotaExceeded) << source;
+  }
+  EXPECT_EQ(Rename("/team/a/f", "/team/b/c/f"), kOk);
+  EXPECT_EQ(Rename("/team/b", "/team/a/b"), kOk);
+  EXPECT_EQ(Create("/team/a/b/c/new"), kQuotaExceeded);
+  EXPECT_EQ(Rename("/team/a/b", "/other/b"), kOk);
+  EXPECT_EQ(Create("/other/b/c/new"), kOk);
+  EXPECT_EQ(GetExactEntryCount("/team"), 1);
+}
+
+// A directory is carried in the prepare, is streamed, or becomes a boundary.
+TEST_F(QuotaTest, RenamedDirectoryOfAnySizeIsAcceptedAndThenCounts) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 10}), kOk);
+  for (const size_t file_count : {20, 1000, 20000}) {
+    test_.Mkdir("/other/d");
+    test_.CreateFiles("/other/d", file_count);
+    ASSERT_EQ(Rename("/other/d", "/team/a/d"), kOk);
+    WaitForEnforcement();
+    ExpectRefusals();
+    EXPECT_EQ(GetExactEntryCount("/team"), 5 + file_count);
+    ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team/a/d")), kOk);
+    WaitForEnforcement();
+  }
+  EXPECT_EQ(GetExactEntryCount("/team"), 4);
+}
+
+TEST_F(QuotaTest, FollowsItsDirectoryThroughARenameAndTheTrash) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  ASSERT_EQ(Rename("/team", "/other/renamed"), kOk);
+  ExpectRefusals("/other/renamed");
+  test_.MkdirOnShard("/team/a", 2);
+  EXPECT_FALSE(GetQuota("/team"));
+  test_.CreateFiles("/team/a", 10);
+
+  ASSERT_EQ(SetQuota("/other", {.entry_count = 100}), kOk);
+  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/other/renamed")), kOk);
+  EXPECT_EQ(GetExactEntryCount("/other"), 0);
+  ASSERT_EQ(test_.Wait(test_.StartRestore(test_.ListTrash().at(0).id)), kOk);
+  EXPECT_EQ(GetExactEntryCount("/other"), 5);
+  test_.simulator().RunFor(2 * UsageReporter::kPollExpiry);
+  ExpectRefusals("/other/renamed");
+}
+
+TEST_F(QuotaTest, RepartitioningNeverRefusesAWriteBelowTheLimit) {
+  constexpr uint64_t kFileCount = 5000;
+  test_.CreateFiles("/team", kFileCount);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = kFileCount + 6}), kOk);
+  std::vector<pb::ControlRequest> changes(3);
+  changes[0].mutable_split()->set_path("/team");
+  changes[0].mutable_split()->set_fragment_count(6);
+  changes[1].mutable_migrate()->set_path("/team");
+  changes[1].mutable_migrate()->set_destination(5);
+  changes[2].mutable_merge()->set_path("/team");
+  for (const pb::ControlRequest& change : changes) {
+    const Future future = test_.StartControl(change);
+    for (const TimePoint end = test_.simulator().Now() + 2s; test_.simulator().Now() < end;) {
+      ASSERT_EQ(Create("/team/a/probe"), kOk);
+      ASSERT_EQ(test_.Wait(test_.StartDelete("/team/a/probe")), kOk);
+    }
+    EXPECT_EQ(test_.Wait(future), change.has_merge() ? kInvalidArgument : kOk);
+    EXPECT_EQ(GetExactEntryCount("/team"), kFileCount + 4);
+  }
+}
+
+TEST_F(QuotaTest, ManyQuotasBelowOneDirectorySpreadOverTheShardsAndNeedNoPolls) {
+  constexpr size_t kQuotaCount = 1200;
+  for (size_t index = 0; index < kQuotaCount; ++index) {
+    const std::string path = fmt::format("/other/{}", index);
+    test_.Mkdir(path);
+    ASSERT_EQ(SetQuota(path, {.entry_count = 1}), kOk);
+  }
+  EXPECT_LT(test_.FindLeaderState(4)->name_space.partitions().size(), kQuotaCount - 100);
+  test_.simulator().RunFor(1s);
+  const uint64_t poll_count = CountPolls();
+  test_.Create("/other/1199/first");
+  EXPECT_EQ(Create("/other/1199/second"), kQuotaExceeded);
+  WaitForEnforcement();
+  EXPECT_EQ(CountPolls(), poll_count);
+}
+
+TEST_F(QuotaTest, NeedsNoController) {
+  test_.BlockCallsTo(kControllerGroup);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 10}), kOk);
+  ASSERT_EQ(Rename("/team", "/other/renamed"), kOk);
+  test_.CreateFiles("/other/renamed/a", 6);
+  WaitForEnforcement();
+  ExpectRefusals("/other/renamed");
+  EXPECT_EQ(GetExactEntryCount("/other/renamed"), 10);
+  test_.UnblockCalls();
+}
+
+TEST_F(QuotaTest, IsEnforcedThroughAFailoverAndARestart) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 10}), kOk);
+  test_.CreateFiles("/team/a", 6);
+  const size_t leader_index = test_.GetLeaderIndex(1);
+  test_.cluster().GetMachine(leader_index).Kill();
+  WaitForEnforcement();
+  ExpectRefusals();
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    if (index != leader_index) test_.cluster().GetMachine(index).Kill();
+  }
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) test_.cluster().StartNode(index);
+  ExpectRefusals();
+  ASSERT_TRUE(test_.cluster().WaitUntilSettled());
+  EXPECT_EQ(GetExactEntryCount("/team"), 10);
+}
+
+TEST_F(QuotaTest, SilentShardCountsWithItsLastUsage) {
+  test_.CreateFiles("/team/b/c", 50);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
+  test_.BlockCallsTo(3);
+  test_.CreateFiles("/team/a", 46);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/new"), kQuotaExceeded);
+  EXPECT_FALSE(GetQuota("/team").value_or(Quota{.is_exact = true}).is_exact);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 200}), kOk);
+  EXPECT_EQ(Create("/team/a/new"), kOk);
+  test_.UnblockCalls();
+}
+
+TEST_F(QuotaTest, RestrictionExpiresWithoutPolls) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  test_.BlockCallsTo(2);
+  test_.simulator().RunFor(UsageReporter::kPollExpiry - 1s);
+  ExpectRefusals();
+  test_.simulator().RunFor(5s);
+  EXPECT_EQ(Create("/team/a/g"), kOk);
+  test_.UnblockCalls();
+  WaitForEnforcement();
+  ExpectRefusals();
+}
+
+TEST_F(QuotaTest, ClearedQuotaLeavesNoStateAndNoPolls) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  EXPECT_EQ(CountQuotaStates(), 3);
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  test_.simulator().RunFor(1s);
+  const uint64_t poll_count = CountPolls();
+  test_.simulator().RunFor(3 * UsageReporter::kPollExpiry);
+  EXPECT_EQ(CountQuotaStates(), 0);
+  EXPECT_EQ(CountPolls(), poll_count);
+  test_.Merge("/team");
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
