@@ -69,3 +69,12 @@ Six nodes on a shared host of 32 cores with a load average of 35 to 50, one Pyth
 
 A small batch is bound by the commit of its acknowledgement. With the queue off, a delete, an update and a replacing rename test one flag, and a leader tests
 another after each log entry; that cost was not measured.
+
+## Checks
+
+- 3,000 simulated seeds, two thirds with collectors and all with the trash, had no leak and no early or second release. Each of the nine injected bugs fails a scenario
+  test. The four of them that release a copy or leak in a transaction were also run against the seeds, and each failed one of the first 14.
+- The first receipts were a protobuf map. Its random order made one seed give different runs.
+- Five real nodes started on killed data directories of 0d4e733, and had the same 24,604 entries. In 40 s with 6 kills and 83 migrations, splits and merges,
+  clients stored 490,088 locations. None leaked, and no live one was delivered.
+- With a limit of 256 MiB and no collector, creates failed at a backlog of 17.4M locations, and no delete did. After the drain, a node had 34 MiB and accepted creates.

@@ -79,7 +79,7 @@ Status CancelQueuedLocations(Session& session, const pb::BackupMetadata& metadat
   RIDGEWAY_ASSIGN_OR_RETURN(positions, GetLocalPositions(session, metadata));
   // Concurrent restores must not end each other's suspension.
   const std::string reason = fmt::format("restore-{:08x}", std::random_device()());
-  const Status status = [&]() -> Status {
+  Status status = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, reason));
     RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
     if (!accepts_freed_data) RIDGEWAY_RETURN_IF_ERROR(CheckNothingWasDelivered(queues, positions));
