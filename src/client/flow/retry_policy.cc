@@ -8,8 +8,9 @@
 namespace ridgeway {
 namespace {
 
-// By RequestClass. Covers delays that a few samples do not predict, such as a disk's.
-constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {3ms, kWriteTimeoutSlack, 50ms};
+// By RequestClass. Covers delays that a few samples do not predict, such as a disk's. Earlier
+// hedges would lengthen the short queues of a busy cluster.
+constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {10ms, kWriteTimeoutSlack, 50ms};
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
 // Exceeds the delay at which an overloaded node drops requests.
@@ -239,7 +240,14 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
                                   : kMaxRetransmissionTimeout;
   Duration sample = now - (is_last_attempt ? binding.sent_at : binding.first_sent_at);
   if (call.request.allows_relay) sample /= 2;  // The timeout of such a read is doubled.
-  round_trips_[static_cast<size_t>(request_class)].AddSample(std::min(sample, max_sample));
+  RoundTripEstimator& round_trip = round_trips_[static_cast<size_t>(request_class)];
+  // Reads leave a node before its queue is long enough for hedges.
+  if (request_class == RequestClass::kLookup && binding.attempt_count == 1 &&
+      round_trip.HasSample() &&
+      sample > round_trip.GetUpperBound() + kTimeoutSlack[static_cast<size_t>(request_class)] / 4) {
+    OnSlowRead(binding.node, now);
+  }
+  round_trip.AddSample(std::min(sample, max_sample));
 }
 
 RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
