@@ -19,7 +19,7 @@ namespace ridgeway {
 // A relay sends a batch four times in the time that one takes. A read then waits for an eighth of
 // that time on average, and batches grow when the owner falls behind.
 inline Duration GetBatchInterval(Duration batch_latency) {
-  return std::clamp<Duration>(batch_latency / 4, 200us, 25ms);
+  return std::clamp<Duration>(batch_latency / 4, 400us, 25ms);
 }
 
 // Relays the lookups, or the scans, of one shard. A request never joins a batch that was sent, so
