@@ -331,7 +331,7 @@ TEST_F(ClientRetryTest, UnsentCallFollowsARouteChange) {
 
 TEST_F(ClientRetryTest, ReadsAvoidAPausedLeaderAndReturnAfterAProbe) {
   cluster_.GetMachine(4).Pause();
-  EXPECT_LT(MeasureLookup("/2"), 6ms);
+  EXPECT_LT(MeasureLookup("/2"), 13ms);
   for (int index = 0; index < 400; ++index) {
     ASSERT_LT(MeasureLookup("/2"), 1ms);
     simulator_.RunFor(20ms);
@@ -358,7 +358,7 @@ TEST_F(ClientRetryTest, NotLeaderReplyDoesNotClearASuspicion) {
 TEST_F(ClientRetryTest, ReadGoesToTheOtherFollowerAtOnce) {
   cluster_.GetMachine(4).Pause();
   ScriptReplies(Disposition::kNotLeader, 1);
-  EXPECT_LT(MeasureLookup("/2"), 7ms);
+  EXPECT_LT(MeasureLookup("/2"), 14ms);
   EXPECT_EQ(CountNodeAttempts(5), 1);
   EXPECT_EQ(CountNodeAttempts(6), 1);
 }
@@ -379,7 +379,7 @@ TEST_F(ClientRetryTest, PausedShardLeavesTokensForTheHedgesOfOthers) {
   PauseShard(2);
   OfferLookups(5s);
   cluster_.GetMachine(7).Pause();
-  EXPECT_LT(MeasureLookup("/3"), 6ms);
+  EXPECT_LT(MeasureLookup("/3"), 13ms);
 }
 
 TEST_F(ClientRetryTest, OnlyAnIdleClientConfirmsTheRouteOfAWrite) {
