@@ -13,12 +13,6 @@ namespace {
 constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {10ms, kWriteTimeoutSlack, 50ms};
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
-// Exceeds the delay at which an overloaded node drops requests.
-constexpr Duration kMaxQueueTimeout = 300ms;
-// This long after its timeout, a lookup has left any node's queue, and so counts as lost. An
-// earlier retry would often win the race and get its refund, so that no budget would limit such
-// copies.
-constexpr Duration kHedgePeriod = ReceiveQueue::kMaxQueueDelay;
 constexpr Duration kUnmeasuredRoundTrip = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
 
@@ -173,19 +167,30 @@ Duration RetryPolicy::GetRetransmissionTimeout(RequestClass request_class) const
   return std::min(round_trip + kTimeoutSlack[class_index], kMaxRetransmissionTimeout);
 }
 
+// After this long, an attempt has left any node's queue. An earlier retry would often win the race
+// and get its refund, so that no budget would limit such copies.
+Duration RetryPolicy::GetLossTimeout(const Call& call) const {
+  const auto class_index = static_cast<size_t>(call.GetRequestClass());
+  return round_trips_[class_index].GetMean() * (call.request.allows_relay ? 2 : 1) +
+         kTimeoutSlack[class_index] + ReceiveQueue::kMaxQueueDelay;
+}
+
 Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                                              TimePoint now) {
   const Call::Binding& binding = call.binding;
   Duration timeout = GetRetransmissionTimeout(call.GetRequestClass());
   const SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
-  if (queue.IsOverloaded(now))
-    timeout = std::max(timeout, std::min(2 * queue.send_interval, kMaxQueueTimeout));
+  if (queue.IsOverloaded(now)) timeout = std::max(timeout, 2 * queue.send_interval);
   if (call.request.allows_relay) timeout *= 2;  // The relay adds its own round trip.
   if (call.GetRequestClass() == RequestClass::kLookup && binding.failure_count == 0) {
     // Earlier hedges would exceed their budget on a network with a heavy tail.
     const Duration p99 = round_trips_[static_cast<size_t>(RequestClass::kLookup)].GetP99();
-    timeout = std::max(timeout, std::min(p99, kMaxQueueTimeout));
+    timeout = std::max(timeout, p99);
   }
+  // One stall of the client's host raises the deviation far above any delay that is worth waiting
+  // for.
+  if (call.GetRequestClass() != RequestClass::kScan)
+    timeout = std::min(timeout, GetLossTimeout(call));
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
   if (binding.is_overdue && IsRead(call.request.operation)) timeout += kMaxOverdueReadDelay;
   if (binding.failure_count == 0) return timeout;
@@ -257,10 +262,9 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   SendQueue& queue = binding.channel->GetQueue(request_class);
   ++binding.timeout_count;
   // A lookup's first timeouts are so short that they are no evidence of a loss.
-  const Duration retry_delay = request_class != RequestClass::kLookup ? 0ms
-                               : binding.timeout_count == 1
-                                   ? kHedgePeriod
-                                   : binding.first_sent_at + kHedgePeriod - now;
+  const Duration retry_delay = request_class == RequestClass::kLookup
+                                   ? binding.first_sent_at + GetLossTimeout(call) - now
+                                   : 0ms;
   const bool is_lost = retry_delay <= 0ms;
   if (is_lost || binding.timeout_count > 1)
     queue.GetWindow(binding).OnCongestion(binding.sent_at, now);

@@ -114,6 +114,7 @@ class RetryPolicy {
   // Returns false if the budget or the suspicions allow no hedge of `call`.
   bool TryChargeHedge(const Call& call, TimePoint now);
 
+  Duration GetLossTimeout(const Call& call) const;
   Duration GetRetransmissionTimeout(RequestClass request_class) const;
 
   EventLoop& loop_;

@@ -27,6 +27,8 @@ class RoundTripEstimator {
 
   bool HasSample() const { return mean_ns_ != 0; }
 
+  Duration GetMean() const { return Duration(static_cast<int64_t>(mean_ns_)); }
+
   // Returns a duration that few round trips exceed.
   Duration GetUpperBound() const {
     return Duration(static_cast<int64_t>(mean_ns_ + std::max(4 * deviation_ns_, mean_ns_)));

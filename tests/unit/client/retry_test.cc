@@ -97,6 +97,14 @@ TEST_F(ClientRetryTest, AnOldSlowReplyDoesNotDelayARetransmission) {
   EXPECT_LT(MeasureCreate("/2/lost"), 100ms);
 }
 
+TEST_F(ClientRetryTest, LossAfterAStallOfTheClientCostsUnder400Milliseconds) {
+  for (int index = 0; index < 4; ++index) client_->Lookup("/2", {}, [](const auto&) {});
+  network_.StallDelivery(client_machine_.GetAddress(), 200ms);
+  simulator_.RunFor(201ms);
+  DropRequests(1);
+  EXPECT_LT(MeasureLookup("/3"), 400ms);
+}
+
 TEST_F(ClientRetryTest, WriteInDoubtStaysAtItsShard) {
   network_.SetFilter([&](const Message& message) {
     return message.kind != MessageKind::kClientReply || message.bytes.size() > 100;
