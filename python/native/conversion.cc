@@ -80,19 +80,15 @@ std::vector<std::string> ToPaths(py::handle paths) {
   return result;
 }
 
-PackedPaths::PackedPaths(py::handle paths) {
+PackedStrings PackPaths(py::handle paths) {
   RequireCollection(paths, "paths");
-  offsets_.reserve(py::len_hint(paths) + 1);
-  offsets_.push_back(0);
+  PackedStrings result;
   for (const py::handle path : paths) {
-    PrefetchLaterItem(paths, size());
-    if (const auto ascii = ViewAscii(path)) {
-      bytes_.append(*ascii);
-    } else {
-      bytes_.append(ToPath(path).bytes);
-    }
-    offsets_.push_back(bytes_.size());
+    PrefetchLaterItem(paths, result.size());
+    const std::optional<std::string_view> ascii = ViewAscii(path);
+    ascii ? result.Append(*ascii) : result.Append(ToPath(path).bytes);
   }
+  return result;
 }
 
 py::object FromPath(std::string_view path, bool is_bytes) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "client/calls/packed_lookups.h"
 #include "ridgeway/operations.h"
 #include "ridgeway/status.h"
 
@@ -27,22 +28,8 @@ struct Path {
 // Converts as os.fsencode does.
 Path ToPath(py::handle path);
 std::vector<std::string> ToPaths(py::handle paths);
+PackedStrings PackPaths(py::handle paths);
 py::object FromPath(std::string_view path, bool is_bytes);
-
-// The paths of an iterable in one buffer, which saves an allocation for each.
-class PackedPaths {
- public:
-  explicit PackedPaths(py::handle paths);
-
-  size_t size() const { return offsets_.size() - 1; }
-  std::string_view operator[](size_t index) const {
-    return {bytes_.data() + offsets_[index], offsets_[index + 1] - offsets_[index]};
-  }
-
- private:
-  std::string bytes_;
-  std::vector<size_t> offsets_;
-};
 
 // Each raises TypeError or ValueError with a message that names `parameter`.
 uint64_t ToUnsigned(py::handle value, const char* parameter, uint64_t max_value = UINT64_MAX);

@@ -1,12 +1,17 @@
 #include "native/entry_type.h"
 
+#include <algorithm>
 #include <array>
+#include <span>
+
+#include "protocol/frame.h"
 
 namespace ridgeway::python {
 namespace {
 
+// The locations are in `entry`, or else follow the object in its allocation.
 struct EntryObject {
-  PyObject header;
+  PyVarObject header;
   Entry entry;
   PyObject* name;  // An owned str, bytes or None, so there can be no reference cycle.
 };
@@ -17,12 +22,22 @@ PyTypeObject* location_type = nullptr;
 
 EntryObject& AsEntryObject(PyObject* object) { return *reinterpret_cast<EntryObject*>(object); }
 
-PyObject* CreateEntryObject(PyTypeObject* type, PyObject* /*arguments*/, PyObject* /*keywords*/) {
-  PyObject* const object = type->tp_alloc(type, 0);
+std::span<Location> GetLocationSpan(EntryObject& object) {
+  if (object.header.ob_size == 0) return object.entry.locations;
+  return {reinterpret_cast<Location*>(&object + 1), static_cast<size_t>(object.header.ob_size)};
+}
+
+PyObject* AllocateEntryObject(Py_ssize_t inline_location_count) {
+  PyObject* const object = PyObject_NewVar(PyObject, entry_type, inline_location_count);
   if (object == nullptr) return nullptr;
   std::construct_at(&AsEntryObject(object).entry);
   AsEntryObject(object).name = py::none().release().ptr();
   return object;
+}
+
+PyObject* CreateEntryObject(PyTypeObject* /*type*/, PyObject* /*arguments*/,
+                            PyObject* /*keywords*/) {
+  return AllocateEntryObject(0);
 }
 
 void DestroyEntryObject(PyObject* object) {
@@ -91,7 +106,7 @@ PyObject* FromLocation(const Location& location) {
   return pair;
 }
 
-PyObject* CreateLocationList(const std::vector<Location>& locations) {
+PyObject* CreateLocationList(std::span<const Location> locations) {
   auto list = py::reinterpret_steal<py::object>(PyList_New(std::ssize(locations)));
   for (Py_ssize_t index = 0; list && index < std::ssize(locations); ++index) {
     PyObject* const pair = FromLocation(locations[index]);
@@ -102,7 +117,7 @@ PyObject* CreateLocationList(const std::vector<Location>& locations) {
 }
 
 PyObject* GetLocations(PyObject* self, void* /*closure*/) {
-  return CreateLocationList(AsEntryObject(self).entry.locations);
+  return CreateLocationList(GetLocationSpan(AsEntryObject(self)));
 }
 
 EntryObject& CastToEntryObject(py::handle object) {
@@ -110,11 +125,18 @@ EntryObject& CastToEntryObject(py::handle object) {
   return AsEntryObject(object.ptr());
 }
 
+Entry CopyEntry(EntryObject& object) {
+  Entry entry = object.entry;
+  const std::span<const Location> locations = GetLocationSpan(object);
+  entry.locations.assign(locations.begin(), locations.end());
+  return entry;
+}
+
 py::object CompareEntries(py::handle self, py::handle other) {
   if (PyObject_TypeCheck(other.ptr(), entry_type) == 0) {
     return py::reinterpret_borrow<py::object>(Py_NotImplemented);
   }
-  return py::bool_(CastToEntryObject(self).entry == AsEntryObject(other.ptr()).entry);
+  return py::bool_(CopyEntry(CastToEntryObject(self)) == CopyEntry(AsEntryObject(other.ptr())));
 }
 
 py::str FormatEntry(py::handle self) {
@@ -131,6 +153,7 @@ py::tuple GetState(py::handle self) {
 }
 
 void SetFields(EntryObject& object, Entry entry, const std::optional<Path>& name) {
+  object.header.ob_size = 0;
   object.entry = std::move(entry);
   if (!name) return;
   PyObject* const text = FromPath(name->bytes, name->is_bytes).release().ptr();
@@ -166,8 +189,8 @@ py::object CreateEntryClass() {
       {Py_tp_getset, properties.data()},
       {},
   });
-  PyType_Spec specification{"ridgeway.Entry", sizeof(EntryObject), 0, Py_TPFLAGS_DEFAULT,
-                            slots.data()};
+  PyType_Spec specification{"ridgeway.Entry", sizeof(EntryObject), sizeof(Location),
+                            Py_TPFLAGS_DEFAULT, slots.data()};
   return StealOrRaise(PyType_FromSpec(&specification));
 }
 
@@ -199,9 +222,30 @@ py::object FromLocations(const std::vector<Location>& locations) {
 }
 
 py::object FromEntry(Entry entry, const std::optional<Path>& name) {
-  py::object object = StealOrRaise(CreateEntryObject(entry_type, nullptr, nullptr));
+  py::object object = StealOrRaise(AllocateEntryObject(0));
   SetFields(AsEntryObject(object.ptr()), std::move(entry), name);
   return object;
+}
+
+py::list FromEncodedEntries(const PackedStrings& entries) {
+  py::list objects(entries.size());
+  Entry entry;
+  std::vector<Location> locations;  // Their buffer is reused.
+  for (size_t index = 0; index < entries.size(); ++index) {
+    py::object object = py::none();
+    if (ByteReader reader(entries[index]); !reader.empty()) {
+      if (!DecodeEntry(reader, entry))
+        RaiseError(Status(ErrorCode::kCorruption, "lookup: malformed reply"));
+      locations.swap(entry.locations);
+      object = StealOrRaise(AllocateEntryObject(std::ssize(locations)));
+      EntryObject& fields = AsEntryObject(object.ptr());
+      fields.entry = entry;
+      std::ranges::uninitialized_copy(locations, GetLocationSpan(fields));
+      locations.swap(entry.locations);
+    }
+    PyList_SET_ITEM(objects.ptr(), index, object.release().ptr());
+  }
+  return objects;
 }
 
 }  // namespace ridgeway::python

@@ -11,4 +11,7 @@ void BindEntry(py::module_& module);
 py::object FromLocations(const std::vector<Location>& locations);
 py::object FromEntry(Entry entry, const std::optional<Path>& name = std::nullopt);
 
+// Has None for each empty string.
+py::list FromEncodedEntries(const PackedStrings& entries);
+
 }  // namespace ridgeway::python

@@ -159,15 +159,23 @@ py::object ExecuteMethod(Backend& backend, py::handle path_object) {
 
 py::object LookupMany(Backend& backend, py::handle paths, double max_staleness) {
   const LookupOptions options{ToDuration(max_staleness, "max_staleness")};
-  return ExecuteBatch(
-      backend,
-      [paths = PackedPaths(paths), options](AsyncClient& client) mutable {
-        return Batch{paths.size(), [&client, paths = std::move(paths), options](
-                                       size_t index, ResultCallback<Entry> done) {
-                       client.Lookup(paths[index], options, std::move(done));
-                     }};
-      },
-      ConvertLookups);
+  if (options.max_staleness > Duration::zero()) {
+    return ExecuteBatch(
+        backend,
+        [paths = ToPaths(paths), options](AsyncClient& client) mutable {
+          return MakeLookupBatch(client, std::move(paths), options);
+        },
+        ConvertLookups);
+  }
+  return backend.Execute(
+      [paths = PackPaths(paths)](AsyncClient& client, const Completion& completion) mutable {
+        StartPackedLookups(client.core(), std::move(paths), completion.is_abandoned,
+                           [complete = completion.complete](Result<PackedStrings> entries) {
+                             complete([entries = std::move(entries)]() mutable {
+                               return FromEncodedEntries(GetValueOrRaise(std::move(entries)));
+                             });
+                           });
+      });
 }
 
 template <auto kConvertItems, auto kMakeBatch>

@@ -183,3 +183,17 @@ def test_retained_locations_do_not_change_when_others_are_read(client, directory
     assert [hash(entry.locations[1]) for entry in client.lookup_many(iter(paths))] == [
         hash((5000, index)) for index in range(100)]
     assert retained == [(index, 2**63 + index) for index in range(100)]
+
+
+@pytest.mark.parametrize("max_staleness", [None, 5])
+def test_lookup_many_equals_single_lookups(client, directory, max_staleness):
+    paths = [f"{directory}/{count}" for count in (0, 1, 1024)]
+    client.create_many((path, 1, [(7, 7)] * int(path.rpartition("/")[2])) for path in paths)
+    paths.append(f"{directory}/")
+    missing_paths = [f"{directory}/missing", f"{directory}/0/", f"{directory}/0/child"]
+    entries = client.lookup_many(paths + missing_paths, max_staleness)
+    assert entries == [*map(client.lookup, paths), None, None, None]
+    assert pickle.loads(pickle.dumps(entries)) == entries
+    assert client.lookup_many([], max_staleness) == []
+    with pytest.raises(OSError, match="first"):
+        client.lookup_many([directory] * 3000 + ["first", "second"], max_staleness)

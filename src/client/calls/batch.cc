@@ -13,53 +13,68 @@ constexpr size_t kMaxPendingCount = 2048;
 // group starts in each loop iteration, so the shards serve it while the client encodes the next.
 constexpr size_t kGroupSize = kMaxPendingCount / 2;
 
-class BatchRun {
+class EntryBatchRun final : public BatchRun {
  public:
-  BatchRun(ClientCore& core, Batch batch, BatchCallback done)
-      : core_(core), batch_(std::move(batch)), done_(std::move(done)) {
-    results_.reserve(batch_.item_count);
-  }
-
-  // Destroys the run after its last item.
-  void Advance() {
-    if (is_yielding_) return;
-    const bool is_abandoned = batch_.is_abandoned && batch_.is_abandoned();
-    if (!is_abandoned && pending_count_ + kGroupSize <= kMaxPendingCount) StartGroup();
-    if (pending_count_ > 0) return;
-    if (!is_abandoned) done_(std::move(results_));
-    core_.ReleaseState(this);
+  EntryBatchRun(ClientCore& core, Batch batch, BatchCallback done)
+      : BatchRun(core, batch.item_count, std::move(batch.is_abandoned)),
+        start_item_(std::move(batch.start_item)),
+        done_(std::move(done)) {
+    results_.reserve(batch.item_count);
   }
 
  private:
-  void StartGroup() {
-    const size_t end_index = std::min(batch_.item_count, results_.size() + kGroupSize);
-    while (results_.size() < end_index) {
-      const size_t index = results_.size();
-      results_.emplace_back(Status(ErrorCode::kUnavailable));
-      ++pending_count_;
-      batch_.start_item(index, [this, index](Result<Entry> result) {
-        results_[index] = std::move(result);
-        --pending_count_;
-        Advance();
-      });
-    }
-    if (end_index == batch_.item_count) return;
-    is_yielding_ = true;
-    core_.RunLater([this] {
-      is_yielding_ = false;
-      Advance();
+  void StartItem(size_t index) override {
+    results_.emplace_back(Status(ErrorCode::kUnavailable));
+    start_item_(index, [this, index](Result<Entry> result) {
+      results_[index] = std::move(result);
+      CompleteItem();
     });
   }
 
-  ClientCore& core_;
-  Batch batch_;
+  void DeliverResults() override { done_(std::move(results_)); }
+
+  decltype(Batch::start_item) start_item_;
   BatchCallback done_;
   std::vector<Result<Entry>> results_;
-  size_t pending_count_ = 0;
-  bool is_yielding_ = false;
 };
 
 }  // namespace
+
+void BatchRun::Start(const std::shared_ptr<BatchRun>& run) {
+  run->core_.RetainState(run);
+  if (run->item_count_ > 0) return run->Advance();
+  run->core_.RunLater([&run = *run] { run.Advance(); });
+}
+
+void BatchRun::CompleteItem() {
+  --pending_count_;
+  Advance();
+}
+
+void BatchRun::Advance() {
+  const bool can_start_group =
+      started_count_ < item_count_ && pending_count_ + kGroupSize <= kMaxPendingCount;
+  if (is_yielding_ || (pending_count_ > 0 && !can_start_group)) return;
+  const bool is_abandoned = is_abandoned_ && is_abandoned_();
+  if (!is_abandoned && can_start_group) StartGroup();
+  if (pending_count_ > 0) return;
+  if (!is_abandoned) DeliverResults();
+  core_.ReleaseState(this);
+}
+
+void BatchRun::StartGroup() {
+  const size_t end_index = std::min(item_count_, started_count_ + kGroupSize);
+  while (started_count_ < end_index) {
+    ++pending_count_;
+    StartItem(started_count_++);
+  }
+  if (end_index == item_count_) return;
+  is_yielding_ = true;
+  core_.RunLater([this] {
+    is_yielding_ = false;
+    Advance();
+  });
+}
 
 Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,
                       const LookupOptions& options) {
@@ -91,11 +106,7 @@ Batch MakeDeleteBatch(AsyncClient& client, std::vector<std::string> paths) {
 }
 
 void StartBatch(ClientCore& core, Batch batch, BatchCallback done) {
-  if (batch.item_count == 0)
-    return core.DeliverLater(std::move(done), std::vector<Result<Entry>>());
-  const auto run = std::make_shared<BatchRun>(core, std::move(batch), std::move(done));
-  core.RetainState(run);
-  run->Advance();
+  BatchRun::Start(std::make_shared<EntryBatchRun>(core, std::move(batch), std::move(done)));
 }
 
 }  // namespace ridgeway
