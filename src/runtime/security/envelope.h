@@ -42,7 +42,8 @@ struct Ticket {
 struct IssuedTicket {
   Ticket ticket;
   SecretKey session_key{};
-  uint32_t lifetime_ms = 0;  // Relative, so that the client's wall clock does not matter.
+  uint32_t lifetime_ms = 0;        // Relative, so that the client's wall clock does not matter.
+  AddressToken address_token = 0;  // Of the connection's source address.
 };
 
 enum class DatagramType : uint8_t {

@@ -177,6 +177,12 @@ TEST_F(AuthenticationTest, AddressTokenOfOneNodeSavesTheRoundTripAtAnother) {
   EXPECT_EQ(other.endpoint->GetStatistics().received_datagram_count, 2U);
 }
 
+TEST_F(AuthenticationTest, FirstRequestHasTheAddressTokenOfItsTicket) {
+  TestNode& node = StartNode();
+  EXPECT_EQ(Call(StartClient(), node.address, "size 60000"), MakePattern(60000));
+  EXPECT_EQ(node.endpoint->GetStatistics().received_datagram_count, 1U);
+}
+
 TEST_F(AuthenticationTest, AnotherClusterRejectsTicketAndCredentials) {
   TestClient& client = StartClient();
   ASSERT_EQ(Call(client, StartNode().address, "own"), "own");

@@ -35,8 +35,13 @@ void DatagramChannel::DetachSocket() {
 
 void DatagramChannel::SetTicket(const IssuedTicket& ticket) {
   ticket_ = ticket;
+  AddAddressToken(ticket.address_token);
   FillRandom(salt_.data(), salt_.size());
   previous_session_key_ = std::exchange(session_key_, DeriveKey(ticket.session_key, salt_));
+}
+
+void DatagramChannel::AddAddressToken(AddressToken token) {
+  if (token != 0 && token != address_tokens_[0]) address_tokens_ = {token, address_tokens_[0]};
 }
 
 void DatagramChannel::Send(const Address& node, DatagramType type, GroupId destination,
@@ -135,9 +140,7 @@ void DatagramChannel::ProcessDatagram(const Address& node, std::string_view data
     if (header->type == DatagramType::kTicketRejected) return;
   }
   if (!payload) return;
-  if (header->address_token != 0 && header->address_token != address_tokens_[0]) {
-    address_tokens_ = {header->address_token, address_tokens_[0]};
-  }
+  AddAddressToken(header->address_token);
   if (header->type == DatagramType::kAddressChallenge) {
     return Send(node, DatagramType::kAddressProof, kNodeService, {});
   }

@@ -50,6 +50,7 @@ class DatagramChannel final : private LinuxEventLoop::Watcher {
 
  private:
   bool OpenSocketFor(const Address& node);
+  void AddAddressToken(AddressToken token);
   void DetachSocket();
   void OnReady(uint32_t events) override;
   void ReceiveErrors();

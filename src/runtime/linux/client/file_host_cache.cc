@@ -21,7 +21,7 @@
 namespace ridgeway {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 constexpr size_t kMaxFileBytes = 1 << 20;
 constexpr Duration kMaxFileAge = 24h;
 constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;

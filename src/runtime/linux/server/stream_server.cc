@@ -120,9 +120,10 @@ void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_cou
   ticket_count = is_issuing_tickets_ ? std::min(ticket_count, kMaxTicketsPerRequest) : 0;
   std::string body;
   for (uint32_t index = 0; index < ticket_count; ++index) {
-    AppendFixed(
-        access_control_.IssueTicket(connection.credential, wall_time.count(), ticket_lifetime_),
-        body);
+    IssuedTicket ticket =
+        access_control_.IssueTicket(connection.credential, wall_time.count(), ticket_lifetime_);
+    ticket.address_token = access_control_.ComputeAddressToken(connection.origin.address);
+    AppendFixed(ticket, body);
   }
   statistics_.issued_ticket_count += ticket_count;
   SendStreamMessage(*connection.tls, {StreamHeader::Type::kTickets}, body);
