@@ -103,7 +103,10 @@ void AddOscillationFigures(const RunResult& result, Json& figures) {
   const Period steady = result.plan.phases[kOscillateSteadyPhase].period;
   const Counters swapping = SumClusterIntervals(result.cluster, {0s, steady.begin}).counters;
   figures["migrations_while_swapping"] = GetCounter(swapping, "migrations");
-  figures["partition_returns"] = GetCounter(swapping, "partition_returns");
+  const Counters total = SumClusterIntervals(result.cluster, {0s, Duration::max()}).counters;
+  for (const char* name : {"partition_returns", "leader_returns"}) {
+    figures[name] = GetCounter(total, name);
+  }
   figures["write_hold_percent"] = MakeRatio(
       static_cast<double>(GetCounter(swapping, "write_pause_us")) / 1e4, ToSeconds(steady.begin));
   double last_move_s = 0;

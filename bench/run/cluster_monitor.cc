@@ -11,7 +11,7 @@ namespace ridgeway::bench {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
-constexpr double kReturnWindowS = 60;
+constexpr double kReturnWindowS = 300;
 
 struct ProcessUsage {
   double cpu_seconds = 0;
@@ -94,9 +94,12 @@ void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
     entry_replica_count += shard.summary().entry_count() * shard.replicas_size();
     RecordPlacement(shard, interval.end_s);
     if (shard.leader() == 0) continue;
-    const uint32_t previous_leader = std::exchange(leaders_by_shard_[shard.id()], shard.leader());
-    if (previous_leader != 0 && previous_leader != shard.leader()) {
+    LocationHistory& history = leaders_by_shard_[shard.id()];
+    if (history.location != 0 && history.location != shard.leader()) {
       ++interval.counters["leader_changes"];
+    }
+    if (history.RecordLocation(shard.leader(), interval.end_s)) {
+      ++interval.counters["leader_returns"];
     }
   }
   if (status_.serving()) observation_.entry_replica_count = entry_replica_count;
@@ -131,17 +134,19 @@ void ClusterMonitor::SampleRoutes(ClusterInterval& interval) {
 
 void ClusterMonitor::RecordRoutes(const pb::RouteUpdate& page, ClusterInterval& interval) {
   for (const pb::Route& route : page.table_routes()) {
-    PartitionHistory& history =
+    LocationHistory& history =
         partitions_[{route.directory_id(), route.first_hash(), route.last_hash()}];
-    if (history.shard == route.shard()) continue;
-    const auto migration = history.migration_times_s_by_shard.find(route.shard());
-    if (migration != history.migration_times_s_by_shard.end() &&
-        interval.end_s - migration->second < kReturnWindowS) {
+    if (history.RecordLocation(route.shard(), interval.end_s)) {
       ++interval.counters["partition_returns"];
     }
-    history.migration_times_s_by_shard[std::exchange(history.shard, route.shard())] =
-        interval.end_s;
   }
+}
+
+bool ClusterMonitor::LocationHistory::RecordLocation(uint32_t new_location, double time_s) {
+  if (new_location == location) return false;
+  departure_times_s[std::exchange(location, new_location)] = time_s;
+  const auto departure = departure_times_s.find(new_location);
+  return departure != departure_times_s.end() && time_s - departure->second < kReturnWindowS;
 }
 
 }  // namespace ridgeway::bench

@@ -16,7 +16,7 @@ namespace ridgeway::bench {
 class ClusterMonitor {
  public:
   // With `tracks_routes`, each sample also reads the route table to count "partition_returns":
-  // partitions that come back to a shard within 60 s of leaving it.
+  // partitions that come back to a shard within 5 minutes of leaving it.
   ClusterMonitor(Client& client, bool tracks_routes)
       : client_(client), tracks_routes_(tracks_routes) {}
 
@@ -32,9 +32,13 @@ class ClusterMonitor {
   // A directory id and a hash range.
   using PartitionKey = std::tuple<uint64_t, uint32_t, uint32_t>;
 
-  struct PartitionHistory {
-    uint32_t shard = 0;
-    std::map<uint32_t, double> migration_times_s_by_shard;
+  // The shards of a partition, or the leaders of a shard.
+  struct LocationHistory {
+    // Returns true if this is a return to a location of the last 5 minutes.
+    bool RecordLocation(uint32_t new_location, double time_s);
+
+    uint32_t location = 0;
+    std::map<uint32_t, double> departure_times_s;  // By location.
   };
 
   void SampleNodes(ClusterInterval& interval);
@@ -48,12 +52,12 @@ class ClusterMonitor {
   std::optional<double> sample_time_s_;
   pb::StatusReply status_;
   Counters highest_counters_;
-  std::map<uint32_t, uint32_t> leaders_by_shard_;
+  std::map<uint32_t, LocationHistory> leaders_by_shard_;
   std::map<ShardId, ShardPlacement> placements_by_shard_;
   std::map<uint32_t, double> cpu_seconds_by_pid_;
   std::map<uint32_t, uint64_t> disk_write_bytes_by_pid_;
   Duration steal_time_{};
-  std::map<PartitionKey, PartitionHistory> partitions_;
+  std::map<PartitionKey, LocationHistory> partitions_;
   ClusterObservation observation_;
 };
 

@@ -283,6 +283,12 @@ void ClusterModel::DetectOverloads() {
   }
 }
 
+bool ClusterModel::HasShareOfLoad(const Node& node) const {
+  return node.PredictUtilization() >=
+             std::max(mean_utilization_ / kMinOverloadRatio, options_.min_busy_utilization) ||
+         input_.now < node.history->shedding_until + options_.return_delay;
+}
+
 void ClusterModel::EstimateUnknownSizes() {
   double reported_entry_count = 0;
   size_t reported_partition_count = 0;

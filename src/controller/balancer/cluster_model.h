@@ -14,6 +14,9 @@
 
 namespace ridgeway {
 
+// Of an event loop. Read plans fill no node further.
+inline constexpr double kSaturatedUtilization = 0.9;
+
 struct BalancerInput {
   const ClusterMap& map;
   const ReportTable& reports;
@@ -130,9 +133,8 @@ class ClusterModel {
   double utilization_limit() const { return utilization_limit_; }
   // See pb::BalancerHints. 0 while nothing is measured.
   double min_load_split_cpu() const { return min_load_split_cpu_; }
-  bool HasShareOfLoad(const Node& node) const {
-    return node.PredictUtilization() >= std::max(mean_utilization_, options_.min_busy_utilization);
-  }
+  // True if `node` is about as busy as the mean, or has recently had to shed load.
+  bool HasShareOfLoad(const Node& node) const;
 
   double mean_shard_entry_count() const { return mean_shard_entry_count_; }
   double size_cap() const { return size_cap_; }

@@ -1,6 +1,7 @@
 #include "controller/balancer/cost_function.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ridgeway {
 namespace {
@@ -19,6 +20,7 @@ constexpr double kMinHorizonSeconds = 4;
 // a partition at the size cap, so that the final balance does not depend on that cap.
 constexpr double kMaxHorizonSecondsPerCost = 30;
 constexpr double kCpuWeight = 5;
+constexpr double kMinQueueingFactor = 0.125;
 // A new overload weighs more than one that ends, so that noise does not pass a hot spot around.
 constexpr double kNewOverloadWeight = 1.5;
 // A node that has begun to shed load goes well below the point at which noise would start it again.
@@ -75,34 +77,45 @@ double ComputeSizeCost(const ClusterModel& model, const Shard& shard, double add
   return kSizeWeight * ComputeMoveCost(model.size_cap()) * excess;
 }
 
-// Followers and relays serve reads meanwhile, so the part `read_fraction` of a relief counts only
-// for as long as they have left the node overloaded. Nothing else spreads the other part.
-double EvaluateLoadChange(const ClusterModel& model, const Node& node, double added_cpu,
-                          double read_fraction) {
-  const double gain = ComputeCpuCost(model, node, 0) - ComputeCpuCost(model, node, added_cpu);
-  const double max_seconds = kMaxHorizonSecondsPerCost * ComputeMoveCost(model.size_cap());
-  if (gain <= 0) return gain * kNewOverloadWeight * max_seconds;
+// Few requests wait on a node with spare capacity, however far it is above the mean. This is the
+// slope of the queue length u / (1 - u), relative to that of a saturated node.
+double ComputeQueueingFactor(const Node& node) {
+  const double ratio =
+      (1 - kSaturatedUtilization) / (1 - std::min(node.loop_utilization, kSaturatedUtilization));
+  return std::max(ratio * ratio, kMinQueueingFactor);
+}
+
+// For a node that is overloaded. Returns 0 while that may be noise.
+double ComputeHorizonSeconds(const Node& node, double max_seconds, double transient_fraction) {
   double seconds = ToSeconds(node.overload_duration);
   const double utilization = std::max(node.loop_utilization, 0.5);
   if (seconds * utilization * utilization < kMinHorizonSeconds) return 0;
-  // An overload that has outlasted the limit repaid no move. Any further gain is recent, or is
-  // noise.
+  // An overload that has outlasted the limit repaid no move. Any further gain is recent, or noise.
   if (seconds > max_seconds || node.history->is_overload_inherited) {
     seconds = std::min(seconds, max_seconds / 2);
   }
-  return gain * (read_fraction * seconds + (1 - read_fraction) * max_seconds);
+  return std::lerp(max_seconds, seconds, transient_fraction);
+}
+
+double EvaluateLoadChange(const ClusterModel& model, const Node& node, double added_cpu,
+                          double transient_fraction) {
+  const double gain = ComputeCpuCost(model, node, 0) - ComputeCpuCost(model, node, added_cpu);
+  const double max_seconds = kMaxHorizonSecondsPerCost * ComputeMoveCost(model.size_cap());
+  if (gain <= 0) return gain * kNewOverloadWeight * max_seconds;
+  return gain * ComputeQueueingFactor(node) *
+         ComputeHorizonSeconds(node, max_seconds, transient_fraction);
 }
 
 }  // namespace
 
 Gain EvaluateMove(const ClusterModel& model, const Shard& source, const Shard& destination,
-                  const ResourceUsage& usage) {
+                  const ResourceUsage& usage, double transient_fraction) {
   Gain gain{.action_cost = ComputeMoveCost(usage.entry_count)};
   const auto evaluate_node = [&](const Node& node) {
     const double added_cpu = destination.GetCpuOn(node, usage) - source.GetCpuOn(node, usage);
     const double added_entry_count =
         (destination.HasReplicaOn(node) - source.HasReplicaOn(node)) * usage.entry_count;
-    gain.cpu += EvaluateLoadChange(model, node, added_cpu, usage.GetReadFraction());
+    gain.cpu += EvaluateLoadChange(model, node, added_cpu, transient_fraction);
     gain.memory +=
         ComputeMemoryCost(model, node, 0) - ComputeMemoryCost(model, node, added_entry_count);
   };
@@ -110,7 +123,8 @@ Gain EvaluateMove(const ClusterModel& model, const Shard& source, const Shard& d
   for (const Node* node : destination.replicas) {
     if (!source.HasReplicaOn(*node)) evaluate_node(*node);
   }
-  if (source.leader->is_shedding_load) gain.cpu *= kHysteresisFactor;
+  const bool has_significant_load = 2 * usage.cpu * source.partitions.size() >= source.usage.cpu;
+  if (source.leader->is_shedding_load && has_significant_load) gain.cpu *= kHysteresisFactor;
   gain.size = ComputeSizeCost(model, source, 0) + ComputeSizeCost(model, destination, 0) -
               ComputeSizeCost(model, source, -usage.entry_count) -
               ComputeSizeCost(model, destination, usage.entry_count);
@@ -132,8 +146,8 @@ Gain EvaluateLeaderChange(const ClusterModel& model, const Shard& shard, const N
   // changes.
   const int preference =
       (leader.id == shard.preferred_leader) - (shard.leader->id == shard.preferred_leader);
-  return {.cpu = EvaluateLoadChange(model, *shard.leader, -cpu, /*read_fraction=*/0) +
-                 EvaluateLoadChange(model, leader, cpu, /*read_fraction=*/0),
+  return {.cpu = EvaluateLoadChange(model, *shard.leader, -cpu, /*transient_fraction=*/0) +
+                 EvaluateLoadChange(model, leader, cpu, /*transient_fraction=*/0),
           .concentration = 2 * kRedirectCost * preference,
           .action_cost = kRedirectCost};
 }

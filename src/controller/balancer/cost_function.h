@@ -16,9 +16,11 @@ struct Gain {
   double GetTotal() const { return cpu + memory + size + concentration - action_cost; }
 };
 
-// Omits the concentration, which takes longer to compute. Both shards must have a leader.
+// Omits the concentration, which takes longer to compute. Both shards must have a leader. The part
+// `transient_fraction` of the load counts only for as long as it has overloaded a node.
 Gain EvaluateMove(const ClusterModel& model, const ClusterModel::Shard& source,
-                  const ClusterModel::Shard& destination, const ResourceUsage& usage);
+                  const ClusterModel::Shard& destination, const ResourceUsage& usage,
+                  double transient_fraction);
 
 // Returns Gain::concentration. Scattering prepares for future readers. Unless `awaits_readers`, it
 // only decides between moves that have another reason.

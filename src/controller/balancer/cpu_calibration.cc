@@ -15,7 +15,7 @@ constexpr double kWorkTolerance = 1.25;
 constexpr double kMinMeasuredUtilization = 0.25;
 constexpr double kMinLoadRatio = 0.25;
 // Above this the utilization is only a lower bound of the demand.
-constexpr double kSaturatedUtilization = 0.85;
+constexpr double kMaxMeasuredUtilization = 0.85;
 // These keep work other than requests from making a negligible load look large.
 constexpr double kMaxUtilizationPerCore = 20;
 constexpr double kMaxSlowdown = 8;
@@ -59,7 +59,7 @@ void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, Duration ela
     const double upper_bound = work_ratio * kWorkTolerance / load_ratio;
     // A host that is wrongly taken to be fast stays overloaded, so that needs stronger evidence.
     const bool can_prove_speed =
-        own.utilization < kSaturatedUtilization && load_ratio >= 2 * kMinLoadRatio;
+        own.utilization < kMaxMeasuredUtilization && load_ratio >= 2 * kMinLoadRatio;
     const double floor =
         can_prove_speed ? std::clamp(upper_bound * kWorkTolerance, kMinSlowdown, 1.0) : 1;
     node.slowdown = std::min(node.slowdown, std::max(upper_bound, floor));

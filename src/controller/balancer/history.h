@@ -81,7 +81,7 @@ struct NodeHistory {
   CpuCalibration calibration;
   TimePoint overloaded_since;
   bool is_overload_inherited = false;  // It began before the first round, or between distant ones.
-  TimePoint shedding_until;
+  TimePoint shedding_until = TimePoint::min();
   TimePoint last_relief;  // When a shard that it leads last had a planned move.
 };
 

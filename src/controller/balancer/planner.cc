@@ -35,7 +35,6 @@ constexpr double kReadMostlyFraction = 0.7;
 
 // From this utilization, relief may undo what an administrator has just done.
 constexpr double kUrgentUtilization = 0.7;
-constexpr double kSaturatedUtilization = 0.9;
 constexpr Duration kUnrelievedDelay = 8s;
 constexpr size_t kMaxUnrelievedNodeCount = 32;
 
@@ -96,11 +95,14 @@ Candidate FindBestMove(PlanningRound& round, Partition& partition, const Piece& 
                        const Shards& destinations) {
   ClusterModel& model = round.model();
   const Shard& source = *partition.shard;
+  // Followers and relays spread reads without a copy, and the writes of a burst are spread already.
+  const double transient_fraction =
+      partition.history->origin == PartitionOrigin::kLoadSplit ? 1 : piece.usage.GetReadFraction();
   std::optional<ClusterModel::Concentration> concentration;
   Candidate best;
   for (Shard* destination : destinations) {
     if (destination == &source) continue;
-    Gain gain = EvaluateMove(model, source, *destination, piece.usage);
+    Gain gain = EvaluateMove(model, source, *destination, piece.usage, transient_fraction);
     if (gain.GetTotal() <= 0 && !piece.awaits_readers) continue;
     if (!concentration) concentration = model.ComputeConcentration(piece.path, partition.path());
     gain.concentration = EvaluateScattering(model, *concentration, source, *destination,

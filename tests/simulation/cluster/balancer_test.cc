@@ -13,10 +13,12 @@ constexpr size_t kNodeCount = 4;
 class BalancerTest : public ClusterFixture {
  protected:
   void SetUp() override {
-    StartCluster({.node_count = kNodeCount, .configure_node = [](size_t, NodeOptions& options) {
-                    options.balancer.min_size_cap = 3000;
-                    options.balancer.hot_write_cpu = 0.025;
-                  }});
+    StartCluster(
+        {.node_count = kNodeCount, .configure_node = [this](size_t index, NodeOptions& options) {
+           options.measure_usage = [this, index] { return MeasureUsage(index); };
+           options.balancer.min_size_cap = 3000;
+           options.balancer.hot_write_cpu = 0.025;
+         }});
   }
 
   void MakeDirectory(const std::string& path) {
@@ -66,6 +68,14 @@ class BalancerTest : public ClusterFixture {
     }
     return reasons;
   }
+
+  ProcessUsage MeasureUsage(size_t index) {
+    if (index != saturated_index_) return {};
+    const Duration elapsed = simulator_.Now().time_since_epoch();
+    return {.loop_cpu_time = elapsed / 10, .loop_core_wait_time = elapsed * 9 / 10};
+  }
+
+  std::optional<size_t> saturated_index_;  // Of the node that mostly waits for a core.
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BalancerTest, GetTestSeeds());
@@ -86,6 +96,27 @@ TEST_P(LoadReportTest, LowRateIsMeasuredPrecisely) {
   const pb::HotKey load = cluster_->Control(request)->top().shards(0).load();
   EXPECT_NEAR(load.reads_per_second(), kRate, 0.2 * kRate);
   EXPECT_NEAR(load.cpu() / load.reads_per_second(), 9.5e-6, 1e-7);
+}
+
+TEST_P(BalancerTest, SaturatedHostLosesItsLeadershipForFiveMinutesAcrossAFailover) {
+  FillAllShards("/data");
+  const ShardId shard = kFirstShard + kNodeCount - 1;
+  const size_t saturated_index = GetLeaderIndex(shard);
+  const size_t controller_index = GetLeaderIndex(kControllerGroup);
+  saturated_index_ = saturated_index;
+  simulator_.GetCpuCosts() = {.client_frame = 25us, .client_reply = 75us};
+  LookUpFiles("/data", kFileCount, 30'000, 3000);
+  ASSERT_NE(GetLeaderIndex(shard), saturated_index);
+  EXPECT_THAT(GetReasons("leader_move"), testing::HasSubstr("times the typical speed"));
+
+  saturated_index_.reset();
+  cluster_->StopNode(controller_index);
+  simulator_.RunFor(3s);
+  cluster_->StartNode(controller_index);
+  simulator_.RunFor(270s);
+  EXPECT_NE(GetLeaderIndex(shard), saturated_index);
+  simulator_.RunFor(40s);
+  EXPECT_EQ(GetLeaderIndex(shard), saturated_index);
 }
 
 TEST_P(BalancerTest, WriteHotDirectorySplitsWithinASecondAndMergesOnceEmpty) {

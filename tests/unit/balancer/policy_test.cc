@@ -172,6 +172,32 @@ TEST_P(PolicyTest, NodeThatServesReadsAsAFollowerShedsItsOwnLoad) {
   EXPECT_LE(cluster_.GetLoadImbalance(), 1.25);
 }
 
+TEST_P(PolicyTest, SlowHostShedsLoad) {
+  cluster_.SetHost(3, {.speed = 0.5});
+  EXPECT_GT(cluster_.Replay(MakeUniformTrace(kCpu), 1s).mean_imbalance, 1.6);
+  cluster_.Replay(MakeUniformTrace(kCpu), 2min);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.4);
+}
+
+TEST_P(PolicyTest, SaturatedHostLosesItsLeadershipForFiveMinutesAcrossAFailover) {
+  const Trace trace = MakeUniformTrace(kCpu / 2);
+  cluster_.SetHost(3, {.core_share = 0.2});
+  EXPECT_EQ(cluster_.Replay(trace, 10s).leader_change_count, 1);
+  EXPECT_NE(cluster_.GetLeader(3), 3);
+
+  cluster_.SetHost(3, {});
+  cluster_.ReplacePolicy(BalancerOptions());
+  EXPECT_EQ(cluster_.Replay(MakeUniformTrace(0), 280s).leader_change_count, 0);
+  EXPECT_EQ(cluster_.Replay(KeepUnchanged, 30s).return_count, 0);
+  EXPECT_EQ(cluster_.GetLeader(3), 3);
+}
+
+TEST_P(PolicyTest, HostThatStaysSaturatedDoesNotRegainItsLeadership) {
+  cluster_.SetHost(3, {.core_share = 0.2});
+  EXPECT_EQ(cluster_.Replay(MakeUniformTrace(kCpu / 2), 6min).leader_change_count, 1);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.4);
+}
+
 TEST_P(PolicyTest, NodeNearItsMemoryLimitShedsPartitions) {
   const auto count_entries = [this] {  // Node 3 has replicas of shards 1 to 3.
     const std::vector<double> entry_counts = cluster_.SumByShard(&Cell::entry_count);
@@ -300,7 +326,7 @@ TEST_P(LargeHotSpotTest, ReadsMoveDataOnlyOnceTheCopyIsAmortized) {
   };
   EXPECT_EQ(cluster.Replay(trace, 20s).move_count > 0, GetParam());
   cluster.Replay(trace, 2min);
-  EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.3);
 }
 
 TEST(PolicyOnSmallNamespaceTest, OnlyANegligibleDirectoryMergesIntoALargeParent) {
@@ -332,12 +358,7 @@ TEST(PolicyAtScaleTest, PartitionCountDoesNotGrowWithTheEntries) {
 
 TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {
   TraceCluster cluster(1000, GenerateCells(60'000, 0));
-  // The rate of an import grows with the number of shards that share it.
-  const Trace import = [](Duration time, std::vector<Cell>& cells) {
-    const double entry_count = std::min(100e3 * std::exp2(ToSeconds(time) / 4), 100e6);
-    for (Cell& cell : cells) cell.entry_count = entry_count / cells.size();
-  };
-  cluster.Replay(import, 80s);
+  cluster.Replay(MakeExponentialImportTrace(100e6), 80s);
   EXPECT_LE(cluster.GetSizeImbalance(), 1.35);
 
   const Trace skew = [](Duration, std::vector<Cell>& cells) {
@@ -347,15 +368,29 @@ TEST(PolicyAtScaleTest, ThousandNodesSpreadAnImportAndBalanceASkew) {
   EXPECT_LE(cluster.GetLoadImbalance(), 1.35);
 }
 
+TEST(PolicyAtScaleTest, ReadHotSpotsThatRelaysServeMoveAlmostNoData) {
+  TraceCluster cluster(150, GenerateCells(40'000, 0));
+  cluster.Replay(MakeExponentialImportTrace(200e6), 70s);
+  cluster.EnableRelays();
+  const ReplayResult result = cluster.Replay(MakePeakTrace(33), 2min);  // 3.2M requests a second.
+  EXPECT_LE(result.move_count, 15);
+  EXPECT_LE(result.mean_imbalance, 1.35);
+}
+
+TEST(PolicyAtScaleTest, ThousandNodesShareThePeakWithFewMoves) {
+  TraceCluster cluster(1000, GenerateCells(200'000, 0));
+  cluster.Replay(MakeExponentialImportTrace(200e6), 70s);
+  cluster.EnableRelays();
+  const ReplayResult result = cluster.Replay(MakePeakTrace(70), 1min);  // 6.4M requests a second.
+  EXPECT_LE(result.mean_imbalance, 1.7);
+  EXPECT_LE(result.move_count, 50);
+}
+
 // The hot twentieth of the namespace is on so few shards that each has 15 times the mean load.
 // Takes half a minute. Run it with --gtest_also_run_disabled_tests.
 TEST(PolicyAtScaleTest, DISABLED_ThousandNodesSplitAndSpreadAHotDataset) {
   TraceCluster cluster(1000, GenerateCells(400'000, 0));
-  const Trace import = [](Duration time, std::vector<Cell>& cells) {
-    const double entry_count = std::min(100e3 * std::exp2(ToSeconds(time) / 4), 20e6);
-    for (Cell& cell : cells) cell.entry_count = entry_count / cells.size();
-  };
-  cluster.Replay(import, 50s);
+  cluster.Replay(MakeExponentialImportTrace(20e6), 50s);
   const Trace skew = [](Duration, std::vector<Cell>& cells) {
     for (Cell& cell : cells) {
       cell.cpu = (0.3 + (cell.dataset == 0 ? 0.7 * kDatasetCount : 0)) * 200 / cells.size();

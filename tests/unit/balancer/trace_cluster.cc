@@ -362,7 +362,10 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
     plan_split(&Cell::entry_count, std::min<size_t>(2 * load.entry_count() / cap, 32),
                *load.mutable_size_split());
   }
-  if (usage.cpu > 0.04) plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+  const double min_split_cpu = policy_->hints().min_load_split_cpu();
+  if (min_split_cpu > 0 && usage.cpu >= min_split_cpu) {
+    plan_split(&Cell::cpu, 4, *load.mutable_load_split());
+  }
 }
 
 void TraceCluster::DescribeMigrations(const Partition& partition,

@@ -41,6 +41,13 @@ Trace MakeImportTrace(double entry_count, Duration duration) {
   };
 }
 
+Trace MakeExponentialImportTrace(double entry_count) {
+  return [=](Duration time, std::vector<Cell>& cells) {
+    const double imported_count = std::min(100e3 * std::exp2(ToSeconds(time) / 4), entry_count);
+    for (Cell& cell : cells) cell.entry_count = imported_count / cells.size();
+  };
+}
+
 Trace MakeUniformTrace(double cpu) {
   return [=](Duration, std::vector<Cell>& cells) {
     for (Cell& cell : cells) cell.cpu = cpu / cells.size();

@@ -32,6 +32,9 @@ std::vector<Cell> GenerateCells(size_t cell_count, uint64_t seed);
 // Grows all cells evenly, to `entry_count` entries in total.
 Trace MakeImportTrace(double entry_count, Duration duration);
 
+// The same for a large cluster, where the rate grows with the number of shards that have entries.
+Trace MakeExponentialImportTrace(double entry_count);
+
 Trace MakeUniformTrace(double cpu);
 
 // 70% of `cpu` goes to dataset 0 or 1, which swap every `swap_interval`, with Zipf's distribution
