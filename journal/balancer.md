@@ -1,5 +1,7 @@
 # Balancer
 
+[One planner](planner.md) has since replaced the rules for load, memory and shard size, and their defences.
+
 Three problems: a release is faster than any reaction, a checkpoint saturates one node, and a single threshold makes
 partitions bounce. Real-cluster figures are from one 32-core host with a load average of 45 to 78 from other work, so they
 show what the balancer did and say nothing about latency.

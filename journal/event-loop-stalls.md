@@ -20,7 +20,7 @@ Four more tasks grew with the routes:
 Building a second route table on a background thread was rejected: that thread has a low priority, and a node needs its map to follow
 leaders. Scopes with aligned bounds would be simplest, but about 30% empty, so only the encoder's range is aligned.
 
-A balancer round and `top` are still linear in the routes of the cluster. A round took up to 20 ms with 24,577 routes.
+A balancer round and `top` are linear in the routes of the cluster, and [now run on a background thread](planner.md#rounds-off-the-event-loop).
 
 ## A series of large splits
 

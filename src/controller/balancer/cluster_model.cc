@@ -43,6 +43,14 @@ double ComputeBytesPerEntry(const ReportTable& reports) {
   return static_cast<double>(memory_bytes) / entry_count;
 }
 
+// The first rounds take the plain mean of their reports. Otherwise every partition would look cold,
+// or the noise of one report would last.
+double AdvanceReportWeight(Duration elapsed, Duration smoothing_time, BalancerHistory& history) {
+  if (elapsed >= smoothing_time) history.consecutive_round_count = 0;
+  return std::max(1.0 / ++history.consecutive_round_count,
+                  -std::expm1(-ToSeconds(elapsed) / ToSeconds(smoothing_time)));
+}
+
 // Returns an empty report if `node`, which must have reported, has none for `shard`.
 const pb::ShardLoad& FindShardLoad(const ReportTable& reports, NodeId node, ShardId shard) {
   for (const pb::ShardLoad& load : reports.FindNode(node)->report.loads()) {
@@ -93,11 +101,8 @@ ClusterModel::ClusterModel(const BalancerInput& input, const BalancerOptions& op
                            BalancerHistory& history)
     : input_(input),
       options_(options),
-      // The first round takes the reports as they are, or every partition would look cold.
       elapsed_(history.last_round ? input.now - *history.last_round : options.smoothing_time),
-      report_weight_(elapsed_ >= options.smoothing_time
-                         ? 1
-                         : -std::expm1(-ToSeconds(elapsed_) / ToSeconds(options.smoothing_time))) {
+      report_weight_(AdvanceReportWeight(elapsed_, options.smoothing_time, history)) {
   AddNodes(history);
   AddShards();
   AddPartitions(history);
@@ -256,7 +261,9 @@ void ClusterModel::CalibrateNodes() {
     node.history->calibration.average.AddSample(sample, report_weight_);
     calibrations.push_back(&node.history->calibration);
   }
-  const double utilization_per_core = CalibrateCpu(calibrations, elapsed_);
+  // A single report says nothing about the time before it.
+  const double utilization_per_core =
+      CalibrateCpu(calibrations, report_weight_ < 1 ? elapsed_ : 0s);
   for (auto& [id, node] : nodes_) {
     node.loop_utilization = node.history->calibration.average.utilization;
     node.utilization_per_core = utilization_per_core * node.history->calibration.slowdown;

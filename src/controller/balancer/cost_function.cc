@@ -21,6 +21,8 @@ constexpr double kMinHorizonSeconds = 4;
 constexpr double kMaxHorizonSecondsPerCost = 30;
 constexpr double kCpuWeight = 5;
 constexpr double kMinQueueingFactor = 0.125;
+// An imbalance of this age is expected to last until the load has grown.
+constexpr Duration kPermanentOverloadDuration = 5min;
 // A new overload weighs more than one that ends, so that noise does not pass a hot spot around.
 constexpr double kNewOverloadWeight = 1.5;
 // A node that has begun to shed load goes well below the point at which noise would start it again.
@@ -80,6 +82,7 @@ double ComputeSizeCost(const ClusterModel& model, const Shard& shard, double add
 // Few requests wait on a node with spare capacity, however far it is above the mean. This is the
 // slope of the queue length u / (1 - u), relative to that of a saturated node.
 double ComputeQueueingFactor(const Node& node) {
+  if (node.overload_duration >= kPermanentOverloadDuration) return 1;
   const double ratio =
       (1 - kSaturatedUtilization) / (1 - std::min(node.loop_utilization, kSaturatedUtilization));
   return std::max(ratio * ratio, kMinQueueingFactor);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
 
 namespace ridgeway {
 namespace {
@@ -35,6 +36,13 @@ double ComputeWaitFactor(const CpuSample& sample) {
                                        sample.utilization / kMaxSlowdown);
 }
 
+double ComputeMedianWaitFactor(std::span<CpuCalibration* const> nodes) {
+  std::vector<double> factors;
+  for (const CpuCalibration* node : nodes) factors.push_back(ComputeWaitFactor(node->average));
+  std::ranges::sort(factors);
+  return factors[(factors.size() - 1) / 2];
+}
+
 double EstimateWork(const CpuSample& sample) {
   return sample.utilization / (kUtilizationAsymptote - std::min(sample.utilization, 1.0));
 }
@@ -47,7 +55,8 @@ double ApproachTarget(double value, double target, Duration elapsed, Duration ti
 
 // Changes the slowdown only as far as the measurements contradict it. So a host that has lost its
 // load is still known to be slow.
-void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, Duration elapsed) {
+void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, double typical_wait_factor,
+                    Duration elapsed) {
   const CpuSample& own = node.average;
   const double load_ratio = own.reported_cpu / typical.reported_cpu;
   const double work_ratio = EstimateWork(own) / EstimateWork(typical);
@@ -64,7 +73,7 @@ void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, Duration ela
         can_prove_speed ? std::clamp(upper_bound * kWorkTolerance, kMinSlowdown, 1.0) : 1;
     node.slowdown = std::min(node.slowdown, std::max(upper_bound, floor));
   }
-  const double wait_ratio = ComputeWaitFactor(own) / ComputeWaitFactor(typical);
+  const double wait_ratio = ComputeWaitFactor(own) / typical_wait_factor;
   if (own.core_wait_fraction >= kMinWaitFraction && wait_ratio >= kMinWaitRatio) {
     node.slowdown = std::max(node.slowdown, wait_ratio);
   }
@@ -92,7 +101,8 @@ double CalibrateCpu(std::span<CpuCalibration* const> nodes, Duration elapsed) {
   if (typical.utilization >= kMaxUtilizationPerCore * typical.reported_cpu) {
     return kMaxUtilizationPerCore;
   }
-  for (CpuCalibration* node : nodes) UpdateSlowdown(*node, typical, elapsed);
+  const double wait_factor = ComputeMedianWaitFactor(nodes);
+  for (CpuCalibration* node : nodes) UpdateSlowdown(*node, typical, wait_factor, elapsed);
   return typical.utilization / typical.reported_cpu;
 }
 

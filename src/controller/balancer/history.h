@@ -87,6 +87,7 @@ struct NodeHistory {
 
 struct BalancerHistory {
   std::optional<TimePoint> last_round;
+  uint64_t consecutive_round_count = 0;  // Since the last long interval between two.
   uint64_t last_action_id = 0;
   // By directory id and first hash. Its iteration order must not affect a decision.
   absl::node_hash_map<std::pair<EntryId, NameHash>, PartitionHistory> partitions;

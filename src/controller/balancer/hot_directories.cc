@@ -21,7 +21,7 @@ constexpr double kWriteCpuSeconds = 15e-6;
 constexpr double kDefaultCostRatio = 2;
 constexpr double kMaxCostRatio = 4;
 // A node with less load spends most of its CPU time on wakeups and timers.
-constexpr double kMinMeasuredUtilization = 0.25;
+constexpr double kMinProcessUtilization = 0.25;
 constexpr double kMinMeasuredCpu = 0.05;
 // A busy node batches more, so it takes further requests at less than the mean cost.
 constexpr double kMinSpareFraction = 0.1;
@@ -38,7 +38,7 @@ double EstimateWriteCapacity(PlanningRound& round) {
     for (const pb::ShardLoad& load : round.input().reports.FindNode(id)->report.loads()) {
       cpu += load.total().cpu();
     }
-    if (node.process_utilization >= kMinMeasuredUtilization && cpu >= kMinMeasuredCpu) {
+    if (node.process_utilization >= kMinProcessUtilization && cpu >= kMinMeasuredCpu) {
       ratios.push_back(std::min(node.process_utilization / cpu, kMaxCostRatio));
     }
   }
@@ -64,6 +64,8 @@ std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
   std::vector<const Shard*> shards;
   std::set<NodeId> leaders;
   for (const auto& [is_last_resort, shard] : candidates) {
+    // The source of a split is not one of its destinations.
+    if (is_last_resort && shards.size() > round.options().max_fragment_count) break;
     if (shards.size() < kMaxDestinationCount && leaders.insert(shard->leader->id).second) {
       shards.push_back(shard);
     }

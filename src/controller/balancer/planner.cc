@@ -236,7 +236,7 @@ double GetLargeFragmentSize(PlanningRound& round) {
 // each further fragment of a checkpoint enlarges its redirects, its rename and its removal.
 bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
   const double max_entry_count = partition.history->origin == PartitionOrigin::kLoadSplit
-                                     ? round.options().max_size_cap
+                                     ? kSettledSizeFactor * round.options().max_size_cap
                                      : GetLargeFragmentSize(round);
   return partition.usage().entry_count <= max_entry_count &&
          round.model().FindFragments(partition.path()).size() + 1 >=

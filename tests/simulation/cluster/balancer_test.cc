@@ -105,7 +105,7 @@ TEST_P(BalancerTest, SaturatedHostLosesItsLeadershipForFiveMinutesAcrossAFailove
   const size_t controller_index = GetLeaderIndex(kControllerGroup);
   saturated_index_ = saturated_index;
   simulator_.GetCpuCosts() = {.client_frame = 25us, .client_reply = 75us};
-  LookUpFiles("/data", kFileCount, 30'000, 3000);
+  LookUpFiles("/data", kFileCount, 120'000, 12'000);
   ASSERT_NE(GetLeaderIndex(shard), saturated_index);
   EXPECT_THAT(GetReasons("leader_move"), testing::HasSubstr("times the typical speed"));
 

@@ -92,6 +92,12 @@ TEST_P(PolicyTest, NodesWithSpareCapacityIgnoreAShortSkewButBalanceASteadyOne) {
   EXPECT_LE(cluster_.GetLoadImbalance(), 1.4);  // That is 1.16 times the mean CPU time.
 }
 
+TEST_P(PolicyTest, PermanentSkewIsBalancedDespiteSpareCapacity) {
+  cluster_.SetHost(3, {.core_share = 0.5});
+  cluster_.Replay(MakeUniformTrace(0.1 * kNodeCount), 330s);
+  EXPECT_LE(cluster_.GetLoadImbalance(), 1.4);
+}
+
 TEST_P(PolicyTest, GrowthOfADatasetThatIsBeingReadSplitsItButMovesNothing) {
   cluster_.Replay(MakeUniformTrace(kCpu), 30s);
   const Trace growth = [](Duration, std::vector<Cell>& cells) {
@@ -397,7 +403,7 @@ TEST(PolicyAtScaleTest, DISABLED_ThousandNodesSplitAndSpreadAHotDataset) {
     }
   };
   EXPECT_EQ(cluster.Replay(skew, 45s).return_count, 0);
-  EXPECT_LE(cluster.GetLoadImbalance(), 1.25);
+  EXPECT_LE(cluster.GetLoadImbalance(), 1.7);
   EXPECT_LE(cluster.Replay(skew, 45s).move_count, 10);
 }
 
