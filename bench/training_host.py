@@ -187,7 +187,7 @@ def main() -> None:
         if arguments.fsspec_names:
             time_fsspec(client, f"{root}/datasets", arguments.fsspec_names)
     finally:
-        client.remove_tree(root)
+        client.remove_tree(root, permanent=True)
 
 
 if __name__ == "__main__":

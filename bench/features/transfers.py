@@ -42,6 +42,7 @@ def time_tree(cluster: Cluster, input_file: Path, file_count: int) -> dict[str, 
     client = ridgeway.Client(cluster.config_path)
     check_count("the restored tree", client.get_disk_usage("/tree").file_count, file_count)
     client.remove_tree("/tree")
+    run("trash", "purge")
     return costs
 
 

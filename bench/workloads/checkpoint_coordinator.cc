@@ -131,7 +131,8 @@ void CheckpointCoordinator::CleanUp() {
   // The writers of an abandoned checkpoint may still be running on another machine.
   if (!is_finished_ || path_.empty()) return;
   generator_.RunTasks(1, 1, [this](uint64_t) {
-    GetClient().RemoveTree(path_, [this](const Status&) { generator_.EndTask(); });
+    GetClient().RemoveTree(path_, {.permanent = true},
+                           [this](const Status&) { generator_.EndTask(); });
   });
 }
 

@@ -165,6 +165,7 @@ Json ListEvents(const std::deque<pb::Event>& events, uint64_t after_sequence) {
                     {"wall_time_us", event.wall_time_us()},
                     {"kind", event.kind()},
                     {"description", event.description()},
+                    {"credential", event.credential().empty() ? "" : QuoteText(event.credential())},
                     {"reason", event.reason()}});
   }
   return list;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "base/coverage.h"
 #include "controller/controller_state.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/scenario.h"
@@ -116,6 +115,26 @@ TEST_F(TrashTest, FragmentsLeaveTheRoutesWithoutACopy) {
   EXPECT_EQ(CountStoredEntries(), paths.size());
 }
 
+TEST_F(TrashTest, RemovalTakesNoMoreLogEntriesThanAPermanentOne) {
+  const auto sum_applied_indexes = [&] {
+    test_.WaitUntilQuiescent();
+    LogIndex sum = 0;
+    VisitReplicas(test_.cluster(), [&](size_t, raft::Group& group, const Replica&) {
+      if (group.IsLeader()) sum += group.GetAppliedIndex();
+    });
+    return sum;
+  };
+  for (const std::string path : {"/permanent", "/trashed"}) {
+    test_.Mkdir(path);
+    test_.Split(path, 6);
+  }
+  const LogIndex initial_sum = sum_applied_indexes();
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/permanent")), kOk);
+  const LogIndex middle_sum = sum_applied_indexes();
+  TrashTree("/trashed");
+  EXPECT_LE(sum_applied_indexes() - middle_sum, middle_sum - initial_sum);
+}
+
 TEST_F(TrashTest, EitherThePurgeOrTheRestoreWinsOnAllShards) {
   std::set<ErrorCode> restore_results;
   for (int round = -4; round <= 4; ++round) {
@@ -139,6 +158,34 @@ TEST_F(TrashTest, EitherThePurgeOrTheRestoreWinsOnAllShards) {
     test_.Wait(test_.StartRemoveTree("/tree"));
   }
   EXPECT_THAT(restore_results, ElementsAre(kOk, kNotFound));
+}
+
+TEST_F(TrashTest, AutomaticPurgeSkipsATreeThatIsBeingRestored) {
+  test_.MkdirOnShard("/destination", 2);
+  test_.Mkdir("/tree");
+  test_.Create("/tree/file");
+  TrashTree("/tree");
+  const std::string id = test_.ListTrash().at(0).id;
+  test_.BlockCallsTo(2);
+  const Future restore = test_.StartRestore(id, {"/destination/tree"});
+  test_.WaitForState(kFirstShard,
+                     [](const ShardState& state) { return state.intents.has_locks(); });
+
+  // As if the leader had proposed it just before it applied the restore's lock.
+  pb::ShardRequest request;
+  request.mutable_command()->set_purge_trash_number(ParseTrashId(id).value().number);
+  bool is_applied = false;
+  ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(kFirstShard));
+  node.replicas().members().at(kFirstShard)->context->loop.StartTimer({}, [&] {
+    node.replicas()
+        .FindReplica(kFirstShard)
+        ->HandleCall(request.SerializeAsString(),
+                     [&](const auto& /*reply*/) { is_applied = true; });
+  });
+  ASSERT_TRUE(test_.simulator().RunUntil([&] { return is_applied; }, 100ms));
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(restore), kOk);
+  EXPECT_EQ(test_.Lookup("/destination/tree/file"), kOk);
 }
 
 TEST_F(TrashTest, TreeExpiresAfter24HoursOnMostClocks) {

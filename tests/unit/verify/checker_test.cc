@@ -116,6 +116,35 @@ TEST_F(CheckerTest, RejectsEntryThatSurvivesRemoveTree) {
   EXPECT_EQ(GetVerdict(), kViolated);
 }
 
+TEST_F(CheckerTest, RejectsRestoreThatLosesAnEntry) {
+  AddMkdir("/r/a", 1);
+  AddCreate("/r/a/f", 2);
+  Add({.kind = kTrashTree, .path = "/r/a"});
+  AddLookup("/r/a/f", std::nullopt);
+  Add({.kind = kRestoreTree, .path = "/r/a", .destination = "/r/b", .value = 1});
+  EXPECT_EQ(GetVerdict(), kPassed);
+  AddLookup("/r/b/f", std::nullopt);
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
+TEST_F(CheckerTest, RejectsTreeThatIsBothPurgedAndRestored) {
+  AddMkdir("/r/a", 1);
+  Add({.kind = kTrashTree, .path = "/r/a"});
+  Add({.kind = kPurgeTree, .path = "/r/a", .value = 1}).returned_at = kLateTime;
+  EXPECT_EQ(GetVerdict(), kPassed);
+  Add({.kind = kRestoreTree, .path = "/r/a", .destination = "/r/b", .value = 1});
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
+TEST_F(CheckerTest, RejectsTreeThatVanishesFromTheTrash) {
+  AddMkdir("/r/a", 1);
+  Add({.kind = kTrashTree, .path = "/r/a"});
+  Add({.kind = kFindInTrash, .path = "/r/a"});
+  EXPECT_EQ(GetVerdict(), kPassed);
+  Add({.kind = kFindInTrash, .path = "/r/a"}, kNotFound);
+  EXPECT_EQ(GetVerdict(), kViolated);
+}
+
 TEST_F(CheckerTest, RejectsTwoUpdatesOfOneVersion) {
   AddCreate("/r/a", 1);
   Add({.kind = kUpdate,

@@ -274,6 +274,7 @@ function renderEvents() {
   renderTable("events", [
     ["Time", "text", (event) => event.dateTime],
     ["Kind", "text", (event) => [createSwatch(getCategory(event).color), event.kind]],
+    ["Credential", "text", (event) => event.credential],
     ["Action", "long", (event) => event.description],
     ["Reason", "long", (event) => event.reason],
   ], matches.slice(first, end), "sequence");
@@ -352,8 +353,8 @@ async function fetchSnapshot() {
 function renderSnapshot() {
   for (const event of snapshot.events) {
     event.dateTime = formatDateTime(event.wall_time_us);
-    event.searchText =
-      [event.dateTime, event.kind, event.description, event.reason].join(" ").toLowerCase();
+    event.searchText = [event.dateTime, event.kind, event.credential, event.description,
+                        event.reason].join(" ").toLowerCase();
   }
   events = events.concat(snapshot.events).slice(-MAX_EVENT_COUNT);
   clearTimeout(staleTimer);
