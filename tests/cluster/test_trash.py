@@ -54,7 +54,7 @@ def test_commands_restore_and_purge(cluster, client, directory):
 
     client.remove_tree(path)
     trash_id = find_tree(client, path).id
-    assert "parent does not exist" in cluster.run("trash", "restore", trash_id, "--to", "/no/parent",
+    assert "parent does not exist" in cluster.run("trash", "restore", trash_id, "--to", "/no/dir",
                                                   expected_status=1).stderr
     cluster.run("trash", "restore", trash_id, "--to", f"{directory}/other")
     assert client.get_disk_usage(f"{directory}/other").file_count == 30
@@ -86,7 +86,7 @@ def test_async_client(cluster, directory):
 def test_trash_takes_no_path_from_users(cluster, client, directory):
     names = {entry.name for entry in client.list("/")}
     deepest_path = directory + "/d" * ((4096 - len(directory)) // 2)
-    cluster.run("import", "-", stdin=json.dumps({"path": deepest_path, "type": "directory"}).encode())
+    cluster.run("import", "-", stdin=json.dumps({"path": deepest_path + "/"}).encode())
     client.remove_tree(deepest_path)
     assert {entry.name for entry in client.list("/")} == names
     tree = find_tree(client, deepest_path)
@@ -110,7 +110,8 @@ def test_grants_apply_and_events_name_the_credential(cluster, client, directory,
     owner = ridgeway.Client(cluster.issue_config(tmp_path, "owner", "--write", f"{directory}/team"))
     reader = ridgeway.Client(cluster.issue_config(tmp_path, "reader", "--read", f"{directory}/team",
                                                   "--write", f"{directory}/other"))
-    other = ridgeway.Client(cluster.issue_config(tmp_path, "other", "--write", f"{directory}/other"))
+    other = ridgeway.Client(cluster.issue_config(tmp_path, "other",
+                                                 "--write", f"{directory}/other"))
     owner.remove_tree(path)
     tree, = owner.list_trash()
     assert (tree.path, tree.removed_by) == (path, "owner")
@@ -160,6 +161,7 @@ def test_new_cluster_gets_the_trash_of_a_backup(create_cluster, tmp_path):
     entries = create_tree(source, "/data/removed")
     source.run("rm", "-r", "/data/removed")
     source.run("create", "/data/removed")
+    source.run("garbage", "enable", "--delay", 3600)
     summary = source.run_json("backup", tmp_path / "backup")
     assert (summary["entry_count"], summary["trash_file_count"]) == (2, 30)
 
@@ -167,12 +169,14 @@ def test_new_cluster_gets_the_trash_of_a_backup(create_cluster, tmp_path):
     target.run("restore", tmp_path / "backup")
     target.run("restore", tmp_path / "backup", "--merge")
     assert target.export_entries() == source.export_entries()
+    assert "3600 s" in target.run("garbage", "status").stdout
     (original,), (tree,) = list_trash(source), list_trash(target)
     assert all(tree[key] == original[key] for key in ("path", "removed_at_ns", "removed_by"))
     target.run("rm", "/data/removed")
     target.run("trash", "restore", tree["id"])
     assert target.export_entries("/data/removed") == entries
 
+    target.run("rm", "-r", "--permanent", "/data")
     message = target.run("restore", tmp_path / "backup", "--path", "/data/removed/sub", "--to",
                          "/copy", expected_status=1).stderr
     assert original["trash_path"] in message
@@ -200,6 +204,9 @@ def test_restore_of_one_path(cluster, client, directory, tmp_path):
     assert "has no entry" in cluster.run(*restore, "/missing", expected_status=1).stderr
     cluster.run(*restore, "", expected_status=1)
     cluster.run("restore", tmp_path / "backup", "--to", "/x", expected_status=2)
+    events = wait_until(lambda: cluster.run_json("admin", "events", "--kind", "backup_restored"),
+                        "the event is recorded")
+    assert events[0]["credential"] == "admin" and path in events[0]["description"]
 
 
 def test_restore_gives_no_location_a_second_owner(create_cluster, tmp_path):

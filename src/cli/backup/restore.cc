@@ -101,21 +101,27 @@ Status ReportTrashedCopy(Client& client, const RestoreScope& scope) {
 // Verifies the backup, and makes sure that no collector frees the data of a restored file.
 Result<EntryCounts> ClaimLocations(Session& session, const std::string& file_path,
                                    const pb::BackupMetadata& metadata, const RestoreScope& scope,
-                                   bool accepts_freed_data) {
+                                   bool accepts_freed_data, RestoredLocations& locations) {
   RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable(session, metadata, accepts_freed_data));
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   const pb::GarbageSettings settings = GetNewestSettings(queues);
-  RestoredLocations locations;
   RIDGEWAY_ASSIGN_OR_RETURN(
       counts, VerifyBackup(file_path, scope, settings.version() == 0 ? nullptr : &locations));
   locations.Sort();
-  RIDGEWAY_RETURN_IF_ERROR(settings.enabled() ? locations.CheckNoOtherOwner(session)
+  RIDGEWAY_RETURN_IF_ERROR(settings.enabled() ? locations.ObserveNamespace(session)
                                               : ReportTrashedCopy(*client, scope));
   RIDGEWAY_RETURN_IF_ERROR(CancelQueuedLocations(
-      session, metadata, [&](const Location& location) { return locations.Contains(location); },
+      session, metadata, [&](const Location& location) { return locations.IsRestored(location); },
       accepts_freed_data));
   return counts;
+}
+
+Status RecordRestoreEvent(Session& session, std::string_view file_path, const RestoreScope& scope) {
+  pb::ControlRequest request;
+  request.set_record_restore(
+      fmt::format("{} of {} to {}", scope.path, file_path, scope.destination));
+  return session.SendRequest(request).status();
 }
 
 Status MoveStagedTreesToTrash(Client& client, const std::string& staging_path,
@@ -130,11 +136,12 @@ Status MoveStagedTreesToTrash(Client& client, const std::string& staging_path,
 }
 
 Status CreateEntries(Session& session, const std::string& file_path, const RestoreScope& scope,
-                     const ImportOptions& options) {
+                     const RestoredLocations& locations, const ImportOptions& options) {
   RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(file_path, scope));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, *source, options));
+  MissingEntrySource missing_entries(*source, locations);
+  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
   RIDGEWAY_RETURN_IF_ERROR(summary.status);
   RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, source->GetQuotas()));
   if (scope.trash_staging_path.empty()) return Status();
@@ -167,14 +174,17 @@ Result<EntryCounts> RestoreBackup(Session& session, const std::string& file_path
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   if (!request.merge) RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
   if (is_whole_backup) RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(session, metadata, scope));
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      counts, ClaimLocations(session, file_path, metadata, scope, request.accepts_freed_data));
+  RestoredLocations locations;
+  RIDGEWAY_ASSIGN_OR_RETURN(counts, ClaimLocations(session, file_path, metadata, scope,
+                                                   request.accepts_freed_data, locations));
+  RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, file_path, scope));
   if (is_whole_backup) {
     RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
     RIDGEWAY_RETURN_IF_ERROR(RestoreGarbageSettings(session, metadata));
   }
-  RIDGEWAY_RETURN_IF_ERROR(AddContext("the restore is incomplete",
-                                      CreateEntries(session, file_path, scope, request.import)));
+  RIDGEWAY_RETURN_IF_ERROR(
+      AddContext("the restore is incomplete",
+                 CreateEntries(session, file_path, scope, locations, request.import)));
   return counts;
 }
 

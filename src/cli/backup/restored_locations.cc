@@ -1,5 +1,7 @@
 #include "cli/backup/restored_locations.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -21,40 +23,81 @@ Status MakeOwnerError(const Location& location, std::string_view path) {
                             location.server, location.object, owner));
 }
 
-}  // namespace
+uint64_t HashPath(std::string_view path) { return std::hash<std::string_view>()(path); }
 
-RestoredLocations::Owner RestoredLocations::MakeOwner(const Location& location,
-                                                      std::string_view path) {
-  return {location.object, location.server,
-          static_cast<uint32_t>(std::hash<std::string_view>()(path))};
+uint64_t HashAttributes(uint64_t size, std::optional<int64_t> mtime_ns,
+                        const std::vector<Location>& locations) {
+  uint64_t hash = absl::HashOf(size, mtime_ns.value_or(0));
+  for (const Location& location : locations)
+    hash = absl::HashOf(hash, location.server, location.object);
+  return hash;
 }
 
+}  // namespace
+
 void RestoredLocations::AddFile(const EntryRecord& record) {
+  if (record.locations.empty()) return;
+  path_hashes_.push_back(HashPath(record.path));
   for (const Location& location : record.locations) {
-    owners_.push_back(MakeOwner(location, record.path));
+    owners_.push_back({location.object, location.server, path_hashes_.back()});
   }
 }
 
-void RestoredLocations::Sort() { std::ranges::sort(owners_); }
-
-bool RestoredLocations::Contains(const Location& location) const {
-  const auto found = std::ranges::lower_bound(owners_, Owner{location.object, location.server});
-  return found != owners_.end() && found->object == location.object &&
-         found->server == location.server;
+void RestoredLocations::Sort() {
+  std::ranges::sort(owners_);
+  std::ranges::sort(path_hashes_);
 }
 
-Status RestoredLocations::CheckNoOtherOwner(Session& session) const {
+auto RestoredLocations::FindOwners(const Location& location) const
+    -> std::ranges::subrange<std::deque<Owner>::const_iterator> {
+  return std::ranges::equal_range(
+      owners_, std::pair(location.object, location.server), {},
+      [](const Owner& owner) { return std::pair(owner.object, owner.server); });
+}
+
+Status RestoredLocations::ObserveNamespace(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
   return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
-    for (const Location& location : entry.locations) {
-      if (!Contains(location)) continue;
-      const std::string path = JoinPath(directory, name);
-      if (!std::ranges::binary_search(owners_, MakeOwner(location, path))) {
-        return MakeOwnerError(location, path);
-      }
-    }
-    return Status();
+    return ObserveEntry(JoinPath(directory, name), entry);
   });
+}
+
+Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry) {
+  const uint64_t path_hash = HashPath(path);
+  if (std::ranges::binary_search(path_hashes_, path_hash)) {
+    observed_attribute_hashes_[path_hash] =
+        HashAttributes(entry.size, entry.mtime_ns, entry.locations);
+  }
+  for (const Location& location : entry.locations) {
+    for (const Owner& owner : FindOwners(location)) {
+      if (owner.path_hash != path_hash) return MakeOwnerError(location, path);
+    }
+  }
+  return Status();
+}
+
+bool RestoredLocations::IsRestored(const Location& location) const {
+  return std::ranges::any_of(FindOwners(location), [&](const Owner& owner) {
+    return !observed_attribute_hashes_.contains(owner.path_hash);
+  });
+}
+
+Result<bool> RestoredLocations::IsMissing(const EntryRecord& record) const {
+  const auto observed = observed_attribute_hashes_.find(HashPath(record.path));
+  if (observed == observed_attribute_hashes_.end()) return true;
+  if (observed->second == HashAttributes(record.size, record.mtime_ns, record.locations))
+    return false;
+  return Status(ErrorCode::kExists,
+                fmt::format("{} already exists with other attributes", QuoteText(record.path)));
+}
+
+Result<std::optional<EntryRecord>> MissingEntrySource::ReadRecord() {
+  while (true) {
+    Result<std::optional<EntryRecord>> record = source_.ReadRecord();
+    if (!record.ok() || !*record) return record;
+    RIDGEWAY_ASSIGN_OR_RETURN(is_missing, locations_.IsMissing(**record));
+    if (is_missing) return record;
+  }
 }
 
 }  // namespace ridgeway

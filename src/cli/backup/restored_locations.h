@@ -1,13 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "cli/session.h"
-#include "cli/transfer/entry_record.h"
+#include "cli/transfer/record_source.h"
 
 namespace ridgeway {
 
-// The locations of the files that a restore creates, at 16 bytes each.
+// The files with locations that a restore may create, at 8 bytes each and 24 for each location.
 class RestoredLocations {
  public:
   void AddFile(const EntryRecord& record);
@@ -15,24 +17,54 @@ class RestoredLocations {
   // Call it after the last AddFile, and before the methods below.
   void Sort();
 
-  bool Contains(const Location& location) const;
+  // Calls ObserveEntry for each entry of a cut of the whole namespace.
+  Status ObserveNamespace(Session& session);
 
-  // Fails with exists if a file that is live or in the trash has one of the locations, unless the
-  // restore gives that location to the same path. Walks a cut of the whole namespace.
-  Status CheckNoOtherOwner(Session& session) const;
+  // Notes that `path` exists. Fails with exists if `entry` has a location that the restore gives to
+  // another path.
+  Status ObserveEntry(std::string_view path, const Entry& entry);
+
+  // Returns true if a file whose path was not observed has `location`.
+  bool IsRestored(const Location& location) const;
+
+  // Returns false if the file was observed as `record` describes it, and fails with exists if
+  // anything else was at its path. Creating it after a concurrent delete or rename would give it
+  // locations that are queued as garbage, or that have another owner.
+  Result<bool> IsMissing(const EntryRecord& record) const;
 
  private:
   struct Owner {
     uint64_t object = 0;
     uint32_t server = 0;
-    uint32_t path_hash = 0;
+    uint64_t path_hash = 0;
 
     auto operator<=>(const Owner&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
-  static Owner MakeOwner(const Location& location, std::string_view path);
+  std::ranges::subrange<std::deque<Owner>::const_iterator> FindOwners(
+      const Location& location) const;
 
-  std::deque<Owner> owners_;  // A vector would need three times the memory while it grows.
+  // A vector would need three times the memory while it grows.
+  std::deque<Owner> owners_;
+  std::deque<uint64_t> path_hashes_;
+  absl::flat_hash_map<uint64_t, uint64_t> observed_attribute_hashes_;  // By path hash.
+};
+
+// The records of another source for which RestoredLocations::IsMissing holds.
+class MissingEntrySource final : public RecordSource {
+ public:
+  MissingEntrySource(RecordSource& source, const RestoredLocations& locations)
+      : source_(source), locations_(locations) {}
+
+  Result<std::optional<EntryRecord>> ReadRecord() override;
+  uint64_t record_line_number() const override { return source_.record_line_number(); }
+  uint64_t consumed_bytes() const override { return source_.consumed_bytes(); }
+  uint64_t size_bytes() const override { return source_.size_bytes(); }
+  DirectoryTimes ScanDirectoryTimes() const override { return source_.ScanDirectoryTimes(); }
+
+ private:
+  RecordSource& source_;
+  const RestoredLocations& locations_;
 };
 
 }  // namespace ridgeway

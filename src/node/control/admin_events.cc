@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "controller/cluster_map.h"
+#include "ridgeway/entry.h"
 
 namespace ridgeway {
 namespace {
@@ -77,6 +78,10 @@ std::optional<pb::Event> DescribeRequest(const pb::ControlRequest& request) {
       return MakeQuotaEvent(request.quota());
     case pb::ControlRequest::kReformGroup:
       return MakeEvent("group_recovered", GetGroupName(request.reform_group().group()));
+    case pb::ControlRequest::kRecordRestore:
+      return MakeEvent(
+          "backup_restored",
+          QuoteText(std::string_view(request.record_restore()).substr(0, kMaxPathBytes)));
     case pb::ControlRequest::kRelay:
       return MakeRelayEvent(request.relay());
     default:

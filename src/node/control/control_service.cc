@@ -125,6 +125,8 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kQuota:
       return QuotaGateway{loop_, dependencies_.caller, dependencies_.copy, dependencies_.executor}
           .ServeRequest(request.quota(), timeout, std::move(done));
+    case pb::ControlRequest::kRecordRestore:
+      return done(pb::ControlReply());
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kProbeReplica:

@@ -90,9 +90,9 @@ class WriteService {
 
   void RefuseOverdueWrites();
   void RefuseLastAttempt(const PendingWrite& write);
+  void RecordEvent(const PendingWrite& write, const WriteResult& result) const;
 
   // Ends `write`. `request` is its decoded form, if that is at hand.
-  void RecordEvent(const PendingWrite& write, const WriteResult& result) const;
   void Answer(PendingWrite& write, const WriteResult& result, const Request& request = {},
               const Partition* partition = nullptr);
 

@@ -10,7 +10,8 @@ namespace {
 
 // A page stores neighboring entries as differences, so an entry has no size of its own. These fit
 // the measured sizes of pages with random object ids (journal/trash.md).
-constexpr uint64_t kEntryBytes = 16;
+constexpr uint64_t kEntryBytes = 12;
+constexpr uint64_t kNameCompressionRatio = 2;
 constexpr uint64_t kLocationBytes = 10;
 constexpr uint64_t kPartitionBytes = 512;
 // The directory /../trash-SHARD/NUMBER, and the tree's record in the index.
@@ -20,8 +21,8 @@ TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
   TrashUsage usage;
   SubtreeReader(tree, entries).Read([&](const EntryKey& key, const StoredEntry& entry) {
     ++usage.entry_count;
-    usage.memory_bytes +=
-        kEntryBytes + key.name.size() + kLocationBytes * entry.attributes.locations.size();
+    usage.memory_bytes += kEntryBytes + key.name.size() / kNameCompressionRatio +
+                          kLocationBytes * entry.attributes.locations.size();
     return true;
   });
   return usage;
