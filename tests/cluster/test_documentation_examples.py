@@ -128,6 +128,31 @@ def test_garbage_queue_section(create_cluster):
     assert run_code(collector, cluster, cluster.directory) == "free 17 991\n"
 
 
+def test_trash_section(create_cluster):
+    cluster = create_cluster(node_count=1)
+    create_dataset(cluster)
+    entries = cluster.export_entries("/datasets")
+    output = run_shell(Page("docs/freeing-data.md").get_code("sh", "The trash"), cluster)
+    assert "/datasets/train" in output
+    assert cluster.export_entries("/datasets") == entries
+
+
+def test_import_of_a_file_system(cluster, tmp_path):
+    names = ["a b/\"c\",\n", os.fsdecode(b"\xff")]
+    (tmp_path / "a b").mkdir()
+    (tmp_path / "link").symlink_to("a b")
+    for name in names:
+        (tmp_path / name).write_text("data")
+    script, = Page("docs/command-line.md").get_code("bash", "Importing an existing file system")
+    run_shell([f"SOURCE={tmp_path}\n{script}"], cluster)
+    entries = cluster.export_entries("/imported")
+    assert len(entries) == 3
+    for name in names:
+        entry, attributes = entries[f"/imported/{name}"], (tmp_path / name).stat()
+        assert (entry["size"], entry["mtime_ns"]) == (4, attributes.st_mtime_ns)
+        assert entry["locations"] == [{"server": 1, "object": attributes.st_ino}]
+
+
 def test_balancer_page(cluster):
     run_shell(Page("docs/balancer.md").get_code("sh", "Balancer"), cluster)  # Not the benchmarks.
     assert not cluster.get_status()["balancer_enabled"]
