@@ -274,6 +274,8 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
   }
   if (proposed_.full()) proposed_.set_capacity(2 * proposed_.size() + 1);
   proposed_.push_back(&write);
+  // The rename has already waited for a commit of its destination.
+  if (has_destination) FlushBatch(raft::ProposalPriority::kPrompt);
 }
 
 void WriteService::FlushBatch(raft::ProposalPriority priority) {

@@ -30,6 +30,22 @@ TEST(RenameScenarioTest, CrossShardErrorsFollowPosixOrder) {
   EXPECT_EQ(test.Wait(test.StartRename("/a/inner", "/a", true)), kNotEmpty);
 }
 
+TEST(RenameScenarioTest, SourceDoesNotBatchARenameWhoseDestinationIsPrepared) {
+  Scenario test;
+  test.MkdirOnShard("/a", 2);
+  test.MkdirOnShard("/b", 3);
+  test.Create("/a/first");
+  ASSERT_EQ(test.Wait(test.StartRename("/a/first", "/b/first")), kOk);
+  // After the create, the next batched append is due in 70 ms.
+  SimulatedLoop& source_loop = test.GetLeaderMachine(2).GetProcess()->GetLoop();
+  source_loop.SetBatchingInterval(10ms);
+  test.Create("/a/second");
+  const TimePoint start_time = test.simulator().Now();
+  EXPECT_EQ(test.Wait(test.StartRename("/a/second", "/b/second")), kOk);
+  EXPECT_LT(test.simulator().Now() - start_time, 30ms);
+  source_loop.SetBatchingInterval(0ms);
+}
+
 TEST(RenameScenarioTest, SmallDirectoryIsCarriedAndLargeOneBecomesPartition) {
   Scenario test;
   test.MkdirOnShard("/a", 2);
