@@ -61,3 +61,48 @@ Alternating runs at 130,000/s, in µs:
 
 Most of the remaining difference is the spreading of reads. Without it, the lookup p99 was 1.9 to 3.5 ms instead of 1.6 to 1.8; 0d4e733 had 1.4 to 1.6. Where relays
 were used, a batch held a little over two reads. The run at 24.5 µs had 3% more attempts and a lookup p99 of 62 ms, whose cause was not traced.
+
+## A second attempt
+
+The targets of 15 µs in a node and 14 in a generator **are still missed.** A profile of 8 pinned nodes at 300,000/s, in µs for each operation:
+
+| Node | µs | Generator | µs |
+| --- | --- | --- | --- |
+| Sending replies, in the kernel, with their delivery on loopback | 7.4 | `sendto` | 7.3 |
+| `recvmmsg`, epoll and sleeps | 2.4 | `recvmmsg`, epoll and sleeps | 2.6 |
+| Sending to peers | 1.9 | AEAD | 0.7 |
+| AEAD and key derivation | 1.2 | Other user space; no line has over 0.14 | 4.6 |
+| Other user space of the loop; no line has over 0.1 | About 5.3 | | |
+| Packing and snapshots; arena thread; io_uring worker | 1.9; 0.5; 0.5 | | |
+
+Against 0d4e733 on 10 nodes, the largest difference was the read relays. They carried 12% of the lookups in batches of 3.4, which added about
+1.2 µs: a datagram between nodes costs 13 µs on both ends together.
+
+Each variant below was switched on and off in a running cluster, every 0.5 s, through a mapped file. The error is about 0.3 µs.
+
+| Variant | Effect, µs | Kept |
+| --- | --- | --- |
+| The generator polls its awaited sockets with `ppoll`, outside epoll | Node -0.5, generator +0.3 | No: it helps no real client |
+| Followers apply 16 KB at a time | -0.2, and 0 in a second run | No |
+| AES-GCM from Intel's `libipsec-mb` | -0.2 on each side, in the cipher's samples | No: 1% does not justify an x86 library of 13 MB |
+| Rounds every 800 µs | -0.4; lookup p50 +0.18 ms | No |
+| Appends with every round | +0.3; 1,400 more datagrams a second | No |
+| Commits every 1 ms | +0.55; write p50 -0.3 ms | No |
+
+Nettle's AES-GCM took 342 ns for a request, libsodium's 310, OpenSSL's 633 and `libipsec-mb`'s 181.
+
+Doubling all periods on a saturated node would add about 5% to its capacity. It was not built: it would also add 0.4 ms to the lookups and 2 ms
+to the writes of that node's other shards, and isolation has no such margin.
+
+**Packing** took about 1 µs of steady traffic, 0.56 of it in zstd. A log is now packed only above 256 MiB or 1% of the free space, so small shards
+take their snapshots first; the bulk thread fell from 1.0 to 0.3 µs in one pair of runs with 2M entries. Large shards still pack everything,
+and gain only from the level:
+
+| Compression of real records | Size | ms a MB |
+| --- | --- | --- |
+| zstd 1, before | 0.46 | 3.5 |
+| **zstd -3** | 0.51 | 2.3 |
+| LZ4 | 0.56 | 1.5 |
+
+**`create`** took 27.9 µs on 6 nodes, 12.8 of them in the kernel. **`lookup-batch`** took 1.65 µs a path there. Its cost grows with the number of
+shards, since a call of 256 paths sends at least one datagram to each. A **quiet lookup** took 0.38 ms. None of the three was changed.
