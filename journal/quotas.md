@@ -48,6 +48,7 @@ Six nodes on a host with a load average of 40, so the times are upper bounds.
 | The first `quota set` above 3M entries, until the usage is exact | 0.16 s, and equal to `du` |
 | Three processes create in batches until they are refused, in one partition | The limit exactly, in 2 of 2 runs |
 | The same on 2 to 6 shards, twice with a split of the hot directory | The last accepted batch returned 0.09 to 0.77 s after the limit; 6,500 to 21,700 entries too many |
+| `peak` at 250,000/s on 8 real-time nodes: server CPU without quotas; with 116 nested ones, the root included | 24.8 and 25.2 µs; 24.9 and 26.9 µs |
 | `quota set` on 3,034 new directories, 64 at a time | 3.8 s |
 
 Wrong guess: that refusing quotas at 3,072 partitions left enough room. The home directories of one parent all start on one shard, which then passed the balancer's

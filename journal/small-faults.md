@@ -22,4 +22,6 @@ of three calls. The host had a load average above 50, and the two runs differ ac
 | `glob("/**/*.tar")`, while each path was rebuilt from the caller's spelling of the root | 2.4 | 2.9 |
 | The same, with canonical paths passed through | 1.2 | 2.2 |
 
-The old fsspec keeps its own `glob`, which sorts all entries before it matches them, because its pattern rules differ.
+That table missed the common case. `glob("/datasets/*/manifest.json")` still listed every dataset in full. `glob` now matches one component at a time, with
+either version's pattern rules, and looks up a literal one in a batch. Over the client's own calls, with 2026.9 and 2022.11: that pattern 1.2 and 1.4, `*.tar` 1.1 and 1.1,
+and `**/*.tar` 1.8 and 1.2.

@@ -64,6 +64,43 @@ In an interleaved run, the groups alone gained 10%. Wrong guess: smaller groups 
 With more runnable threads than cores, Ridgeway fell to half of redis-py, since a batch waits for several nodes. Batches of 256 remain slower
 than redis-py.
 
+### Against a current redis-py
+
+The `mget` above matches Debian's redis-py 4.3. Version 7.4 with hiredis 3.3 is twice as fast, and Ridgeway lost again: 572,000 paths/s against 813,000 with unpacking.
+
+| Change | Gain by itself |
+| --- | --- |
+| Prefetch the shuffled strings, and copy them into one buffer | Their cache misses fell from 11% of the profile to 4% |
+| Reuse `Location` tuples that the program has released, as `zip` does | Reading `.locations` from about 270 to 160 ns |
+| Keep the replies encoded in one buffer, and store locations inside the `Entry` object | Best of 7 rounds, alternating: 861, 728 and 1,149 ns before; 666, 670 and 599 after |
+| Segmentation offload for request datagrams | Generator CPU in `job-start` from 10.4 to 9.6 µs, in one run each and together with the next section's change. None at 4,096 paths |
+
+Then it was 817,000 against 638,000 with unpacking, and 832,000 without, in one run on six nodes. On 16 nodes, before the third change, it was 492,000 and 662,000
+against 653,000 and 752,000.
+
+## Redirects of batches
+
+`job-start` had passed once. With two seeds and 3M entries, the other clients' p99 was 1,090 ms during the batches. Wrong guess: the seeds; handshakes were even over all nodes.
+The balancer had made 20 migrations, and a worker that is idle for 10 s hears of none. Every path of its next batch got a redirect with all fragments and their addresses:
+740 bytes a path for 16 fragments. The former owner sent four datagrams for each one that it received.
+
+A frame now carries each correction once. On 12 nodes with 22,400 workers, one run each:
+
+| | Redirects | Attempts that timed out | Slowest lookup of other clients | Batch p99 |
+| --- | --- | --- | --- | --- |
+| Before | 474,000 | 253,000 | 249 ms | 369 ms |
+| After | 696,000 | 6,400 | 8.7 ms | 11 ms |
+
+## The first answer
+
+A new worker sent 1.9 datagrams for its first lookup: the reply brought routes or read plans, exceeded the limit for an unvalidated address, and caused a challenge. The handshake
+has already proved the address, so its token now comes with the ticket. The gain in CPU time was not measured.
+
+Wrong guess: that a new worker costs a node more than another client. Its first lookup took 50 to 61 µs of all nodes together, and one of an old client 63 to 69 at twice the rate. At these
+rates a node wakes up for almost each request.
+
+After `fork`, about 110 page faults remain, half of them in `malloc` and in the interpreter. `std::random_device` took 67 µs in a virtual machine, and 2 µs with `getentropy`.
+
 ## Attribution
 
 Summing the reported clients by credential would still show 6 of 512 workers, so each replica has a sketch for credentials and one for
