@@ -20,7 +20,7 @@ enum class WorkClass : uint8_t {
   kLookup,      // Answering confirmed lookups.
   kScan,        // Answering confirmed listings and walks.
   kApply,       // Applying committed log entries, and answering their writes.
-  kOverdue,     // Answering confirmed reads that have kRequestIdOverdueFlag.
+  kOverdue,     // Answering reads and proposing writes that have kRequestIdOverdueFlag.
   kBackground,  // Work that no request waits for.
 };
 inline constexpr std::array<std::string_view, 8> kWorkClassNames = {

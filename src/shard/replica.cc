@@ -14,6 +14,7 @@
 #include "shard/migration/hot_directory_splitter.h"
 #include "shard/recovery/offline_leader.h"
 #include "shard/serving/read_service.h"
+#include "shard/serving/write_backlog.h"
 #include "shard/state/log_compression.h"
 #include "shard/state/snapshot.h"
 #include "shard/state/write_batch_reader.h"
@@ -32,6 +33,7 @@ struct Leader {
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
         writes(context, responder, conflicts, renames, commands),
+        write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
         splitter({context, commands, coordinator, writes}, hints),
@@ -42,6 +44,7 @@ struct Leader {
   CommandRunner commands;
   OptimisticRenames renames;
   WriteService writes;
+  WriteBacklog write_backlog;
   Coordinator coordinator;
   BoundaryMerger boundary_merger;
   HotDirectorySplitter splitter;
@@ -204,9 +207,11 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   components.admission.ObserveFrame(frame, now, delay);
   components.load.ObserveFrame(origin, frame,
                                components.admission.GetQueue(operation).GetOfferedRatio());
+  const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
   if (!IsWrite(operation)) {
-    const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
     (is_overdue ? components.overdue_reads : reads).Enqueue(origin, frame, arrival);
+  } else if (components.leader && is_overdue) {
+    components.leader->write_backlog.Enqueue(origin, frame, arrival, delay);
   } else if (components.leader) {
     components.leader->splitter.ObserveFrame(origin, frame, arrival);
     components.leader->writes.Enqueue(origin, frame, arrival, delay);

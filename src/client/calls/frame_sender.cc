@@ -200,8 +200,9 @@ void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
     ScheduleFlush(channel, request_class, send_at);
   } else {
     Flush flush{channel, request_class, queue, now};
+    // The wait for a send interval alone makes no call overdue.
+    DeferOldCalls(queue, queue.unsent_calls, now - Call::kOverdueAge - queue.send_interval);
     SendFirstAttempts(flush);
-    DeferOldCalls(queue, queue.unsent_calls, now - Call::kOverdueAge);
     DeferOldCalls(queue, queue.retries, now - Call::kOverdueAge);
     SendRetries(flush);
     SendFrame(channel.shard, flush.frame, scheduler_.frame_buffer().size());
@@ -233,10 +234,11 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
 }
 
 // A write costs its shard much more than its share of a frame, so it needs a send interval as its
-// limit.
+// limit, and must not be overdue.
 bool FrameSender::Flush::HasFreeRetries() const {
   return call_count < kMaxSmallFrameCallCount &&
-         (request_class == RequestClass::kLookup || queue.IsOverloaded(now));
+         (request_class == RequestClass::kLookup ||
+          (queue.IsOverloaded(now) && !queue.retries.empty()));
 }
 
 // Retries use datagrams, in case the node has no room for another connection.
@@ -273,6 +275,10 @@ void FrameSender::SendRetries(Flush& flush) {
       if (is_overdue && !has_window && queue.overdue_window.IsInUse()) return;
       has_tokens = !has_window && policy_.HasRetryTokens(node, is_overdue, flush.now);
       if (!has_window && !has_tokens && !std::exchange(is_forced, false)) break;
+      // A frame has the priority of its first request. Only lookups add little to it.
+      if (is_overdue && flush.request_class != RequestClass::kLookup) {
+        SendFrame(flush.channel.shard, flush.frame, scheduler_.frame_buffer().size());
+      }
       // One call is enough to test a shard that refuses work.
       fills_frame = flush.request_class != RequestClass::kScan && (has_window || has_tokens);
     }
@@ -329,10 +335,7 @@ float FrameSender::AddAttempt(Flush& flush, Call& call, const Frame& frame) {
   AppendAttempt(call, frame, flush.now);
   const size_t max_bytes =
       frame.delivery == Delivery::kStream ? kMaxStreamBatchBytes : kMaxDatagramFrameBytes;
-  // A frame has the priority of its first request, which suits only requests that add little to it.
-  const bool is_overdue_page = binding.is_overdue && flush.request_class == RequestClass::kScan;
-  const bool starts_frame = previous_bytes == 0 || is_overdue_page ||
-                            frame.node != flush.frame.node ||
+  const bool starts_frame = previous_bytes == 0 || frame.node != flush.frame.node ||
                             frame.delivery != flush.frame.delivery || buffer.size() > max_bytes;
   if (starts_frame) {
     SendFrame(flush.channel.shard, flush.frame, previous_bytes);

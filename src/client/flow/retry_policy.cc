@@ -192,7 +192,7 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
   if (call.GetRequestClass() != RequestClass::kScan)
     timeout = std::min(timeout, GetLossTimeout(call));
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
-  if (binding.is_overdue && IsRead(call.request.operation)) timeout += kMaxOverdueReadDelay;
+  if (binding.is_overdue) timeout += kMaxOverdueDelay;
   if (binding.failure_count == 0) return timeout;
 
   Duration backoff = GetBackoffLimit(now - binding.first_sent_at);

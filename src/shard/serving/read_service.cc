@@ -137,6 +137,12 @@ bool ReadService::RunSlice() {
   return HasWork();
 }
 
+// The delay of a short queue comes from a stall or from other jobs, so shedding would gain nothing.
+bool ReadService::ShouldShed(const Request& request, Duration delay) const {
+  return confirmed_count_ > kMaxFramesPerSlice &&
+         delay > (work_class_ == WorkClass::kOverdue ? kMaxOverdueDelay : GetMaxReadDelay(request));
+}
+
 // Fills `batch_` from the confirmed frames. A scan ends the batch.
 size_t ReadService::DecodeBatch() {
   const TimePoint now = context_.loop.Now();
@@ -165,7 +171,7 @@ size_t ReadService::DecodeBatch() {
     frame.offset += read.encoded.size();
     if (reader.empty()) ++frame_index;
     if (!accepted || now > GetDeadline(frame.arrival, read.request)) continue;
-    if (now - frame.confirmed_at > (work_class_ == WorkClass::kOverdue ? kMaxOverdueReadDelay : GetMaxReadDelay(read.request))) {
+    if (ShouldShed(read.request, now - frame.confirmed_at)) {
       RIDGEWAY_COVER("shard.sheds_late_read");
       // Refusing a lookup costs as much as answering it, and its sender has repeated it by now.
       if (read.request.operation != Operation::kLookup) {

@@ -61,6 +61,7 @@ class ReadService {
   void ServeBatch();
   void ServeScan(const Read& read);
 
+  bool ShouldShed(const Request& request, Duration delay) const;
   size_t DecodeBatch();
   void ServeLookup(const Read& read);
   void Answer(const Read& read, const Resolution& resolution, Reply reply,

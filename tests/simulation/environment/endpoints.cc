@@ -130,13 +130,31 @@ void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origi
   const bool is_write = !frame.empty() && IsWrite(static_cast<Operation>(frame[0]));
   Frame received{destination, origin, std::move(frame), loop.Now()};
   if (origin.connection_id != 0) {
-    return loop.Dispatch([this, received = std::move(received)] { Deliver(received); });
+    std::vector<Frame>& frames = unread_stream_frames_[origin.connection_id];
+    if (frames.empty()) readable_connection_ids_.push_back(origin.connection_id);
+    frames.push_back(std::move(received));
+    if (!stream_job_) {
+      stream_job_.emplace(loop.GetScheduler(), WorkClass::kReceive, kNodeService,
+                          [this] { return ReadConnection(); });
+    }
+    return stream_job_->Wake();
   }
   Queue& queue =
       queues_.try_emplace({destination, is_write}, *this, destination, is_write).first->second;
   if (queue.frames.size() == kMaxQueuedDatagramCount) return;
   queue.frames.push_back(std::move(received));
   queue.reader.OnReadable();
+}
+
+// Like StreamServer, this reads connections round robin, and does not know when their data arrived.
+bool SimulatedClientPort::ReadConnection() {
+  auto connection = unread_stream_frames_.extract(readable_connection_ids_.front());
+  readable_connection_ids_.pop_front();
+  for (Frame& frame : connection.mapped()) {
+    frame.arrival = process_.GetLoop().Now();
+    Deliver(frame);
+  }
+  return !readable_connection_ids_.empty();
 }
 
 void SimulatedClientPort::Deliver(const Frame& frame) {

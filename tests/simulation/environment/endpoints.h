@@ -82,11 +82,15 @@ class SimulatedClientPort final : public ClientPort {
   };
 
   void Deliver(const Frame& frame);
+  bool ReadConnection();
 
   Process& process_;
   bool is_congested_ = false;
   Handler* handler_ = nullptr;
-  std::map<std::pair<GroupId, bool>, Queue> queues_;  // By destination and is_write.
+  std::map<std::pair<GroupId, bool>, Queue> queues_;             // By destination and is_write.
+  std::map<uint64_t, std::vector<Frame>> unread_stream_frames_;  // By connection id.
+  std::deque<uint64_t> readable_connection_ids_;
+  std::optional<Job> stream_job_;
 };
 
 class SimulatedClientTransport final : public ClientTransport {

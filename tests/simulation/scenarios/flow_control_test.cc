@@ -111,6 +111,17 @@ TEST_F(FlowControlTest, LookupsRecoverFromAnOverload) {
   ExpectRecoveryFromOverload(Workload::kLookup, kLookupCapacity);
 }
 
+// The frames that wait in one connection share a reply.
+TEST_F(FlowControlTest, OverloadOverTcpKeepsItsGoodputAndFailsNoLookup) {
+  AddDirectoryOnEachShard();
+  OpenLoopLoad load(test_, 3000, /*uses_tcp=*/true);
+  SlowDownNodes();
+  const TimePoint start =
+      load.OfferRequests(MakeStarter(Workload::kLookup), 3 * kLookupCapacity, 2s);
+  EXPECT_GT(load.GetGoodput(start, start + 2s), 0.8 * kLookupCapacity);
+  EXPECT_EQ(load.Summarize(start).failed_count, 0);
+}
+
 TEST_F(FlowControlTest, WritesRecoverFromAnOverload) {
   ExpectRecoveryFromOverload(Workload::kWrite, kLookupCapacity / 2);
 }
@@ -134,6 +145,21 @@ TEST_F(FlowControlTest, OutageShorterThanTheTimeoutFailsNoRequest) {
   EXPECT_LT(recovered.p99_ms, 2 * normal.p99_ms);
   EXPECT_EQ(load.Summarize(isolated_at).failed_count, 0);
   EXPECT_LT(load.Summarize(isolated_at).max_ms, 9000);
+}
+
+// The outage leaves enough writes to fill the log many times.
+TEST_F(FlowControlTest, NewWritesOvertakeABacklog) {
+  OpenLoopLoad backlog(test_, 1000);
+  OpenLoopLoad load(test_, 10);
+  test_.simulator().GetNetwork().GetConditions() = {.min_latency = 10ms, .max_latency = 10ms};
+  const OpenLoopLoad::RequestStarter write = MakeStarter(Workload::kWrite);
+  const Summary normal = load.Summarize(load.OfferRequests(write, 1000, 1s));
+  test_.simulator().GetNetwork().Isolate(backlog.address());
+  const TimePoint isolated_at = backlog.OfferRequests(write, 60'000, 1s);
+  test_.simulator().RunFor(1s);
+  test_.simulator().GetNetwork().Heal();
+  EXPECT_LT(load.Summarize(load.OfferRequests(write, 1000, 3s)).p99_ms, 2 * normal.p99_ms);
+  EXPECT_EQ(backlog.Summarize(isolated_at).failed_count, 0);
 }
 
 TEST_F(FlowControlTest, ListingsAreNotRefusedForAQueueOfLookups) {
