@@ -1,6 +1,7 @@
 #include "controller/balancer/cluster_model.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -133,6 +134,9 @@ void ClusterModel::AddShards() {
   for (ShardId id = kFirstShard; id <= shards_.size(); ++id) {
     Shard& shard = GetShard(id);
     shard.id = id;
+    const pb::GroupRecord& record = *input_.map.FindGroup(id);
+    shard.preferred_leader = record.preferred_leader();
+    shard.desired_leader = GetDesiredLeader(record);
     const pb::GroupReport* group = input_.reports.FindGroup(id);
     if (group == nullptr) continue;
     for (const NodeId voter : group->observation().voters()) {
@@ -143,7 +147,6 @@ void ClusterModel::AddShards() {
     }
     ObserveLoadShares(shard);
     if (shard.leader == nullptr) continue;
-    shard.preferred_leader = input_.map.FindGroup(id)->preferred_leader();
     shard.has_all_replicas =
         std::ssize(shard.replicas) == group->observation().voters_size() &&
         shard.replicas.size() >=
@@ -247,7 +250,9 @@ void ClusterModel::ObserveLoadShares(Shard& shard) const {
 // Takes the load from the reports, which lag behind a move as the measured utilization does.
 void ClusterModel::CalibrateNodes() {
   absl::flat_hash_map<NodeId, double> follower_cpus;
+  absl::flat_hash_set<NodeId> leaders;
   for (const Shard& shard : shards_) {
+    leaders.insert(shard.desired_leader);
     for (const Node* node : shard.replicas) {
       if (node != shard.leader) follower_cpus[node->id] += shard.usage.follower_cpu;
     }
@@ -259,6 +264,7 @@ void ClusterModel::CalibrateNodes() {
                      report.load().core_wait_fraction()};
     for (const pb::ShardLoad& load : report.loads()) sample.reported_cpu += load.total().cpu();
     node.history->calibration.average.AddSample(sample, report_weight_);
+    node.history->calibration.is_leader = leaders.contains(id);
     calibrations.push_back(&node.history->calibration);
   }
   // A single report says nothing about the time before it.

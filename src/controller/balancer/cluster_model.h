@@ -62,6 +62,7 @@ class ClusterModel {
     std::vector<double>
         load_shares;  // For each of `replicas`, the part of the load that it serves.
     NodeId preferred_leader = kNoNode;
+    NodeId desired_leader = kNoNode;  // Differs from that while there is an override.
     bool has_all_replicas = false;
     const pb::ShardSummary* summary = nullptr;
     const pb::ShardLoad* report = nullptr;  // The leader's.

@@ -73,11 +73,14 @@ void UpdateSlowdown(CpuCalibration& node, const CpuSample& typical, double typic
         can_prove_speed ? std::clamp(upper_bound * kWorkTolerance, kMinSlowdown, 1.0) : 1;
     node.slowdown = std::min(node.slowdown, std::max(upper_bound, floor));
   }
-  const double wait_ratio = ComputeWaitFactor(own) / typical_wait_factor;
-  if (own.core_wait_fraction >= kMinWaitFraction && wait_ratio >= kMinWaitRatio) {
-    node.slowdown = std::max(node.slowdown, wait_ratio);
-  }
   node.slowdown = std::min(node.slowdown, kMaxSlowdown);
+  const double wait_ratio = ComputeWaitFactor(own) / typical_wait_factor;
+  if (own.core_wait_fraction < kMinWaitFraction || wait_ratio < kMinWaitRatio) return;
+  // A leader that never sleeps does not see the requests that the kernel drops, or that go to
+  // relays. It is taken to be offered at least a typical load.
+  const bool has_unseen_load = node.is_leader && own.utilization >= kMaxMeasuredUtilization;
+  const double seen_fraction = has_unseen_load ? std::clamp(load_ratio, 1 / kMaxSlowdown, 1.0) : 1;
+  node.slowdown = std::max(node.slowdown, wait_ratio / seen_fraction);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct CpuSample {
 
 struct CpuCalibration {
   CpuSample average;
+  bool is_leader = false;  // Of any shard, or placement is making it one.
   // How many times as long as a typical host this one takes for the same work.
   double slowdown = 1;
 };

@@ -137,7 +137,7 @@ void PlanSplit(PlanningRound& round, Partition& partition, PartitionOrigin origi
 Candidate FindBestLeader(PlanningRound& round, const Shard& shard) {
   Candidate best;
   // Placement is already moving the leadership.
-  if (shard.leader->id != GetDesiredLeader(*round.input().map.FindGroup(shard.id))) return best;
+  if (shard.leader->id != shard.desired_leader) return best;
   for (Node* node : shard.replicas) {
     if (node != shard.leader && node->can_lead && !round.HasRecentlyLed(*node, shard)) {
       best.KeepBetter({.gain = EvaluateLeaderChange(round.model(), shard, *node), .leader = node});

@@ -198,6 +198,12 @@ TEST_P(PolicyTest, SaturatedHostLosesItsLeadershipForFiveMinutesAcrossAFailover)
   EXPECT_EQ(cluster_.GetLeader(3), 3);
 }
 
+TEST_P(PolicyTest, SaturatedHostThatDropsRequestsLosesItsLeadership) {
+  cluster_.SetHost(3, {.core_share = 0.25, .received_share = 0.2});
+  cluster_.Replay(MakeUniformTrace(kCpu / 2), 15s);
+  EXPECT_NE(cluster_.GetLeader(3), 3);
+}
+
 TEST_P(PolicyTest, HostThatStaysSaturatedDoesNotRegainItsLeadership) {
   cluster_.SetHost(3, {.core_share = 0.2});
   EXPECT_EQ(cluster_.Replay(MakeUniformTrace(kCpu / 2), 6min).leader_change_count, 1);

@@ -429,7 +429,8 @@ void TraceCluster::PublishState(ClusterMap& map, ReportTable& reports) {
     summary.set_partition_count(routes[shard].routes().added_size());
     summary.set_memory_bytes(summary.entry_count() * kBytesPerEntry);
     loads[shard].set_shard(shard);
-    loads[shard] = ScaleLoad(std::move(loads[shard]), served.replica_shares[shard - kFirstShard]);
+    loads[shard] = ScaleLoad(std::move(loads[shard]), served.replica_shares[shard - kFirstShard] *
+                                                          hosts_[leader - 1].received_share);
     if (const auto share = follower_shares_.find(shard); share != follower_shares_.end()) {
       *node_reports[shard % leaders_.size() + 1].add_loads() =
           ScaleLoad(loads[shard], share->second);

@@ -36,7 +36,8 @@ class TraceCluster {
   };
   struct Host {
     double speed = 1;
-    double core_share = 1;  // Other processes take the rest of the event loop's core.
+    double core_share = 1;      // Other processes take the rest of the event loop's core.
+    double received_share = 1;  // The kernel drops the other requests, so no report has them.
   };
   using Partitions = std::map<std::pair<std::string, NameHash>, Partition>;
   using PlanFunction = std::function<std::vector<BalancerAction>(const BalancerInput&)>;
