@@ -226,6 +226,7 @@ void ClusterModel::ObserveReports() {
       known.usage.entry_count = report->entry_count();
       known.peak_entry_count = std::max(known.peak_entry_count, known.usage.entry_count);
       known.is_measured = true;
+      known.has_quota = report->has_quota();
     }
     if (input_.now >= known.load_frozen_until) {
       known.usage.cpu += report_weight_ * (cpu - known.usage.cpu);

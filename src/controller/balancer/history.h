@@ -40,6 +40,7 @@ enum class PartitionOrigin : uint8_t {
 struct PartitionHistory {
   ResourceUsage usage;       // The load is smoothed.
   bool is_measured = false;  // Otherwise `usage.entry_count` is an estimate.
+  bool has_quota = false;
   PartitionOrigin origin = PartitionOrigin::kForeign;
   double peak_entry_count = 0;
   TimePoint last_seen;

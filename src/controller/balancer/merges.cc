@@ -94,8 +94,8 @@ void StartMerge(PlanningRound& round, std::span<Partition> fragments, const Shar
 bool MergeIntoParent(PlanningRound& round, std::span<Partition> fragments) {
   const double size_cap = round.model().size_cap();
   const double entry_count = CountEntries(fragments);
-  if (entry_count > kSmallSize * size_cap || fragments[0].range().first != 0 ||
-      fragments.back().range().last != kMaxNameHash ||
+  if (fragments[0].history->has_quota || entry_count > kSmallSize * size_cap ||
+      fragments[0].range().first != 0 || fragments.back().range().last != kMaxNameHash ||
       !IsCold(round, fragments[0], entry_count == 0)) {
     return false;
   }
@@ -150,7 +150,8 @@ void MergeColdPartitions(PlanningRound& round) {
       continue;
     }
     // The fragments of an empty directory wait, to merge into the parent in one step.
-    if (CountEntries(fragments) > 0 || IsRootPath(fragments[0].path())) {
+    if (CountEntries(fragments) > 0 || IsRootPath(fragments[0].path()) ||
+        fragments[0].history->has_quota) {
       JoinNeighbors(round, fragments);
     }
   }

@@ -341,6 +341,16 @@ TEST_P(LargeHotSpotTest, ReadsMoveDataOnlyOnceTheCopyIsAmortized) {
   EXPECT_LE(cluster.GetLoadImbalance(), 1.3);
 }
 
+TEST(PolicyOnSmallNamespaceTest, DirectoryWithAQuotaJoinsItsFragmentsButKeepsItsBoundary) {
+  TraceCluster cluster(6, {});
+  cluster.Replay(KeepUnchanged, 1s);
+  cluster.SetQuota("/team");
+  cluster.SplitHotDirectory("/team");
+  ASSERT_GT(cluster.CountFragments("/team"), 1);
+  cluster.Replay(KeepUnchanged, BalancerOptions().foreign_merge_delay + 1min);
+  EXPECT_EQ(cluster.CountFragments("/team"), 1);
+}
+
 TEST(PolicyOnSmallNamespaceTest, OnlyANegligibleDirectoryMergesIntoALargeParent) {
   TraceCluster cluster(3, {{"/tiny", 1, 0, 100}, {"/small", 1, 0, 2000}, {"/large", 1, 0, 26'000}});
   cluster.SplitManually("/tiny");

@@ -342,6 +342,7 @@ void TraceCluster::DescribePartition(const Partition& partition, pb::ShardLoad& 
   load.set_directory_id(route.directory_id());
   load.set_first_hash(route.first_hash());
   load.set_version(route.version());
+  load.set_has_quota(route.first_hash() == 0 && route.prefix() == quota_path_);
   if (now_ >= partition.measurement_time) load.set_entry_count(std::llround(usage.entry_count));
   const double noise = std::normal_distribution()(random_) * std::sqrt(usage.cpu * kCpuPerSample);
   load.set_follower_cpu(usage.follower_cpu);

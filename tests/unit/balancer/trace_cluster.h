@@ -70,6 +70,7 @@ class TraceCluster {
   // From now on, relays take the excess load of hot shards, as docs/hot-reads.md describes.
   void EnableRelays() { has_relays_ = true; }
   void SplitManually(const std::string& path);
+  void SetQuota(const std::string& path) { quota_path_ = path; }
 
   const pb::BalancerHints& hints() const { return policy_->hints(); }
   const Partitions& partitions() const { return partitions_; }
@@ -118,6 +119,7 @@ class TraceCluster {
   void PublishState(ClusterMap& map, ReportTable& reports);
 
   std::vector<Cell> cells_;
+  std::string quota_path_;
   Partitions partitions_;
   std::map<std::string, EntryId> directory_ids_;
   std::map<ShardId, NodeId> leaders_;
