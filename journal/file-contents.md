@@ -22,4 +22,5 @@ file data.
 - No client could be opened in that environment. Conda's libstdc++ refuses `std::random_device("getentropy")`, so the event loop now calls
   `getentropy` itself.
 - fsspec's buffered file publishes a partial file when its `with` block raises. The writer here is its own class, and discards it.
+- A review found that a forked child deleted the object of its parent's open file when it exited. A writer now acts only in its own process.
 - The store was tested on local directories and `memory://`, and not on a network service. Throughput was not measured.

@@ -34,6 +34,8 @@ The rejected options were rejected by reasoning. None of them was built.
   issue time there. That would have shortened the delay of every garbage queue. I found it by reading, and added a test.
 - The command took one `status` as the list of shards that still need a recovery. On a loaded host it missed a re-formed shard that had no
   leader at that moment. It now waits for each shard that has a running majority.
+- A review found that the commit of a rename without a record could replace a file, and release its locations, although the rename had been
+  aborted. Both files are now kept.
 - Of ten injected bugs, the tests missed the one that skips the delivery of commits. The coordinator had always sent its commit before the
   power loss. A test now blocks that call.
 

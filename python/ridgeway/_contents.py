@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import errno
 import io
+import os
 import posixpath
 from collections.abc import Iterator
 from typing import Any
@@ -67,7 +68,8 @@ class FileReader(AbstractBufferedFile):
 class FileWriter(io.BufferedIOBase):
     """Writes one new object, and then gives it the file's name with one write to the service.
 
-    After an error of `write`, or an exception in its `with` block, it changes nothing.
+    After an error of `write`, or an exception in its `with` block, it changes nothing. In a
+    forked child it is closed, and leaves the object to the parent.
     """
 
     def __init__(self, file_system: AbstractFileSystem, store: ObjectStore, path: str, mode: str,
@@ -82,6 +84,11 @@ class FileWriter(io.BufferedIOBase):
         self._size = 0
         self._appended_version: int | None = None
         self._is_finished = False
+        self._owner_pid = os.getpid()
+
+    @property
+    def closed(self) -> bool:
+        return super().closed or os.getpid() != self._owner_pid
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         self.close() if exception_type is None else self.discard()
@@ -120,7 +127,7 @@ class FileWriter(io.BufferedIOBase):
     def commit(self) -> None:
         """Creates or replaces the file. An fsspec transaction calls it at its end."""
         self._close_object()
-        if self._is_finished:
+        if self._is_finished or os.getpid() != self._owner_pid:
             return
         self._is_finished = True
         locations, self._locations = self._locations, []
@@ -134,6 +141,8 @@ class FileWriter(io.BufferedIOBase):
 
     def discard(self) -> None:
         """Deletes the object, unless a file may have it."""
+        if os.getpid() != self._owner_pid:
+            return
         self._is_finished = True
         writer, self._writer = self._writer, None
         super().close()
@@ -154,6 +163,8 @@ class FileWriter(io.BufferedIOBase):
             raise
 
     def _close_object(self) -> None:
+        if self.closed:
+            return
         writer, self._writer = self._writer, None
         super().close()
         if writer is not None:

@@ -51,12 +51,12 @@ class _SyncingWriter:
         os.makedirs(self._changed_directories[0], exist_ok=True)
         self._file = open(path, "xb")
 
-    def write(self, data: bytes) -> int:
-        return self._file.write(data)
+    def write(self, data: bytes) -> None:
+        self._file.write(data)
+        self._file.flush()  # A forked child would write buffered bytes again when it exits.
 
     def close(self) -> None:
         with self._file:
-            self._file.flush()
             os.fsync(self._file.fileno())
         for directory in self._changed_directories:
             descriptor = os.open(directory, os.O_RDONLY)

@@ -118,6 +118,11 @@ void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
   }
 }
 
+void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {
+  const AddressedSlot slot(name_space, entry);
+  if (slot.has_addressed_entry()) RenameConflictingEntry(name_space, slot);
+}
+
 void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
                      bool may_rename_others) {
   int64_t ancestor_mtime_ns = attach.mtime_ns();

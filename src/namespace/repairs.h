@@ -14,6 +14,9 @@ Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddr
 void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry);
 void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 
+// Gives the entry the unused name NAME.recovered-N.
+void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
+
 // Unless `may_rename_others`, does nothing if an entry is in the way.
 void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
                      bool may_rename_others);

@@ -80,7 +80,6 @@ RepairPlan PlanIntentResolution(const PartitionGraph& graph, std::string_view on
       RIDGEWAY_COVER("recovery.only_copy_committed");
       pb::CommitIntents& commit = *plan.AddRepair(inventory.shard()).mutable_commit_intents();
       *commit.mutable_transaction() = intent.transaction();
-      commit.add_intent_ids(intent.intent_id());
     }
     plan.AddRepair(inventory.shard()).set_abort_transactions(true);
   }

@@ -170,6 +170,19 @@ def test_worker_processes_read_contents(file_system, directory, start_method):
         assert pool.map(file_system.cat_file, contents) == list(contents.values())
 
 
+@pytest.mark.parametrize("method_name", ["close", "discard"])
+def test_forked_child_leaves_an_open_file_to_its_parent(file_system, directory, method_name):
+    path = f"{directory}/file"
+    with file_system.open(path, "wb") as file:
+        file.write(b"before ")
+        child = multiprocessing.get_context("fork").Process(target=getattr(file, method_name))
+        child.start()
+        child.join()
+        assert child.exitcode == 0 and not file_system.exists(path)
+        file.write(b"after")
+    assert file_system.cat(path) == b"before after"
+
+
 def test_example_trains_from_parquet_files(cluster, directory, tmp_path):
     pytest.importorskip("pyarrow.dataset")
     result = subprocess.run(

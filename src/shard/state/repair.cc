@@ -39,6 +39,28 @@ void CommitIntents(ShardState& state, const pb::CommitIntents& commit) {
   ApplyResolve(state, resolve);
 }
 
+void KeepReplacedFile(Namespace& name_space, std::string_view path) {
+  EntrySlot slot;
+  name_space.FindEntry(path, slot);
+  if (!slot.exists || slot.is_directory() || IsBugInjected("recovery_replaces_file")) return;
+  pb::EntryAddress address;
+  address.set_directory_id(slot.parent.partition->directory_id);
+  *address.mutable_relative_path() = GetRelativePath(path, slot.parent.partition->prefix);
+  address.set_id(slot.entry.attributes.id);
+  RenameEntryAt(name_space, address);
+}
+
+void CommitWithoutRecord(ShardState& state, pb::CommitIntents commit) {
+  const pb::Intent* last = nullptr;
+  for (const pb::Intent* intent : state.intents.FindByTransaction(commit.transaction())) {
+    if ((intent->has_staged() || intent->has_destination()) && HasAllChunks(*intent)) last = intent;
+  }
+  if (last == nullptr) return;
+  if (last->has_destination()) KeepReplacedFile(state.name_space, last->destination().path());
+  commit.add_intent_ids(last->id());
+  CommitIntents(state, commit);
+}
+
 // Other shards abort their intents when this one is online and reports no record.
 void AbortTransactions(ShardState& state) {
   while (!state.intents.intents().empty()) {
@@ -133,7 +155,9 @@ void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
   const bool is_offline = state.recovery.is_offline();
   switch (repair.kind_case()) {
     case pb::Repair::kCommitIntents:
-      return CommitIntents(state, repair.commit_intents());
+      return repair.commit_intents().intent_ids().empty()
+                 ? CommitWithoutRecord(state, repair.commit_intents())
+                 : CommitIntents(state, repair.commit_intents());
     case pb::Repair::kAttachDirectory:
       return AttachDirectory(state.name_space, repair.attach_directory(), is_offline);
     case pb::Repair::kUpdateHints:

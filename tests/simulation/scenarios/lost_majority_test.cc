@@ -201,6 +201,22 @@ TEST_F(LostMajorityTest, CommittedRenameReachesItsDestination) {
   EXPECT_THAT(Walk("/"), ElementsAre("/lost", "/other", "/other/file"));
 }
 
+// The survivor cannot tell this from an aborted rename whose source was then deleted.
+TEST_F(LostMajorityTest, RenameWithoutARecordKeepsTheFileThatItReplaces) {
+  Create("/lost/file");
+  Create("/other/file");
+  const EntryId replaced_id = GetId("/lost/file");
+  const Future rename = StartRename("/other/file", "/lost/file", /*replace=*/true);
+  WaitForState(lost_, [](const ShardState& state) { return state.intents.has_locks(); });
+  simulator().GetNetwork().Isolate(cluster().GetMachine(survivor_index_).GetAddress());
+  EXPECT_EQ(Wait(rename), ErrorCode::kOk);
+  StopSurvivor();
+  simulator().GetNetwork().Heal();
+  LoseMajorityAndRecover();
+  EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/file", "/lost/file.recovered-1"));
+  EXPECT_EQ(GetId("/lost/file.recovered-1"), replaced_id);
+}
+
 TEST(LostCoordinatorTest, RenameThatOnlyOneParticipantCommittedFollowsItsDestination) {
   for (const bool has_destination_committed : {false, true}) {
     LostMajorityScenario test;
