@@ -130,7 +130,8 @@ NodeOptions SimulatedCluster::CreateNodeOptions(size_t index, Process& process) 
       .generate_ticket_secret =
           [&process] { return fmt::format("{:032x}", process.GetLoop().GenerateRandom()); },
       .on_fatal_error =
-          [this, index, &process](const Status& error) {
+          [this, index, &process, has_exited = std::make_shared<bool>()](const Status& error) {
+            if (std::exchange(*has_exited, true)) return;  // A real process exits at the first.
             fatal_errors_.push_back(error);
             ScheduleExit(index, process);
           }};
