@@ -53,3 +53,28 @@ With 25,000 clients, one timeout for each is 0.6% of a window's lookups, which l
 a write, so they returned to a dead one every 5 s. Reports and leaders in the read plans cut `not_leader` replies from 15,554 to 4,070 and attempts
 from 1.024 to 1.012, over a pause and a partition at 260,000/s. Steal time hid any effect on latency there. A stall of 25 ms took a healthy node out of
 use for 5 s, so a node now withdraws the report about itself.
+
+## Hedges and relays near capacity
+
+On an idle host with 16 nodes, the start of `peak` at 600,000/s still had a lookup p99 of 55 to 300 ms, against 1.6 to 4.7 at 0d4e733. The
+generators were 35 ms late, which 0d4e733 never was. A hedge slack of 10 ms instead of 3 did not end that. The variants below have that slack. They
+ran for 10 s each, which holds two cycles, in random order on one cluster, and three times. Steal was at most 0.9 s, but 2.3 s in one run.
+
+| Variant | Lookup p99 ms | Attempts |
+| --- | --- | --- |
+| Three saved hedges; at most five slow nodes | 629, 317, 63 | 1.021 to 1.045 |
+| Eight slow nodes | 570, 192, 17 | 1.016 to 1.036 |
+| One saved hedge | 342, 103, 16 | 1.008 to 1.013 |
+| Both | 254, 28, 74 | 1.008 to 1.017 |
+| Both, and no read plans | 46, 62, 7.1 | 1.004 to 1.010 |
+| **Both, and plans without relays** | 59, 26, 13 | 1.005 to 1.008 |
+| Eight slow nodes, and no hedges | 57, 14, 13 | 1.001 |
+
+A budget of 2% is small, but 25,000 clients with three tokens each add a fifth to the load for half a second. And 12% of all lookups were relayed, in
+batches of 3.4, at 10 µs extra each; a read at a follower costs 2 µs extra. So on a fast network, relays now start only above one node's capacity.
+
+## Timeouts after a stall of the client
+
+On 142 servers, a few lookups took 1.0 to 1.3 s. I suspected send intervals, but the logs showed none above 190 ms. A trace in the clients showed the
+cause: a generator's host stalled for about 400 ms and dropped datagrams, and the late replies raised the RFC 6298 deviation. The next lost attempt then waited
+650 to 900 ms. A timeout is now at most the mean round trip plus the 200 ms after which a node drops a request.

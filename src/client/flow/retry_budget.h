@@ -14,21 +14,17 @@ class RetryBudget {
   // Of a lookup or a write that is not the first of its frame.
   static constexpr float kSharedFrameCost = 0.125F;
 
-  // Each answered attempt earns `ratio` times its cost.
-  RetryBudget(float capacity, float ratio)
-      : capacity_(capacity), ratio_(ratio), tokens_(capacity) {}
-
   // Returns true if the balance exceeds `reserved_share` of the capacity.
   bool HasTokens(TimePoint now, float reserved_share = 0) {
     OnAttemptAnswered(static_cast<float>(ToSeconds(now - refilled_at_)) * kIdleFramesPerSecond);
     refilled_at_ = now;
-    return tokens_ > capacity_ * reserved_share;
+    return tokens_ > kCapacity * reserved_share;
   }
 
   // The balance may become negative.
   void Withdraw(float cost) { tokens_ -= cost; }
-  void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, capacity_); }
-  void OnAttemptAnswered(float cost) { Deposit(cost * ratio_); }
+  void Deposit(float tokens) { tokens_ = std::min(tokens_ + tokens, kCapacity); }
+  void OnAttemptAnswered(float cost) { Deposit(cost * kRatio); }
 
   void Drain(TimePoint now) {
     tokens_ = 0;
@@ -36,12 +32,12 @@ class RetryBudget {
   }
 
  private:
+  static constexpr float kCapacity = 20;
+  static constexpr float kRatio = 0.1F;  // Of its cost, which an answered attempt earns.
   // Time earns as much as this rate of answered frames.
   static constexpr float kIdleFramesPerSecond = 5;
 
-  float capacity_;
-  float ratio_;
-  float tokens_;
+  float tokens_ = kCapacity;
   TimePoint refilled_at_;
 };
 

@@ -209,8 +209,12 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
 }
 
 bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
-  // The reserve is one frame, so a drained budget allows no hedge.
-  if (!hedge_budget_.HasTokens(now, /*reserved_share=*/0.25F) ||
+  // One token admits the hedges of a shard until the suspected node answers.
+  const Call::Binding& binding = call.binding;
+  const bool joins_hedge =
+      binding.timeout_count > 1 || GetHealth(call, binding.node, now) == NodeHealth::kSuspected ||
+      GetHealth(call, binding.channel->replicas.GetLeader(), now) == NodeHealth::kSuspected;
+  if ((!hedge_budget_.HasToken(now) && !joins_hedge) ||
       GetHealth(call, ChooseRetryNode(call, /*random=*/0, now), now) != NodeHealth::kHealthy) {
     return false;
   }
@@ -231,7 +235,7 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
   const bool is_last_attempt = reply.request_id == CallPool::GetRequestId(call);
   if (is_last_attempt) {
     budget_.OnAttemptAnswered(binding.cost);
-    hedge_budget_.OnAttemptAnswered(binding.cost);
+    hedge_budget_.OnAttemptAnswered(binding.cost, now);
     // At an overloaded shard, even a retry that succeeds displaces another request.
     if (binding.earns_refund && reply.send_interval_us == 0) budget_.Deposit(binding.cost);
   }

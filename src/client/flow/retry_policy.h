@@ -5,6 +5,7 @@
 
 #include "client/calls/shard_channel.h"
 #include "client/flow/circuit_breakers.h"
+#include "client/flow/hedge_budget.h"
 #include "client/flow/retry_budget.h"
 #include "client/flow/round_trip_estimator.h"
 #include "client/flow/slow_nodes.h"
@@ -119,10 +120,8 @@ class RetryPolicy {
 
   EventLoop& loop_;
   std::array<RoundTripEstimator, kRequestClassCount> round_trips_;
-  RetryBudget budget_{/*capacity=*/20, /*ratio=*/0.1F};  // For retries and probes.
-  // Most hedges are unnecessary, and all clients hedge when a busy cluster has a short queue. So
-  // they get no refund, and none of the tokens that a lost request needs.
-  RetryBudget hedge_budget_{/*capacity=*/4, /*ratio=*/0.02F};
+  RetryBudget budget_;  // For retries and probes.
+  HedgeBudget hedge_budget_;
   CircuitBreakers breakers_;
   SlowNodes slow_nodes_;
   size_t node_count_ = 0;

@@ -27,12 +27,12 @@ class SlowNodes {
     if (suspended_frame_count_ > 0 && --suspended_frame_count_ == 0) entries_ = {};
   }
 
-  // If more than a third of the cluster's `node_count` nodes are slow, the overload is general, and
+  // If more than half of the cluster's `node_count` nodes are slow, the overload is general, and
   // avoiding nodes would only move the queues from one to another. No node then counts as slow for
   // the next frames, which suffice to detect that again.
   void AddNode(const Address& node, size_t node_count, TimePoint now, Duration lifetime) {
     const std::span entries(entries_.data(),
-                            std::clamp<size_t>(node_count / 3, 1, entries_.size()));
+                            std::clamp<size_t>(node_count / 2, 1, entries_.size()));
     const uint32_t node_hash = HashNode(node);
     auto entry = std::ranges::find(entries, node_hash, &Entry::node_hash);
     if (entry == entries.end()) {

@@ -311,7 +311,8 @@ void HotShardMonitor::ReviewPlan(ShardId shard, ShardLoad& load, HotState& hot, 
     return publisher_.WithdrawPlan(shard);
   }
   const bool has_shrunk = peak_rate * kReplanFactor < hot.planned_rate;
-  if (ExcludeSilentTargets(load, hot, now) || has_shrunk ||
+  const bool needs_relays = has_long_queue && !std::exchange(hot.has_needed_relays, true);
+  if (ExcludeSilentTargets(load, hot, now) || needs_relays || has_shrunk ||
       now >= hot.published_at + ReadPlan::kLifetime / 3) {
     PublishPlan(shard, hot, std::max(peak_rate, hot.planned_rate / 2), now);
   }
@@ -339,6 +340,12 @@ void HotShardMonitor::PublishPlan(ShardId shard, HotState& hot, double read_rate
       std::max(read_rate / std::max(shards_[shard].total_read_rate, 1.0), 1.0);
   demand.spare_rate_per_node *= assumed_factor;
   demand.min_rate_per_relay *= assumed_factor;
+  // A short round trip makes batches so small that a relayed read costs five times as much extra
+  // CPU time as one at a follower. So the replicas first get up to one node's capacity of further
+  // reads.
+  if (hot_read_rate_ == 0 && !is_network_slow_ && !hot.has_needed_relays) {
+    demand.max_rate_per_follower = assumed_factor * capacity_ / 3;
+  }
   hot.targets =
       publisher_.PublishPlan(shard, demand, excluded_nodes,
                              peers_.FindLoadedNodes(normal_rate_ + demand.rate_per_node / 2));

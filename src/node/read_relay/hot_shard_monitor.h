@@ -41,7 +41,8 @@ class HotShardMonitor {
   // A shard that this node leads, while it is hot.
   struct HotState {
     double planned_rate = 0;
-    double peak_rate = 0;  // Since `reviewed_at`.
+    double peak_rate = 0;            // Since `reviewed_at`.
+    bool has_needed_relays = false;  // A review has found a long queue despite the plan.
     TimePoint published_at;
     TimePoint reviewed_at;
     std::vector<NodeId> targets;
