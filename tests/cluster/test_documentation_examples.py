@@ -123,8 +123,10 @@ def test_garbage_queue_section(create_cluster):
     assert "86400 s" in run_shell(page.get_code("sh", "The garbage queue"), cluster)
     cluster.run("rm", "/datasets/train/shard-0.tar")
     collector = [sys.executable, "-c", *page.get_code("python", "The garbage queue")]
-    assert run_code(collector, cluster, cluster.directory) == ""
+    cluster.run("garbage", "disable")
     cluster.run("garbage", "enable")
+    assert run_code(collector, cluster, cluster.directory) == ""
+    cluster.run("garbage", "enable", "--delay", 0)
     assert run_code(collector, cluster, cluster.directory) == "free 17 991\n"
 
 

@@ -11,7 +11,7 @@ namespace ridgeway {
 namespace {
 
 struct GarbageArguments {
-  uint64_t delay_s = 0;
+  std::optional<uint64_t> delay_s;
   std::string reason;
 };
 
@@ -92,7 +92,7 @@ void AddGarbageCommands(Command& root) {
   Command garbage = root.AddGroup("garbage", "The queue of locations that no file has any more");
   garbage.AddCommand("enable", "Queue each released location for a collector", arguments, RunEnable)
       .AddInteger<uint64_t>("--delay", arguments->delay_s,
-                            "Seconds for which a location is held back; default: 0",
+                            "Seconds for which a location is held back; default: as before, or 0",
                             Presence::kOptional, {0, kMaxGarbageDelaySeconds});
   garbage.AddCommand("disable", "Queue no further locations; the queued ones stay", arguments,
                      RunDisable);

@@ -194,7 +194,7 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   *reply.mutable_header() = queue().header();
   reply.mutable_header()->clear_timestamps();
   reply.set_has_unqueued_trees(name_space.store().HasReleasedGarbage());
-  reply.set_has_partitions(name_space.partitions().size() > 0);
+  reply.set_has_partitions(name_space.partitions().size() > 0 || name_space.HasTrash());
   reply.set_max_known_shard(FindMaxKnownShard(context_));
   reply.set_is_waiting_for_voter(IsVoterOverdue());
   return reply;
