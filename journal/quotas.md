@@ -51,5 +51,8 @@ Six nodes on a host with a load average of 40, so the times are upper bounds.
 | `peak` at 250,000/s on 8 real-time nodes: server CPU without quotas; with 116 nested ones, the root included | 24.8 and 25.2 µs; 24.9 and 26.9 µs |
 | `quota set` on 3,034 new directories, 64 at a time | 3.8 s |
 
+A review found that a team's usual `rm -r` and `mkdir` of its own directory ended the quota silently. The coordinator now aborts such a transaction unless the
+client may write the parent. The participant that has the limits reports them in its vote, so nothing more is logged.
+
 Wrong guess: that refusing quotas at 3,072 partitions left enough room. The home directories of one parent all start on one shard, which then passed the balancer's
 limit of 2,048, and a restore would have failed the same way. From 1,024 partitions on, the directory now first migrates to a random shard.

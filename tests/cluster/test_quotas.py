@@ -99,6 +99,27 @@ def test_a_team_reads_its_quota_but_cannot_change_it(cluster, client, directory,
                 operation()
 
 
+def test_a_team_cannot_replace_its_directory_with_one_without_a_quota(cluster, client, directory,
+                                                                      tmp_path):
+    limited, scratch = f"{directory}/limited", f"{directory}/scratch"
+    for path in (f"{limited}/nested", f"{scratch}/empty"):
+        client.mkdir(path, parents=True)
+    for path in (limited, f"{limited}/nested"):
+        client.set_quota(path, entries=5)
+    config = cluster.issue_config(tmp_path, "team", "--write", limited, "--write", scratch)
+    with ridgeway.Client(config) as team:
+        team.remove_tree(f"{limited}/nested")
+        for operation in (lambda: team.remove_tree(limited), lambda: team.rmdir(limited),
+                          lambda: team.remove_tree(limited, permanent=True),
+                          lambda: team.rename(limited, f"{scratch}/moved"),
+                          lambda: team.rename(f"{scratch}/empty", limited, replace=True)):
+            with pytest.raises(PermissionError):
+                operation()
+        assert team.get_quota(limited).entry_limit == 5
+        client.clear_quota(limited)
+        team.remove_tree(limited)
+
+
 def test_quotas_survive_a_restart_and_a_restore(create_cluster, tmp_path):
     source, destination = create_cluster(), create_cluster(node_count=1)
     with ridgeway.Client(source.config_path) as client:

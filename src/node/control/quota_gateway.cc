@@ -37,6 +37,17 @@ Result<pb::ControlReply> ToControlReply(const Result<pb::ShardReply>& reply) {
   return result;
 }
 
+ShardId FindOwner(const ClusterView& cluster, std::string_view path) {
+  const std::optional<pb::Route> route = cluster.FindRoute({path, 0});
+  return route ? route->shard() : kFirstShard;
+}
+
+ShardId ChooseOtherShard(const ClusterView& cluster, std::string_view path, uint64_t random) {
+  const ShardId shard_count = cluster.GetShardCount();
+  if (shard_count <= 1) return kFirstShard;
+  return kFirstShard + (FindOwner(cluster, path) + random % (shard_count - 1)) % shard_count;
+}
+
 }  // namespace
 
 bool MayReadQuota(const Principal& principal, const pb::ControlRequest& request) {
@@ -56,7 +67,8 @@ void QuotaGateway::ServeRequest(const pb::QuotaRequest& request, Duration timeou
     auto retry = [*this, request, deadline, done = std::move(done)](const auto& migration) mutable {
       migration.ok() ? CallShard(request, deadline, std::move(done)) : done(migration.status());
     };
-    executor.Migrate(request.path(), kFirstShard + loop.GenerateRandom() % cluster.GetShardCount(),
+    executor.Migrate(request.path(),
+                     ChooseOtherShard(cluster, request.path(), loop.GenerateRandom()),
                      deadline - loop.Now(), std::move(retry));
   };
   CallShard(request, deadline, std::move(on_reply));
@@ -64,10 +76,9 @@ void QuotaGateway::ServeRequest(const pb::QuotaRequest& request, Duration timeou
 
 void QuotaGateway::CallShard(const pb::QuotaRequest& request, TimePoint deadline,
                              Callback done) const {
-  const std::optional<pb::Route> route = cluster.FindRoute({request.path(), 0});
   pb::ShardRequest call;
   *call.mutable_quota() = request;
-  caller.Call(route ? route->shard() : kFirstShard, call.SerializeAsString(), PeerPriority::kUrgent,
+  caller.Call(FindOwner(cluster, request.path()), call.SerializeAsString(), PeerPriority::kUrgent,
               std::max(deadline - loop.Now(), Duration::zero()),
               [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                 done(ToControlReply(ParseCallReply<pb::ShardReply>(bytes)));

@@ -332,6 +332,11 @@ void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
   }
 }
 
+const Principal* WriteService::FindPrincipal(uint64_t number) const {
+  const auto found = in_transaction_.find(number);
+  return found == in_transaction_.end() ? nullptr : &*found->second->origin.principal;
+}
+
 void WriteService::OnTransactionDecided(uint64_t number, const WriteResult& result) {
   const auto node = in_transaction_.extract(number);
   if (!node) return;

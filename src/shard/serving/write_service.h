@@ -44,6 +44,9 @@ class WriteService {
 
   void OnTransactionDecided(uint64_t number, const WriteResult& result);
 
+  // Returns null unless a client's write waits for the transaction `number`.
+  const Principal* FindPrincipal(uint64_t number) const;
+
   // Tells the clients of all unanswered writes to find the new leader.
   void RejectAll();
 

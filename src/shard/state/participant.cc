@@ -154,6 +154,10 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
   }
   CommandResult result;
   DescribeSubtree(state.name_space, subtree.prefix(), result.reply);
+  if (const Partition* root = state.name_space.partitions().FindByKey({subtree.prefix(), 0});
+      root != nullptr && root->prefix == subtree.prefix() && root->HasQuotaLimits()) {
+    *result.reply.mutable_quota() = root->DescribeQuota();
+  }
   return result;
 }
 

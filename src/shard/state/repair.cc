@@ -226,6 +226,7 @@ CommandResult ApplyRepair(ShardState& state, const pb::RepairRequest& request) {
   }
   if (is_offline) recovery.set_repair_count(recovery.repair_count() + 1);
   state.name_space.partitions().VisitBelow("/", InvalidateUsage);
+  state.name_space.partitions().VisitBelow(kTrashPath, InvalidateUsage);
   for (const pb::Repair& repair : request.repairs()) {
     if (!is_offline && HasConflict(state, repair, request.offline_shards())) {
       RIDGEWAY_COVER("recovery.repair_meets_conflict");

@@ -45,7 +45,8 @@ void Coordinator::StartWrite(uint64_t number, const Request& request, DecisionCa
   const pb::Intent& source_intent = context_.state.intents.intents().rbegin()->second;
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(
-                               context_, source_intent, request, delegator_, MakeDecideCallback())};
+                               context_, source_intent, request, writes_.FindPrincipal(number),
+                               delegator_, MakeDecideCallback())};
   transactions_.at(number).on_decided = std::move(on_decided);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "namespace/moved_entries.h"
+#include "protocol/quota_messages.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
@@ -42,12 +43,19 @@ pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::Sour
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context,
                                            const pb::Intent& source_intent, const Request& request,
-                                           SourceDelegator& delegator, DecideCallback decide)
+                                           const Principal* principal, SourceDelegator& delegator,
+                                           DecideCallback decide)
     : Preparation(context, source_intent.transaction(), std::move(decide)),
       delegator_(delegator),
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
+  for (const std::string_view path : {request.path, request.destination}) {
+    if (principal != nullptr && !path.empty() && !IsTrashPath(path) &&
+        !principal->Permits(GetParentPath(path), Access::kWrite)) {
+      protected_quota_paths_.emplace_back(path);
+    }
+  }
   const Namespace& name_space = context.state.name_space;
   EntrySlot source;
   name_space.FindEntry(request.path, source);
@@ -182,6 +190,12 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
                                           const pb::ShardReply& reply) {
   if (!AcceptVote(reply)) return;
   if (!subtree.is_probing) GetIntentIds(shard).push_back(reply.id());
+  if (HasLimit(reply.quota().limits()) &&
+      std::ranges::count(protected_quota_paths_, reply.quota().path()) > 0) {
+    RIDGEWAY_COVER("quota.removal_denied");
+    AcceptVote(CommandResult::FromError(ErrorCode::kPermissionDenied).reply);
+    return;
+  }
   subtree.discovery.AddReply(reply);
   if (!subtree.discovery.IsFinished()) return CallNewShards(subtree);
   if (std::exchange(subtree.is_probing, false)) {

@@ -16,8 +16,10 @@ class NamespacePreparation final : public Preparation {
   // A client's rename, rmdir or remove_tree, whose source intent is already applied. Prepares the
   // destination, and each partition below a delegated source or a replaced delegated directory.
   // A source directory that can be neither carried nor streamed is delegated first.
+  // `principal` is that of the client, or null for the shard's own write.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
-                       const Request& request, SourceDelegator& delegator, DecideCallback decide);
+                       const Request& request, const Principal* principal,
+                       SourceDelegator& delegator, DecideCallback decide);
 
   // A cut: locks the root on each shard.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
@@ -59,6 +61,9 @@ class NamespacePreparation final : public Preparation {
   std::list<Subtree> subtrees_;
   size_t open_step_count_ = 0;
   std::string replaced_entry_;
+  // The client may not write their parents. If it could remove such a directory with its quota, it
+  // could create one without.
+  std::vector<std::string> protected_quota_paths_;
   CallbackGuard guard_;
 };
 

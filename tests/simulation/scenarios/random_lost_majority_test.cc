@@ -152,7 +152,8 @@ TEST_P(RandomLostMajorityTest, RecoveryLeavesOneTreeWithAllEntriesOfTheOtherShar
       {}, [&] { workload_.Prepare([&](const Status& status) { is_prepared = status.ok(); }); });
   ASSERT_TRUE(simulator_.RunUntil([&] { return is_prepared; }, 30s));
   std::optional<RandomRepartitioner> repartitioner(std::in_place, simulator_, cluster_,
-                                                   random_.GenerateDuration(3ms, 20ms));
+                                                   random_.GenerateDuration(3ms, 20ms),
+                                                   /*sets_quotas=*/GetParam() % 3 == 0);
   LoseTwoNodes();
   IdsByPath expected_entries;
   if (random_.GenerateBool(0.7)) {
