@@ -106,3 +106,6 @@ and gain only from the level:
 
 **`create`** took 27.9 µs on 6 nodes, 12.8 of them in the kernel. **`lookup-batch`** took 1.65 µs a path there. Its cost grows with the number of
 shards, since a call of 256 paths sends at least one datagram to each. A **quiet lookup** took 0.38 ms. None of the three was changed.
+
+In the end, `peak` at 260,000/s on 8 nodes of a busy host took 25.5 and 24.9 µs, against 24.9 and 26.5 for 0d4e733, in alternating runs. The
+generators took 21.2 and 20.5, against 20.7 and 20.6. The builds are level within that noise.
