@@ -73,6 +73,12 @@ An underestimate is safe, because memory pressure is measured. A node that is em
 answer a create with a retryable refusal in place of `no_space`. The purge starts at 1% of free memory and not earlier: the resident size
 need not fall after a purge, so a wide margin could switch the trash off on a node that is far from full.
 
+## Many small trees
+
+On 3 local nodes, 100,000 trees of one file were created and removed in 7 s. They took 174 bytes each. `trash ls` took 0.5 s, a backup 1 s and
+`trash purge` 10 s. `find / --server` took 68 s with one walk for each tree, so it now walks each shard's trash as a whole, in 0.5 s. Below another
+path it still walks the matching trees one by one, at 0.7 ms each.
+
 ## A removal during a migration
 
 The destination must drop its copy of the tree. The existing effect for that assumes that the directory keys are never used again, but a

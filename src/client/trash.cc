@@ -85,19 +85,19 @@ Status MakeMissingTreeError(std::string_view id) {
                 fmt::format("the trash has no tree {}; it may have been restored or purged", id));
 }
 
-// Calls `use_tree` with the tree `id_text`, or `done` with an error.
-void FindTree(AsyncClient& client, std::string_view id_text, const StatusCallback& done,
-              const std::function<void(const TrashedTree&)>& use_tree) {
+// Calls `use_tree` with the tree `id_text` and `done`, or else `done` with an error.
+void FindTree(AsyncClient& client, std::string_view id_text, StatusCallback done,
+              const std::function<void(const TrashedTree&, const StatusCallback&)>& use_tree) {
   const std::optional<TrashId> id = ParseTrashId(id_text);
   if (!id) {
     return client.core().DeliverLater(
-        done, MakeArgumentError("{} is not a trash id, which has the form SHARD-NUMBER",
-                                QuoteExcerpt(id_text)));
+        std::move(done), MakeArgumentError("{} is not a trash id, which has the form SHARD-NUMBER",
+                                           QuoteExcerpt(id_text)));
   }
   const auto on_listed = [=, id_text = std::string(id_text)](const Result<TreeList>& trees) {
     if (trees.code() == ErrorCode::kNotFound) return done(MakeMissingTreeError(id_text));
     if (!trees.ok()) return done(trees.status());
-    if (!trees->empty()) return use_tree(trees->front());
+    if (!trees->empty()) return use_tree(trees->front(), done);
     done(Status(ErrorCode::kPermissionDenied,
                 fmt::format("the credentials grant no access to the tree {}", id_text)));
   };
@@ -123,20 +123,22 @@ void AsyncClient::ListTrash(ResultCallback<TreeList> done) {
 
 void AsyncClient::RestoreTrash(std::string_view id, const RestoreOptions& options,
                                StatusCallback done) {
-  FindTree(*this, id, done, [this, options, done](const TrashedTree& tree) {
-    const std::string destination = options.destination.value_or(tree.path);
-    Rename(tree.trash_path, destination, {}, [done, destination](const auto& replaced) {
-      if (replaced.code() != ErrorCode::kNotFound) return done(replaced.status());
-      done(Status(ErrorCode::kNotFound,
-                  fmt::format("cannot restore to {}: its parent does not exist, or the tree has "
-                              "just left the trash",
-                              QuoteText(destination))));
-    });
-  });
+  FindTree(*this, id, std::move(done),
+           [this, options](const TrashedTree& tree, const StatusCallback& done) {
+             const std::string destination = options.destination.value_or(tree.path);
+             Rename(tree.trash_path, destination, {}, [done, destination](const auto& replaced) {
+               if (replaced.code() != ErrorCode::kNotFound) return done(replaced.status());
+               done(Status(
+                   ErrorCode::kNotFound,
+                   fmt::format("cannot restore to {}: its parent does not exist, or the tree has "
+                               "just left the trash",
+                               QuoteText(destination))));
+             });
+           });
 }
 
 void AsyncClient::PurgeTrash(std::string_view id, StatusCallback done) {
-  FindTree(*this, id, done, [this, done](const TrashedTree& tree) {
+  FindTree(*this, id, std::move(done), [this](const TrashedTree& tree, const StatusCallback& done) {
     RemoveTree(tree.trash_path, {.permanent = true}, done);
   });
 }

@@ -74,19 +74,23 @@ void TrashLimiter::SelectByPartitionCount(const Replica& replica) {
 void TrashLimiter::SelectByMemory(const std::vector<Replica*>& replicas, uint64_t max_bytes,
                                   std::string_view reason) {
   uint64_t total_bytes = 0;
-  std::vector<std::ranges::subrange<TrashIndex::TreeMap::const_iterator>> queues;
+  struct Queue {
+    TrashIndex::TreeMap::const_iterator next;
+    TrashIndex::TreeMap::const_iterator end;
+  };
+  std::vector<Queue> queues;
   for (const Replica* replica : replicas) {
     const TrashIndex& index = replica->trash_index();
     total_bytes += index.total().memory_bytes;
-    if (!index.trees().empty()) queues.emplace_back(index.trees().begin(), index.trees().end());
+    if (!index.trees().empty()) queues.push_back({index.trees().begin(), index.trees().end()});
   }
   for (size_t count = 0; count < kMaxSelectedCount && total_bytes > max_bytes; ++count) {
     RIDGEWAY_COVER("trash.over_memory_limit");
     const auto oldest =
-        std::ranges::min_element(queues, {}, [](const auto& queue) { return queue.front().first; });
-    SelectTree(oldest->front().first, reason);
-    total_bytes -= oldest->front().second.memory_bytes;
-    if (oldest->advance(1).empty()) queues.erase(oldest);
+        std::ranges::min_element(queues, {}, [](const auto& queue) { return queue.next->first; });
+    SelectTree(oldest->next->first, reason);
+    total_bytes -= oldest->next->second.memory_bytes;
+    if (++oldest->next == oldest->end) queues.erase(oldest);
   }
 }
 

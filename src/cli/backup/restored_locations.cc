@@ -48,11 +48,15 @@ void RestoredLocations::Sort() {
   std::ranges::sort(path_hashes_);
 }
 
-auto RestoredLocations::FindOwners(const Location& location) const
-    -> std::ranges::subrange<std::deque<Owner>::const_iterator> {
-  return std::ranges::equal_range(
-      owners_, std::pair(location.object, location.server), {},
-      [](const Owner& owner) { return std::pair(owner.object, owner.server); });
+bool RestoredLocations::HasOwner(const Location& location,
+                                 absl::FunctionRef<bool(uint64_t)> matches) const {
+  for (auto owner = std::ranges::lower_bound(owners_, Owner{location.object, location.server});
+       owner != owners_.end() && owner->object == location.object &&
+       owner->server == location.server;
+       ++owner) {
+    if (matches(owner->path_hash)) return true;
+  }
+  return false;
 }
 
 Status RestoredLocations::ObserveNamespace(Session& session) {
@@ -69,16 +73,16 @@ Status RestoredLocations::ObserveEntry(std::string_view path, const Entry& entry
         HashAttributes(entry.size, entry.mtime_ns, entry.locations);
   }
   for (const Location& location : entry.locations) {
-    for (const Owner& owner : FindOwners(location)) {
-      if (owner.path_hash != path_hash) return MakeOwnerError(location, path);
+    if (HasOwner(location, [&](uint64_t owner_hash) { return owner_hash != path_hash; })) {
+      return MakeOwnerError(location, path);
     }
   }
   return Status();
 }
 
 bool RestoredLocations::IsRestored(const Location& location) const {
-  return std::ranges::any_of(FindOwners(location), [&](const Owner& owner) {
-    return !observed_attribute_hashes_.contains(owner.path_hash);
+  return HasOwner(location, [&](uint64_t path_hash) {
+    return !observed_attribute_hashes_.contains(path_hash);
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -41,8 +42,8 @@ class RestoredLocations {
     auto operator<=>(const Owner&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
-  std::ranges::subrange<std::deque<Owner>::const_iterator> FindOwners(
-      const Location& location) const;
+  // Returns true if `matches` accepts the path hash of a file that has `location`.
+  bool HasOwner(const Location& location, absl::FunctionRef<bool(uint64_t)> matches) const;
 
   // A vector would need three times the memory while it grows.
   std::deque<Owner> owners_;

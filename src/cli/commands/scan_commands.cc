@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/path.h"
+#include "base/trash_path.h"
 #include "cli/commands/commands.h"
 #include "cli/concurrent_calls.h"
 #include "cli/json_string.h"
@@ -52,16 +54,29 @@ Status PrintScan(Scan& scan, std::string_view directory, EntryFormatter format_e
   }
 }
 
+// Returns the directories in the trash that hold what was below `path`.
+std::set<std::string> FindTrashScanRoots(const std::vector<TrashedTree>& trees,
+                                         std::string_view path) {
+  std::set<std::string> roots;
+  for (const TrashedTree& tree : trees) {
+    if (IsRootPath(path)) {
+      // One walk covers all trees of a shard.
+      roots.emplace(ParseTrashPath(tree.trash_path).value().root_path);
+    } else if (HasPathPrefix(path, tree.path)) {
+      roots.insert(JoinPath(tree.trash_path, GetRelativePath(path, tree.path)));
+    } else if (HasPathPrefix(tree.path, path)) {
+      roots.insert(tree.trash_path);
+    }
+  }
+  return roots;
+}
+
 // Prints the files in the trash that were below `path`. Their data is needed as long as they can be
 // restored.
 Status PrintTrashedFiles(Client& client, std::string_view path, const WalkOptions& options,
                          EntryFormatter format_entry) {
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
-  for (const TrashedTree& tree : trees) {
-    const bool is_part = HasPathPrefix(path, tree.path);
-    if (!is_part && !HasPathPrefix(tree.path, path)) continue;
-    const std::string root =
-        JoinPath(tree.trash_path, is_part ? GetRelativePath(path, tree.path) : "");
+  for (const std::string& root : FindTrashScanRoots(trees, path)) {
     const Status status = PrintScan(*client.Walk(root, options), "", format_entry);
     if (status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory)
       continue;
