@@ -41,7 +41,7 @@ class IsolationWorkload : public Workload {
     const auto fault = static_cast<IsolationFault>(
         std::ranges::find(kIsolationFaultNames, options_.fault) - kIsolationFaultNames.begin());
     const FaultDomain domain(status, target, fault);
-    AddTraffic(status, domain);
+    if (GetTrafficShare() > 0) AddTraffic(status, domain);
     if (fault == IsolationFault::kOverload) return AddOverload(target.id());
     if (generator_.client_range().begin != 0) return Status();
     RIDGEWAY_ASSIGN_OR_RETURN(pids, domain.FindProcesses());
@@ -74,6 +74,26 @@ class IsolationWorkload : public Workload {
 
   using Directories = std::vector<uint32_t>;
 
+  // The overload of a shard comes from the last three fifths of the clients, and so from other
+  // processes. Otherwise the generator's own lateness would count for the other shards.
+  IndexRange GetOverloadClients() const {
+    return {options_.client_count * 2 / 5, options_.client_count};
+  }
+
+  // Returns the part of `clients` that this process has.
+  double GetShare(IndexRange clients) const {
+    const IndexRange own = generator_.client_range();
+    const uint64_t count = std::clamp(own.end, clients.begin, clients.end) -
+                           std::clamp(own.begin, clients.begin, clients.end);
+    return static_cast<double>(count) / static_cast<double>(clients.size());
+  }
+
+  double GetTrafficShare() const {
+    if (options_.fault != "overload" || options_.target == "controller")
+      return generator_.GetRateShare(1);
+    return GetShare({0, std::max<uint64_t>(GetOverloadClients().begin, 1)});
+  }
+
   Result<pb::LocateReply> LocatePath(std::string_view path) {
     pb::ControlRequest request;
     request.mutable_locate()->set_path(std::string(path));
@@ -105,7 +125,7 @@ class IsolationWorkload : public Workload {
     return MakeArgumentError("only the root's shard has directories; use more --entries");
   }
 
-  // Every shard gets the same rate, from all clients.
+  // Every shard gets the same rate.
   void AddTraffic(const pb::StatusReply& status, const FaultDomain& domain) {
     Schedule& schedule = generator_.schedule();
     const Period run{0s, generator_.plan().duration()};
@@ -117,7 +137,7 @@ class IsolationWorkload : public Workload {
       const TrafficClass traffic_class = domain.ClassifyShard(shard);
       ClassTraffic& traffic =
           traffic_.try_emplace(traffic_class, generator_, model_, traffic_class).first->second;
-      schedule.AddPoisson(run, generator_.GetRateShare(options_.rate / shard_count),
+      schedule.AddPoisson(run, GetTrafficShare() * options_.rate / shard_count,
                           [this, &directories, &traffic](Duration time) {
                             SendRequest(traffic, GenerateFile(directories), time);
                           });
@@ -126,7 +146,7 @@ class IsolationWorkload : public Workload {
       const double new_client_rate =
           std::min(kNewClientsPerSecond,
                    static_cast<double>(options_.client_count) / options_.duration_s / 2);
-      schedule.AddPoisson(run, generator_.GetRateShare(new_client_rate / shard_count),
+      schedule.AddPoisson(run, GetTrafficShare() * new_client_rate / shard_count,
                           [this, &directories](Duration time) {
                             new_client_reads_.LookUpFile(generator_.clients().AddExtraClient(),
                                                          GenerateFile(directories), time);
@@ -152,8 +172,10 @@ class IsolationWorkload : public Workload {
     if (found == directories_by_shard_.end()) {
       return MakeArgumentError("shard {} has no directory of the namespace", target);
     }
+    const double share = GetShare(GetOverloadClients());
+    if (share == 0) return Status();
     generator_.schedule().AddPoisson(
-        fault_period_, generator_.GetRateShare(GetIsolationOverloadRate(options_)),
+        fault_period_, share * GetIsolationOverloadRate(options_),
         [this, file = FilePosition{found->second.front(), 0}](Duration time) {
           overload_reads_.LookUpFile(generator_.GenerateClient(), file, time);
         });

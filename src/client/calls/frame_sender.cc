@@ -22,6 +22,9 @@ constexpr size_t kRequestOverheadBytes = 64;
 // Up to this many requests cost a node less than their datagram does.
 constexpr size_t kMaxSmallFrameCallCount = 8;
 
+// So a backlog of lookups drains at twice the rate of new ones, which a busy client can afford.
+constexpr size_t kBacklogCallsPerFrame = 2;
+
 // How long a refused write keeps its issue time, which is its priority in lock conflicts.
 constexpr int64_t kMaxInheritedAgeUs = 5'000'000;
 
@@ -54,10 +57,11 @@ bool CanDefer(const Call& call) {
 void DeferCall(Call& call, SendQueue& queue) {
   RIDGEWAY_COVER("client.defers_overdue_call");
   call.queue_hook.unlink();
+  queue.is_backlog_held &= call.is_deferred;  // The hold is not for calls after the outage.
   call.is_deferred = call.binding.needs_token = true;
   CallQueue& calls = queue.overdue_calls;
   if (calls.empty() && !queue.overdue_window.IsInUse() && !call.IsNextPage())
-    queue.overdue_window.Restart(0);
+    queue.overdue_window.Reset();
   ReleaseSlot(call, queue);
   const bool has_begun = call.binding.attempt_count > 0 || call.IsNextPage();
   calls.insert(has_begun ? calls.begin() : calls.end(), call);
@@ -103,24 +107,37 @@ void FrameSender::EnqueueCall(Call& call) {
   RequestFlush(*binding.channel, call.GetRequestClass());
 }
 
-// All clients return from an outage together, so each window opens at a random time. Half of the
-// remaining timeout is left for retries. A client that was blocked on its calls sends them at once.
+// All clients return from an outage together, so a backlog at first only shares the frames of new
+// calls. Its calls may age by a random part of their remaining timeout, which leaves at least a
+// third for retries. A client that was blocked on its calls sends them at once.
 void FrameSender::Resume(Duration arrival_period) {
   is_paused_ = false;
-  const TimePoint now = loop_.Now();
+  const TimePoint now = resumed_at_ = loop_.Now();
   VisitBlockedQueues([&](SendQueue& queue) {
     RequestFlush(queue);
     // Later calls may have started after the network returned.
     DeferOldCalls(queue, queue.unsent_calls, now - kMaxOutageProbeInterval);
     if (queue.overdue_calls.empty()) return;
-    queue.overdue_window.Restart(0);
-    const TimePoint deadline = queue.overdue_calls.front().progress.started_at + call_timeout_;
-    const Duration max_delay = std::max(std::min(arrival_period, (deadline - now) / 2), 0ns);
-    loop_.StartTimer(loop_.GenerateDuration(max_delay), guard_.Wrap([this, &queue] {
-      queue.overdue_window.Restart(1);
-      RequestFlush(queue);
-    }));
+    queue.is_backlog_held = true;
+    const Duration age = now - queue.overdue_calls.front().progress.started_at;
+    const Duration max_delay =
+        std::max(std::min(arrival_period, (call_timeout_ - age) * 2 / 3), 0ns);
+    ReleaseBacklogAtAge(queue, age + max_delay / 2 + loop_.GenerateDuration(max_delay / 2));
   });
+}
+
+void FrameSender::ReleaseBacklogAtAge(SendQueue& queue, Duration max_age) {
+  if (queue.overdue_calls.empty()) queue.is_backlog_held = false;
+  if (!queue.is_backlog_held) return;
+  const Duration delay = queue.overdue_calls.front().progress.started_at + max_age - loop_.Now();
+  if (delay > Duration::zero()) {
+    loop_.StartTimer(delay,
+                     guard_.Wrap([this, &queue, max_age] { ReleaseBacklogAtAge(queue, max_age); }));
+    return;
+  }
+  queue.is_backlog_held = false;
+  queue.overdue_window.Open();
+  RequestFlush(queue);
 }
 
 void FrameSender::RequestFlush(SendQueue& queue) {
@@ -200,8 +217,9 @@ void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
     ScheduleFlush(channel, request_class, send_at);
   } else {
     Flush flush{channel, request_class, queue, now};
-    // The wait for a send interval alone makes no call overdue.
-    DeferOldCalls(queue, queue.unsent_calls, now - Call::kOverdueAge - queue.send_interval);
+    // The wait for a send interval or for the last probe of an outage makes no call overdue.
+    const TimePoint started_before = now - Call::kOverdueAge - queue.send_interval;
+    if (resumed_at_ < started_before) DeferOldCalls(queue, queue.unsent_calls, started_before);
     SendFirstAttempts(flush);
     DeferOldCalls(queue, queue.retries, now - Call::kOverdueAge);
     SendRetries(flush);
@@ -234,11 +252,13 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
 }
 
 // A write costs its shard much more than its share of a frame, so it needs a send interval as its
-// limit, and must not be overdue.
-bool FrameSender::Flush::HasFreeRetries() const {
-  return call_count < kMaxSmallFrameCallCount &&
-         (request_class == RequestClass::kLookup ||
-          (queue.IsOverloaded(now) && !queue.retries.empty()));
+// limit.
+bool FrameSender::Flush::IsFreeRetry(const Call& call) const {
+  const bool is_lookup = request_class == RequestClass::kLookup;
+  if (queue.IsOverloaded(now))
+    return call_count < kMaxSmallFrameCallCount && (is_lookup || !call.is_deferred);
+  const bool was_refused = call.binding.attempt_count > 0 && call.binding.timeout_count == 0;
+  return is_lookup && !was_refused && call_count <= kBacklogCallsPerFrame;
 }
 
 // Retries use datagrams, in case the node has no room for another connection.
@@ -264,12 +284,13 @@ void FrameSender::SendRetries(Flush& flush) {
         fills_frame && node == flush.frame.node &&
         scheduler_.frame_buffer().size() + call.path.size() + kRequestOverheadBytes <=
             kMaxDatagramFrameBytes;
-    if (!binding.needs_token || (node == shared_node && flush.HasFreeRetries())) {
+    if (!binding.needs_token || (node == shared_node && flush.IsFreeRetry(call))) {
       AddAttempt(flush, call, {node, Delivery::kDatagram});
       continue;
     }
     if (!fits_frame) {
       const bool is_overdue = queue.retries.empty();
+      if (is_overdue && queue.is_backlog_held) return;
       has_window = is_overdue && !queue.overdue_window.IsFull();
       // Tokens only test whether a closed window can open.
       if (is_overdue && !has_window && queue.overdue_window.IsInUse()) return;

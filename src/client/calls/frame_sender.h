@@ -73,8 +73,8 @@ class FrameSender {
 
   // The state of one FlushQueue.
   struct Flush {
-    // Returns true if a retry that shares the frame of first attempts needs no token.
-    bool HasFreeRetries() const;
+    // Returns true if `call` may share the frame of the first attempts without a token.
+    bool IsFreeRetry(const Call& call) const;
 
     ShardChannel& channel;
     RequestClass request_class;
@@ -83,6 +83,9 @@ class FrameSender {
     Frame frame;  // Of the requests in the frame buffer.
     size_t call_count = 0;
   };
+
+  // Ends SendQueue::is_backlog_held when the first overdue call has reached `max_age`.
+  void ReleaseBacklogAtAge(SendQueue& queue, Duration max_age);
 
   void RequestFlush(SendQueue& queue);
   void SendCalls(ShardChannel& channel, RequestClass request_class);
@@ -111,6 +114,7 @@ class FrameSender {
   ClientStatistics& statistics_;
   const ClientId client_id_;
   uint64_t last_serial_;
+  TimePoint resumed_at_ = TimePoint::min();
   bool is_paused_ = false;
   bool is_forced_retry_scheduled_ = false;
   QueueList<&SendQueue::blocked_hook> blocked_queues_;

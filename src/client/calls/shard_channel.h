@@ -38,6 +38,7 @@ struct alignas(kCacheLineBytes) SendQueue {
   // Only a queue that cannot send all its calls uses these.
   TimePoint flush_at = TimePoint::max();  // Of the earliest timer.
   bool has_forced_retry = false;          // The next frame of retries needs no tokens.
+  bool is_backlog_held = false;           // Overdue calls only share the frames of new ones.
   CongestionWindow overdue_window;
   Call::ListHook blocked_hook;
   Call::ListHook token_wait_hook;

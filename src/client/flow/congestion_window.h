@@ -44,8 +44,10 @@ class CongestionWindow {
     decreased_at_ = now;
   }
 
-  void Restart(uint16_t size) {
-    size_ = size;
+  void Open() { size_ = std::max(size_, 1.0F); }
+
+  void Reset() {
+    size_ = min_size_;
     decreased_at_ = TimePoint::min();
   }
 

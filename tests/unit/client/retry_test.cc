@@ -249,10 +249,12 @@ TEST_F(ClientRetryTest, BacklogSharesTheFramesOfNewCalls) {
   network_.Isolate(client_machine_.GetAddress());
   OfferLookups(6s);
   network_.Heal();
+  OfferLookups(1s);
   const size_t previous_frame_count = cluster_.frame_count;
-  OfferLookups(2s);
-  EXPECT_EQ(success_count_, 400);
-  EXPECT_LT(cluster_.frame_count - previous_frame_count, 100 + 10);
+  EXPECT_LT(success_count_, 250);
+  OfferLookups(2800ms);
+  EXPECT_EQ(success_count_, 490);
+  EXPECT_LT(cluster_.frame_count - previous_frame_count, 140 + 10);
 }
 
 TEST_F(ClientRetryTest, CallThatStartsAfterAnOutageIsNotBacklog) {
