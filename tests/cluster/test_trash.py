@@ -227,6 +227,8 @@ def test_restore_gives_no_location_a_second_owner(create_cluster, tmp_path):
     cluster.run(*restore)
     cluster.run(*restore, "--merge")
     assert cluster.export_entries("/tree") == entries
+    cluster.run("garbage", "disable")
+    cluster.run(*restore, "--to", "/copy", expected_status=1)
     cluster.run("garbage", "enable", "--delay", 0)
     assert wait_until(lambda: client.read_garbage().locations, "a delivery") == [(8, 1)]
     assert "--accept-freed-data" in cluster.run("restore", tmp_path / "backup", "--path", "/file",

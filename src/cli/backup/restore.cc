@@ -105,12 +105,16 @@ Result<EntryCounts> ClaimLocations(Session& session, const std::string& file_pat
   RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable(session, metadata, accepts_freed_data));
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  const pb::GarbageSettings settings = GetNewestSettings(queues);
-  RIDGEWAY_ASSIGN_OR_RETURN(
-      counts, VerifyBackup(file_path, scope, settings.version() == 0 ? nullptr : &locations));
+  // A disabled queue still delivers its backlog.
+  const bool may_deliver = std::ranges::any_of(queues, [](const pb::GarbageReply& queue) {
+    return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
+           queue.has_unqueued_trees();
+  });
+  RIDGEWAY_ASSIGN_OR_RETURN(counts,
+                            VerifyBackup(file_path, scope, may_deliver ? &locations : nullptr));
   locations.Sort();
-  RIDGEWAY_RETURN_IF_ERROR(settings.enabled() ? locations.ObserveNamespace(session)
-                                              : ReportTrashedCopy(*client, scope));
+  RIDGEWAY_RETURN_IF_ERROR(may_deliver ? locations.ObserveNamespace(session)
+                                       : ReportTrashedCopy(*client, scope));
   RIDGEWAY_RETURN_IF_ERROR(CancelQueuedLocations(
       session, metadata, [&](const Location& location) { return locations.IsRestored(location); },
       accepts_freed_data));
