@@ -35,6 +35,20 @@ unrelated changes landed between them. Where two runs used one cluster, the seco
 15 ms and `--checkpoint 4`, the slowest create did not improve: 543 ms before (one seed), and 611 to 665 after. There the three replicas need 0.3 s of CPU time for the
 writes that were sent before any client could know of the split.
 
+A later run of the last step had 273 ms, and 365 for other writes. Traces in the simulator showed that the hold of newer writes lapsed when the third attempt went back to the leader.
+The slowest create in ms, three seeds each:
+
+| Variant | The case above | 3,000 nearly idle clients, `--checkpoint 5` | Round trip of 15 ms |
+| --- | --- | --- | --- |
+| 100 ms at a follower | 281-330 | 753-939 | 578-607 |
+| 200 ms | 299-333 | 640-692 | 565-757 |
+| 100 ms, and the hold lasts until a reply | 282-312 | 585-719 | 568-611 |
+| 150 ms, and that hold (kept) | 297-317 | 618-682 | 612-654 |
+
+The longer timeout was kept for the other writes of the first case: 285-428 ms against 448-550.
+
+On 142 separate servers, `peak` at 3.2M/s moved the 32 fragments of its two checkpoints in one step each, in 166 and 103 ms. Its slowest write took 891 ms. That build lacked the last row.
+
 ## What did not work, or was not built
 
 - **A cheaper redirect.** The kernel has 60% of the source's samples, and protobuf with its allocations about a tenth. Only the allocations were removed.
@@ -43,7 +57,7 @@ writes that were sent before any client could know of the split.
 - **A second split onto the source.** It halved one fragment of eleven, which relieved no other, and the fence redirected each of its writes once for 2 s. A fragment now splits again
   only if there is about one free shard for each.
 - **Sending the routes to all recent clients.** It would save about 60% of the redirects, by calculation. It needs state for each client on the nodes, and misses idle clients.
-- **Idle clients are still slow.** With 260,000 creates/s beside 30,000 other requests, the slowest create took 547 to 861 ms in three runs. Each client then asks the source at least once, within 60 ms.
+- **Idle clients are still slow.** With 260,000 creates/s beside 30,000 other requests, the slowest create took 547 to 1,310 ms in four runs before the last change. Each client then asks the source at least once, within 60 ms.
 
 ## One detector
 

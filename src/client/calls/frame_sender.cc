@@ -37,9 +37,11 @@ bool HasAtLeast(const CallQueue& calls, size_t min_count) {
 
 // A shard that is late with a write may have lost the partition, or its leader. Writes that are not
 // sent until it replies can still follow a new route, and otherwise share one frame.
-bool AwaitsLateReply(const ShardChannel& channel) {
+bool AwaitsLateReply(const ShardChannel& channel, bool has_send_interval) {
   if (channel.writes_in_doubt.empty()) return false;
   const Call& oldest = channel.writes_in_doubt.front();
+  // With a send interval, the frames of new writes carry the retries.
+  if (oldest.binding.timeout_count > 1 && !has_send_interval) return true;
   return oldest.binding.timeout_count > 0 && oldest.binding.node != channel.replicas.GetLeader() &&
          oldest.progress.state == Call::State::kInFlight;
 }
@@ -230,7 +232,9 @@ void FrameSender::SendCalls(ShardChannel& channel, RequestClass request_class) {
 void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
-  if (flush.request_class == RequestClass::kWrite && AwaitsLateReply(flush.channel)) return;
+  if (flush.request_class == RequestClass::kWrite &&
+      AwaitsLateReply(flush.channel, flush.queue.IsOverloaded(flush.now)))
+    return;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
   auto [node, probed_node] = policy_.ChooseTarget(calls.front(), is_bulk_work, flush.now);

@@ -203,7 +203,7 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
   // A follower replies to a write at once. If it is silent too, the attempt is probably queued.
   if (call.GetRequestClass() == RequestClass::kWrite && binding.timeout_count > 0 &&
       binding.node != binding.channel->replicas.GetLeader()) {
-    timeout = std::max(timeout, ReceiveQueue::kMaxQueueDelay / 2);
+    timeout = std::max(timeout, ReceiveQueue::kMaxQueueDelay * 3 / 4);
   }
   return std::max(timeout, backoff) + loop_.GenerateDuration(backoff / 4);
 }
