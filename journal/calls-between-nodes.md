@@ -56,3 +56,11 @@ found a commit fell from 1,265 to 35 in that run: the old poll of 20 ms was shor
   save some, but a follower may already have served the commit. We left it.
 
 The window, the probes and the timeouts were not measured one by one.
+
+## A cut between two working nodes
+
+After a partition of one of 142 servers had ended, 339 writes timed out over 40 s. That host and a second one each made 11 to 20 connection attempts a second and searched for leaders, while
+no host accepted more connections than usual. So the link between them was probably still down, and both led their shards: no election could help the renames between them.
+
+The relay tree was no option, since its own links may be the cut ones, and it passes through the controller's leader. Instead the callee's other replicas forward a probe, and the one whose probe
+is answered first becomes the proxy. They have a working link to their leader, and forwarding needs no state. In the simulator, with a round trip of 20 ms, the first rename after a cut takes under 500 ms.

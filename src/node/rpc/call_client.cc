@@ -55,6 +55,11 @@ void CallClient::AddCall(GroupId group, bool is_relayed, PendingCall call) {
       destination.calls.emplace_hint(destination.calls.end(), id, std::move(call))->second;
   const NodeId leader = GetPresumedLeader(group);
   leader == kNoNode ? StartLeaderSearch(destination) : SendCall(destination, id, stored, leader);
+  if (destination.GetProxy(leader) != kNoNode &&
+      loop_.Now() >= destination.next_direct_probe_time) {
+    destination.next_direct_probe_time = loop_.Now() + kMaxProbeDelay;
+    Transmit(destination, leader, kProbeCallId, PeerPriority::kUrgent, {});
+  }
 }
 
 void CallClient::CompleteCall(Destination& destination, uint64_t id,
@@ -72,14 +77,21 @@ void CallClient::SendCall(Destination& destination, uint64_t id, PendingCall& ca
   call.probe_time =
       call.send_time + GenerateProbeDelay(destination, call.send_time - call.start_time);
   ++call.transmission_count;
-  Transmit(destination, node, id, call.priority, call.request);
+  Transmit(destination, node, id, call.priority, call.request, destination.GetProxy(node));
   ScheduleProbe(destination, call.probe_time);
 }
 
 void CallClient::Transmit(const Destination& destination, NodeId node, uint64_t id,
-                          PeerPriority priority, std::string_view payload) {
-  const CallRequestHeader header{id, destination.group, priority == PeerPriority::kBulk,
-                                 destination.path, (loop_.Now() - TimePoint()) / 1ns};
+                          PeerPriority priority, std::string_view payload, NodeId proxy) {
+  CallRequestHeader header{.call_id = id,
+                           .group = static_cast<uint16_t>(destination.group),
+                           .is_bulk = priority == PeerPriority::kBulk,
+                           .path = destination.path,
+                           .send_time_ns = (loop_.Now() - TimePoint()) / 1ns};
+  if (proxy != kNoNode) {
+    header.path = CallPath::kCallerToProxy;
+    header.remote_node = std::exchange(node, proxy);
+  }
   if (destination.path == CallPath::kRelayed) {
     pb::RelayedMessage message;
     message.mutable_call_request()->append(GetHeaderBytes(header)).append(payload);
@@ -91,10 +103,20 @@ void CallClient::Transmit(const Destination& destination, NodeId node, uint64_t 
 
 void CallClient::HandleReply(NodeId sender, std::string_view message) {
   ByteReader reader(message);
-  const auto header = reader.ReadFixed<CallReplyHeader>();
+  auto header = reader.ReadFixed<CallReplyHeader>();
   const CallRequestHeader& request = header.request;
-  const auto found = destinations_.find({request.group, request.path != CallPath::kDirect});
-  if (!reader.ok() || found == destinations_.end()) return;
+  if (!reader.ok()) return;
+  if (request.path == CallPath::kProxyToCallee) {
+    const NodeId caller = header.request.SwitchLink(sender);
+    return messenger_.SendOnChannel(caller, request.GetPriority(), PeerChannel::kCallReply,
+                                    GetHeaderBytes(header), reader.remaining());
+  }
+  const NodeId proxy = request.path == CallPath::kCallerToProxy
+                           ? std::exchange(sender, request.remote_node)
+                           : kNoNode;
+  const bool is_relayed = request.path != CallPath::kDirect && proxy == kNoNode;
+  const auto found = destinations_.find({request.group, is_relayed});
+  if (found == destinations_.end()) return;
   Destination& destination = found->second;
   const TimePoint send_time = TimePoint() + request.send_time_ns * 1ns;
   if (request.is_bulk == 0 && request.path == CallPath::kDirect &&
@@ -103,7 +125,12 @@ void CallClient::HandleReply(NodeId sender, std::string_view message) {
   }
   if (header.outcome == CallOutcome::kNotLeader) return HandleRefusal(destination, sender, header);
 
-  destination.unanswered_since.reset();
+  const bool is_first_reply = std::exchange(destination.unanswered_since, {}).has_value();
+  if (proxy == kNoNode) {
+    destination.proxy = kNoNode;
+  } else if (is_first_reply && request.call_id == kProbeCallId) {
+    UseProxy(destination, proxy, sender);
+  }
   if (const auto call = destination.calls.find(request.call_id); call != destination.calls.end()) {
     call->second.target = sender;
     destination.reply_latency = loop_.Now() - call->second.send_time;
@@ -146,6 +173,16 @@ void CallClient::ResendLostCalls(Destination& destination, NodeId leader, TimePo
     if (found == destination.calls.end() || found->second.send_time >= probe_time) continue;
     RIDGEWAY_COVER("call.resent_after_loss");
     SendCall(destination, found->first, found->second, leader);
+  }
+}
+
+void CallClient::UseProxy(Destination& destination, NodeId proxy, NodeId leader) {
+  if (destination.GetProxy(leader) == proxy) return;
+  RIDGEWAY_COVER("call.uses_proxy");
+  destination.proxy = proxy;
+  destination.proxied_leader = leader;
+  for (auto& [id, call] : destination.calls) {
+    if (call.target == leader) SendCall(destination, id, call, leader);
   }
 }
 
@@ -231,8 +268,13 @@ void CallClient::SendProbes(Destination& destination) {
       if (node != kNoNode && !absl::c_linear_search(nodes, node)) nodes.push_back(node);
     }
     if (has_probed_leader) std::erase(nodes, leader);
+    const NodeId callee = destination.hinted_leader != kNoNode ? destination.hinted_leader : leader;
     for (const NodeId node : nodes) {
       Transmit(destination, node, kProbeCallId, PeerPriority::kUrgent, {});
+      if (destination.unanswered_since && destination.path == CallPath::kDirect &&
+          callee != kNoNode && node != callee && node != messenger_.local_node()) {
+        Transmit(destination, callee, kProbeCallId, PeerPriority::kUrgent, {}, /*proxy=*/node);
+      }
     }
   }
   if (is_searching || has_probed_leader) {
@@ -262,7 +304,7 @@ bool CallClient::ProbeOverdueCalls(Destination& destination, PeerPriority priori
     call.probe_time = now + GenerateProbeDelay(destination, now - call.start_time);
     if (call_ids.size() < kMaxProbeBytes) AppendFixed(id, call_ids);
   }
-  Transmit(destination, leader, kProbeCallId, priority, call_ids);
+  Transmit(destination, leader, kProbeCallId, priority, call_ids, destination.GetProxy(leader));
   return true;
 }
 

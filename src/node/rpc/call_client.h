@@ -19,6 +19,10 @@ namespace ridgeway {
 // callee gets no additional work. Instead, one probe asks the leader about all overdue calls to its
 // group, and only those that it does not hold are resent. While the leader is unknown or does not
 // answer, the probes go to every replica. Each group has one timer, for probes and deadlines.
+//
+// The link between two working nodes may fail. So the other replicas also forward a probe to the
+// silent leader. If that one is answered first, its replica is the proxy for all calls to the
+// leader, until a direct probe is answered.
 class CallClient final : public raft::GroupCaller {
  public:
   CallClient(EventLoop& loop, PeerMessenger& messenger, RelayRouter& router, const ClusterMap& map)
@@ -73,6 +77,8 @@ class CallClient final : public raft::GroupCaller {
   struct Destination {
     Destination(EventLoop& loop, GroupId id) : group(id), timer(loop) {}
 
+    NodeId GetProxy(NodeId node) const { return node == proxied_leader ? proxy : kNoNode; }
+
     const GroupId group;
     CallPath path = CallPath::kDirect;
     std::map<uint64_t, PendingCall> calls;  // By id, which is their order.
@@ -80,6 +86,9 @@ class CallClient final : public raft::GroupCaller {
     NodeId hinted_leader = kNoNode;             // Named by a replica. The map may not list it yet.
     std::optional<TimePoint> unanswered_since;  // The first probe since a leader's last reply.
     Duration reply_latency{};                   // Of the last answered call.
+    NodeId proxy = kNoNode;
+    NodeId proxied_leader = kNoNode;  // Reached through `proxy`.
+    TimePoint next_direct_probe_time;
     TimePoint last_probe_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::max();
     TimePoint timer_expiry;
@@ -90,11 +99,12 @@ class CallClient final : public raft::GroupCaller {
   void CompleteCall(Destination& destination, uint64_t id, Result<std::string_view> result);
   void SendCall(Destination& destination, uint64_t id, PendingCall& call, NodeId node);
   void Transmit(const Destination& destination, NodeId node, uint64_t id, PeerPriority priority,
-                std::string_view payload);
+                std::string_view payload, NodeId proxy = kNoNode);
 
   void HandleRefusal(Destination& destination, NodeId sender, const CallReplyHeader& header);
   void ResendLostCalls(Destination& destination, NodeId leader, TimePoint probe_time,
                        std::string_view call_ids);
+  void UseProxy(Destination& destination, NodeId proxy, NodeId leader);
   void RecordRoundTrip(TimePoint send_time);
   Duration GetMinProbeDelay() const;
 

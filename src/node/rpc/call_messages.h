@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 
 #include "base/ids.h"
+#include "runtime/peer_network.h"
 
 // The fixed headers of PeerChannel::kCallRequest and kCallReply. The payload follows.
 namespace ridgeway {
@@ -13,20 +15,36 @@ namespace ridgeway {
 // that no handler holds. Any other replica answers kNotLeader.
 inline constexpr uint64_t kProbeCallId = 0;
 
-enum class CallPath : uint16_t {
+enum class CallPath : uint8_t {
   kDirect,
   kRelayed,        // Through the relay tree.
   kRelayFallback,  // Direct, after the relay tree did not deliver.
+  // A proxy forwards the request and its reply, because the two nodes cannot reach each other.
+  kCallerToProxy,
+  kProxyToCallee,
 };
 
 // The reply takes the lane and the path of the request.
 struct CallRequestHeader {
+  PeerPriority GetPriority() const {
+    return is_bulk != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent;
+  }
+
+  // On a proxy: changes the header for its other link, and returns the node at the end of that.
+  NodeId SwitchLink(NodeId sender) {
+    path = path == CallPath::kCallerToProxy ? CallPath::kProxyToCallee : CallPath::kCallerToProxy;
+    return std::exchange(remote_node, sender);
+  }
+
   uint64_t call_id = 0;
-  GroupId group = 0;
-  uint16_t is_bulk = 0;
+  uint16_t group = 0;
+  uint8_t is_bulk = 0;
   CallPath path = CallPath::kDirect;
-  int64_t send_time_ns = 0;  // By the caller's monotonic clock.
+  NodeId remote_node = kNoNode;  // With a proxy: the node at the end of its other link.
+  int64_t send_time_ns = 0;      // By the caller's monotonic clock.
 };
+
+static_assert(kMaxShard <= UINT16_MAX);
 
 enum class CallOutcome : uint32_t {
   kReplied = 1,

@@ -27,16 +27,26 @@ class GuaranteedCallback {
   raft::CallCallback callback_;
 };
 
+NodeId GetCaller(NodeId sender, const CallRequestHeader& request) {
+  return request.path == CallPath::kProxyToCallee ? request.remote_node : sender;
+}
+
 }  // namespace
 
 void CallServer::HandleRequest(NodeId sender, std::string_view message) {
   ByteReader reader(message);
   auto header = reader.ReadFixed<CallRequestHeader>();
   if (!reader.ok()) return;
+  if (header.path == CallPath::kCallerToProxy) {
+    RIDGEWAY_COVER("call.forwarded_by_proxy");
+    const NodeId callee = header.SwitchLink(sender);
+    return messenger_.SendOnChannel(callee, header.GetPriority(), PeerChannel::kCallRequest,
+                                    GetHeaderBytes(header), reader.remaining());
+  }
   raft::CallHandler* handler = replicas_.FindLeaderHandler(header.group);
   if (handler == nullptr) return SendReply(sender, header, CallOutcome::kNotLeader);
   if (header.call_id == kProbeCallId) return AnswerProbe(sender, header, reader.remaining());
-  if (!active_calls_.emplace(sender, header.call_id).second) return;
+  if (!active_calls_.emplace(GetCaller(sender, header), header.call_id).second) return;
   auto finish = [this, sender, header,
                  arrival = loop_.Now()](const Result<std::string_view>& result) mutable {
     header.send_time_ns += (loop_.Now() - arrival) / 1ns;
@@ -45,37 +55,37 @@ void CallServer::HandleRequest(NodeId sender, std::string_view message) {
   handler->HandleCall(reader.remaining(), GuaranteedCallback(guard_.Wrap(finish)));
 }
 
-void CallServer::AnswerProbe(NodeId caller, const CallRequestHeader& request,
+void CallServer::AnswerProbe(NodeId sender, const CallRequestHeader& request,
                              std::string_view call_ids) {
   std::string unknown_ids;
   for (ByteReader reader(call_ids); reader.remaining().size() >= sizeof(uint64_t);) {
     const auto id = reader.ReadFixed<uint64_t>();
-    if (!active_calls_.contains(std::pair(caller, id))) AppendFixed(id, unknown_ids);
+    if (!active_calls_.contains(std::pair(GetCaller(sender, request), id)))
+      AppendFixed(id, unknown_ids);
   }
-  SendReply(caller, request, CallOutcome::kReplied, unknown_ids);
+  SendReply(sender, request, CallOutcome::kReplied, unknown_ids);
 }
 
-void CallServer::FinishCall(NodeId caller, const CallRequestHeader& request,
+void CallServer::FinishCall(NodeId sender, const CallRequestHeader& request,
                             const Result<std::string_view>& result) {
-  active_calls_.erase(std::pair(caller, request.call_id));
-  if (result.ok()) return SendReply(caller, request, CallOutcome::kReplied, *result);
+  active_calls_.erase(std::pair(GetCaller(sender, request), request.call_id));
+  if (result.ok()) return SendReply(sender, request, CallOutcome::kReplied, *result);
   // Deferred, because the replica that dropped the callback may be in its destructor.
   loop_.Defer(guard_.Wrap(
-      [this, caller, request] { SendReply(caller, request, CallOutcome::kNotLeader); }));
+      [this, sender, request] { SendReply(sender, request, CallOutcome::kNotLeader); }));
 }
 
-void CallServer::SendReply(NodeId caller, const CallRequestHeader& request, CallOutcome outcome,
+void CallServer::SendReply(NodeId sender, const CallRequestHeader& request, CallOutcome outcome,
                            std::string_view payload) {
   const CallReplyHeader header{request, outcome,
                                replicas_.FindLeader(request.group).value_or(kNoNode)};
   if (request.path == CallPath::kRelayed) {
     pb::RelayedMessage message;
     message.mutable_call_reply()->append(GetHeaderBytes(header)).append(payload);
-    return router_.SendUp(caller, std::move(message));
+    return router_.SendUp(sender, std::move(message));
   }
-  messenger_.SendOnChannel(caller,
-                           request.is_bulk != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent,
-                           PeerChannel::kCallReply, GetHeaderBytes(header), payload);
+  messenger_.SendOnChannel(sender, request.GetPriority(), PeerChannel::kCallReply,
+                           GetHeaderBytes(header), payload);
 }
 
 }  // namespace ridgeway

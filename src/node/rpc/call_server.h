@@ -13,6 +13,7 @@ namespace ridgeway {
 
 // Passes calls to the local leaders, and answers probes. Each call gets a reply, even if its
 // handler drops the callback. While a handler holds a call, duplicates of it are ignored.
+// As a proxy, it forwards a request that names another callee.
 class CallServer {
  public:
   CallServer(EventLoop& loop, PeerMessenger& messenger, RelayRouter& router,
@@ -22,10 +23,10 @@ class CallServer {
   void HandleRequest(NodeId sender, std::string_view message);
 
  private:
-  void AnswerProbe(NodeId caller, const CallRequestHeader& request, std::string_view call_ids);
-  void FinishCall(NodeId caller, const CallRequestHeader& request,
+  void AnswerProbe(NodeId sender, const CallRequestHeader& request, std::string_view call_ids);
+  void FinishCall(NodeId sender, const CallRequestHeader& request,
                   const Result<std::string_view>& result);
-  void SendReply(NodeId caller, const CallRequestHeader& request, CallOutcome outcome,
+  void SendReply(NodeId sender, const CallRequestHeader& request, CallOutcome outcome,
                  std::string_view payload = {});
 
   EventLoop& loop_;

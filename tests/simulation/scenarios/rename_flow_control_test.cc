@@ -173,6 +173,33 @@ TEST_F(RenameFlowControlTest, RefusedRenameCommitsDespiteAWriteQueueOnTheSource)
   EXPECT_EQ(test_.FindLeaderState(destination_)->last_intent_id - last_intent_id, 1);
 }
 
+TEST_F(RenameFlowControlTest, RenamesUseAProxyOnlyWhileTheLinkBetweenTheLeadersIsCut) {
+  const Address source = test_.GetLeaderMachine(kSourceShard).GetAddress();
+  const Address destination = test_.GetLeaderMachine(destination_).GetAddress();
+  SetNetwork(20ms);
+  const auto measure_rename = [this] {
+    const TimePoint start = test_.simulator().Now();
+    EXPECT_EQ(test_.Wait(StartRenames(1, 0ms)[0]), kOk);
+    return (test_.simulator().Now() - start) / 1ms;
+  };
+  for (const auto& [cuts_requests, cuts_replies] :
+       {std::pair(true, true), {true, false}, {false, true}}) {
+    for (int index = 0; index < 20; ++index) measure_rename();
+    const uint64_t forwarded_count = GetHitCount("call.forwarded_by_proxy");
+    measure_rename();
+    EXPECT_EQ(GetHitCount("call.forwarded_by_proxy"), forwarded_count);
+
+    test_.simulator().GetNetwork().SetFilter([&](const Message& message) {
+      return !(cuts_requests && message.source == source && message.destination == destination) &&
+             !(cuts_replies && message.source == destination && message.destination == source);
+    });
+    EXPECT_LT(measure_rename(), 500);
+    test_.simulator().RunFor(2s);
+    EXPECT_LT(measure_rename(), 150);
+    test_.UnblockCalls();
+  }
+}
+
 TEST_F(RenameFlowControlTest, PacketLossAbortsNoRename) {
   SetNetwork(15ms, /*loss_probability=*/0.01);
   EXPECT_LT(MeasureCallsPerRename(2000, 1ms), 2.2);
