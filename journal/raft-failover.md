@@ -34,5 +34,11 @@ apply it. A follower with more than 1 MiB of unapplied entries now declines a tr
 ## A shorter timeout where it is safe
 
 A write waited at least 315 ms for a paused leader: 240 ms, and up to a third of that for the client's backoff. A fixed timeout of 120 ms would elect on hosts that stall for
-100 to 300 ms, and each election doubles the load of one node. Faster heartbeats would double the idle traffic. So a follower halves its timeout only after 30 s in which no two
-messages of its leader were 60 ms apart, and adds eight round trips. A leader that receives nothing still steps down after 240 ms.
+100 to 300 ms, and each election doubles the load of one node. Faster heartbeats would double the idle traffic. So a follower uses 150 ms only after 30 s in which no two
+messages of its leader were 60 ms apart, and its node measured no round trip above 5 ms. A leader that receives nothing still steps down after 240 ms.
+
+A first version used 120 ms, so the first stall of 100 ms caused an election. It also added eight current round trips instead. That value is the least of the groups in the last read round, and is near zero for a group that has hardly read, so
+it caused a needless election in the simulator.
+
+On 142 servers, one host stalled twice in 2 s and lost its shard. The controller returned the leadership 0.7 s later, while the backlog was still draining, and writes took up to 2.8 s.
+It now waits 3 s. Some handovers for a stalled disk probably came from stalls of the whole host, so a late loop now suspends that suspicion too.

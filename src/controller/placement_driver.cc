@@ -90,11 +90,16 @@ NodeId PlacementDriver::ChooseLeader(const pb::GroupRecord& group) const {
 void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   const NodeId target = ChooseLeader(group);
   const NodeId leader = group.observed().leader();
+  const TimePoint now = context_.loop.Now();
+  auto& [last_leader, last_led_at] = last_leaderships_[group.id()];
+  if (target == leader) std::tie(last_leader, last_led_at) = std::pair(leader, now);
   if (target == kNoNode || target == leader ||
       tracker_.reports().FindGroup(group.id()) == nullptr) {
     return;
   }
-  const TimePoint now = context_.loop.Now();
+  // A host that has just stalled often stalls again, and the writes of its failover are still
+  // searching for the new leader.
+  if (target == last_leader && now < last_led_at + kStabilityDelay) return;
   TransferBackoff& backoff =
       backoffs_.try_emplace(group.id(), TransferBackoff{now, now}).first->second;
   if (now < backoff.next_attempt) return;

@@ -32,6 +32,8 @@ class PlacementDriver {
   MapEditor& editor_;
   const NodeTracker& tracker_;
   std::map<GroupId, TransferBackoff> backoffs_;
+  // The desired leader of each group, and when it last led.
+  std::map<GroupId, std::pair<NodeId, TimePoint>> last_leaderships_;
 };
 
 }  // namespace ridgeway

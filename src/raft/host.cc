@@ -244,7 +244,9 @@ void HostImpl::Tick() {
   tick_time_ = loop.Now();
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
   pacer_.SetRoundTrip({});  // Only reads measure it, and they may have ended.
-  is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout;
+  // After a pause of the loop, the completion of a sync may still be unread.
+  is_disk_stalled = log->GetUnsyncedAge() >= options.disk_stall_timeout &&
+                    (is_disk_stalled || tick_time_ >= suspicion_time);
   if (log->GetUnsyncedAge() >= options.disk_stall_timeout / 2) {
     slow_disk_expiry_ = tick_time_ + 4 * options.disk_stall_timeout;
   }

@@ -13,7 +13,7 @@ struct Options {
   Duration tick_interval = 40ms;
 
   // A follower campaigns after this much silence from its leader, and a leader steps down after
-  // this much silence from a majority. On a fast and steady network, a follower waits half as long.
+  // this much silence from a majority. On a fast and steady network, a follower waits 5/8 of it.
   Duration election_timeout = 240ms;
 
   // The delay between the campaigns of consecutive voters, which avoids split votes.

@@ -23,6 +23,11 @@ void Election::Advance() {
 }
 
 void Election::HandleTimeout() {
+  if (is_timeout_short_ && state_.leader != kNoNode) {
+    const Duration elapsed = GetLeaderTimeout();
+    UpdateLeaderTimeout();
+    if (!is_timeout_short_) return ScheduleCampaign(GetLeaderTimeout() - elapsed);
+  }
   state_.BecomeFollower(state_.term);
   if (state_.options.use_leader_leases && HasLiveLeader()) return RestartTimeout();
   if (state_.CanCampaign()) return StartPreVote(/*is_transfer=*/false);
@@ -40,6 +45,7 @@ void Election::HandleLeaderContact(NodeId leader) {
   state_.leader = previous_leader_ = leader;
   leader_contact_time_ = now;
   failed_campaign_count_ = 0;
+  UpdateLeaderTimeout();
   ScheduleCampaign(GetLeaderTimeout() + GetStaggerDelay());
 }
 
@@ -188,14 +194,18 @@ void Election::QueryMembership() {
   }
 }
 
-// A needless election doubles the load of one node. So the timeout is halved only where neither the
+// A needless election doubles the load of one node. So the timeout is short only where neither the
 // hosts nor the network have recently delayed a heartbeat. Long round trips have long tails.
+void Election::UpdateLeaderTimeout() {
+  const TimePoint now = state_.environment.Now();
+  if (state_.conditions.round_trip > state_.options.tick_interval / 8) last_gap_time_ = now;
+  is_timeout_short_ = !state_.options.use_leader_leases && now >= last_gap_time_ + kGapLifetime;
+}
+
 Duration Election::GetLeaderTimeout() const {
-  const Duration max_timeout = state_.options.election_timeout;
-  if (state_.options.use_leader_leases || leader_contact_time_ < last_gap_time_ + kGapLifetime) {
-    return max_timeout;
-  }
-  return std::min(max_timeout / 2 + 8 * state_.conditions.round_trip, max_timeout);
+  // The short one outlasts a first stall of 100 ms that begins just before a heartbeat.
+  const Duration timeout = state_.options.election_timeout;
+  return is_timeout_short_ ? timeout * 5 / 8 : timeout;
 }
 
 // The limit is below the election timeout, since the followers' last contacts differ a little.

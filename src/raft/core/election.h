@@ -42,6 +42,7 @@ class Election {
   void QueryMembership();
   bool DecideVote(NodeId candidate, const Message& request);
   bool DecidePreVote(NodeId candidate, const Message& request);
+  void UpdateLeaderTimeout();
   Duration GetLeaderTimeout() const;
   bool HasLiveLeader() const;
   bool IsUpToDate(LogPosition position) const;
@@ -52,7 +53,9 @@ class Election {
   ReplicaState& state_;
   TimePoint deadline_;
   TimePoint leader_contact_time_;
-  TimePoint last_gap_time_;  // When a leader's message last came late, or this replica started.
+  // Of the last late message from a leader or slow round trip, or else of this replica's start.
+  TimePoint last_gap_time_;
+  bool is_timeout_short_ = false;
   NodeId previous_leader_ = kNoNode;
   uint64_t campaign_nonce_ = 0;
   uint64_t pre_vote_term_ = 0;

@@ -107,10 +107,10 @@ void FragmentHandover::FinishFragment(std::string_view error) {
 
 void FragmentHandover::EndHold() {
   hold_timer_.Cancel();
+  dependencies_.writes.ResumeDirectory(path_);
   if (announcement_.client_hold_ms() == 0) return;
   announcement_.clear_client_hold_ms();
   announce_task_.Schedule();
-  dependencies_.writes.ResumeDirectory(path_);
 }
 
 void FragmentHandover::Announce() {

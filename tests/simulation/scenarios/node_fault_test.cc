@@ -198,6 +198,20 @@ TEST(LeaderTimeoutTest, FirstStallOnASlowNetworkCausesNoElection) {
   EXPECT_EQ(SumTerms(test), term_sum);
 }
 
+TEST(LeaderTimeoutTest, LeadershipReturnsToAStalledNodeAfterThreeSeconds) {
+  Scenario test;
+  test.simulator().RunFor(20s);
+  const size_t index = test.GetLeaderIndex(kShard);
+  {
+    const ScopedFault fault(test, Fault::kPause, index);
+    test.simulator().RunFor(400ms);
+  }
+  test.simulator().RunFor(2s);
+  EXPECT_NE(test.GetLeaderIndex(kShard), index);
+  test.simulator().RunFor(2s);
+  EXPECT_EQ(test.GetLeaderIndex(kShard), index);
+}
+
 TEST(LeaderTimeoutTest, LongStallAfterShortOnesCausesNoElection) {
   Scenario test;
   Machine& leader = test.GetLeaderMachine(kShard);
