@@ -116,6 +116,10 @@ def test_command_line_page(cluster):
     assert len(cluster.run_json("lookup", "/a/b")["locations"]) == 2
 
 
+def test_quota_commands(cluster):
+    assert "50000000" in run_shell(Page("docs/quotas.md").get_code("sh", "Commands"), cluster)
+
+
 def test_garbage_queue_section(create_cluster):
     cluster = create_cluster(node_count=1)
     create_dataset(cluster)
