@@ -1,6 +1,11 @@
 #include "client/calls/call_timer.h"
 
 namespace ridgeway {
+namespace {
+
+constexpr Duration kBucketLength = 64ms;
+
+}  // namespace
 
 void CallTimer::ScheduleCall(Call& call, TimePoint wake_at) {
   CancelCall(call);
@@ -22,23 +27,36 @@ void CallTimer::StartTimer(TimePoint wake_at) {
   timer_.Start(std::max(wake_at - loop_.Now(), Duration::zero()), [this] { WakeDueCalls(); });
 }
 
-void CallTimer::SortCalls() {
+void CallTimer::SortCalls(TimePoint now) {
   while (!unsorted_calls_.empty()) {
-    sorted_calls_.insert(unsorted_calls_.front());
+    Call& call = unsorted_calls_.front();
     unsorted_calls_.pop_front();
+    const TimePoint wake_at = call.progress.wake_at;
+    const TimePoint bucket_start = wake_at - wake_at.time_since_epoch() % kBucketLength;
+    if (bucket_start > now) {
+      buckets_[bucket_start].push_back(call);
+    } else {
+      sorted_calls_.insert(call);
+    }
   }
   sort_at_ = TimePoint::max();
 }
 
 void CallTimer::WakeDueCalls() {
   const TimePoint now = loop_.Now();
-  if (sort_at_ <= now) SortCalls();
+  for (; !buckets_.empty() && buckets_.begin()->first <= now; buckets_.erase(buckets_.begin())) {
+    unsorted_calls_.splice(unsorted_calls_.begin(), buckets_.begin()->second);
+    sort_at_ = now;
+  }
+  if (sort_at_ <= now) SortCalls(now);
   while (!sorted_calls_.empty() && sorted_calls_.begin()->progress.wake_at <= now) {
     Call& call = *sorted_calls_.begin();
     CancelCall(call);
     on_wake_(call);
   }
   if (!sorted_calls_.empty()) StartTimer(sorted_calls_.begin()->progress.wake_at);
+  while (!buckets_.empty() && buckets_.begin()->second.empty()) buckets_.erase(buckets_.begin());
+  if (!buckets_.empty()) StartTimer(buckets_.begin()->first);
   if (sort_at_ != TimePoint::max()) StartTimer(sort_at_);
 }
 

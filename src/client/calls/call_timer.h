@@ -1,15 +1,17 @@
 #pragma once
 
 #include <boost/intrusive/set.hpp>
+#include <map>
 
 #include "client/calls/call.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
 
-// Wakes any number of calls with one loop timer, and with no allocation. Calls are sorted by
+// Wakes any number of calls with one loop timer. Calls are sorted by
 // their wake times only when the first of them is due. Nearly all are answered before, and so cost
-// two list operations.
+// two list operations. A backlog waits for its deadlines in buckets, since sorting a call among
+// 100,000 others costs many cache misses.
 class CallTimer {
  public:
   CallTimer(EventLoop& loop, absl::AnyInvocable<void(Call&)> on_wake)
@@ -29,7 +31,7 @@ class CallTimer {
                                              &Call::sorted_timer_hook>;
 
   void StartTimer(TimePoint wake_at);
-  void SortCalls();
+  void SortCalls(TimePoint now);
   void WakeDueCalls();
 
   EventLoop& loop_;
@@ -38,6 +40,7 @@ class CallTimer {
   absl::AnyInvocable<void(Call&)> on_wake_;
   CallList<&Call::unsorted_timer_hook> unsorted_calls_;
   TimePoint sort_at_ = TimePoint::max();  // No call in `unsorted_calls_` wakes before this.
+  std::map<TimePoint, CallList<&Call::unsorted_timer_hook>> buckets_;  // By their start.
   boost::intrusive::multiset<Call, Hook, boost::intrusive::compare<WakesEarlier>> sorted_calls_;
 };
 

@@ -172,7 +172,7 @@ size_t ReadService::DecodeBatch() {
     if (reader.empty()) ++frame_index;
     if (!accepted || now > GetDeadline(frame.arrival, read.request)) continue;
     if (ShouldShed(read.request, now - frame.confirmed_at)) {
-      RIDGEWAY_COVER("shard.sheds_late_read");
+      RIDGEWAY_COVER("overload.sheds_late_read");
       // Refusing a lookup costs as much as answering it, and its sender has repeated it by now.
       if (read.request.operation != Operation::kLookup) {
         responder_.Send(frame.origin, read.request, {.disposition = Disposition::kOverloaded});

@@ -39,11 +39,11 @@ bool WriteBacklog::RunSlice() {
   queued_bytes_ -= frame.GetBytes();
   const TimePoint now = context_.loop.Now();
   if (now - frame.arrival > kMaxOverdueDelay) {
-    RIDGEWAY_COVER("shard.refuses_overdue_writes");
+    RIDGEWAY_COVER("overload.refuses_overdue_writes");
     responder_.RejectFrame(frame.origin, frame.bytes, Disposition::kOverloaded);
   } else {
     // The wait in this queue is no sign of an overload, so followers must not report it.
-    writes_.Enqueue(frame.origin, frame.bytes, now - frame.socket_delay, frame.socket_delay);
+    writes_.Enqueue(frame.origin, frame.bytes, frame.arrival, frame.socket_delay);
     if (context_.group.GetUnappliedBytes() >= kMaxLogBytes) {
       poll_timer_.Start(kPollInterval, [this] {
         if (!frames_.empty()) job_.Wake();

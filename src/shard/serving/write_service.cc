@@ -97,7 +97,7 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
                            Duration delay) {
   socket_delay_ = delay;
   queue_.OnLogSpace();  // A stalled local disk may have caught up.
-  const TimePoint now = arrival + delay;
+  const TimePoint now = context_.loop.Now();
   const int64_t max_issued_at_us =
       context_.node.time.GetIssueTimeUs(arrival) + kMaxClockLead.count();
   for (ByteReader reader(frame); !reader.empty();) {

@@ -10,15 +10,18 @@ namespace {
 
 // A proxy may keep a half-closed connection open.
 constexpr Duration kProbeTimeout = 200ms;
+// The referring node is known to respond, so the nodes that it names get only a few times as long.
+constexpr Duration kMinReferralTimeout = 5ms;
 
 }  // namespace
 
 NodeSelector::NodeSelector(LinuxEventLoop& loop, std::span<const Address> nodes, Callback callback)
     : loop_(loop), callback_(std::move(callback)), timer_(loop) {
-  StartProbes(nodes, nodes.front());
+  StartProbes(nodes, nodes.front(), kProbeTimeout);
 }
 
-void NodeSelector::StartProbes(std::span<const Address> nodes, Address fallback_node) {
+void NodeSelector::StartProbes(std::span<const Address> nodes, Address fallback_node,
+                               Duration timeout) {
   fallback_node_ = fallback_node;
   probes_.clear();
   failed_count_ = 0;
@@ -28,7 +31,7 @@ void NodeSelector::StartProbes(std::span<const Address> nodes, Address fallback_
       probe.OnConnected(std::move(socket));
     });
   }
-  timer_.Start(kProbeTimeout, [this] { Finish(fallback_node_); });
+  timer_.Start(timeout, [this] { Finish(fallback_node_); });
 }
 
 void NodeSelector::Probe::OnConnected(Descriptor connected) {
@@ -48,7 +51,8 @@ void NodeSelector::Probe::OnReady(uint32_t /*events*/) {
       std::exchange(selector.is_referred_, true) || referral.front() == node) {
     return selector.Finish(node);
   }
-  selector.StartProbes(referral, node);
+  const Duration elapsed = selector.loop_.Now() - selector.started_at_;
+  selector.StartProbes(referral, node, std::clamp(4 * elapsed, kMinReferralTimeout, kProbeTimeout));
 }
 
 void NodeSelector::Finish(Address node) {

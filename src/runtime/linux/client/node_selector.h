@@ -35,11 +35,12 @@ class NodeSelector {
     Descriptor socket;
   };
 
-  void StartProbes(std::span<const Address> nodes, Address fallback_node);
+  void StartProbes(std::span<const Address> nodes, Address fallback_node, Duration timeout);
   void Finish(Address node);
 
   LinuxEventLoop& loop_;
   Callback callback_;
+  const TimePoint started_at_ = loop_.Now();
   std::list<Probe> probes_;
   Address fallback_node_;
   bool is_referred_ = false;
