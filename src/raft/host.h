@@ -80,7 +80,7 @@ class Host {
   // if its snapshot is not loaded.
   virtual Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) = 0;
 
-  // Accepts any bytes, from any lane.
+  // Accepts any bytes, of any priority.
   virtual void HandleMessage(NodeId sender, std::string_view message) = 0;
 
   // The connection to `peer` was reset or refused. Its followers campaign at once.

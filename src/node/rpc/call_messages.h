@@ -24,7 +24,7 @@ enum class CallPath : uint8_t {
   kProxyToCallee,
 };
 
-// The reply takes the lane and the path of the request.
+// The reply takes the priority and the path of the request.
 struct CallRequestHeader {
   PeerPriority GetPriority() const {
     return is_bulk != 0 ? PeerPriority::kBulk : PeerPriority::kUrgent;

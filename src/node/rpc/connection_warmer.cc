@@ -32,9 +32,9 @@ std::vector<PeerLink> SelectWarmLinks(const ClusterMap& map, NodeId local_node,
   absl::c_rotate(peers, std::ranges::upper_bound(peers, local_node));
 
   std::vector<PeerLink> links;
-  for (const PeerPriority lane : {PeerPriority::kUrgent, PeerPriority::kBulk}) {
+  for (const PeerPriority priority : {PeerPriority::kUrgent, PeerPriority::kBulk}) {
     for (size_t rank = 0; rank < peers.size(); ++rank) {
-      links.push_back({peers[rank % 2 == 0 ? rank / 2 : peers.size() - 1 - rank / 2], lane});
+      links.push_back({peers[rank % 2 == 0 ? rank / 2 : peers.size() - 1 - rank / 2], priority});
     }
   }
   links.resize(std::min({links.size(), max_link_count, kMaxLinkCountPerHost / colocated_count}));
@@ -57,7 +57,7 @@ void ConnectionWarmer::SendKeepalive() {
     });
   }
   const PeerLink& link = links_[next_index_++];
-  messenger_.SendOnChannel(link.node, link.lane, PeerChannel::kNode, {}, {});
+  messenger_.SendOnChannel(link.node, link.priority, PeerChannel::kNode, {}, {});
   timer_.Start(std::min<Duration>(kMaxKeepaliveInterval, kMaxCycleTime / std::ssize(links_)),
                [this] { SendKeepalive(); });
 }

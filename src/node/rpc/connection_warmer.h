@@ -9,14 +9,14 @@ namespace ridgeway {
 
 struct PeerLink {
   NodeId node = kNoNode;
-  PeerPriority lane = PeerPriority::kUrgent;
+  PeerPriority priority = PeerPriority::kUrgent;
 
   bool operator==(const PeerLink&) const = default;
 };
 
-// Returns the links that `local_node` keeps open: both lanes to every node that is up, as far as
-// `max_link_count` and its share of its host's budget allow. The urgent lane comes first, and then
-// the nodes with the nearest ids, so that both ends of a link select it.
+// Returns the links that `local_node` keeps open: both priorities to every node that is up, as far
+// as `max_link_count` and its share of its host's budget allow. The urgent priority comes first,
+// and then the nodes with the nearest ids, so that both ends of a link select it.
 std::vector<PeerLink> SelectWarmLinks(const ClusterMap& map, NodeId local_node,
                                       size_t max_link_count);
 

@@ -33,7 +33,7 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
     StartHoldTimer();
     return;
   }
-  // On the lane of the chunks, so that no TLS handshake falls into the write hold.
+  // On the connection of the chunks, so that no TLS handshake falls into the write hold.
   caller_.Call(
       destination_, MakeImportRequest(partition), kProgressTimeout,
       [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerPriority::kBulk);

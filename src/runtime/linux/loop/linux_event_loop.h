@@ -15,7 +15,7 @@ class SliceMonitor;
 
 // The EventLoop of a real process, on epoll. Only Post and Stop are thread-safe. The loop may move
 // between threads while it is not running. It must outlive everything that was created on it, and
-// it starts the thread of a background lane on first use.
+// it starts the thread of a background executor on first use.
 //
 // A forked child must not run an inherited loop or send on its transports. It may leak or destroy
 // them, and neither affects the parent. If another thread was using them during the fork, leak.
