@@ -103,6 +103,7 @@ class Daemon {
   Status Run() {
     PreferLowLatency();
     std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGHUP, SIG_IGN);
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
