@@ -20,11 +20,11 @@ ClusterMap CreateMap(NodeId node_count, NodeId nodes_per_host) {
   return map;
 }
 
-TEST(ConnectionWarmerTest, SelectsBothLanesToEachOfAThousandHosts) {
+TEST(ConnectionWarmerTest, SelectsBothPrioritiesToEachOfAThousandHosts) {
   std::set<std::pair<NodeId, PeerPriority>> links;
   for (const PeerLink& link : SelectWarmLinks(CreateMap(1000, 1), 7, 4096)) {
     EXPECT_NE(link.node, 7);
-    links.emplace(link.node, link.lane);
+    links.emplace(link.node, link.priority);
   }
   EXPECT_EQ(links.size(), 2 * 999);
 }
@@ -33,7 +33,7 @@ TEST(ConnectionWarmerTest, NodesOfOneHostShareItsBudget) {
   EXPECT_EQ(SelectWarmLinks(CreateMap(1000, 100), 7, 4096).size(), 40);
 }
 
-TEST(ConnectionWarmerTest, PrefersTheUrgentLaneToTheNearestIds) {
+TEST(ConnectionWarmerTest, PrefersTheUrgentPriorityToTheNearestIds) {
   EXPECT_THAT(SelectWarmLinks(CreateMap(10, 1), 1, 4),
               testing::ElementsAre(PeerLink{2}, PeerLink{10}, PeerLink{3}, PeerLink{9}));
 }
