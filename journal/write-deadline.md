@@ -27,3 +27,15 @@ Simulated, with one shard at three times its capacity for single writes, and a m
 
 With 3,000 clients the shard's send interval reaches 0.9 s, so a write waits that long in its client. The shard cannot do better: a refusal costs as much as an answer. The library
 could return `unavailable` for a write that is unsent after 500 ms, but the caller would only repeat it, and a write whose datagram was dropped is in doubt.
+
+## Recovery from an overload of writes
+
+4 real-time nodes on a shared host; 6,000 clients offered 290,000 creates/s for 8 s, beside 30,000/s from 1,000 others. That was about four times the capacity, since the host had 2 to 7 s of steal time in
+each window. One run each, with the latency of the other clients' writes from 2 s after the end:
+
+| Build | Goodput | p50 / p99 |
+| --- | --- | --- |
+| f3952c7 | 86,000/s | 692 ms / 9.4 s |
+| 6477cb3 | 95,000/s | 312 ms / 7.0 s |
+
+Both miss the target of normal latency. The cause was not traced. A new write that waits for a send interval may become overdue, and then follows the whole backlog.

@@ -177,21 +177,25 @@ TEST_F(RenameFlowControlTest, RenamesUseAProxyOnlyWhileTheLinkBetweenTheLeadersI
   const Address source = test_.GetLeaderMachine(kSourceShard).GetAddress();
   const Address destination = test_.GetLeaderMachine(destination_).GetAddress();
   SetNetwork(20ms);
+  struct Cut {
+    bool drops_requests = false;
+    bool drops_replies = false;
+  };
   const auto measure_rename = [this] {
     const TimePoint start = test_.simulator().Now();
     EXPECT_EQ(test_.Wait(StartRenames(1, 0ms)[0]), kOk);
     return (test_.simulator().Now() - start) / 1ms;
   };
-  for (const auto& [cuts_requests, cuts_replies] :
-       {std::pair(true, true), {true, false}, {false, true}}) {
+  for (const Cut cut : {Cut{true, true}, {true, false}, {false, true}}) {
     for (int index = 0; index < 20; ++index) measure_rename();
     const uint64_t forwarded_count = GetHitCount("call.forwarded_by_proxy");
     measure_rename();
     EXPECT_EQ(GetHitCount("call.forwarded_by_proxy"), forwarded_count);
 
     test_.simulator().GetNetwork().SetFilter([&](const Message& message) {
-      return !(cuts_requests && message.source == source && message.destination == destination) &&
-             !(cuts_replies && message.source == destination && message.destination == source);
+      return !(cut.drops_requests && message.source == source &&
+               message.destination == destination) &&
+             !(cut.drops_replies && message.source == destination && message.destination == source);
     });
     EXPECT_LT(measure_rename(), 500);
     test_.simulator().RunFor(2s);
