@@ -38,6 +38,17 @@ Duration GetTimeout(const Request& request) {
   return timeout - std::min<Duration>(timeout / 10, 200ms);
 }
 
+// Returns a callback that passes its result to `done` as the field `get_field` of a ControlReply.
+template <typename Reply, typename Callback>
+auto WrapReply(Reply* (pb::ControlReply::*get_field)(), Callback done) {
+  return [get_field, done = std::move(done)](Result<Reply> result) mutable {
+    if (!result.ok()) return done(result.status());
+    pb::ControlReply reply;
+    *(reply.*get_field)() = *std::move(result);
+    done(std::move(reply));
+  };
+}
+
 }  // namespace
 
 ControlService::ControlService(EventLoop& loop, const Dependencies& dependencies)
@@ -181,14 +192,8 @@ void ControlService::RelayToShard(const pb::RelayRequest& request, Duration time
     return done(
         Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", request.shard())));
   }
-  dependencies_.executor.CallShard(
-      request.shard(), request.request(), timeout,
-      [done = std::move(done)](Result<pb::ShardAdminReply> result) mutable {
-        if (!result.ok()) return done(result.status());
-        pb::ControlReply reply;
-        *reply.mutable_relay() = *std::move(result);
-        done(std::move(reply));
-      });
+  dependencies_.executor.CallShard(request.shard(), request.request(), timeout,
+                                   WrapReply(&pb::ControlReply::mutable_relay, std::move(done)));
 }
 
 void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
@@ -197,12 +202,7 @@ void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
     return done(Status(ErrorCode::kUnavailable,
                        fmt::format("this node has no replica of shard {}", request.shard())));
   }
-  replica->HandleCutRequest(request, [done = std::move(done)](Result<pb::CutReply> result) mutable {
-    if (!result.ok()) return done(result.status());
-    pb::ControlReply reply;
-    *reply.mutable_cut() = *std::move(result);
-    done(std::move(reply));
-  });
+  replica->HandleCutRequest(request, WrapReply(&pb::ControlReply::mutable_cut, std::move(done)));
 }
 
 void ControlService::ChangePartitions(const pb::ControlRequest& request, Duration timeout,
@@ -212,12 +212,7 @@ void ControlService::ChangePartitions(const pb::ControlRequest& request, Duratio
                                                                        : request.merge().path());
   if (!path.ok()) return done(path.status());
   if (IsTrashPath(*path)) return done(MakeArgumentError("the trash cannot be repartitioned"));
-  auto finish = [done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
-    if (!result.ok()) return done(result.status());
-    pb::ControlReply reply;
-    *reply.mutable_partition_change() = *std::move(result);
-    done(std::move(reply));
-  };
+  auto finish = WrapReply(&pb::ControlReply::mutable_partition_change, std::move(done));
   PartitionExecutor& executor = dependencies_.executor;
   if (request.has_migrate()) {
     executor.Migrate(*path, request.migrate().destination(), timeout, std::move(finish));

@@ -8,7 +8,7 @@
 #include "protocol/shard.pb.h"
 #include "raft/core/membership.h"
 #include "raft/incarnation.h"
-#include "shard/state/log_entry.h"
+#include "shard/state/command_entry.h"
 
 namespace ridgeway {
 namespace {
@@ -108,10 +108,7 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
   begin.set_incarnation(request.incarnation());
   begin.set_issue_time_us(dependencies_.time.GetIssueTimeUs(now));
   begin.set_wall_time_us(dependencies_.time.GetWallTime(now) / 1us);
-  std::string entry;
-  AppendFixed(LogEntryKind::kCommand, entry);
-  command.AppendToString(&entry);
-  return entry;
+  return EncodeCommandEntry(command);
 }
 
 }  // namespace ridgeway

@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "shard/coordination/preparation.h"
-#include "shard/state/log_entry.h"
+#include "shard/state/command_entry.h"
 
 namespace ridgeway {
 namespace {
@@ -44,9 +44,7 @@ raft::ProposalPriority GetPriority(const pb::ShardCommand& command) {
 }  // namespace
 
 void CommandRunner::Run(const pb::ShardCommand& command, ShardReplyCallback done) {
-  std::string entry;
-  AppendFixed(LogEntryKind::kCommand, entry);
-  command.AppendToString(&entry);
+  const std::string entry = EncodeCommandEntry(command);
   Propose(entry, {entry.size(), GetPriority(command),
                   context_.loop.Now() + GetMaxWaitTime(context_), std::move(done)});
 }

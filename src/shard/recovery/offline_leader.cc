@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "shard/state/log_entry.h"
+#include "shard/state/command_entry.h"
 
 namespace ridgeway {
 namespace {
@@ -40,9 +40,7 @@ void OfflineLeader::ProposeNextCommand(ActiveRequest& active) {
   } else {
     *command.mutable_repair() = active.request;
   }
-  std::string entry;
-  AppendFixed(LogEntryKind::kCommand, entry);
-  command.AppendToString(&entry);
+  const std::string entry = EncodeCommandEntry(command);
   const Status status = context_.group.Propose(entry, raft::ProposalPriority::kPrompt);
   if (status.ok()) return;
   active.respond(status);
