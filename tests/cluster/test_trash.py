@@ -85,8 +85,9 @@ def test_async_client(cluster, directory):
 
 def test_trash_takes_no_path_from_users(cluster, client, directory):
     names = {entry.name for entry in client.list("/")}
-    deepest_path = directory + "/d" * ((4096 - len(directory)) // 2)
-    cluster.run("import", "-", stdin=json.dumps({"path": deepest_path + "/"}).encode())
+    deepest_path = f"{directory}/".ljust(32, "d") + "/d" * ((4096 - 32) // 2)
+    record = {"path": deepest_path, "type": "directory"}
+    cluster.run("import", "-", stdin=json.dumps(record).encode())
     client.remove_tree(deepest_path)
     assert {entry.name for entry in client.list("/")} == names
     tree = find_tree(client, deepest_path)
