@@ -38,6 +38,19 @@ def test_start_restarts_only_the_nodes_that_are_down(create_cluster):
     cluster.run("lookup", "/file")
 
 
+def test_node_survives_sighup(create_cluster):
+    # Under nohup, the node would inherit SIG_IGN from the test process.
+    previous_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)
+    try:
+        cluster = create_cluster(node_count=1)
+    finally:
+        signal.signal(signal.SIGHUP, previous_handler)
+    pid = cluster.get_node_pid(1)
+    os.kill(pid, signal.SIGHUP)
+    cluster.run("create", "/file")
+    assert cluster.get_node_pid(1) == pid
+
+
 def test_node_ids_equal_the_directory_numbers(create_cluster):
     cluster = create_cluster(node_count=6)
     cluster.node_count += 3
