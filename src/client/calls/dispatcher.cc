@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
@@ -231,7 +231,7 @@ void Dispatcher::OnFrame(const Address& node, std::string_view frame) {
 // The earlier attempts have not reached a node, so only overdue calls need tokens.
 void Dispatcher::EndOutage(TimePoint now) {
   policy_.OnOutageEnded(now);
-  for (Call& call : std::views::reverse(calls_)) {  // Each goes to the front of its queue.
+  for (Call& call : boost::adaptors::reverse(calls_)) {  // Each goes to the front of its queue.
     const State state = call.progress.state;
     if (call.binding.attempt_count == 0 ||
         (state != State::kQueued && state != State::kBackingOff)) {
