@@ -1,6 +1,7 @@
 # Flow control stated by the server
 
 This replaces most of `client-retries.md` and of the client's part of `overload.md`.
+[Backlogs](backlogs.md) replaces its last two sections.
 
 ## Problem
 

@@ -28,3 +28,9 @@ At first a saturated loop with its own core slept as long. That takes about 5% o
 Under the default policy, `perf` showed a saturated node running for 3.5 ms, up to the kernel's tick, despite its slice of 500 µs. I guessed that reading
 the CPU clock would make the kernel check the slice; it changed nothing. `sched_yield` halved the p99, but the overloaded shard's p50 rose from
 about 150 to 755 ms, and a yield forfeits CPU time to any other busy process. Not kept: with that policy, nodes on one core still miss the factor of 2.
+
+## A control with the same share of the CPU
+
+16 real-time nodes, `isolation --rate 16000 --overload-rate 130000 --duration 9`, the three nodes of shard 2 on one core; one run each.
+The lookup p99 of all shards that share a node with the target rose from 1.1 to 2.7 ms. The control had no overload, but a real-time busy loop
+on that core, which yields and sleeps like a node: 2.3 ms. The ratio over the control is 1.2. Shards that share two nodes were not reported apart.

@@ -71,3 +71,24 @@ With pacing only on a follower's word, the slowest write after a pause fell from
 The two other seeds were first taken at a stride of a third of the list. That is also how replicas are placed, so with one shard's
 replicas paused, the first lookup's p99 was 177 to 196 ms on 16 nodes. Drawn at random, it was 10 ms against a quiet 8. One more run, of the
 root's shard with 16 nodes on 9 cores and 20 vCPU-seconds of steal, had 4 times the quiet p99 in every class, unaffected shards included.
+
+## The generator's lateness, and new clients
+
+16 pinned real-time nodes, 15 generator processes, 10M entries, `--rate 200000 --overload-rate 412500`; one run for each figure.
+`colocated` and `remote` always had the same p99, which followed the generators' lateness. The timeouts at the start of the overload made
+each process late for all of its 1,667 clients. Real clients do not share a CPU, so the overload now has its own processes. This changes
+the method and not the product. The measured clients still send the target its normal share.
+
+| Overload sent by | Lookup p99 ratio of other shards | Lateness p99, ms | New clients' ratio |
+| --- | --- | --- | --- |
+| All processes (10 to 30 s of steal time) | 5.9, 10, 38 | 5.5, 16, 52 | 2.9, 3.3, 5.2 |
+| Nine separate processes (under 1 s) | 1.1, 1.2, 1.3 | 69, 32, 41 | 2.3, 2.4, 2.2 |
+| The same, with all handshake threads on a spare core | 1.2 | 31 | 1.1 |
+
+The first two rows also differ in steal time, so they do not show the change alone. A new client waits for a handshake thread, which on
+a pinned node gets only what the real-time loop leaves. A forced sleep of 1 ms for each step would raise every lookup's p99 by about as much.
+
+With the root's replicas paused, new clients had a p99 of 197 ms, 12 times the quiet one. Wrong guess: both referred nodes were paused
+(2.5% of clients), and the selector waited 200 ms. A shorter wait alone left 193 ms. A client that shares handshakes with others also
+joined the connectivity probe's fetch from a paused node. Without that, the slowest took 73 ms, on 14 nodes of a busy host whose quiet p99 was 100 ms.
+With the controller overloaded, new clients had 5.3 times the quiet p99. That was not traced.

@@ -50,11 +50,6 @@ void ReleaseSlot(Call& call, SendQueue& queue) {
   if (std::exchange(call.binding.holds_window_slot, false)) queue.GetWindow(call.binding).Release();
 }
 
-// A retry that follows a hint is not deferred.
-bool CanDefer(const Call& call) {
-  return call.binding.attempt_count == 0 || call.binding.needs_token;
-}
-
 // Work that has begun goes first. A write in doubt also makes its shard retain later results.
 void DeferCall(Call& call, SendQueue& queue) {
   RIDGEWAY_COVER("client.defers_overdue_call");
@@ -69,9 +64,10 @@ void DeferCall(Call& call, SendQueue& queue) {
   calls.insert(has_begun ? calls.begin() : calls.end(), call);
 }
 
+// A retry that needs no token, such as one that follows a hint, is not deferred.
 void DeferOldCalls(SendQueue& queue, CallQueue& calls, TimePoint started_before) {
   while (!calls.empty() && calls.front().progress.started_at < started_before &&
-         CanDefer(calls.front())) {
+         (&calls == &queue.unsent_calls || calls.front().binding.needs_token)) {
     DeferCall(calls.front(), queue);
   }
 }
@@ -97,7 +93,7 @@ void FrameSender::EnqueueCall(Call& call) {
   SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   const bool is_retry = binding.attempt_count > 0;
   if (is_retry && !queue.HasRetries()) queue.has_forced_retry = false;
-  if ((is_retry || call.is_deferred) && CanDefer(call) && call.IsOverdue(loop_.Now())) {
+  if ((is_retry ? binding.needs_token : call.is_deferred) && call.IsOverdue(loop_.Now())) {
     DeferCall(call, queue);
   } else {
     CallQueue& calls = is_retry ? queue.retries : queue.unsent_calls;
@@ -128,14 +124,27 @@ void FrameSender::Resume(Duration arrival_period) {
   });
 }
 
+// The oldest calls get one attempt at the normal priority. The timers already pace those, and a
+// busy shard may have no spare capacity before their deadlines.
 void FrameSender::ReleaseBacklogAtAge(SendQueue& queue, Duration max_age) {
-  if (queue.overdue_calls.empty()) queue.is_backlog_held = false;
-  if (!queue.is_backlog_held) return;
-  const Duration delay = queue.overdue_calls.front().progress.started_at + max_age - loop_.Now();
-  if (delay > Duration::zero()) {
-    loop_.StartTimer(delay,
-                     guard_.Wrap([this, &queue, max_age] { ReleaseBacklogAtAge(queue, max_age); }));
-    return;
+  CallQueue& calls = queue.overdue_calls;
+  if (queue.is_backlog_held && !calls.empty()) {
+    const Duration delay = calls.front().progress.started_at + max_age - loop_.Now();
+    if (delay > Duration::zero()) {
+      loop_.StartTimer(
+          delay, guard_.Wrap([this, &queue, max_age] { ReleaseBacklogAtAge(queue, max_age); }));
+      return;
+    }
+  }
+  size_t promoted_count = 0;
+  for (auto next = calls.begin();
+       next != calls.end() && promoted_count < kMaxSmallFrameCallCount;) {
+    Call& call = *next++;
+    if (call.progress.started_at >= resumed_at_) continue;
+    call.queue_hook.unlink();
+    call.is_deferred = call.binding.needs_token = false;
+    queue.retries.push_front(call);
+    ++promoted_count;
   }
   queue.is_backlog_held = false;
   queue.overdue_window.Open();

@@ -141,6 +141,7 @@ void FakeCluster::AddLocations(pb::RouteUpdate& update) {
 FakeCluster::Answer FakeCluster::AnswerAtShard(NodeId node, ShardId shard, const Request& request) {
   attempts.push_back({shard, node, request.operation, std::string(request.path), request.write_id});
   Answer answer;
+  answer.reply.request_id = request.request_id;
   if (script && script(attempts.back(), answer.reply)) {
     node_table.AddRoutes(GetRouteKey(kHashSeed, request), kAdmin, answer.update);
     return answer;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "protocol/request_id.h"
 #include "unit/client/fake_cluster.h"
 
 namespace ridgeway {
@@ -255,6 +256,21 @@ TEST_F(ClientRetryTest, BacklogSharesTheFramesOfNewCalls) {
   OfferLookups(2800ms);
   EXPECT_EQ(success_count_, 490);
   EXPECT_LT(cluster_.frame_count - previous_frame_count, 140 + 10);
+}
+
+TEST_F(ClientRetryTest, WriteOfAnOutageSucceedsOnAShardWithoutSpareCapacity) {
+  cluster_.script = [](const auto&, Reply& reply) {
+    reply.disposition = Disposition::kOverloaded;
+    return (reply.request_id & kRequestIdOverdueFlag) != 0;
+  };
+  network_.Isolate(client_machine_.GetAddress());
+  OfferLookups(1s);
+  ErrorCode code = ErrorCode::kUnavailable;
+  client_->Create("/2/f", {}, [&](const Result<Entry>& entry) { code = entry.code(); });
+  OfferLookups(5s);
+  network_.Heal();
+  simulator_.RunFor(5s);
+  EXPECT_EQ(code, ErrorCode::kOk);
 }
 
 TEST_F(ClientRetryTest, CallThatStartsAfterAnOutageIsNotBacklog) {

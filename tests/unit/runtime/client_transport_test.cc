@@ -158,6 +158,22 @@ TEST_F(ClientTransportTest, FirstTicketComesFromAResponsiveNode) {
   EXPECT_EQ(node.endpoint->GetStatistics().failed_handshake_count, 0);
 }
 
+TEST_F(ClientTransportTest, NewClientJoinsNoFetchFromAPausedNode) {
+  TestNode& node = StartNode();
+  const Descriptor listener = *OpenSocket(AF_INET, SOCK_STREAM);
+  ASSERT_TRUE(BindSocket(listener, *Address::Parse("127.0.0.1:0")).ok());
+  ASSERT_EQ(listen(listener.get(), 8), 0);
+  ClientNetworkOptions options = MakeClientOptions();
+  options.tickets_per_handshake = 2;
+  TestClient& client = StartClient(options);
+  const std::unique_ptr<ClientTransport> sibling = client.network->CreateTransport();
+  sibling->Send(GetLocalAddress(listener), kNodeService, "query",
+                ClientTransport::Delivery::kDatagram);
+  client.transport->SetTicketSources({node.address});
+  client.SendDatagram(GetLocalAddress(listener), "query", kNodeService);
+  EXPECT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+}
+
 TEST_F(ClientTransportTest, HandshakesSpreadFromOneSeedOverAllNodes) {
   std::vector<Address> addresses(4);
   for (Address& address : addresses) address = StartNode().address;

@@ -35,7 +35,9 @@ void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> 
     size_t count = 0;
     for (auto fetch = fetches->rbegin(); fetch != fetches->rend() && count < kMaxSearchedFetchCount;
          ++fetch, ++count) {
+      // A fetch without candidates may be waiting for a paused node.
       if (fetch->node == node && !fetch->is_request_sent &&
+          (alternatives.empty() || !fetch->candidates.empty()) &&
           fetch->requests.size() < tickets_per_handshake_) {
         return fetch->requests.push_back({requester, std::move(callback)});
       }
