@@ -16,6 +16,9 @@ constexpr Duration kStabilityDelay = 3s;
 
 // A node that reports but cannot keep a leadership, such as one with a stalling disk, gets it back
 // less and less often.
+constexpr Duration kMaxReturnDelay = 5min;
+
+// The backoff of transfers that fail.
 constexpr Duration kMinTransferDelay = 250ms;
 constexpr Duration kDirectTransferDelay = 1s;
 constexpr Duration kMaxTransferDelay = 60s;
@@ -91,15 +94,23 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   const NodeId target = ChooseLeader(group);
   const NodeId leader = group.observed().leader();
   const TimePoint now = context_.loop.Now();
-  auto& [last_leader, last_led_at] = last_leaderships_[group.id()];
-  if (target == leader) std::tie(last_leader, last_led_at) = std::pair(leader, now);
+  Leadership& last = last_leaderships_[group.id()];
+  if (target == leader) {
+    if (last.node != leader || now > last.lost_at + 2 * kMaxReturnDelay) last.return_delay = {};
+    last.node = leader;
+    last.is_lost = false;
+  } else if (target == last.node && leader != kNoNode && !std::exchange(last.is_lost, true)) {
+    last.lost_at = now;
+    last.return_delay =
+        std::clamp<Duration>(8 * last.return_delay, kStabilityDelay, kMaxReturnDelay);
+  }
   if (target == kNoNode || target == leader ||
       tracker_.reports().FindGroup(group.id()) == nullptr) {
     return;
   }
   // A host that has just stalled often stalls again, and the writes of its failover are still
   // searching for the new leader.
-  if (target == last_leader && now < last_led_at + kStabilityDelay) return;
+  if (target == last.node && now < last.lost_at + last.return_delay) return;
   TransferBackoff& backoff =
       backoffs_.try_emplace(group.id(), TransferBackoff{now, now}).first->second;
   if (now < backoff.next_attempt) return;

@@ -18,6 +18,15 @@ class PlacementDriver {
   void Reconcile();
 
  private:
+  // The last node that led a group as its desired leader. A node that was down is replaced here by
+  // its substitute, so only the failovers of a node that stays up raise `return_delay`.
+  struct Leadership {
+    NodeId node = kNoNode;
+    bool is_lost = false;
+    TimePoint lost_at;
+    Duration return_delay{};
+  };
+
   struct TransferBackoff {
     TimePoint first_attempt;
     TimePoint next_attempt;
@@ -32,8 +41,7 @@ class PlacementDriver {
   MapEditor& editor_;
   const NodeTracker& tracker_;
   std::map<GroupId, TransferBackoff> backoffs_;
-  // The desired leader of each group, and when it last led.
-  std::map<GroupId, std::pair<NodeId, TimePoint>> last_leaderships_;
+  std::map<GroupId, Leadership> last_leaderships_;
 };
 
 }  // namespace ridgeway

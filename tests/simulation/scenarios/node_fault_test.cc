@@ -198,6 +198,21 @@ TEST(LeaderTimeoutTest, FirstStallOnASlowNetworkCausesNoElection) {
   EXPECT_EQ(SumTerms(test), term_sum);
 }
 
+TEST(LeaderTimeoutTest, LeadershipReturnsLaterAfterASecondStall) {
+  Scenario test;
+  const size_t index = test.GetLeaderIndex(kShard);
+  for (int stall_count = 0; stall_count < 2; ++stall_count) {
+    test.simulator().RunFor(20s);
+    ASSERT_EQ(test.GetLeaderIndex(kShard), index);
+    const ScopedFault fault(test, Fault::kPause, index);
+    test.simulator().RunFor(400ms);
+  }
+  test.simulator().RunFor(20s);
+  EXPECT_NE(test.GetLeaderIndex(kShard), index);
+  test.simulator().RunFor(10s);
+  EXPECT_EQ(test.GetLeaderIndex(kShard), index);
+}
+
 TEST(LeaderTimeoutTest, LeadershipReturnsToAStalledNodeAfterThreeSeconds) {
   Scenario test;
   test.simulator().RunFor(20s);
