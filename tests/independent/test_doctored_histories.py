@@ -215,6 +215,78 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
 ]
 
 
+def make_objects(kind: str, invoked_ms: int, *objects: int) -> Operation:
+    return make_operation(kind, "", invoked_ms, details={"objects": objects})
+
+
+def make_trash_cycle(**details: Any) -> Operation:
+    tree = [["/f", FILE]]
+    return make_operation("trash_cycle", TREE, 0, details={
+        "original": tree, "removal": "ok", "after_removal": "not_found", "trashed": [tree],
+        "actions": ["restore", "purge"], "results": ["ok", "not_found"], "remaining_count": 0,
+        "destinations": [tree, "not_found"], "trash_lookup": "not_found", **details})
+
+
+def make_usage(entry_count: int) -> Operation:
+    return make_operation("quota_usage", TREE, 0, details={
+        "is_exact": True, "usage": [entry_count, 5], "walk_totals": [1, 5]})
+
+
+def make_loss(invoked_ms: int, directory: str, *writes: Operation) -> list[Operation]:
+    return [*(replace(each, workload="lost_majority", details={"file": PATH}) for each in writes),
+            make_operation("lost_interval", "/", invoked_ms, 90, details={
+                "lost_directories": [directory], "incoming_directory": "/incoming"})]
+
+
+COLLECTED_CREATE, COLLECTED_DELETE = assign_workload("conditional", CREATE, DELETE)
+DELIVERY = make_objects("read_garbage", 90, TOKEN)
+RECOVERED_WALK = make_scan("recovered_walk", (PATH, FILE))
+CASES += [
+    *[("conditional writes", [COLLECTED_CREATE],
+       replace(write, workload="conditional", details={"if_version": 1}),
+       replace(write, workload="conditional", details={"if_version": 2}))
+      for write in (DELETE, RENAME, UPDATE)],
+    ("conditional writes", [COLLECTED_CREATE],
+     replace(OTHER_CREATE, path=PATH, key="f", workload="conditional", details={"replace": True}),
+     replace(OTHER_CREATE, path=PATH, key="f", workload="conditional")),
+    *[("quota in one partition", assign_workload("exact_quota", CREATE),
+       replace(OTHER_CREATE, key="f", workload="exact_quota", details={"quota": {name: usage + 1}}),
+       replace(OTHER_CREATE, key="f", workload="exact_quota", details={"quota": {name: usage}}))
+      for name, usage in (("entries", 1), ("bytes", TOKEN))],
+    ("quota usage", EMPTY, make_usage(1), make_usage(2)),
+    *[(name, EMPTY, make_probe(workload, "refused", "refused"),
+       make_probe(workload, "refused", "ok"))
+      for name, workload in (("quota across shards", "quota"),
+                             ("recover-shard procedure", "recover_shard"))],
+    *[("garbage has no live location", [COLLECTED_CREATE, COLLECTED_DELETE], DELIVERY, doctored)
+      for doctored in (make_objects("read_garbage", 20, TOKEN),
+                       make_objects("read_garbage", 90, 99))],
+    ("garbage has no live location", [COLLECTED_CREATE, DELIVERY],
+     make_objects("owned_locations", 100), make_objects("owned_locations", 100, TOKEN)),
+    ("garbage is delivered", [COLLECTED_CREATE, make_objects("owned_locations", 100)],
+     DELIVERY, make_objects("read_garbage", 90)),
+    ("P3 unique names", TREE_WRITES,
+     make_scan("backup", *((path, DIRECTORY._replace(mtime_ns=9)) for path in ("/../a", "/../b"))),
+     make_scan("backup", (f"{TREE}/a", DIRECTORY), ("/../a", DIRECTORY))),
+    ("garbage delay", [DELIVERY], make_objects("garbage_delay", 80, TOKEN),
+     make_objects("garbage_delay", 95, TOKEN)),
+    ("P4 paused destination", [make_operation("paused_destination", "", 0)],
+     replace(CREATE, workload="paused_destination"),
+     replace(SLOW_WRITE, workload="paused_destination")),
+    ("garbage acknowledgements", [DELIVERY], make_objects("acknowledge_garbage", 90, TOKEN),
+     make_objects("acknowledge_garbage", 80, TOKEN)),
+    *[("trash, restore and purge", EMPTY, make_trash_cycle(), doctored) for doctored in (
+        make_trash_cycle(results=["ok", "ok"]), make_trash_cycle(trashed=[]),
+        make_trash_cycle(destinations=[[["/f", UPDATED_FILE]], "not_found"]))],
+    ("recover-shard keeps other data", make_loss(1000, "/flat/0", CREATE),
+     RECOVERED_WALK, make_scan("recovered_walk")),
+    ("recover-shard keeps other data", make_loss(0, "/flat/0", CREATE, RENAME),
+     make_scan("recovered_walk", (RENAMED_PATH, FILE)), RECOVERED_WALK),
+    ("recover-shard keeps other data", [*make_loss(0, "/flat/0", CREATE, DELETE), DELIVERY],
+     make_scan("recovered_walk"), RECOVERED_WALK),
+]
+
+
 @pytest.mark.parametrize("name, prefix, correct, doctored", CASES, ids=[case[0] for case in CASES])
 def test_check_rejects_only_doctored_history(name: str, prefix: list[Operation],
                                              correct: Operation, doctored: Operation) -> None:

@@ -1,17 +1,13 @@
 """Checks the documented promises on a cluster under faults. Exits with 1 on a violation."""
 
 import argparse
-import os
-import random
 import shutil
 import sys
 import tempfile
 from pathlib import Path
 
-from .recording.scenario import record_history
+from .recording.scenario import record_histories
 from .report import print_report
-
-MAX_CORE_COUNT = 6
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,7 +18,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--check", type=Path, metavar="DIRECTORY",
                         help="only check the history of an earlier run")
     arguments = parser.parse_args()
-    if arguments.check and not any(arguments.check.glob("*.jsonl")):
+    if arguments.check and not any(arguments.check.glob("*/*.jsonl")):
         parser.error(f"--check: {arguments.check} has no history")
     return arguments
 
@@ -31,16 +27,14 @@ def main() -> int:
     arguments = parse_arguments()
     if arguments.check:
         return int("VIOLATED" in print_report(arguments.check))
-    cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, random.sample(cores, min(MAX_CORE_COUNT, len(cores))))
     directory = Path(tempfile.mkdtemp(prefix="ridgeway-promises-"))
     print(f"recording into {directory}", file=sys.stderr)
-    record_history(directory, arguments.duration, arguments.seed)
+    record_histories(directory, arguments.duration, arguments.seed)
     statuses = print_report(directory)
     if "VIOLATED" in statuses:
         print(f"the history, the logs and the disks remain in {directory}")
         return 1
-    for cluster_directory in directory.glob("*cluster"):
+    for cluster_directory in directory.glob("*/*cluster"):
         shutil.rmtree(cluster_directory)
     print(f"the history remains in {directory}")
     return 0

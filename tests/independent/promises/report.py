@@ -4,7 +4,9 @@ import gc
 import multiprocessing
 import os
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
+from typing import Sequence
 
 from .checking.catalog import CHECKS
 from .checking.verdict import Verdict
@@ -30,13 +32,26 @@ def print_coverage(history: list[Operation]) -> None:
     print(f"actions of the controller and the balancer: {dict(actions)}")
 
 
-def print_report(directory: Path) -> set[str]:
-    """Returns the statuses that occurred."""
+def check_history(directory: Path) -> list[Verdict]:
     gc.disable()  # The history has millions of objects and no cycles.
     _history[:] = load_history(directory)
     print_coverage(_history)
     with multiprocessing.Pool(min(6, len(os.sched_getaffinity(0)))) as pool:
-        verdicts = pool.map(run_check, CHECKS, chunksize=1)
+        return pool.map(run_check, CHECKS, chunksize=1)
+
+
+def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
+    """Returns the findings of all scenarios, with the evidence of the one that has the most."""
+    return replace(
+        max(verdicts, key=lambda each: each.evidence_count),
+        violations=[text for each in verdicts for text in each.violations],
+        inconclusive_reasons=[text for each in verdicts for text in each.inconclusive_reasons])
+
+
+def print_report(directory: Path) -> set[str]:
+    """Each subdirectory has one scenario's history. Returns the statuses that occurred."""
+    scenario_directories = sorted({path.parent for path in directory.glob("*/*.jsonl")})
+    verdicts = [merge_verdicts(each) for each in zip(*map(check_history, scenario_directories))]
     for name, verdict in zip(CHECKS, verdicts):
         print(f"{verdict.status:12} {name:32} {verdict.evidence_count} {verdict.evidence_unit}")
         findings = verdict.violations + verdict.inconclusive_reasons

@@ -4,7 +4,7 @@ from functools import partial
 from typing import Callable
 
 from ..history import Operation
-from . import latency, mechanisms, ordering, scans, service, writes
+from . import garbage, latency, lost_majority, mechanisms, ordering, scans, service, trash, writes
 from .verdict import Verdict
 
 CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
@@ -21,6 +21,7 @@ CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
     "P4 retry across migrations": service.check_retried_writes,
     "P4 writes under overload": mechanisms.check_overloaded_writes,
     "P4 delay under overload": mechanisms.check_overloaded_delay,
+    "P4 paused destination": mechanisms.check_paused_destinations,
     "P5 paused shard": partial(latency.check_isolation, fault="pause"),
     "P5 overloaded shard": partial(latency.check_isolation, fault="overload"),
     "refused writes have no effect": writes.check_refused_writes,
@@ -32,6 +33,17 @@ CHECKS: dict[str, Callable[[list[Operation]], Verdict]] = {
     "batches": partial(ordering.check_workload, workload="batch"),
     "stable and unique ids": writes.check_ids,
     "if_version": writes.check_if_version,
+    "conditional writes": partial(ordering.check_workload, workload="conditional"),
+    "garbage has no live location": garbage.check_delivered_locations,
+    "garbage is delivered": garbage.check_released_locations,
+    "garbage delay": garbage.check_delay,
+    "garbage acknowledgements": garbage.check_acknowledgements,
+    "trash, restore and purge": trash.check_trash_cycles,
+    "quota in one partition": partial(ordering.check_workload, workload="exact_quota"),
+    "quota across shards": partial(service.check_expected_results, workload="quota"),
+    "quota usage": service.check_quota_usage,
+    "recover-shard procedure": partial(service.check_expected_results, workload="recover_shard"),
+    "recover-shard keeps other data": lost_majority.check_recovered_files,
     "backup is a cut across shards": scans.check_backup_cuts,
     "backup is a cut of each tree": ordering.check_backups_of_trees,
     "restore": scans.check_restore,

@@ -106,6 +106,14 @@ def check_overloaded_delay(history: list[Operation]) -> Verdict:
     return verdict
 
 
+def check_paused_destinations(history: list[Operation]) -> Verdict:
+    verdict = judge_write_delays(
+        history, len(select_kind(history, "paused_destination")),
+        [each for each in select_workload(history, "paused_destination") if each.kind == "create"])
+    verdict.violations += find_file_violations(history, "paused_destination")
+    return verdict
+
+
 def check_host_cache(history: list[Operation]) -> Verdict:
     """The evidence is the number of new workers that needed no ticket of their own."""
     windows = [each for each in select_kind(history, "counters") if each.path == "host_cache"]

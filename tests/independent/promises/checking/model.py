@@ -4,6 +4,7 @@ Directories with at most two components exist from the start and never change. W
 errors apply to one call, the documents give no precedence, so the model allows each of them.
 """
 
+import math
 from typing import NamedTuple, Optional
 
 from ..history import Entry, Operation
@@ -60,8 +61,30 @@ def remove_subtree(state: State, root: str) -> State:
     return {path: inode for path, inode in state.items() if not is_at_or_below(path, root)}
 
 
+def find_version_errors(inode: Inode, operation: Operation) -> set[str]:
+    is_current = operation.details.get("if_version") in (None, inode.version)
+    return set() if is_current else {"version_mismatch"}
+
+
+def find_quota_errors(state: State, create: Operation) -> set[str]:
+    """`details["quota"]` has the limits of the key's tree. A file's size is its creation token."""
+    if not (quota := create.details.get("quota")):
+        return set()
+    sizes = {path: inode.creation_token for path, inode in state.items() if inode.type == "file"}
+    free_bytes = quota.get("bytes", math.inf) - sum(sizes.values())
+    adds_bytes = create.kind == "create" and create.token > sizes.get(create.path, 0)
+    refuses_names = free_bytes < 0 or len(state) >= quota.get("entries", math.inf)
+    is_refused = adds_bytes and free_bytes <= 0 or refuses_names and create.path not in state
+    return {"quota_exceeded"} if is_refused else set()
+
+
 def apply_create(state: State, operation: Operation) -> Outcome:
-    errors = {"exists"} if operation.path in state else find_parent_errors(state, operation.path)
+    errors = find_parent_errors(state, operation.path) | find_quota_errors(state, operation)
+    if replaced := state.get(operation.path):
+        if not operation.details.get("replace"):
+            errors.add("exists")
+        elif replaced.type != "file":
+            errors.add("is_a_directory")
     entry_type = "file" if operation.kind == "create" else "directory"
     inode = Inode(entry_type, operation.token, operation.token, get_observed_version(operation))
     return Outcome(errors, inode, {**state, operation.path: inode})
@@ -70,8 +93,7 @@ def apply_create(state: State, operation: Operation) -> Outcome:
 def apply_update(state: State, operation: Operation) -> Outcome:
     inode = state[operation.path]
     errors = set() if inode.type == "file" else {"is_a_directory"}
-    if operation.details.get("if_version") not in (None, inode.version):
-        errors.add("version_mismatch")
+    errors |= find_version_errors(inode, operation)
     version = inode.version + 1 if inode.version else get_observed_version(operation)
     inode = inode._replace(write_token=operation.token, version=version)
     return Outcome(errors, inode, {**state, operation.path: inode})
@@ -80,9 +102,11 @@ def apply_update(state: State, operation: Operation) -> Outcome:
 def apply_removal(state: State, operation: Operation) -> Outcome:
     inode = state[operation.path]
     next_state = remove_subtree(state, operation.path)
+    errors = find_version_errors(inode, operation)
     if operation.kind == "delete":
-        return Outcome(set() if inode.type == "file" else {"is_a_directory"}, inode, next_state)
-    errors = set()
+        if inode.type != "file":
+            errors.add("is_a_directory")
+        return Outcome(errors, inode, next_state)
     if inode.type == "file":
         errors.add("not_a_directory")
     if operation.kind == "rmdir" and has_children(state, operation.path):
@@ -93,6 +117,8 @@ def apply_removal(state: State, operation: Operation) -> Outcome:
 def apply_rename(state: State, operation: Operation) -> Outcome:
     source, destination = operation.path, operation.destination
     errors = find_lookup_errors(state, source) | find_parent_errors(state, destination)
+    if source in state:
+        errors |= find_version_errors(state[source], operation)
     if is_at_or_below(destination, source):
         errors.add("invalid_argument")
     replaced = state.get(destination)

@@ -10,6 +10,7 @@ from .verdict import Verdict
 
 TREE_ROOT = "/trees/"
 PADDING_PREFIX = "padding-"  # Files that only make a directory large; the model omits them.
+SEPARATELY_CHECKED_WORKLOADS = ("rename", "batch", "fork", "conditional", "exact_quota")
 
 
 def group_by_key(operations: Iterable[Operation]) -> dict[str, list[Operation]]:
@@ -64,7 +65,7 @@ def search_with_final_walk(history: list[Operation], groups: dict[str, list[Oper
 def check_linearizability(history: list[Operation]) -> Verdict:
     """Covers the trees and the flat files that are never renamed."""
     groups = group_by_key(each for each in select_authoritative(history)
-                          if each.workload not in ("rename", "batch", "fork"))
+                          if each.workload not in SEPARATELY_CHECKED_WORKLOADS)
     return search_with_final_walk(history, groups)
 
 

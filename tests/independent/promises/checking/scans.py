@@ -10,6 +10,7 @@ from .model import is_at_or_below
 from .verdict import Verdict
 
 FLAT_ROOT = "/flat"
+TRASH_PREFIX = "/../"
 
 
 @dataclass(slots=True)
@@ -111,12 +112,18 @@ def check_backup_cuts(history: list[Operation]) -> Verdict:
 
 
 def check_unique_names(history: list[Operation]) -> Verdict:
-    """In a backup and in the final walk, a path has one entry and an entry has one path."""
+    """In a backup and in the final walk, a path has one entry and an entry has one path.
+
+    The cluster creates the ancestors of a tree's `trash_path`, so those have no creation token.
+    """
+    tokens = {each.token for each in history if each.kind == "mkdir"}
     scans = [each for each in history if each.kind in ("backup", "final_walk")]
     verdict = Verdict(sum(len(scan.entries) for scan in scans), "entries")
     for scan in scans:
         counts: Counter[object] = Counter(path for path, _ in scan.entries)
-        counts.update(entry.creation_token for _, entry in scan.entries)
+        counts.update(entry.creation_token for path, entry in scan.entries
+                      if not path.startswith(TRASH_PREFIX) or entry.type == "file"
+                      or entry.creation_token in tokens)
         verdict.violations += [f"path or creation token {value} appears {count} times in {scan}"
                                for value, count in counts.items() if count > 1]
     return verdict

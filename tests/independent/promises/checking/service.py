@@ -30,3 +30,11 @@ def check_retried_writes(history: list[Operation]) -> Verdict:
     write_count = sum(migration.is_within(each) for each in history if each.workload == "retry"
                       for migration in migrations)
     return Verdict(write_count, "writes", check_expected_results(history, "retry").violations)
+
+
+def check_quota_usage(history: list[Operation]) -> Verdict:
+    """Without concurrent writes, an exact usage equals the totals of a walk."""
+    readings = [each for each in history if each.kind == "quota_usage" and each.details["is_exact"]]
+    return Verdict(len(readings), "exact usages", [
+        f"the usage differs from the walk in {each}" for each in readings
+        if each.details["usage"] != each.details["walk_totals"]])

@@ -54,7 +54,7 @@ def check_ids(history: list[Operation]) -> Verdict:
 
 
 def check_if_version(history: list[Operation]) -> Verdict:
-    updates = [each for each in history if each.details.get("if_version")]
+    updates = [each for each in history if each.kind == "update" and each.details.get("if_version")]
     verdict = Verdict(len(updates), "conditional updates")
     winners: dict[tuple[int, int], Operation] = {}
     for update in updates:

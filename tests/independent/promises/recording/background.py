@@ -18,18 +18,22 @@ MIN_RECORDED_STALL_NS = 20 * MILLISECOND_NS
 LARGE_FILE_DIRECTORY = "/large-files"
 
 
+def repartition_directory(context: Context, path: str) -> None:
+    kind, *options = random.choice([
+        ("migrate", "--to", random.choice(context.cluster.nodes)),
+        ("migrate", "--to", random.choice(context.cluster.nodes)),
+        ("split", "--fragments", random.randint(2, 5)), ("merge",)])
+    with context.record_interval(str(kind), path):
+        context.cluster.run_command("admin", kind, path, *options, "--timeout", 2)
+
+
 def run_repartitioner(context: Context) -> None:
     for _ in context.generate_ticks(0.1):
         root = get_tree_root(context.round_index.value, random.randrange(TREE_COUNT))
         path = random.choice([*random.sample(FLAT_DIRECTORIES, 3), root,
                               *(choose_path(root, DIRECTORY_NAMES) for _ in range(2)),
                               random.choice((FLAT_ROOT, LARGE_FILE_DIRECTORY))])
-        kind, *options = random.choice([
-            ("migrate", "--to", random.choice(context.cluster.nodes)),
-            ("migrate", "--to", random.choice(context.cluster.nodes)),
-            ("split", "--fragments", random.randint(2, 5)), ("merge",)])
-        with context.record_interval(str(kind), path):
-            context.cluster.run_command("admin", kind, path, *options, "--timeout", 2)
+        repartition_directory(context, path)
 
 
 def run_backups(context: Context) -> None:

@@ -14,11 +14,13 @@ from ..history import DEFAULT_TIMEOUT_S, SERVER_COUNT, Entry, HistoryWriter, Ope
 ERROR_NAMES = {
     errno.ENOENT: "not_found", errno.EEXIST: "exists", errno.ENOTDIR: "not_a_directory",
     errno.EISDIR: "is_a_directory", errno.ENOTEMPTY: "not_empty", errno.EINVAL: "invalid_argument",
+    errno.EDQUOT: "quota_exceeded",
 }
 ERROR_CLASS_NAMES = {
     ridgeway.UnavailableError: "unavailable", ridgeway.OutcomeUnknownError: "outcome_unknown",
     ridgeway.VersionMismatchError: "version_mismatch", PermissionError: "permission_denied",
 }
+FORWARDED_ARGUMENTS = ("replace", "if_version", "max_staleness", "permanent")
 
 
 def generate_token() -> int:
@@ -46,16 +48,18 @@ class RecordingClient:
 
     def call(self, kind: str, path: str, key: str = "", destination: str = "",
              **details: Any) -> Operation:
-        """Calls the method `kind`. An update keeps the server of `details["creation_token"]`."""
+        """Calls the method `kind`. An update keeps the server of `details["creation_token"]`.
+
+        A written file gets one new location, followed by `details["kept_locations"]`.
+        """
         operation = self._begin_operation(kind, path, key, details)
         operation.destination = destination
-        arguments = {name: details[name] for name in ("replace", "if_version", "max_staleness")
-                     if name in details}
+        arguments = {name: details[name] for name in FORWARDED_ARGUMENTS if name in details}
         if kind in ("create", "mkdir", "update"):
             arguments["mtime_ns"] = operation.token = generate_token()
         if kind in ("create", "update"):
             server = details.get("creation_token", operation.token) % SERVER_COUNT
-            arguments["locations"] = [(server, operation.token)]
+            arguments["locations"] = [(server, operation.token), *details.get("kept_locations", ())]
         if kind == "create":
             arguments["size"] = operation.token
         paths = (path, destination) if destination else (path,)
@@ -65,20 +69,35 @@ class RecordingClient:
             result = error
         return self._finish_operation(operation, result, time.monotonic_ns())
 
-    def call_batch(self, kind: str, paths: list[str]) -> list[Operation]:
+    def call_batch(self, kind: str, paths: list[str], has_keys: bool = True) -> list[Operation]:
         """Calls `lookup_many`, `create_many` or `delete_many`. A file's name is its key."""
-        operations = [self._begin_operation(kind, path, path.rpartition("/")[2], {})
-                      for path in paths]
+        operations = [
+            self._begin_operation(kind, path, path.rpartition("/")[2] if has_keys else "", {})
+            for path in paths]
         items: list[Any] = paths
         if kind == "create":
             for operation in operations:
                 operation.token = generate_token()
             items = [(each.path, each.token, [(each.token % SERVER_COUNT, each.token)])
                      for each in operations]
+        return self._send_batch(kind, operations, items)
+
+    def call_update_batch(self, versions: dict[str, int], key: str) -> list[Operation]:
+        """Calls `update_many` for the paths of `versions`, each with its `if_version`."""
+        operations, items = [], []
+        for path, version in versions.items():
+            operations.append(self._begin_operation("update", path, key, {"if_version": version}))
+            operations[-1].token = token = generate_token()
+            items.append((path, {"if_version": version, "mtime_ns": token,
+                                 "locations": [(token % SERVER_COUNT, token)]}))
+        return self._send_batch("update", operations, items)
+
+    def _send_batch(self, kind: str, operations: list[Operation],
+                    items: list[Any]) -> list[Operation]:
         try:
             results = getattr(self.client, kind + "_many")(items)
         except ridgeway.UnavailableError as error:
-            results = [error] * len(paths)
+            results = [error] * len(items)
         returned_ns = time.monotonic_ns()
         for operation, result in zip(operations, results, strict=True):
             if result is None:

@@ -110,6 +110,13 @@ class Cluster:
             if signal_number == signal.SIGTERM and status != 0:
                 raise ClusterError(f"node-{node} exited with status {status} after SIGTERM")
 
+    def wait_for_exit(self, node: int) -> None:
+        try:
+            self._processes[node].wait(RECOVERY_TIMEOUT_S)
+        except subprocess.TimeoutExpired as error:
+            raise ClusterError(f"node-{node} still runs after {RECOVERY_TIMEOUT_S} s") from error
+        del self._processes[node]
+
     def wait_until_settled(self) -> dict[int, list[int]]:
         return self._wait_for_status("settled")
 

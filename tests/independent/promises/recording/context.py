@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Iterator, Sequence
 
 from ..history import DEFAULT_TIMEOUT_S, HistoryWriter, Operation
-from .client import RecordingClient
+from .client import RecordingClient, get_error_name
 from .cluster import Cluster, CommandError
 
 RENAME_WRITER_COUNT = 4
@@ -46,6 +46,15 @@ class Context:
         finally:
             operation.returned_ns = operation.returned_ns or time.monotonic_ns()
             self.writer.append(operation)
+
+    @contextmanager
+    def record_call(self, kind: str, path: str = "", **fields: Any) -> Iterator[Operation]:
+        """Records the block as an operation. A client's OSError becomes its result."""
+        with self.record_interval(kind, path, **fields) as operation:
+            try:
+                yield operation
+            except OSError as error:
+                operation.result = get_error_name(error)
 
     @contextmanager
     def record_counters(self, name: str, nodes: Sequence[int] = ()) -> Iterator[None]:

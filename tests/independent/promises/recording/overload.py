@@ -4,22 +4,24 @@ import asyncio
 import itertools
 import time
 from contextlib import suppress
+from functools import partial
 
 import ridgeway
 
 from ..checking.scans import FLAT_ROOT
-from ..history import Operation
+from ..history import DEFAULT_TIMEOUT_S, Operation
 from .background import run_stall_monitor
 from .client import generate_token
 from .context import Context
 from .probes import create_directory_on_shard
-from .workers import run_workers
+from .workers import Worker, run_workers
 
 DIRECTORY = f"{FLAT_ROOT}/overload"
 FLOOD_PATH = f"{DIRECTORY}/flood/file"
 FLOOD_CLIENT_COUNT = 100
 WRITES_PER_CLIENT = 16  # With 12 KB each, they exceed the 8 MiB of a shard's queues.
 MIGRATION_COUNT = 8
+REFUSAL_TIMEOUT_S = 0.51  # A refusal that arrives after the 500 ms of P4 is then not counted.
 
 
 def run_write_flood(context: Context) -> None:
@@ -38,10 +40,10 @@ def run_write_flood(context: Context) -> None:
     asyncio.run(run_updates())
 
 
-def run_writer(context: Context) -> None:
+def run_writer(context: Context, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
     """The client's counters show which creates got the retryable error `overloaded`."""
-    client = context.open_client("overload")
-    client.client.lookup(DIRECTORY)
+    client = context.open_client("overload", timeout_s)
+    client.call("lookup", DIRECTORY)
     for _ in context.generate_ticks(0.01):
         key = f"{generate_token():x}"
         path = f"{DIRECTORY}/{key}"
@@ -59,8 +61,10 @@ def record_overloaded_migrations(context: Context) -> None:
     client = context.open_client("overload")
     client.call("mkdir", FLOOD_PATH.rpartition("/")[0])
     client.client.create(FLOOD_PATH)
-    with context.record_counters("overload"), run_workers(
-            context, [[run_write_flood], [run_write_flood], [run_writer] * 8, [run_stall_monitor]]):
+    workers: list[list[Worker]] = [
+        [run_write_flood], [run_write_flood], [run_writer] * 8, [run_stall_monitor],
+        [partial(run_writer, timeout_s=REFUSAL_TIMEOUT_S)] * 4]
+    with context.record_counters("overload"), run_workers(context, workers):
         for shard in itertools.islice(shards, MIGRATION_COUNT):
             time.sleep(0.7)
             with context.record_interval("overloaded_migrate", DIRECTORY) as operation:

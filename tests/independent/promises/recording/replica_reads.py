@@ -36,6 +36,7 @@ def create_files(context: Context, directory: str, shard: int) -> None:
     client = context.open_client(directory[1:])
     for index in range(FILE_COUNT):
         client.call("create", f"{directory}/{index}")
+    context.file_indexes[0] = 0  # An earlier workload left an index above FILE_COUNT.
 
 
 def run_updater(context: Context, directory: str) -> None:

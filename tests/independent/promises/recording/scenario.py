@@ -1,25 +1,31 @@
 """The phases of a run."""
 
 import itertools
+import multiprocessing
 import os
+import random
 import sys
 import time
 import traceback
 from pathlib import Path
+from typing import Callable
 
 from .background import LARGE_FILE_DIRECTORY
 from .client import RecordingClient
 from .cluster import Cluster, ClusterError, CommandError
 from .context import Context
 from .faults import DISK_FAULTS, FAULTS, FaultInjector
+from .feature_rounds import record_feature_rounds
 from .flat_workloads import BATCH_DIRECTORY, FLAT_DIRECTORIES
 from .grants import GRANT_DIRECTORIES, issue_credentials, record_revocation
 from .host_cache import record_host_cache
 from .hot_splits import record_hot_splits
 from .isolation import IsolationExperiment
 from .long_paths import create_long_path
+from .lost_majority import record_lost_majorities
 from .network import PrivateNetwork
 from .overload import record_overloaded_migrations
+from .paused_destination import record_paused_destinations
 from .probes import get_probe_directory
 from .publishing import record_publishing
 from .replica_reads import record_follower_reads, record_relayed_reads
@@ -30,6 +36,7 @@ from .tree_workload import create_trees
 from .workers import list_process_workers, run_workers
 
 CLUSTER_SIZE = 5
+CORES_PER_SCENARIO = 6
 MUST_SUCCEED = {"allowed_results": ["ok"]}
 
 
@@ -103,22 +110,60 @@ def record_restore(context: Context) -> None:
         RecordingClient(cluster.config, context.writer, "final").record_walk("restored_walk", "/")
 
 
-def record_history(directory: Path, duration_s: float, seed: int) -> None:
-    """Writes the history into `directory`. A run that aborts is recorded as a failed recovery."""
+def record_core_scenario(context: Context, network: PrivateNetwork, duration_s: float,
+                         seed: int) -> None:
+    with context.cluster:
+        record_fault_rounds(context, FaultInjector(context, network, seed), duration_s)
+        create_long_path(context)
+        record_revocation(context)  # Also kills all nodes, so the walk reads the disks.
+        record_final_state(context)
+        IsolationExperiment(context).record_windows()
+        record_client_experiments(context, network)
+        record_load_experiments(context, network)
+    record_restore(context)
+
+
+def record_feature_scenario(context: Context, network: PrivateNetwork, _: float, seed: int) -> None:
+    with context.cluster:
+        context.cluster.wait_until_settled()
+        context.cluster.run_command("admin", "balancer", "off")  # A split makes a quota inexact.
+        create_directories(context, context.open_client("setup", 30.0))
+        record_paused_destinations(context)
+        record_feature_rounds(context, FaultInjector(context, network, seed))
+        record_lost_majorities(context, seed)
+
+
+SCENARIOS: dict[str, Callable[[Context, PrivateNetwork, float, int], None]] = {
+    "core": record_core_scenario, "features": record_feature_scenario}
+
+
+def record_history(directory: Path, cores: list[int], duration_s: float, seed: int) -> None:
+    """Runs the scenario `directory.name`. A run that aborts is recorded as a failed recovery."""
+    os.sched_setaffinity(0, cores)
+    directory.mkdir(mode=0o700)
     os.environ["RIDGEWAY_CACHE_DIRECTORY"] = str(directory)
     network = PrivateNetwork(CLUSTER_SIZE)
     context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE))
-    with context.record_interval("run", workload="recovery", details=MUST_SUCCEED) as run:
+    with context.record_interval("run", workload="recovery", details=MUST_SUCCEED,
+                                 result="aborted") as run:
         try:
-            with context.cluster:
-                record_fault_rounds(context, FaultInjector(context, network, seed), duration_s)
-                create_long_path(context)
-                record_revocation(context)  # Also kills all nodes, so the walk reads the disks.
-                record_final_state(context)
-                IsolationExperiment(context).record_windows()
-                record_client_experiments(context, network)
-                record_load_experiments(context, network)
-            record_restore(context)
+            SCENARIOS[directory.name](context, network, duration_s, seed)
+            run.result = "ok"
         except (ClusterError, CommandError, OSError) as error:
             traceback.print_exc()
             run.result = repr(error)
+
+
+def record_histories(directory: Path, duration_s: float, seed: int) -> None:
+    """Runs the scenarios in parallel, each with its own cluster and subdirectory."""
+    cores = sorted(os.sched_getaffinity(0))
+    core_cycle = itertools.cycle(random.sample(cores, len(cores)))
+    processes = [multiprocessing.Process(target=record_history, args=(
+        directory / name, list(itertools.islice(core_cycle, CORES_PER_SCENARIO)), duration_s, seed))
+        for name in SCENARIOS]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    if any(statuses := [process.exitcode for process in processes]):
+        raise ChildProcessError(f"the scenarios exited with the statuses {statuses}")
