@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 `tests/independent/run [--duration SECONDS] [--seed N]` records what clients send and receive while a real cluster
-fails, and prints a verdict for each promise. It needs root, fsspec and `scripts/build`, takes about 3.5 minutes on 6 cores, and
+fails, and prints a verdict for each promise. It needs root, fsspec and `scripts/build`, takes about 8 minutes on 12 cores, and
 exits with 1 on a violation. `--check DIRECTORY` judges a kept history again.
 
 This review was made by a model that did not write the system. It worked from the requirements, `README.md` and
@@ -217,3 +217,41 @@ TCP starved all datagrams of a node; see [stream reads](stream-reads.md).
 
 One run on a slightly earlier commit ended early, because a node exited on signal 1. The end of its log shows no error, and the sender
 of the signal was not traced.
+
+## Garbage, trash, quotas, conditional writes and `recover-shard`
+
+A model that wrote none of these features added 12 checks from the documents, for 52 in all. It read `src/` only to diagnose the P4
+finding below. The checks are a second scenario, with its own cluster, because after the first one a run would have taken about 15 minutes. It
+repeats all 17 faults, while directories split and migrate. The balancer is off, since a split would make an exact quota inexact.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| Each released location is delivered | freeing-data | Each location that a client ever saw is delivered, or is in the final walk of `/` and the trash |
+| No location of a live or trashed file is delivered | freeing-data | No call that starts after a delivery sees the location. Updates and replacements keep some locations. A refused write's location is never delivered |
+| An acknowledgement ends the delivery, and nothing else does | freeing-data | Three collectors, which drop a fifth of their batches |
+| The delay holds locations back, and `restore` removes its files' locations from the queue | freeing-data | Backup, delete, kill all nodes, restore half, set the delay to 0 |
+| A removed tree's path is free at once; a restore keeps ids, versions and locations | freeing-data | Walks by a second client before the removal, in the trash and after the restore. Trees have 8 or 300 files, on one or several shards |
+| Of a restore and a purge, or of two restores, exactly one succeeds | freeing-data | Two clients call at once |
+| `replace`, `if_version` on `update`, `rename` and `delete`, and `update_many` are linearizable | clients | The search, for six writers of four names in a split directory |
+| A quota in one partition is exact | quotas | The search, with entry and byte limits in the model, while the directory migrates |
+| A quota across shards refuses, and accepts again, within 2 s; it refuses no delete and no rename within it | quotas | The usage alternates between the limit and half of it. Probes follow a fault and 2 s, so they do not measure the 2 s |
+| An exact usage is right, and omits the trash | quotas | Equal to a walk, for nested quotas above the removed trees |
+| `recover-shard` refuses while the shard has a leader; afterwards writes succeed, a lost node exits, and `admin check` passes | operations | Two nodes are lost, twice; the second time with the controller's majority, if the placement allows |
+| A recovery loses only the lost shards' last writes and what moved into them, duplicates no file, and frees no live file | operations, recovery | The survivor misses creates, deletes, renames across shards, and a migration in each direction. The documented exception is allowed: a file that left the shard and was deleted |
+| P4: a write under overload is answered or refused within 500 ms | guarantees | The earlier check accepted a refusal at any time. Four more writers now time out after 510 ms |
+| P4: a write ends within 500 ms while the destination's leader is paused | guarantees | Five migrations, paused at a random time |
+
+Not checked: the purge after 24 hours or for memory, grants on the trash, the trash and quotas in a restored backup, a restore from the trash into a
+full quota, the refusals of `restore`, the 15 s after which a quota lapses, `--allow-empty`, and an interrupted recovery.
+
+### Findings
+
+- **`overloaded_count` omitted refusals.** One of 8,200 writes under overload had no result and no counted refusal after 510 ms. Six more runs
+  with an instrumented client had four such writes. Each had received `overloaded`, but for an earlier attempt, and the client dropped that reply before it
+  counted it. The statistic now includes it.
+- **Two mistakes in the check** gave false violations. The follower readers began with a file index that an earlier workload had left, and
+  so looked up a file that never existed. And P3 took a directory's `mtime_ns` for a unique token, but the ancestors that the trash
+  creates for a tree share one. It now skips the token of a trashed directory that no `mkdir` wrote. Their paths must still be unique, and a client's
+  entry that is both live and trashed is still a violation.
+- The first version of the new checks expected a usage to saturate at 2^64 bytes, and the word "majority" in the refusal of `recover-shard`.
+  The documents promise neither.
