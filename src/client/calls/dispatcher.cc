@@ -261,6 +261,9 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   if (reply.error == ErrorCode::kNoSpace) call.binding.channel->is_out_of_space = true;
   if (IsFinal(reply.disposition)) return OnFinalReply(call, node, reply, now);
 
+  if (reply.disposition == Disposition::kOverloaded && reply.error != ErrorCode::kNoSpace) {
+    ++statistics_.overloaded_count;
+  }
   // The retry after an earlier attempt has been decided already, and a probe needs none.
   if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call) ||
       node != call.binding.node) {
@@ -272,7 +275,6 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
     call.binding.channel->has_waiting_writes = true;
     ApplyDecision(call, policy_.OnNoSpace(call, now));
   } else if (reply.disposition == Disposition::kOverloaded) {
-    ++statistics_.overloaded_count;
     ApplyDecision(call, policy_.OnOverloaded(call, reply, now));
   } else {
     ++statistics_.not_leader_count;

@@ -135,6 +135,14 @@ TEST_F(ClientRetryTest, WriteBehindALateOneStaysUnsentAndFollowsItsRedirect) {
   EXPECT_EQ(cluster_.CountAttempts(2), 1);
 }
 
+TEST_F(ClientRetryTest, StatisticsCountTheRefusalOfAnAttemptThatTimedOut) {
+  ScriptReplies(Disposition::kOverloaded, 1);
+  network_.GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
+  ASSERT_TRUE(Create("/2/f").ok());
+  EXPECT_GT(client_->GetStatistics().timeout_count, 0);
+  EXPECT_EQ(client_->GetStatistics().overloaded_count, 1);
+}
+
 TEST_F(ClientRetryTest, OnlyAFinalReplyChangesTheSequence) {
   ScriptReplies(Disposition::kOverloaded, 1);
   ASSERT_TRUE(Create("/2/f").ok());
