@@ -29,6 +29,25 @@ a report and its reply visit all partitions of the node's leaders several times.
 that and the changes above, the last 13 of 24 splits took 2.4 to 3.1 s. The host was busy, and each version ran once. The splits that never
 ended had [another cause](io-uring.md#a-lost-completion).
 
+## A node's report
+
+A report and its reply visited all partitions of the node's leaders in three places.
+
+| Task | Now |
+| --- | --- |
+| Ranking the partitions | Only those with load are ranked. The others rotate with a cursor, at most 256 in a report |
+| Comparing the routes with the map | A namespace logs the keys of its last 1,024 changes, and the delta visits only those |
+| Planning the sizer's walks | A job visits 128 partitions in a slice |
+
+With 18,433 routes on 6 idle nodes and the balancer off, the first change alone cut the samples of these functions in `perf` from 1.4 ms to
+0.2 ms for each report. With the balancer on, 92% of the background slices took under 100 µs. The delta was not measured by itself. Each figure
+is from one run of 10 s at a load average over 100, where preemption makes any task exceed 1 ms at times. A temporary assertion found each
+delta equal to the full comparison in 500 simulator seeds and in the recovery scenarios.
+
+Slices for the comparison were rejected, because the routes change between them during a series of migrations. The full comparison
+remains for more than 1,024 changes, for a delta of several parts, and for changes that precede a snapshot or a recovery. Two smaller passes also remain: a shard with
+quotas counts them in each report, and the sizer hashes all boundaries of a partition that it visits.
+
 ## The text log
 
 | Option | Problem |

@@ -90,7 +90,7 @@ Two leaderships returned, although the planner moved none: placement restores a 
 | The existing thread for walks | Not built: a round would delay the copy of a hot directory |
 | An own thread, with copies of the map and the reports (chosen) | Copies share routes and reports, so their cost follows the nodes only. `top` uses it too |
 
-With 18,433 routes and one `top` a second, that thread took 7% of a core. A node's report still visits each partition of its shards, at most 4,096 for each. Above 64 nodes,
+With 18,433 routes and one `top` a second, that thread took 7% of a core. A node's report [was bounded later](event-loop-stalls.md#a-nodes-report). Above 64 nodes,
 the controller's event loop still copies all reports for `top`, with at most 256 partitions for each shard.
 
 ## `balancer_write_capacity`

@@ -114,9 +114,27 @@ void Namespace::AdoptChildren(Partition& partition, DirectoryKey directory) {
   });
 }
 
+void Namespace::AdvanceVersionClock(const Partition& changed_partition) {
+  constexpr size_t kMaxChangeLogSize = 1024;
+  change_log_.emplace_back(++version_clock_, GetPartitionKey(changed_partition));
+  if (change_log_.size() <= kMaxChangeLogSize) return;
+  change_log_base_version_ = change_log_.front().first;
+  change_log_.pop_front();
+}
+
+std::optional<std::set<PartitionKey>> Namespace::ListPartitionChanges(uint64_t version) const {
+  if (version < change_log_base_version_) return std::nullopt;
+  std::set<PartitionKey> keys;
+  for (auto change = change_log_.rbegin(); change != change_log_.rend() && change->first > version;
+       ++change) {
+    keys.insert(change->second);
+  }
+  return keys;
+}
+
 Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_version) {
   ObserveVersion(agreed_version);
-  ++version_clock_;
+  AdvanceVersionClock(partition);
   partition.version = agreed_version != 0 ? agreed_version : version_clock_;
   RecordTrashChange(partition.prefix);
   may_have_quota_states_ |= partition.quota.has_value();
@@ -124,7 +142,7 @@ Partition& Namespace::InsertPartition(Partition partition, uint64_t agreed_versi
 }
 
 Partition Namespace::ExtractPartition(Partition& partition) {
-  ++version_clock_;
+  AdvanceVersionClock(partition);
   RecordTrashChange(partition.prefix);
   return partitions_.Extract(partition);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -125,6 +126,18 @@ class Namespace {
   uint64_t version_clock() const { return version_clock_; }
   void ObserveVersion(uint64_t version) { version_clock_ = std::max(version_clock_, version); }
 
+  // Returns the keys of the partitions that were inserted or extracted after version_clock() was
+  // `version`. Returns nullopt if the log of these changes, which is bounded and not persistent,
+  // starts later.
+  std::optional<std::set<PartitionKey>> ListPartitionChanges(uint64_t version) const;
+
+  // Makes ListPartitionChanges return nullopt for all versions so far. A change of a route without
+  // InsertPartition or ExtractPartition requires this call.
+  void ClearChangeLog() {
+    change_log_.clear();
+    change_log_base_version_ = version_clock_ + 1;
+  }
+
   // Gives `partition` a new version, unless it has one that was agreed with another shard.
   Partition& InsertPartition(Partition partition, uint64_t agreed_version = 0);
   Partition ExtractPartition(Partition& partition);
@@ -147,6 +160,7 @@ class Namespace {
 
   // The trees that have entered or left the trash on this shard. Not a part of the replicated
   // state.
+  void AdvanceVersionClock(const Partition& changed_partition);
   void RecordTrashChange(std::string_view path);
   std::set<TrashId> TakeTrashChanges() { return std::exchange(trash_changes_, {}); }
 
@@ -162,6 +176,8 @@ class Namespace {
   EntryId id_base_ = 0;
   uint64_t id_counter_ = 0;
   uint64_t version_clock_ = 0;
+  uint64_t change_log_base_version_ = version_clock_;
+  std::deque<std::pair<uint64_t, PartitionKey>> change_log_;  // With the clock after each change.
   uint64_t last_trash_number_ = 0;
   std::set<TrashId> trash_changes_;
   bool may_have_quota_states_ = false;

@@ -46,10 +46,12 @@ Partition& PartitionTable::Insert(Partition partition) {
       {stored->range, stored->prefix, stored.get()});
   CountPartition(stored->prefix, 1);
   by_prefix_[{stored->prefix, stored->directory_id, stored->range.first}] = stored.get();
+  if (!IsTrashPath(stored->prefix)) routed_partitions_[GetPartitionKey(*stored)] = stored.get();
   return *stored;
 }
 
 Partition PartitionTable::Extract(Partition& partition) {
+  routed_partitions_.erase(GetPartitionKey(partition));
   by_prefix_.erase({partition.prefix, partition.directory_id, partition.range.first});
   const auto bucket = by_prefix_hash_.find(HashPrefixKey(partition.prefix));
   bucket->second.erase(std::ranges::find(bucket->second, &partition, &IndexEntry::partition));
@@ -98,6 +100,11 @@ Partition* PartitionTable::FindByDirectory(EntryId directory_id, NameHash hash) 
                                                                                     : nullptr;
 }
 
+const Partition* PartitionTable::FindRouted(PartitionKey key) const {
+  const auto found = routed_partitions_.find(key);
+  return found == routed_partitions_.end() ? nullptr : found->second;
+}
+
 std::vector<Partition*> PartitionTable::FindFragments(EntryId directory_id, HashRange range) const {
   std::vector<Partition*> fragments;
   for (auto iterator = by_directory_.lower_bound({directory_id, 0});
@@ -114,6 +121,16 @@ std::vector<Partition*> PartitionTable::FindBelow(std::string_view prefix) const
         IsTrashPath(partition->prefix) == IsTrashPath(prefix)) {
       partitions.push_back(partition.get());
     }
+  }
+  return partitions;
+}
+
+std::vector<const Partition*> PartitionTable::ListAfter(PartitionKey last_key,
+                                                        size_t max_count) const {
+  std::vector<const Partition*> partitions;
+  for (auto item = routed_partitions_.upper_bound(last_key);
+       item != routed_partitions_.end() && partitions.size() < max_count; ++item) {
+    partitions.push_back(item->second);
   }
   return partitions;
 }

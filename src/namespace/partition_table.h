@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
@@ -15,6 +16,12 @@
 #include "protocol/frame.h"
 
 namespace ridgeway {
+
+using PartitionKey = std::pair<EntryId, NameHash>;
+
+inline PartitionKey GetPartitionKey(const Partition& partition) {
+  return {partition.directory_id, partition.range.first};
+}
 
 // The partitions that one shard owns, by directory and by prefix. A partition keeps its address
 // until it is extracted; its prefix, directory id and range change only outside the table.
@@ -36,9 +43,16 @@ class PartitionTable {
 
   Partition* FindByDirectory(EntryId directory_id, NameHash hash) const;
 
+  // Returns the partition outside the trash that has exactly this `key`, or null.
+  const Partition* FindRouted(PartitionKey key) const;
+
   // Each returns its partitions in (directory id, hash) order.
   std::vector<Partition*> FindFragments(EntryId directory_id, HashRange range) const;
   std::vector<Partition*> FindBelow(std::string_view prefix) const;  // `prefix` itself included.
+
+  // Returns the first `max_count` partitions outside the trash whose keys are above `last_key`.
+  // Every key is above the default PartitionKey.
+  std::vector<const Partition*> ListAfter(PartitionKey last_key, size_t max_count) const;
 
   // Visits the result of FindBelow in the order of the prefixes, without a scan of the whole table.
   void VisitBelow(std::string_view prefix, absl::FunctionRef<void(Partition&)> visit) const;
@@ -63,7 +77,8 @@ class PartitionTable {
 
   uint64_t hash_seed_;
   size_t trash_size_ = 0;
-  std::map<std::pair<EntryId, NameHash>, std::unique_ptr<Partition>> by_directory_;
+  std::map<PartitionKey, std::unique_ptr<Partition>> by_directory_;
+  absl::btree_map<PartitionKey, const Partition*> routed_partitions_;  // Those outside the trash.
   std::map<std::tuple<std::string_view, EntryId, NameHash>, Partition*> by_prefix_;
   absl::flat_hash_map<size_t, absl::InlinedVector<IndexEntry, 1>> by_prefix_hash_;
   // A filter of the prefixes outside the trash, with which FindByKey skips most ancestors unhashed,

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "controller/report_table.h"
+#include "node/reporting/route_changes.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -15,8 +16,8 @@ namespace {
 // fixed.
 constexpr Duration kRefreshIntervalPerNode = 20ms;
 
-// A report and its reply take time in proportion to the partitions of the node's leaders. This
-// keeps them to a small share of the event loop while routes change continuously.
+// Each reply starts a pass of PartitionSizer over the partitions of the node's leaders. This
+// keeps the passes to a small share of the event loop while routes change continuously.
 constexpr Duration kUrgentIntervalPerPartition = 20us;
 
 Duration GetUrgentInterval(const LocalReplicas& replicas, Duration report_interval) {
@@ -41,6 +42,12 @@ std::string SerializeStableContent(pb::NodeReport report) {
     group.mutable_observation()->clear_applied_index();
   }
   return report.SerializeAsString();
+}
+
+pb::RouteDelta CreateRouteDelta(const ClusterMap& map, const Replica& replica) {
+  const Namespace& name_space = replica.state().name_space;
+  if (auto delta = DiffChangedRoutes(map, name_space)) return std::move(*delta);
+  return map.DiffRoutes(name_space.shard(), name_space.version_clock() + 1, replica.GetRoutes());
 }
 
 }  // namespace
@@ -126,9 +133,8 @@ pb::ReportBatch Reporter::CreateBatch(bool may_omit_report) {
   for (pb::GroupReport& group : *report.mutable_groups()) {
     if (!group.has_summary() || !HasUnreportedRoutes(group.group(), group.summary())) continue;
     awaits_routes_ = true;
-    *group.mutable_routes() = dependencies_.map.DiffRoutes(
-        group.group(), group.summary().route_version() + 1,
-        dependencies_.replicas.FindReplica(group.group())->GetRoutes());
+    *group.mutable_routes() =
+        CreateRouteDelta(dependencies_.map, *dependencies_.replicas.FindReplica(group.group()));
   }
   const TimePoint now = dependencies_.loop.Now();
   pb::ReportBatch batch;

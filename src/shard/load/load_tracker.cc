@@ -1,5 +1,8 @@
 #include "shard/load/load_tracker.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
 #include <cmath>
 
 #include "base/path.h"
@@ -199,29 +202,57 @@ void LoadTracker::AddMigrationRecords(pb::ShardLoad& report) {
   }
 }
 
-// Reports the hottest partitions first. If not all of the others fit, they rotate.
-void LoadTracker::AddPartitions(pb::ShardLoad& report) {
-  const bool is_leader = context_.group.IsLeader();
-  if (!is_leader && partitions_.empty()) return;
-  std::vector<std::pair<RequestRates, const Partition*>> ranked;
-  for (const Partition* partition : context_.state.name_space.partitions().FindBelow("/")) {
-    const auto found = partitions_.find(GetPartitionKey(*partition));
-    if (found != partitions_.end()) {
-      ranked.emplace_back(found->second, partition);
-    } else if (is_leader) {
-      ranked.emplace_back(RequestRates(), partition);
+// A leader reports all of its partitions, and a follower those that have load.
+std::vector<PartitionKey> LoadTracker::ListReportableKeys(PartitionKey last_key,
+                                                          size_t max_count) const {
+  std::vector<PartitionKey> keys;
+  if (context_.group.IsLeader()) {
+    for (const Partition* partition :
+         context_.state.name_space.partitions().ListAfter(last_key, max_count)) {
+      keys.push_back(GetPartitionKey(*partition));
+    }
+    return keys;
+  }
+  for (auto item = partitions_.upper_bound(last_key);
+       item != partitions_.end() && keys.size() < max_count; ++item) {
+    keys.push_back(item->first);
+  }
+  return keys;
+}
+
+// Returns the hottest partitions first. If not all of the others fit, they rotate in key order.
+std::vector<PartitionKey> LoadTracker::SelectPartitions() {
+  std::vector<std::pair<double, PartitionKey>> ranked;
+  ranked.reserve(partitions_.size());
+  for (const auto& [key, rates] : partitions_) ranked.emplace_back(-rates.cpu, key);
+  const size_t hottest_count = std::min(ranked.size(), kMaxReportedPartitionCount / 2);
+  std::ranges::partial_sort(ranked, ranked.begin() + hottest_count);
+  ranked.resize(hottest_count);
+  std::vector<PartitionKey> keys;
+  for (const auto& [rank, key] : ranked) {
+    if (context_.state.name_space.partitions().FindRouted(key) != nullptr) keys.push_back(key);
+  }
+  absl::flat_hash_set<PartitionKey> selected_keys(keys.begin(), keys.end());
+  for (const PartitionKey& last_key : {last_rotated_key_, PartitionKey()}) {
+    for (const PartitionKey& key : ListReportableKeys(last_key, kMaxReportedPartitionCount + 1)) {
+      if (!selected_keys.insert(key).second) continue;
+      if (keys.size() == kMaxReportedPartitionCount) {
+        last_rotated_key_ = keys.back();
+        return keys;
+      }
+      keys.push_back(key);
     }
   }
-  std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) { return item.first.cpu; });
-  if (ranked.size() > kMaxReportedPartitionCount) {
-    constexpr size_t kRotatingPartitionCount = kMaxReportedPartitionCount / 2;
-    const auto first = ranked.begin() + kRotatingPartitionCount;
-    next_partition_index_ = (next_partition_index_ + kRotatingPartitionCount) %
-                            (ranked.size() - kRotatingPartitionCount);
-    std::rotate(first, first + next_partition_index_, ranked.end());
-    ranked.resize(kMaxReportedPartitionCount);
-  }
-  for (const auto& [rates, partition] : ranked) {
+  return keys;
+}
+
+void LoadTracker::AddPartitions(pb::ShardLoad& report) {
+  const bool is_leader = context_.group.IsLeader();
+  for (const PartitionKey& key : SelectPartitions()) {
+    const Partition* partition = context_.state.name_space.partitions().FindRouted(key);
+    if (partition == nullptr) continue;
+    const auto found = partitions_.find(key);
+    const RequestRates rates = found == partitions_.end() ? RequestRates() : found->second;
     pb::PartitionLoad& load = *report.add_partitions();
     load.set_directory_id(partition->directory_id);
     load.set_first_hash(partition->range.first);

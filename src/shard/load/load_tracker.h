@@ -58,6 +58,8 @@ class LoadTracker {
   RequestRates RecordRequest(const Request& request, double request_count, double frame_count);
   void RecordRecentRequest(const Partition& partition, const RouteKey& key, double cpu);
   void DecayRates();
+  std::vector<PartitionKey> ListReportableKeys(PartitionKey last_key, size_t max_count) const;
+  std::vector<PartitionKey> SelectPartitions();
   void AddPartitions(pb::ShardLoad& report);
   void AddMigrationRecords(pb::ShardLoad& report);
   void AddLoadSplit(const Partition& partition, pb::PartitionLoad& load) const;
@@ -81,7 +83,7 @@ class LoadTracker {
 
   pb::BalancerHints hints_;
   std::deque<std::pair<TimePoint, pb::DepartedPartition>> migration_records_;
-  size_t next_partition_index_ = 0;
+  PartitionKey last_rotated_key_;
   PartitionSizer sizer_;
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <memory>
 
+#include "base/coverage.h"
 #include "protocol/garbage_messages.h"
 #include "shard/load/partition_walk.h"
 
@@ -19,6 +20,7 @@ constexpr Duration kMinRefreshInterval = 5s;
 // Each pass walks the oldest of the measurements again, until the sizes add up.
 constexpr size_t kRefreshPassCount = 16;
 constexpr size_t kMaxPieceCount = 32;
+constexpr size_t kPartitionsPerSlice = 128;
 
 uint64_t ComputeShape(const Partition& partition) {
   uint64_t shape = partition.version;
@@ -30,11 +32,18 @@ uint64_t ComputeShape(const Partition& partition) {
 
 }  // namespace
 
+PartitionSizer::PartitionSizer(const ShardContext& context)
+    : context_(context),
+      timer_(context.loop),
+      planning_job_(context.loop.GetScheduler(), WorkClass::kBackground, context.state.shard(),
+                    [this] { return pass_ && PlanNextPage(); }) {}
+
 void PartitionSizer::Update(uint64_t max_entry_count) {
   max_entry_count_ = max_entry_count;
-  std::erase_if(measurements_, [this](const auto& item) {
-    return max_entry_count_ == 0 || FindPartition(item.first) == nullptr;
-  });
+  if (max_entry_count == 0) {
+    measurements_.clear();
+    pass_.reset();
+  }
   planned_walks_ = {};
   StartNextWalk();
 }
@@ -89,24 +98,41 @@ double PartitionSizer::GetWalkUrgency(const Partition& partition) const {
   return std::abs(measurement->growth) > max_drift + kMaxDriftFraction * measurement->entry_count;
 }
 
-void PartitionSizer::PlanWalks() {
-  const ShardState& state = context_.state;
-  std::vector<std::pair<TimePoint, PartitionKey>> refreshable;
-  auto estimated_count = static_cast<double>(context_.count_trash_entries());
-  for (const Partition* partition : state.name_space.partitions().FindBelow("/")) {
+bool PartitionSizer::PlanNextPage() {
+  const PartitionTable& partitions = context_.state.name_space.partitions();
+  PlanningPass& pass = *pass_;
+  const std::vector<const Partition*> page =
+      partitions.ListAfter(pass.last_key, kPartitionsPerSlice);
+  for (const Partition* partition : page) {
     const PartitionKey key = GetPartitionKey(*partition);
-    if (const double urgency = GetWalkUrgency(*partition);
-        urgency > 0 && key != walked_partition_) {
-      planned_walks_.emplace(urgency, key);
+    // The partitions between two consecutive keys no longer exist.
+    measurements_.erase(measurements_.upper_bound(pass.last_key), measurements_.lower_bound(key));
+    pass.last_key = key;
+    if (const double urgency = GetWalkUrgency(*partition); urgency > 0) {
+      pass.walks.emplace(urgency, key);
     }
     const Measurement* measurement = FindMeasurement(*partition);
     if (measurement == nullptr) continue;
-    estimated_count += measurement->EstimateEntryCount();
+    pass.estimated_entry_count += measurement->EstimateEntryCount();
     if (context_.loop.Now() - measurement->time > kMinRefreshInterval) {
-      refreshable.emplace_back(measurement->time, key);
+      pass.refreshable.emplace_back(measurement->time, key);
     }
   }
-  if (!planned_walks_.empty() || walked_partition_) return;
+  if (page.size() == kPartitionsPerSlice) {
+    RIDGEWAY_COVER("sizer.planning_continued");
+    return true;
+  }
+  measurements_.erase(measurements_.upper_bound(pass.last_key), measurements_.end());
+  if (pass.walks.empty()) PlanRefresh(pass);
+  planned_walks_ = std::move(pass.walks);
+  pass_.reset();
+  StartPlannedWalk();
+  return false;
+}
+
+void PartitionSizer::PlanRefresh(PlanningPass& pass) const {
+  const ShardState& state = context_.state;
+  const double estimated_count = pass.estimated_entry_count + context_.count_trash_entries();
   // Samples miss remove_tree and incoming renames, but the shard's exact count reveals them.
   const auto exact_count = static_cast<double>(state.name_space.store().GetEntryCount());
   const bool is_comparable =
@@ -114,22 +140,16 @@ void PartitionSizer::PlanWalks() {
   const bool is_wrong =
       std::abs(estimated_count - exact_count) > kMaxShardErrorFraction * exact_count + 0.5;
   if (!is_comparable || !is_wrong) return;
-  std::ranges::sort(refreshable);
-  refreshable.resize((refreshable.size() + kRefreshPassCount - 1) / kRefreshPassCount);
-  for (const auto& [time, key] : refreshable) planned_walks_.emplace(1, key);
-}
-
-const Partition* PartitionSizer::FindPartition(PartitionKey key) const {
-  const auto [directory_id, first_hash] = key;
-  const Partition* partition =
-      context_.state.name_space.partitions().FindByDirectory(directory_id, first_hash);
-  return partition != nullptr && partition->range.first == first_hash ? partition : nullptr;
+  const size_t walk_count = (pass.refreshable.size() + kRefreshPassCount - 1) / kRefreshPassCount;
+  std::ranges::nth_element(pass.refreshable, pass.refreshable.begin() + walk_count);
+  pass.refreshable.resize(walk_count);
+  for (const auto& [time, key] : pass.refreshable) pass.walks.emplace(1, key);
 }
 
 const Partition* PartitionSizer::TakePartitionToWalk() {
-  if (planned_walks_.empty()) PlanWalks();
   while (!planned_walks_.empty()) {
-    const Partition* partition = FindPartition(planned_walks_.top().second);
+    const Partition* partition =
+        context_.state.name_space.partitions().FindRouted(planned_walks_.top().second);
     planned_walks_.pop();
     if (partition != nullptr && partition->outgoing.transaction == 0) return partition;
   }
@@ -137,9 +157,15 @@ const Partition* PartitionSizer::TakePartitionToWalk() {
 }
 
 void PartitionSizer::StartNextWalk() {
-  if (max_entry_count_ == 0 || walked_partition_ || timer_.IsRunning()) return;
+  if (max_entry_count_ == 0 || walked_partition_ || pass_ || timer_.IsRunning()) return;
+  if (StartPlannedWalk()) return;
+  pass_ = PlanningPass();
+  if (PlanNextPage()) planning_job_.Wake();
+}
+
+bool PartitionSizer::StartPlannedWalk() {
   const Partition* partition = TakePartitionToWalk();
-  if (partition == nullptr) return;
+  if (partition == nullptr) return false;
   walked_partition_ = GetPartitionKey(*partition);
   growth_during_walk_ = 0;
   const Namespace& name_space = context_.state.name_space;
@@ -158,6 +184,7 @@ void PartitionSizer::StartNextWalk() {
         result->split = PlanSplit(problem, walk.samples);
       },
       guard_.Wrap([this, result, key = *walked_partition_] { FinishWalk(key, *result); }));
+  return true;
 }
 
 void PartitionSizer::FinishWalk(PartitionKey key, Measurement measurement) {

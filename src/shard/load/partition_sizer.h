@@ -10,18 +10,12 @@
 
 namespace ridgeway {
 
-using PartitionKey = std::pair<EntryId, NameHash>;
-
-inline PartitionKey GetPartitionKey(const Partition& partition) {
-  return {partition.directory_id, partition.range.first};
-}
-
 // Knows the approximate size of each partition of a leader, and how to split those that are too
 // large. A size is the count of a background walk plus the sampled growth since. A partition is
 // walked again only when that estimate may be wrong, and one walk runs at a time.
 class PartitionSizer {
  public:
-  explicit PartitionSizer(const ShardContext& context) : context_(context), timer_(context.loop) {}
+  explicit PartitionSizer(const ShardContext& context);
 
   // Starts a walk if one is due. A `max_entry_count` of 0 stops the sizer, and drops the sizes.
   void Update(uint64_t max_entry_count);
@@ -46,23 +40,36 @@ class PartitionSizer {
     double EstimateEntryCount() const { return std::max(entry_count + growth, 0.0); }
   };
 
+  using WalkQueue = std::priority_queue<std::pair<double, PartitionKey>>;  // By urgency.
+
+  // One pass over the partitions, which takes a time slice for each page of them.
+  struct PlanningPass {
+    PartitionKey last_key;
+    double estimated_entry_count = 0;
+    WalkQueue walks;
+    std::vector<std::pair<TimePoint, PartitionKey>> refreshable;
+  };
+
   const Measurement* FindMeasurement(const Partition& partition) const;
   double GetWalkUrgency(const Partition& partition) const;
-  const Partition* FindPartition(PartitionKey key) const;
-  void PlanWalks();
+  // Returns true if the pass has another page.
+  bool PlanNextPage();
+  void PlanRefresh(PlanningPass& pass) const;
   const Partition* TakePartitionToWalk();
   void StartNextWalk();
+  bool StartPlannedWalk();
   void FinishWalk(PartitionKey key, Measurement measurement);
 
   const ShardContext& context_;
   uint64_t max_entry_count_ = 0;
   std::map<PartitionKey, Measurement> measurements_;
-  // By urgency. Planning visits every partition, so one plan serves the walks until the next
-  // Update.
-  std::priority_queue<std::pair<double, PartitionKey>> planned_walks_;
+  // Planning visits every partition, so one plan serves the walks until the next Update.
+  WalkQueue planned_walks_;
+  std::optional<PlanningPass> pass_;  // No walk runs during a pass.
   std::optional<PartitionKey> walked_partition_;
   double growth_during_walk_ = 0;
   Timer timer_;
+  Job planning_job_;
   CallbackGuard guard_;
 };
 

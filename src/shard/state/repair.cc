@@ -117,6 +117,7 @@ void AddPartition(Namespace& name_space, const pb::Partition& message, bool rest
 void ResetRoutes(Namespace& name_space, uint64_t version) {
   name_space.forwardings().clear();
   name_space.ObserveVersion(version);
+  name_space.ClearChangeLog();
   for (const std::string_view root : {std::string_view("/"), kTrashPath}) {
     for (Partition* partition : name_space.partitions().FindBelow(root))
       partition->version = version;

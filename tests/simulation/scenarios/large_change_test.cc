@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/coverage.h"
 #include "protocol/message_parts.h"
 #include "simulation/scenarios/scenario.h"
@@ -126,6 +128,33 @@ TEST_P(LargeChangeTest, MigrationCarriesBoundariesThatChangeDuringTheCopy) {
     return partition != nullptr && partition->boundaries.size() == kPartitionCount - 1;
   });
   test_.Create("/moved/renamed/file");
+}
+
+TEST_P(LargeChangeTest, SizerRunsInSlicesAndBoundedReportsCoverAllPartitions) {
+  test_.MkdirOnShard("/many", 2);
+  for (uint32_t index = 0; index < kPartitionCount / 100; ++index) {
+    SplitOnShard(2, fmt::format("/many/{}", index), 100);
+  }
+  pb::ControlRequest request;
+  request.mutable_set_balancer()->set_enabled(true);  // Starts the sizer.
+  ASSERT_TRUE(test_.cluster().Control(request).ok());
+  test_.simulator().RunFor(5s);
+  const uint64_t slice_count = GetCoverageCounts().at("sizer.planning_continued");
+  test_.simulator().RunFor(1s);
+  EXPECT_GE(GetCoverageCounts().at("sizer.planning_continued"), slice_count + 5);
+
+  Replica& replica =
+      *test_.cluster().FindMember(test_.GetLeaderIndex(2))->replicas().FindReplica(2);
+  std::set<PartitionKey> measured_keys;
+  for (int index = 0; index < 3; ++index) {
+    const pb::ShardLoad report = replica.CreateLoadReport();
+    EXPECT_EQ(report.partitions_size(), 256);
+    for (const pb::PartitionLoad& load : report.partitions()) {
+      if (load.has_entry_count()) measured_keys.emplace(load.directory_id(), load.first_hash());
+    }
+  }
+  EXPECT_EQ(measured_keys.size(), kPartitionCount + 1);
+  ExpectRoutesOnEveryNode(2);
 }
 
 TEST(OversizedCommandTest, FailsWithTheLimitAndTheShardContinues) {
