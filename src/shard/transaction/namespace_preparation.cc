@@ -50,7 +50,10 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
-  for (const std::string_view path : {request.path, request.destination}) {
+  // A decoded Request keeps the stale fields of other operations.
+  const std::string_view destination =
+      request.operation == Operation::kRename ? request.destination : std::string_view();
+  for (const std::string_view path : {request.path, destination}) {
     if (principal != nullptr && !path.empty() && !IsTrashPath(path) &&
         !principal->Permits(GetParentPath(path), Access::kWrite)) {
       protected_quota_paths_.emplace_back(path);
