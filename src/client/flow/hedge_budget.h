@@ -12,9 +12,9 @@ namespace ridgeway {
 // only a client with over 50 answered frames a second can hedge twice in a row.
 class HedgeBudget {
  public:
-  bool HasToken(TimePoint now) {
+  bool HasToken(TimePoint now, bool allows_debt) {
     AdvanceTime(now);
-    return tokens_ >= 1;
+    return tokens_ >= (allows_debt ? 1 - kCapacity : 1);
   }
 
   void Withdraw(float cost) { tokens_ = std::max(tokens_ - cost, -kCapacity); }

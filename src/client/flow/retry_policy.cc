@@ -209,12 +209,12 @@ Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::
 }
 
 bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
-  // One token admits the hedges of a shard until the suspected node answers.
+  // While a node of the shard is suspected, a further hedge is more likely to be needed.
   const Call::Binding& binding = call.binding;
   const bool joins_hedge =
       binding.timeout_count > 1 || GetHealth(call, binding.node, now) == NodeHealth::kSuspected ||
       GetHealth(call, binding.channel->replicas.GetLeader(), now) == NodeHealth::kSuspected;
-  if ((!hedge_budget_.HasToken(now) && !joins_hedge) ||
+  if (!hedge_budget_.HasToken(now, /*allows_debt=*/joins_hedge) ||
       GetHealth(call, ChooseRetryNode(call, /*random=*/0, now), now) != NodeHealth::kHealthy) {
     return false;
   }
