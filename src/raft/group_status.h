@@ -23,6 +23,7 @@ struct GroupStatus {
   // The replica is new or may have lost state, and neither votes nor confirms reads yet.
   bool is_recovering = false;
   bool has_state = false;        // Its snapshot, if it needs one, is loaded.
+  bool is_loading = false;       // It lacks its state, and is reading that from the local disk.
   Membership latest_membership;  // Possibly uncommitted.
 
   // Counted since the replica object was created.

@@ -60,14 +60,14 @@ Result<ProbesByNode> ProbeEveryNode(ClusterAccess& cluster, const AddressesByNod
 }
 
 Status WaitForEveryNode(ClusterAccess& cluster, const AddressesByNode& nodes, GroupId group,
-                        std::string_view subject,
-                        absl::FunctionRef<bool(const pb::ReplicaProbe&)> has_subject) {
+                        std::string_view step,
+                        absl::FunctionRef<bool(const pb::ReplicaProbe&)> is_complete) {
   const auto check_nodes = [&]() -> Status {
     RIDGEWAY_ASSIGN_OR_RETURN(probes, ProbeEveryNode(cluster, nodes, group));
     for (const auto& [node, probe] : probes) {
-      if (has_subject(probe)) continue;
+      if (is_complete(probe)) continue;
       return Status(ErrorCode::kUnavailable,
-                    fmt::format("node {} has not learned of {} of shard {}", node, subject, group));
+                    fmt::format("node {} has not {} of shard {}", node, step, group));
     }
     return {};
   };
@@ -83,10 +83,11 @@ Status RevokeLostNodes(ClusterAccess& cluster, const AddressesByNode& nodes,
   *call.request.mutable_revoke_nodes()->mutable_nodes() = request.lost_nodes();
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("cannot revoke the lost nodes", cluster.SendCall(call).status()));
-  return WaitForEveryNode(
-      cluster, nodes, request.group(), "the revoked nodes", [&](const pb::ReplicaProbe& probe) {
-        return std::ranges::includes(probe.revoked_nodes(), request.lost_nodes());
-      });
+  return WaitForEveryNode(cluster, nodes, request.group(), "learned of the revoked nodes",
+                          [&](const pb::ReplicaProbe& probe) {
+                            return std::ranges::includes(probe.revoked_nodes(),
+                                                         request.lost_nodes());
+                          });
 }
 
 Status ReformGroup(ClusterAccess& cluster, const AddressesByNode& nodes,
@@ -98,10 +99,11 @@ Status ReformGroup(ClusterAccess& cluster, const AddressesByNode& nodes,
   ControlCall call{nodes.at(request.node())};
   *call.request.mutable_reform_group() = request;
   RIDGEWAY_RETURN_IF_ERROR(cluster.SendCall(call).status());
-  return WaitForEveryNode(
-      cluster, nodes, request.group(), "the new leader", [&](const pb::ReplicaProbe& probe) {
-        return raft::GetIncarnation(probe.observed_term()) >= request.incarnation();
-      });
+  return WaitForEveryNode(cluster, nodes, request.group(), "learned of the new leader",
+                          [&](const pb::ReplicaProbe& probe) {
+                            return raft::GetIncarnation(probe.observed_term()) >=
+                                   request.incarnation();
+                          });
 }
 
 Result<std::vector<GroupId>> SelectLeaderlessGroups(const pb::StatusReply& status,
@@ -131,6 +133,9 @@ Result<std::vector<pb::ReformGroupRequest>> ReformGroups(ClusterAccess& cluster,
   RIDGEWAY_ASSIGN_OR_RETURN(leaderless_groups, SelectLeaderlessGroups(status, groups));
   std::vector<pb::ReformGroupRequest> requests;
   for (const GroupId group : leaderless_groups) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        WaitForEveryNode(cluster, nodes, group, "loaded its replica",
+                         [](const auto& probe) { return !probe.replica().is_loading(); }));
     RIDGEWAY_ASSIGN_OR_RETURN(probes, ProbeEveryNode(cluster, nodes, group));
     RIDGEWAY_ASSIGN_OR_RETURN(request, SelectSurvivor(group, probes, allows_empty));
     requests.push_back(std::move(request));

@@ -16,6 +16,7 @@ namespace {
 pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool is_leader) {
   pb::ReplicaProbe::Replica replica;
   replica.set_has_state(status.has_state && status.last_index > 0);
+  replica.set_is_loading(status.is_loading);
   replica.set_is_leader(is_leader);
   replica.set_term(status.term);
   replica.set_last_term(status.last_term);

@@ -29,6 +29,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .snapshot_index = state.log.GetBase().index,
           .is_recovering = state.is_recovering || !snapshots_.HasState(),
           .has_state = snapshots_.HasState(),
+          .is_loading = snapshots_.IsLoading(),
           .latest_membership = state.GetMembership(),
           .election_count = state.election_count,
           .snapshot_count = snapshots_.GetSnapshotCount(),

@@ -23,6 +23,7 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   // False until the state machine has the snapshot, and the later entries that are only on disk.
   bool HasState() const { return HasSnapshotState() && !HasEntriesToReplay(); }
 
+  bool IsLoading() const { return store_.IsLoading() || (HasSnapshotState() && !HasState()); }
   bool IsWriting() const { return store_.IsWriting(); }
   uint64_t GetStateBytes() const { return state_machine_.EstimateSnapshotBytes(); }
 

@@ -110,6 +110,24 @@ TEST_F(LostMajorityTest, CurrentSurvivorLosesNothingAndIsReplicatedAgain) {
   EXPECT_EQ(GetReplicaIndexes(lost_).size(), 3);
 }
 
+TEST_F(LostMajorityTest, WaitsForASurvivorThatIsLoadingItsState) {
+  CreateFiles("/lost", 100);
+  const std::multiset<std::string> paths = Walk("/");
+  WaitUntilQuiescent();
+  LoseMajority();
+  const std::set<GroupId> groups = recovery_.ListLeaderlessGroups();
+  cluster().GetMachine(survivor_index_).Kill();
+  DiskConditions& conditions = cluster().GetMachine(survivor_index_).GetDisk().GetConditions();
+  conditions.min_latency = conditions.max_latency = 15s;
+  simulator().Schedule(10s, [&] { conditions = {}; });
+  cluster().StartNode(survivor_index_);
+  simulator().RunFor(1s);
+  const Status status = recovery::ReformGroups(recovery_, groups, false).status();
+  ASSERT_TRUE(status.ok()) << status.ToString();
+  Recover();
+  EXPECT_EQ(Walk("/"), paths);
+}
+
 TEST_F(LostMajorityTest, IsRefusedWhileALostNodeAnswers) {
   cluster().GetMachine(*lost_indexes_.begin()).LosePower();
   const Address survivor = cluster().GetMachine(survivor_index_).GetAddress();
