@@ -65,11 +65,45 @@ The larger replies saturated more nodes, which then became hot too. The simulato
 queue rule ([hot reads](hot-reads.md)). A run of 20 s would have shown the collapse, but all three ran before any was read.
 The build also had 2a40669, d058e35 and f645a76, whose share is unknown.
 
-## Decision
+That rule was reverted, and plans may take at most 512 bytes of a reply on average. The saturated shard of run 2 was then fixed in the
+client, by [avoiding slow nodes](slow-nodes.md).
 
-The queue rule is reverted, the detector is that of run 2 again, and plans may take at most 512 bytes of a reply on average.
-**That state has not run on separate machines.** The saturated shard of run 2 is not fixed. A safer fix would only keep an existing plan
-while its leader has a queue, and never start or grow one.
+## Runs with slow nodes, the one planner and the trash
+
+142 servers and 114 generator hosts of 5 cores, otherwise as above. The letter names the set of hosts, which was new each time. Steal is the mean
+number of cores that the hypervisor withheld from the worst server. No run had a wrong answer or an unverified write.
+
+| Run | Commit | Seconds | Steal | Echo | Slowest echo, s | Lookup | Write | Failed lookups, writes, listings | Slowest, s | Windows within the p99 limits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A1 | b84c74b and the 10 ms hedge | 120 | 1.1 | 17 / 57 | 0.4 | 36 / 110 | 36 / 108 | None | 1.2 | 10 of 12 |
+| A2 | The same, with faults from 194 s | 300 | 0.6 | 17 / 56 | 0.6 before the faults | 35 / 103 | 35 / 105 | 0, 339, 0 | 1.3 before the faults | 25 of 30 |
+| A3 | The same | 30 | | | | | | None | 2.8 | |
+| B1 | c4c6d1a | 120 | 2.6 | 20 / 181 | 5.0 | 43 / 350 | 40 / 493 | 218, 15,790, 3 | 10 | 7 of 12 |
+| C1 | c4c6d1a with 0355d06 | 120 | 1.3 | 20 / 76 | 1.5 | 41 / 135 | 39 / 143 | None | 7.1 | 9 of 12 |
+| C2 | The same | 300 | 2.1 | 20 / 89 | 3.8 | 43 / 177 | 41 / 186 | 0, 8,837, 0 | 10 | 13 of 30 |
+| C3 | The same | 120 | 1.2 | 20 / 73 | 0.9 | 39 / 152 | 39 / 171 | None | 7.2 | 6 of 12 |
+| C4 | The same, with faults | 70 | 1.4 | 19 / 63 | 3.1 | 38 / 124 | 38 / 125 | 93,618, 2,683, 284 | 10 | 4 of 7 |
+
+A second run on B was stopped after a few seconds. The windows are judged against their own echo, without the cap from an echo alone, and not by p99.9.
+No overload spread beyond a few shards. The sets differ so much that these runs cannot show whether the later build is better or worse than that of A.
+
+**A1** had lookups of over 1 s from [inflated timeouts](slow-nodes.md#timeouts-after-a-stall-of-the-client). Its checkpoints moved their 32 fragments in one step, in 166 and 103 ms.
+
+**A2** had a pause (slowest request 0.9 s), a partition (2.1 s), a power loss, a slow disk, and 1% packet loss (2.4 s). After the partition, two hosts stayed
+cut from each other for 40 s, and renames between their shards timed out. Calls now go through another replica. In C4, a cut between one
+leader and four others lasted 15 s and failed nothing.
+
+**A3 and B1:** a stalling host lost its leadership, and the controller returned it within seconds, again and again. The return now waits 3 s, then 24, 192 and 300.
+In B1, 16 hosts had over a core of steal, and the echo alone had a p99 of 170 ms.
+
+These causes are not fixed:
+
+- **Writes cannot avoid a starved leader.** In C1, a host with two cores of steal got a checkpoint's fragment. The planner moved the leadership after 7 s, and the
+  transfer took 4 s more. In C2, such a host was offered up to 36,000 writes/s, retries included, for 25 s. No split and no leader move followed; the reason is not
+  traced. A shard should hand over its leadership by itself when its writes queue for a second.
+- **A shard with a dead replica has no reserve.** In C4, a host had lost power and stayed down. Seven seconds later a release saturated another host, which had 1.4
+  cores of steal, and a replica of the same shard. That shard's leader lost its quorum, the clients' retries kept the second host saturated, and there was no leader
+  until the run ended. Before that, the pause and the power loss had failed nothing, with a slowest lookup or write of 0.7 s.
 
 ## Overload of a small cluster
 

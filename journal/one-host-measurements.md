@@ -204,3 +204,28 @@ The load took 14.1, 13.9 and 10.6 s before, and 15.5, 11.0 and 12.4 s now, so re
 On 4677b40 alone, `isolation` with 33 times a shard's load raised the lookup p99 of shards on the same nodes 4.2, 1.5 and 1.7 times,
 and that of new clients 3.6, 2.1 and 1.9 times. `blip --rate 420000 --duration 18` had 4,252, 1,041 and 2,928 failed requests, although
 its cut of 6 s is shorter than the timeout. The cause was not traced.
+
+## 65503f6 against 0d4e733
+
+The same method, after [reads began to avoid slow nodes](slow-nodes.md). A star marks a run with over 1 s of steal time in a window.
+
+| Commit | Rate | Lookup p99 | Slowest lookup | Write p99 | Node µs |
+| --- | --- | --- | --- | --- | --- |
+| 0d4e733 | 450,000 | 1.6, 1.7*, 1.9* | 18, 36, 31 | 9.6, 12, 16 | 26.2, 26.4, 26.6 |
+| 65503f6 | 450,000 | 1.7, 3.8*, 1.8* | 21, 135, 14 | 8.8, 10, 12 | 26.7, 27.8, 27.0 |
+| 0d4e733 | 600,000 | 3.2, 28*, 3.2 | 179, 1,158, 51 | 9.0, 15, 6.1 | 22.0, 22.6, 22.1 |
+| 65503f6 | 600,000 | 8.1, 120*, 30* | 544, 1,301, 389 | 6.9, 21, 11 | 22.5, 23.3, 23.0 |
+
+`node-fault --rate 420000` at ff170d0, with 10 million entries, a hedge slack of 3 ms and no failure. Background lookups are p99 / p99.9:
+
+| Phase | Lookups | p99.9 of the shards that the node led | Slowest write |
+| --- | --- | --- | --- |
+| `pause` | 1.8 / 8.1 | 19 | 379 |
+| `cut_all` | 1.8 / 6.0 | 7.3 | 316 |
+| `cut_peers` | 1.6 / 5.2 | 9.4 | 305 |
+| `cut_inbound` | 2.4 / 53 | 151 | 419 |
+| `cut_outbound` | 3.1 / 7.0 | 17 | 336 |
+| `cut_udp` | 6.0 / 32 | 235 | 211 |
+| `disk_stall` | 2.0 / 5.3 | 6.3 | 56 |
+| `kill` | 1.7 / 9.0 | 50 | 51 |
+| `rebuild` | 1.4 / 3.9 | 5.2 | 113 |
