@@ -93,7 +93,8 @@ No overload spread beyond a few shards. The sets differ so much that these runs 
 cut from each other for 40 s, and renames between their shards timed out. Calls now go through another replica. In C4, a cut between one
 leader and four others lasted 15 s and failed nothing.
 
-**A3 and B1:** a stalling host lost its leadership, and the controller returned it within seconds, again and again. The return now waits 3 s, then 24, 192 and 300.
+**A3 and B1:** a stalling host lost its leadership, and the controller returned it within seconds, again and again. In the runs on C, the return waited 3 s, then 24, 192 and 300. That left a healthy
+cluster unbalanced for minutes after a few faults (seed 458 did not settle), so the limit is now 30 s.
 In B1, 16 hosts had over a core of steal, and the echo alone had a p99 of 170 ms.
 
 These causes are not fixed:

@@ -16,7 +16,7 @@ constexpr Duration kStabilityDelay = 3s;
 
 // A node that reports but cannot keep a leadership, such as one with a stalling disk, gets it back
 // less and less often.
-constexpr Duration kMaxReturnDelay = 5min;
+constexpr Duration kMaxReturnDelay = 30s;
 
 // The backoff of transfers that fail.
 constexpr Duration kMinTransferDelay = 250ms;
@@ -96,7 +96,7 @@ void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {
   const TimePoint now = context_.loop.Now();
   Leadership& last = last_leaderships_[group.id()];
   if (target == leader) {
-    if (last.node != leader || now > last.lost_at + 2 * kMaxReturnDelay) last.return_delay = {};
+    if (last.node != leader || now > last.lost_at + 4 * kMaxReturnDelay) last.return_delay = {};
     last.node = leader;
     last.is_lost = false;
   } else if (target == last.node && leader != kNoNode && !std::exchange(last.is_lost, true)) {
