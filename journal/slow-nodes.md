@@ -78,3 +78,26 @@ batches of 3.4, at 10 µs extra each; a read at a follower costs 2 µs extra. So
 On 142 servers, a few lookups took 1.0 to 1.3 s. I suspected send intervals, but the logs showed none above 190 ms. A trace in the clients showed the
 cause: a generator's host stalled for about 400 ms and dropped datagrams, and the late replies raised the RFC 6298 deviation. The next lost attempt then waited
 650 to 900 ms. A timeout is now at most the mean round trip plus the 200 ms after which a node drops a request.
+
+## The remaining tail at 600,000/s
+
+On an idle host with 16 nodes, `peak --rate 600000 --duration 20` still has a lookup p99 / slowest of 8 / 544 and 30 / 389 ms, against 3.2 / 179 and
+3.2 / 51 at 0d4e733. The cause is unknown, and none of these variants was adopted. Each ran for 10 s on each of three clusters, in random order. Steal
+was 0.2 to 1.4 s on the first cluster, and at most 0.14 s on the others. Attempts are from `ridgeway-simulate-burst --background 0.5 --surge 1`.
+
+| Variant | Lookup p99 ms | Slowest ms | Attempts in the surge |
+| --- | --- | --- | --- |
+| Unchanged | 88, 95, 33 | 725, 1056, 185 | 1.058 |
+| Lookups obey no send interval | 151, 9.8, 75 | 505, 37, 678 | 1.587 |
+| A: only an interval above 100 ms holds lookups or suspends avoidance | 38, 127, 19 | 297, 955, 163 | 1.083 |
+| B: a slow node keeps a third of the reads | 191, 52, 6.2 | 1077, 659, 74 | 1.056 |
+| C: every round trip above 3 ms marks its node | 185, 51, 12 | 1459, 876, 105 | 1.052 |
+| D: no route query on a stale client's first timeout | 26, 11, 23 | 285, 61, 193 | 1.065 |
+| A to D together | 261, 41, 57 | 1822, 883, 1155 | 1.063 |
+
+The guess that send intervals cause the slowest lookups was at best incomplete: without them, lookups still took 505 and 678 ms.
+
+Only D had a lower p99 on all three clusters, and it cut route queries from 2,515 to 7,129 to at most 363. That may be noise: the combination had few
+queries too and was no better, and on both quiet clusters the first run was the best, whatever its variant. D also fails
+`OldRouteToAPausedShardIsServedWithin100Milliseconds` and `OutageShorterThanTheTimeoutFailsNoRequest`. A repetition with twelve pairs of runs was
+invalid: its host had 39 to 145 s of steal in each run, which overloaded 0d4e733 as well.
