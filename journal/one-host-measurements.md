@@ -229,3 +229,6 @@ The same method, after [reads began to avoid slow nodes](slow-nodes.md). A star 
 | `disk_stall` | 2.0 / 5.3 | 6.3 | 56 |
 | `kill` | 1.7 / 9.0 | 50 | 51 |
 | `rebuild` | 1.4 / 3.9 | 5.2 | 113 |
+
+A last attempt, at 65c5083, got a host with heavy steal time, on which `node-fault` did not finish. `blip` failed 1,482 requests there, with 24 s of steal in each
+window. `isolation` with 33 times a shard's load left other shards' lookup p99 unchanged, and raised that of new clients 2.3 times.
