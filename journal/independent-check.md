@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 `tests/independent/run [--duration SECONDS] [--seed N]` records what clients send and receive while a real cluster
-fails, and prints a verdict for each promise. It needs root, fsspec and `scripts/build`, takes about 8 minutes on 12 cores, and
+fails, and prints a verdict for each promise. It needs root, fsspec and `scripts/build`, takes over 10 minutes on 12 cores, and
 exits with 1 on a violation. `--check DIRECTORY` judges a kept history again.
 
 This review was made by a model that did not write the system. It worked from the requirements, `README.md` and
@@ -255,3 +255,13 @@ full quota, the refusals of `restore`, the 15 s after which a quota lapses, `--a
   entry that is both live and trashed is still a violation.
 - The first version of the new checks expected a usage to saturate at 2^64 bytes, and the word "majority" in the refusal of `recover-shard`.
   The documents promise neither.
+- **`recover-shard` took a loading survivor for an empty one.** Run 1.5 s after the survivor's start, it failed and advised `--allow-empty`. It now waits
+  until every replica has loaded its state.
+
+The author of the checks also wrote the two fixes of the product. Nobody else has reviewed those, or the corrections of the checks.
+
+### Runs with seed 301
+
+On `c0c902e` the run **failed**: 34 checks passed, 17 were inconclusive, and "recovery and admin check" was violated. No answer was wrong, but both scenarios
+aborted, because the cluster served but had not settled 90 s after a fault. Since `0355d06`, a leadership returned only 192 s after its node's third
+stall. `65c5083` limits that delay to 30 s.
