@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct TestNode final : ClientPort::Handler, PeerNetwork::Handler {
                      TimePoint arrival) override {
     destinations.push_back(destination);
     last_origin = origin;
+    if (origin.connection_id != 0) stream_frames.emplace(frame);
     last_arrival = arrival;
     const std::string text(frame);
     endpoint->GetClientPort().Send(
@@ -44,6 +46,7 @@ struct TestNode final : ClientPort::Handler, PeerNetwork::Handler {
   std::unique_ptr<NodeEndpoint> endpoint;
   std::vector<GroupId> destinations;
   ClientOrigin last_origin;
+  std::set<std::string> stream_frames;  // Those that arrived over TCP.
   TimePoint last_arrival;
   Address last_sender;
   std::vector<std::string> messages;
