@@ -265,3 +265,7 @@ The author of the checks also wrote the two fixes of the product. Nobody else ha
 On `c0c902e` the run **failed**: 34 checks passed, 17 were inconclusive, and "recovery and admin check" was violated. No answer was wrong, but both scenarios
 aborted, because the cluster served but had not settled 90 s after a fault. Since `0355d06`, a leadership returned only 192 s after its node's third
 stall. `65c5083` limits that delay to 30 s.
+
+On `13959b1`, which has that fix, the same seed had **no violation** in 1,301,421 operations: 50 checks passed. Both of P5 were inconclusive, because
+their control stalled. The run covered 215,698 delivered locations, 3,410 removed trees and two recoveries. The longest write for P4 took 83 ms,
+49 ms under overload, and 333 ms with a paused destination.
