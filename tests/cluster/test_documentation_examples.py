@@ -267,7 +267,7 @@ def test_authority_rotation(create_cluster, tmp_path):
     old_config_path = shutil.copytree(cluster.directory / "credentials", tmp_path / "credentials"
                                       ).with_name("client.toml")
     shutil.copy(cluster.config_path, old_config_path)
-    add_key, reissue, drop_key = OPERATIONS.get_code(
+    add_key, reissue, drop_key, end_tickets = OPERATIONS.get_code(
         "sh", "Replace the certificate authority's key")
 
     def replace_credentials(first_step):
@@ -278,6 +278,11 @@ def test_authority_rotation(create_cluster, tmp_path):
 
     replace_credentials(add_key)
     run_program("ridgeway", "--config", old_config_path, "ls", "/")
+    old_client = ridgeway.Client(old_config_path)
+    old_client.lookup("/")
     replace_credentials(drop_key)
+    run_shell([end_tickets], cluster)
     assert "permission_denied" in run_program("ridgeway", "--config", old_config_path, "ls", "/",
                                               expected_status=1).stderr
+    with pytest.raises(PermissionError):
+        old_client.lookup("/")
