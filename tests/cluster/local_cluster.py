@@ -45,6 +45,13 @@ def get_program_path(name: str) -> Path:
     return BUILD_DIRECTORY / "bin" / name
 
 
+def get_clock_environment(offset_s: int) -> dict[str, str]:
+    """Returns the variables that shift a program's wall clock, and not its monotonic clock."""
+    return {"LD_PRELOAD": str(BUILD_DIRECTORY / "tests" / "shifted_clock" / "libshifted_clock.so"),
+            "RIDGEWAY_TEST_CLOCK_SHIFT_S": str(offset_s),
+            "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+
 def run_program(name: str, *arguments: Any, expected_status: int | None = 0,
                 stdin: bytes = b"", environment: dict[str, str] | None = None,
                 timeout_s: float = 300) -> subprocess.CompletedProcess[str]:

@@ -21,11 +21,14 @@ FIXTURES_DIRECTORY = REPOSITORY_ROOT / "tests" / "fixtures"
 ARCHIVE_NAME = "data.tar.xz"
 BACKUP_NAME = "namespace.backup"
 EXPECTED_NAME = "expected.jsonl"
+# The trash, the quotas and the garbage queue, which the first two fixtures do not have.
+LIFECYCLE_NAME = "lifecycle.json"
 
 NODE_COUNT = 3
 # The stored cluster maps name these ports, which no other test uses.
 BASE_PORT = 16000
 MAX_FIXTURE_BYTES = 3_000_000
+GARBAGE_DELAY_S = 86400
 BOUNDARY_PATHS = ["/split", "/migrated", "/renamed/boundary"]
 LARGEST_LOCATIONS = [(2**32 - 1, 2**64 - 1)] * 1024
 # Log entries are compressed one by one, so only these fill a log.
@@ -41,6 +44,20 @@ def describe_cluster(cluster: LocalCluster) -> list[Any]:
                "fragment_shards": {path: cluster.run_json("route", path)["fragment_shards"]
                                    for path in BOUNDARY_PATHS}}
     return [summary, *sorted(cluster.run_json("find", "/"), key=lambda entry: entry["path"])]
+
+
+def describe_lifecycle(cluster: LocalCluster) -> dict[str, Any]:
+    """Returns the trash with its entries, the quota of /split, and the garbage queue."""
+    quota = wait_until(
+        lambda: (usage := cluster.run_json("quota", "get", "/split"))["is_exact"] and usage,
+        "the usage of /split is exact")
+    trees = [json.loads(line) for line in cluster.run("trash", "ls", "--json").stdout.splitlines()]
+    for tree in trees:
+        tree["entries"] = sorted(cluster.run_json("find", tree["trash_path"]),
+                                 key=lambda entry: entry["path"])
+    garbage = cluster.run_json("garbage", "status")
+    return {"quota": quota, "trash": trees,
+            "garbage": {name: garbage[name] for name in ("enabled", "delay_s", "location_count")}}
 
 
 def read_expected_description(fixture_directory: Path) -> list[Any]:
@@ -117,6 +134,19 @@ def write_log_tail(cluster: LocalCluster, client: ridgeway.Client) -> None:
     cluster.run("admin", "migrate", "/migrated", "--to", 5)
 
 
+def write_lifecycle_state(cluster: LocalCluster, client: ridgeway.Client, server: int) -> None:
+    """Trashes a split tree, queues one location of the storage server `server`, sets a quota."""
+    cluster.run("garbage", "enable", "--delay", GARBAGE_DELAY_S + server)
+    client.set_quota("/split", entries=1000 + server)
+    directory = f"/trashed-{server}"
+    client.mkdir(directory)
+    for index in range(8):
+        client.create(f"{directory}/part-{index}", size=index, locations=[(server, 2**63 + index)])
+    cluster.run("admin", "split", directory, "--fragments", 2)
+    client.delete(f"{directory}/part-0")
+    client.remove_tree(directory)
+
+
 def force_packed_segments(cluster: LocalCluster, client: ridgeway.Client,
                           node_numbers: range) -> None:
     while not all(any(cluster.get_node_directory(number).glob("data/log-*.packed-1"))
@@ -142,11 +172,15 @@ def write_fixture(cluster: LocalCluster, output_directory: Path) -> None:
     cluster.run("admin", "balancer", "off")
     with ridgeway.Client(cluster.config_path) as client:
         create_entries(cluster, client)
+        write_lifecycle_state(cluster, client, server=101)
+        cluster.run("garbage", "disable")  # The updates that fill the logs reuse their locations.
         force_snapshots(cluster, client)
     node_numbers = replace_nodes(cluster)
     with ridgeway.Client(cluster.config_path) as client:
         force_packed_segments(cluster, client, node_numbers)
         write_log_tail(cluster, client)
+        write_lifecycle_state(cluster, client, server=102)
+    (output_directory / LIFECYCLE_NAME).write_text(json.dumps(describe_lifecycle(cluster)) + "\n")
     cluster.run("backup", output_directory / BACKUP_NAME)
     (output_directory / EXPECTED_NAME).write_text(
         "".join(json.dumps(item) + "\n" for item in describe_cluster(cluster)))

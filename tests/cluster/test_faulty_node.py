@@ -9,17 +9,10 @@ import urllib.request
 import pytest
 import ridgeway
 
-from local_cluster import BUILD_DIRECTORY, get_program_path, run_program, wait_until
+from local_cluster import get_clock_environment, get_program_path, run_program, wait_until
 
 DAY_S = 86400
 YEAR_S = 365 * DAY_S
-
-
-def get_clock_environment(offset_s):
-    """Returns the variables that shift a program's wall clock, and not its monotonic clock."""
-    return {"LD_PRELOAD": str(BUILD_DIRECTORY / "tests" / "shifted_clock" / "libshifted_clock.so"),
-            "RIDGEWAY_TEST_CLOCK_SHIFT_S": str(offset_s),
-            "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
 def issue_credentials(cluster, name, *arguments, lifetime_s=DAY_S):
