@@ -10,12 +10,12 @@
 namespace ridgeway {
 
 // The version that this release's clients use, and the newest that its nodes support.
-inline constexpr uint8_t kFeatureVersion = 4;
+inline constexpr uint8_t kFeatureVersion = 5;
 
 // The stored data of earlier versions is valid in this one, but their messages are not, so a
-// cluster leaves them with a restart of all nodes. Version 1 is release 0.1.0, and versions 2 and 3
+// cluster leaves them with a restart of all nodes. Version 1 is release 0.1.0, and versions 2 to 4
 // are development builds between 0.1.0 and 0.2.0.
-inline constexpr uint8_t kOldestFeatureVersion = 4;
+inline constexpr uint8_t kOldestFeatureVersion = 5;
 
 // The versions in which a node can serve clients and work with other nodes.
 struct FeatureVersionRange {
