@@ -27,6 +27,9 @@ class BackupReader final : public RecordSource {
 
   Result<std::optional<EntryRecord>> ReadRecord() override;
   uint64_t record_line_number() const override { return entry_count_; }
+  std::optional<uint64_t> failed_line_count() const override {
+    return is_at_end_ ? std::nullopt : std::optional<uint64_t>(1);
+  }
   uint64_t consumed_bytes() const override { return offset_; }
   uint64_t size_bytes() const override { return size_bytes_; }
 

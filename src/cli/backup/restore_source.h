@@ -31,6 +31,9 @@ class RestoreSource final : public RecordSource {
 
   Result<std::optional<EntryRecord>> ReadRecord() override;
   uint64_t record_line_number() const override { return reader_->record_line_number(); }
+  std::optional<uint64_t> failed_line_count() const override {
+    return reader_->failed_line_count();
+  }
   uint64_t consumed_bytes() const override { return reader_->consumed_bytes(); }
   uint64_t size_bytes() const override { return reader_->size_bytes(); }
   DirectoryTimes ScanDirectoryTimes() const override { return {}; }

@@ -59,6 +59,7 @@ class MissingEntrySource final : public RecordSource {
 
   Result<std::optional<EntryRecord>> ReadRecord() override;
   uint64_t record_line_number() const override { return source_.record_line_number(); }
+  std::optional<uint64_t> failed_line_count() const override { return source_.failed_line_count(); }
   uint64_t consumed_bytes() const override { return source_.consumed_bytes(); }
   uint64_t size_bytes() const override { return source_.size_bytes(); }
   DirectoryTimes ScanDirectoryTimes() const override { return source_.ScanDirectoryTimes(); }

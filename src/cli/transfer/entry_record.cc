@@ -108,6 +108,10 @@ Status AppendLocations(std::string_view text, std::vector<Location>& locations) 
     return character == ',' || character == ';' || character == '|' ||
            absl::ascii_isspace(character);
   };
+  if (!text.empty() && std::ranges::all_of(text, is_separator)) {
+    return MakeArgumentError("locations {} has only separators, and no SERVER:OBJECT",
+                             QuoteExcerpt(text));
+  }
   while (!text.empty()) {
     const std::string_view pair(text.begin(), std::ranges::find_if(text, is_separator));
     text.remove_prefix(std::min(pair.size() + 1, text.size()));
@@ -130,6 +134,7 @@ Status RecordBuilder::SetField(RecordField field, std::string_view text) {
   const std::string_view name = GetFieldName(field);
   if (declared_fields_.Contains(field)) return MakeArgumentError("{} is given twice", name);
   declared_fields_.Insert(field);
+  if (field == RecordField::kLocations) text = TrimSpace(text);
   if (text.empty()) return Status();
   set_fields_.Insert(field);
   switch (field) {

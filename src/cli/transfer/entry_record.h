@@ -72,6 +72,7 @@ bool HasAttribute(EntryType type, RecordField field);
 Result<EntryType> ParseEntryType(std::string_view text);
 
 // Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.
+// Fails if `text` has separators and no pair.
 Status AppendLocations(std::string_view text, std::vector<Location>& locations);
 
 // Assembles one record from its fields.

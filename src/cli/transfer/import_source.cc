@@ -56,7 +56,7 @@ Result<std::optional<EntryRecord>> ImportSource::ReadRecord() {
   if (!result.ok() || !*result) return result;
   const EntryRecord& record = **result;
   const std::hash<std::string_view> hash_path;
-  if (record.path.size() > kMaxPathBytes &&
+  if (record.path.size() > kMaxPathBytes && !record.if_version &&
       !long_directory_hashes_.contains(hash_path(GetParentPath(record.path)))) {
     return AddContext(fmt::format("line {}", record.line_number),
                       MakePathLengthError(record.path, kMaxPathBytes));

@@ -19,10 +19,12 @@ class ImportSource final : public RecordSource {
   // Replaces `options.on_warning`: the source prints each distinct warning once.
   static Result<std::unique_ptr<ImportSource>> Open(const std::string& path, ParseOptions options);
 
-  // Accepts a path above kMaxPathBytes only after the record of its parent, as an export has it.
+  // Accepts a path above kMaxPathBytes only after the record of its parent, as an export has it, or
+  // in a record with a version, which creates nothing.
   Result<std::optional<EntryRecord>> ReadRecord() override;
 
   uint64_t record_line_number() const override { return reader_.record_line_number(); }
+  std::optional<uint64_t> failed_line_count() const override { return reader_.failed_line_count(); }
   uint64_t consumed_bytes() const override { return reader_.consumed_bytes(); }
 
   // 0 unless the input is a regular file.

@@ -9,18 +9,19 @@ std::optional<EntryRecord> ImportTracker::ReadValidRecord(RecordSource& source) 
   while (!should_stop_) {
     Result<std::optional<EntryRecord>> result = source.ReadRecord();
     if (result.ok()) return *std::move(result);
-    AddFailure(source.record_line_number(), result.status());
+    AddFailure(source.record_line_number(), source.failed_line_count(), result.status());
   }
   return std::nullopt;
 }
 
-void ImportTracker::AddFailure(uint64_t line_number, const Status& error) {
+void ImportTracker::AddFailure(uint64_t line_number, std::optional<uint64_t> line_count,
+                               const Status& error) {
   const bool is_cluster_failure = error.code() == ErrorCode::kUnavailable ||
                                   error.code() == ErrorCode::kOutcomeUnknown ||
                                   error.code() == ErrorCode::kNoSpace;
   const std::lock_guard lock(mutex_);
-  if (keep_going_ && !is_cluster_failure) {
-    ++skipped_line_count_;
+  if (keep_going_ && !is_cluster_failure && line_count) {
+    skipped_line_count_ += *line_count;
     PrintMessage(error.ToString());
     return;
   }
@@ -33,7 +34,8 @@ void ImportTracker::AddFailure(uint64_t line_number, const Status& error) {
 }
 
 void ImportTracker::AddRecordFailure(const EntryRecord& record, const Status& error) {
-  AddFailure(record.line_number, AddContext(fmt::format("line {}", record.line_number), error));
+  AddFailure(record.line_number, /*line_count=*/1,
+             AddContext(fmt::format("line {}", record.line_number), error));
 }
 
 void ImportTracker::AddUnappliedDirectoryTime(const EntryRecord& record) {
@@ -49,7 +51,13 @@ void ImportTracker::PrintWarnings() const {
 }
 
 Status ImportTracker::GetStatus() const {
-  if (!first_error_.ok() || skipped_line_count_ == 0) return first_error_;
+  if (keep_going_ && !first_error_.ok()) {
+    return Status(
+        first_error_.code(),
+        first_error_.message() +
+            "; --keep-going cannot continue after this, so any later line may be missing");
+  }
+  if (skipped_line_count_ == 0) return first_error_;
   return MakeArgumentError("{} lines were not imported", skipped_line_count_);
 }
 

@@ -39,8 +39,8 @@ class ImportTracker {
   std::atomic<uint64_t> directory_count = 0;  // Directory records, whether they existed or not.
 
  private:
-  // `error` has the line number in its message.
-  void AddFailure(uint64_t line_number, const Status& error);
+  // `error` has the line number in its message. Without `line_count`, all later lines have failed.
+  void AddFailure(uint64_t line_number, std::optional<uint64_t> line_count, const Status& error);
 
   const bool keep_going_;
   std::atomic<bool> should_stop_ = false;  // The lines that were read are still imported.

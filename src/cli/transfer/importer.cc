@@ -10,6 +10,7 @@
 #include "cli/transfer/directory_creator.h"
 #include "cli/transfer/directory_spreader.h"
 #include "cli/transfer/import_tracker.h"
+#include "cli/transfer/rounded_ids.h"
 #include "ridgeway/client.h"
 
 // A pipeline of three stages: the calling thread parses chunks of records, one thread creates each
@@ -60,12 +61,17 @@ Status CheckIdentical(const EntryRecord& record, const Entry& entry) {
                 fmt::format("{} already exists {}", QuoteText(record.path), difference));
 }
 
-void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> records,
-                         ImportTracker& tracker) {
+std::vector<Result<Entry>> LookUpFiles(Client& client,
+                                       std::span<const EntryRecord* const> records) {
   std::vector<std::string> paths;
   paths.reserve(records.size());
   for (const EntryRecord* record : records) paths.push_back(record->path);
-  const std::vector<Result<Entry>> entries = client.LookupMany(std::move(paths));
+  return client.LookupMany(std::move(paths));
+}
+
+void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> records,
+                         ImportTracker& tracker) {
+  const std::vector<Result<Entry>> entries = LookUpFiles(client, records);
   for (size_t index = 0; index < records.size(); ++index) {
     const Status status = entries[index].ok() ? CheckIdentical(*records[index], *entries[index])
                                               : entries[index].status();
@@ -100,9 +106,35 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
   if (!existing_records.empty()) VerifyExistingFiles(client, existing_records, tracker);
 }
 
+// Returns the records that have no rounded object id, and reports the others.
+std::vector<const EntryRecord*> RejectRoundedIds(Client& client,
+                                                 std::span<const EntryRecord* const> records,
+                                                 ImportTracker& tracker) {
+  std::vector<const EntryRecord*> valid_records;
+  std::vector<const EntryRecord*> unchecked_records;
+  for (const EntryRecord* record : records) {
+    (MayHaveRoundedId(record->locations) ? unchecked_records : valid_records).push_back(record);
+  }
+  if (unchecked_records.empty()) return valid_records;
+  const std::vector<Result<Entry>> entries = LookUpFiles(client, unchecked_records);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const EntryRecord& record = *unchecked_records[index];
+    const Status status = entries[index].ok()
+                              ? CheckNoRoundedId(record.locations, entries[index]->locations)
+                              : entries[index].status();
+    if (status.ok() || (status.code() == ErrorCode::kNotFound && !record.if_version)) {
+      valid_records.push_back(&record);
+    } else {
+      tracker.AddRecordFailure(record, status);
+    }
+  }
+  return valid_records;
+}
+
 // A record with a version never creates a file, which would undo a concurrent delete.
-void UpdateFiles(Client& client, std::span<const EntryRecord* const> records,
+void UpdateFiles(Client& client, std::span<const EntryRecord* const> all_records,
                  ImportTracker& tracker) {
+  const std::vector<const EntryRecord*> records = RejectRoundedIds(client, all_records, tracker);
   std::vector<FileUpdate> updates;
   updates.reserve(records.size());
   for (const EntryRecord* record : records) {

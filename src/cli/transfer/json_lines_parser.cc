@@ -154,7 +154,10 @@ class JsonLinesParser : public RecordParser {
     const std::string_view key = member.unescaped_key();
     const RecordField field = IdentifyField(key, options_);
     json::value value = member.value();
-    if (field == RecordField::kUnknown && HasValue(value)) unknown_keys_.push_back(key);
+    // A program that selects a misspelled key writes it with null.
+    if (field == RecordField::kUnknown && (HasValue(value) || checker_.MayMeanVersion(key))) {
+      unknown_keys_.push_back(key);
+    }
     if (field >= RecordField::kAssigned) return Status();
     if (field == RecordField::kLocations && value.type() == json::json_type::array) {
       RIDGEWAY_RETURN_IF_ERROR(builder.SetField(field, {}));

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -20,15 +21,18 @@ LineReader::LineReader(int descriptor) : descriptor_(descriptor), buffer_(kBuffe
 
 Result<std::string_view> LineReader::ReadLine() {
   ++line_number_;
+  if (std::exchange(is_in_failed_line_, false)) RIDGEWAY_RETURN_IF_ERROR(SkipFailedLine());
   size_t length = 0;
   while (true) {
     length += std::strcspn(&buffer_[begin_ + length], "\r\n");
     if (length > kMaxLineBytes) {
+      is_in_failed_line_ = true;
       return MakeArgumentError("the line is longer than the limit of {} bytes", kMaxLineBytes);
     }
     const size_t index = begin_ + length;
     if (index < end_) {
       if (buffer_[index] == '\0') {
+        is_in_failed_line_ = true;
         return MakeArgumentError(
             "the line has a NUL byte; the input must be UTF-8 text, not UTF-16, a workbook or a "
             "compressed file");
@@ -40,6 +44,18 @@ Result<std::string_view> LineReader::ReadLine() {
     if (at_end_of_file_) return ConsumeLine(end_);
     RIDGEWAY_RETURN_IF_ERROR(FillBuffer());
   }
+}
+
+Status LineReader::SkipFailedLine() {
+  while (true) {
+    const std::string_view text(&buffer_[begin_], end_ - begin_);
+    ConsumeLine(begin_ + std::min(text.find_first_of("\r\n"), text.size()));
+    if (begin_ + 1 < end_ || at_end_of_file_) break;
+    RIDGEWAY_RETURN_IF_ERROR(FillBuffer());
+  }
+  const bool is_crlf = buffer_[begin_] == '\r' && buffer_[begin_ + 1] == '\n';
+  ConsumeLine(std::min(begin_ + (is_crlf ? 2 : 1), end_));
+  return Status();
 }
 
 Status LineReader::FillBuffer() {

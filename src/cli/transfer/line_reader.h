@@ -21,8 +21,8 @@ class LineReader {
   explicit LineReader(int descriptor);
 
   // Returns the next line with its terminator and without a UTF-8 byte-order mark, valid until the
-  // next call. The line is empty only at the end of the input. A failure is final: an I/O error, a
-  // NUL byte, or a line longer than kMaxLineBytes.
+  // next call. The line is empty only at the end of the input. An I/O error is final. A line with a
+  // NUL byte or more than kMaxLineBytes fails with invalid_argument, and the next call skips it.
   Result<std::string_view> ReadLine();
 
   // Of the line that the last call returned or failed on, from 1.
@@ -30,6 +30,7 @@ class LineReader {
   uint64_t consumed_bytes() const { return consumed_bytes_; }
 
  private:
+  Status SkipFailedLine();
   Status FillBuffer();
   std::string_view ConsumeLine(size_t line_end);
 
@@ -38,6 +39,7 @@ class LineReader {
   size_t begin_ = 0;
   size_t end_ = 0;
   bool at_end_of_file_ = false;
+  bool is_in_failed_line_ = false;
   uint64_t line_number_ = 0;
   uint64_t consumed_bytes_ = 0;
 };

@@ -33,15 +33,24 @@ Result<std::optional<EntryRecord>> RecordReader::ReadRecord() {
     if (pending_blocks_.empty()) {
       if (input_error_.ok()) return std::optional<EntryRecord>();
       record_line_number_ = error_line_number_;
+      failed_line_count_.reset();
       return AddLineNumber(record_line_number_, std::exchange(input_error_, Status()));
     }
     outcomes_ = pending_blocks_.front().get();
     pending_blocks_.pop_front();
     next_outcome_index_ = 0;
   }
-  auto& [line_number, record, is_unterminated, ends_input] = outcomes_[next_outcome_index_++];
+  auto& [line_number, record, line_count, is_unterminated, ends_input] =
+      outcomes_[next_outcome_index_++];
   record_line_number_ = line_number;
+  failed_line_count_ = ends_input ? std::nullopt : std::optional(line_count);
   if (ends_input) DiscardRemainingInput();
+  if (!record.ok() && line_count > 1) {
+    return Status(
+        record.code(),
+        fmt::format("line {}: {}; a quoted field extends this row to line {}", line_number,
+                    record.status().message(), line_number + line_count - 1));
+  }
   if (!record.ok()) return AddLineNumber(line_number, record.status());
   if (is_unterminated && !options_.allow_unterminated_row) {
     return MakeArgumentError(
@@ -71,21 +80,27 @@ std::vector<RecordReader::Outcome> RecordReader::ParseBlock(Block block,
     const std::string_view line = text.substr(0, block.line_sizes[index]);
     text.remove_prefix(line.size());
     Result<std::optional<EntryRecord>> result = parser->ParseLine(line);
+    const uint64_t line_count = block.first_line_number + index + 1 - line_number;
     if (!result.ok()) {
       outcomes.push_back({.line_number = line_number,
                           .record = result.status(),
+                          .line_count = line_count,
                           .ends_input = !parser->CanContinue()});
       if (outcomes.back().ends_input) return outcomes;
     } else if (std::optional<EntryRecord>& record = *result) {
       outcomes.push_back(
           {.line_number = line_number,
            .record = std::move(*record),
+           .line_count = line_count,
            .is_unterminated = !HasLineTerminator(line) && parser->NeedsLineTerminator()});
     }
   }
+  const uint64_t next_line_number = block.first_line_number + block.line_sizes.size();
   if (parser->HasPartialRecord()) {
-    outcomes.push_back({line_number, MakeArgumentError("a quote is never closed")});
+    outcomes.push_back({line_number, MakeArgumentError("a quote is never closed"),
+                        next_line_number - line_number});
   }
+  if (!block.next_line_error.ok()) outcomes.push_back({next_line_number, block.next_line_error});
   return outcomes;
 }
 
@@ -94,17 +109,22 @@ void RecordReader::StartNextBlock() {
   block.text.reserve(2 * kBlockBytes);
   while (block.text.size() < kBlockBytes || parser_->HasPartialRecord()) {
     const Result<std::string_view> line = ReadDataLine();
+    if (block.line_sizes.empty()) block.first_line_number = lines_.line_number();
+    // Inside a quoted field, it is unknown where the next row starts.
+    if (line.code() == ErrorCode::kInvalidArgument && parser_ && !parser_->HasPartialRecord()) {
+      block.next_line_error = line.status();
+      break;
+    }
     if (!line.ok() || line->empty()) {
       input_error_ = line.status();
       at_end_of_input_ = true;
       break;
     }
-    if (block.line_sizes.empty()) block.first_line_number = lines_.line_number();
     block.text.append(*line);
     block.line_sizes.push_back(line->size());
     parser_->SkipLine(*line);
   }
-  if (block.line_sizes.empty()) return;
+  if (block.line_sizes.empty() && block.next_line_error.ok()) return;
   pending_blocks_.push_back(
       std::async(std::launch::async, ParseBlock, std::move(block), parser_->Clone()));
 }
@@ -124,7 +144,11 @@ Result<std::string_view> RecordReader::ReadDataLine() {
       return line;
     }
     if (text == "[" || text.starts_with("[{")) {
-      return MakeArgumentError("the input is a JSON array; convert it with: jq -c '.[]'");
+      return MakeArgumentError(
+          "the input is a JSON array, whose 64-bit numbers jq would round; convert it with: "
+          "python3 "
+          "-c 'import json, sys; [print(json.dumps(item)) for item in json.load(sys.stdin.buffer, "
+          "parse_float=str)]'");
     }
     RIDGEWAY_ASSIGN_OR_RETURN(csv_parser, CreateCsvParser(line, options_));
     parser_ = std::move(csv_parser);

@@ -30,6 +30,9 @@ class RecordReader {
   // The first line of what the last call returned or failed on.
   uint64_t record_line_number() const { return record_line_number_; }
 
+  // The number of lines that the last call failed on, or nothing if no later line can be read.
+  std::optional<uint64_t> failed_line_count() const { return failed_line_count_; }
+
   // Includes the bytes that were read ahead.
   uint64_t consumed_bytes() const { return lines_.consumed_bytes(); }
 
@@ -41,11 +44,13 @@ class RecordReader {
     uint64_t first_line_number = 0;
     std::string text;
     std::vector<uint32_t> line_sizes;
+    Status next_line_error;  // Of the line after the block, if that one alone is unreadable.
   };
 
   struct Outcome {
     uint64_t line_number;
     Result<EntryRecord> record;
+    uint64_t line_count = 1;
     bool is_unterminated = false;  // The record's last field may be truncated.
     bool ends_input = false;       // The lines after this failure cannot be parsed.
   };
@@ -67,6 +72,7 @@ class RecordReader {
   std::vector<Outcome> outcomes_;
   size_t next_outcome_index_ = 0;
   uint64_t record_line_number_ = 0;
+  std::optional<uint64_t> failed_line_count_;
 };
 
 }  // namespace ridgeway

@@ -18,9 +18,10 @@ class RecordSource {
  public:
   virtual ~RecordSource() = default;
 
-  // These three have the contracts of RecordReader's methods.
+  // These four have the contracts of RecordReader's methods.
   virtual Result<std::optional<EntryRecord>> ReadRecord() = 0;
   virtual uint64_t record_line_number() const = 0;
+  virtual std::optional<uint64_t> failed_line_count() const = 0;
   virtual uint64_t consumed_bytes() const = 0;
 
   // 0 if it is unknown.

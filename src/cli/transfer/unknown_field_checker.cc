@@ -49,6 +49,15 @@ RecordField FindSimilarField(std::string_view name) {
   return kUnknown;
 }
 
+bool IsSimilarToVersion(std::string_view name) {
+  static const std::regex kSynonyms(
+      "(if|expected|file|entry|old|current)?(ver|vers|versions?|rev|revision)");
+  const std::string key = GetLowerCaseLettersAndDigits(name);
+  return key.size() <= kMaxSynonymLength &&
+         (std::regex_match(key, kSynonyms) || IsMisspelling(key, "version") ||
+          IsMisspelling(key, "ifversion"));
+}
+
 bool IsAttributeDeclared(RecordField field, FieldSet declared_fields) {
   return declared_fields.Contains(field) ||
          (field == kLocations && declared_fields.Contains(kServer)) ||
@@ -63,6 +72,8 @@ std::string_view GetAdvice(RecordField field) {
       return R"(name it "mtime" if it is in seconds or RFC 3339, or "mtime_ns" if in nanoseconds)";
     case kLocations:
       return "put all SERVER:OBJECT pairs into \"locations\"";
+    case kIfVersion:
+      return R"(name it "version" if the file must have that version)";
     default:
       return R"(name it "type" if it is "file" or "directory")";
   }
@@ -89,10 +100,16 @@ Status UnknownFieldChecker::CheckName(std::string_view name, FieldSet declared_f
   return Status();
 }
 
+bool UnknownFieldChecker::MayMeanVersion(std::string_view name) {
+  return options_.is_update && GetNameInfo(name).similar_field == kIfVersion;
+}
+
 UnknownFieldChecker::NameInfo& UnknownFieldChecker::GetNameInfo(std::string_view name) {
   if (const auto position = names_.find(name); position != names_.end()) return position->second;
   NameInfo& info = names_[std::string(name)];
-  if (!IsFieldIgnored(name, options_)) info = {FindSimilarField(name), /*needs_warning=*/true};
+  if (IsFieldIgnored(name, options_)) return info;
+  info = {options_.is_update && IsSimilarToVersion(name) ? kIfVersion : FindSimilarField(name),
+          /*needs_warning=*/true};
   return info;
 }
 

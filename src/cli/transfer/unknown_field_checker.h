@@ -20,6 +20,9 @@ class UnknownFieldChecker {
   // `declared_fields` lacks, or names a further location. Warns of any other name.
   Status CheckName(std::string_view name, FieldSet declared_fields, EntryType type);
 
+  // Returns true if `name` is a synonym or a misspelling of the condition of an update.
+  bool MayMeanVersion(std::string_view name);
+
  private:
   struct NameInfo {
     RecordField similar_field = RecordField::kUnknown;
