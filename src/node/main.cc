@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/standard_descriptors.h"
 #include "node/daemon/async_log_sink.h"
 #include "node/daemon/daemon.h"
 #include "node/node_config.h"
@@ -25,6 +26,7 @@ int ReportResult(const ridgeway::Status& status) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  ridgeway::ReserveStandardDescriptors();
   std::string config_path;
   bool bootstrap = false;
   uint32_t initial_node_count = 1;

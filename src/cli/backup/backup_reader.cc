@@ -22,21 +22,33 @@ BackupReader::BackupReader(std::string path)
 
 Result<std::unique_ptr<BackupReader>> BackupReader::Open(std::string path) {
   std::unique_ptr<BackupReader> reader(new BackupReader(std::move(path)));
+  RIDGEWAY_RETURN_IF_ERROR(reader->OpenFile());
   RIDGEWAY_RETURN_IF_ERROR(reader->ReadHeader());
   return reader;
 }
 
-Status BackupReader::ReadHeader() {
+Result<std::unique_ptr<BackupReader>> BackupReader::Reopen() const {
+  std::unique_ptr<BackupReader> reader(new BackupReader(path_));
+  reader->file_ = file_;
+  reader->attributes_ = attributes_;
+  RIDGEWAY_RETURN_IF_ERROR(reader->ReadHeader());
+  return reader;
+}
+
+Status BackupReader::OpenFile() {
   // Without O_NONBLOCK, opening a named pipe would wait for a writer.
-  file_ = Descriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat attributes {};
-  if (!file_.IsOpen() || fstat(file_.get(), &attributes) != 0) {
+  Descriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file.IsOpen() || fstat(file.get(), &attributes_) != 0) {
     return MakeFileError("open", path_, errno);
   }
-  if (!S_ISREG(attributes.st_mode)) {
+  if (!S_ISREG(attributes_.st_mode)) {
     return MakeArgumentError("{} is not a regular file", QuoteText(path_));
   }
-  size_bytes_ = attributes.st_size;
+  file_ = std::make_shared<Descriptor>(std::move(file));
+  return Status();
+}
+
+Status BackupReader::ReadHeader() {
   RIDGEWAY_RETURN_IF_ERROR(FillInput());
   ByteReader header(compressed_);
   if (header.ReadRaw(kBackupMagic.size()) != kBackupMagic) {
@@ -138,7 +150,7 @@ Status BackupReader::CheckEnd() {
   is_at_end_ = true;
   char byte = 0;
   RIDGEWAY_ASSIGN_OR_RETURN(extra_bytes, Decompress(&byte, 1));
-  if (extra_bytes == 0 && input_.pos == input_.size && offset_ == size_bytes_) return Status();
+  if (extra_bytes == 0 && input_.pos == input_.size && offset_ == size_bytes()) return Status();
   return MakeDamageError("data follows its last block");
 }
 
@@ -158,7 +170,15 @@ Result<size_t> BackupReader::Decompress(void* buffer, size_t byte_count) {
 }
 
 Status BackupReader::FillInput() {
-  RIDGEWAY_ASSIGN_OR_RETURN(bytes, ReadFully(file_.get(), offset_, ZSTD_DStreamInSize(), path_));
+  RIDGEWAY_ASSIGN_OR_RETURN(bytes, ReadFully(file_->get(), offset_, ZSTD_DStreamInSize(), path_));
+  // A program such as cp overwrites a file in place, and the new contents are not verified.
+  struct stat attributes {};
+  if (fstat(file_->get(), &attributes) != 0) return MakeFileError("read", path_, errno);
+  if (attributes.st_size != attributes_.st_size ||
+      attributes.st_mtim.tv_sec != attributes_.st_mtim.tv_sec ||
+      attributes.st_mtim.tv_nsec != attributes_.st_mtim.tv_nsec) {
+    return MakeDamageError("another program has modified it during this command");
+  }
   compressed_ = std::move(bytes);
   input_ = {compressed_.data(), compressed_.size(), 0};
   offset_ += compressed_.size();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <zstd.h>
 
 #include <memory>
@@ -22,6 +23,11 @@ class BackupReader final : public RecordSource {
   // `path` must be a regular file. Fails with version_mismatch if it has an unknown format version.
   static Result<std::unique_ptr<BackupReader>> Open(std::string path);
 
+  // Returns a reader at the start of the same file, even if another one has taken its path.
+  Result<std::unique_ptr<BackupReader>> Reopen() const;
+
+  const std::string& path() const { return path_; }
+
   // Absent in a backup of release 0.1.0.
   const std::optional<pb::BackupMetadata>& metadata() const { return metadata_; }
 
@@ -31,7 +37,7 @@ class BackupReader final : public RecordSource {
     return is_at_end_ ? std::nullopt : std::optional<uint64_t>(1);
   }
   uint64_t consumed_bytes() const override { return offset_; }
-  uint64_t size_bytes() const override { return size_bytes_; }
+  uint64_t size_bytes() const override { return attributes_.st_size; }
 
   // Empty, because each directory precedes its children.
   DirectoryTimes ScanDirectoryTimes() const override { return {}; }
@@ -42,6 +48,7 @@ class BackupReader final : public RecordSource {
  private:
   explicit BackupReader(std::string path);
 
+  Status OpenFile();
   Status ReadHeader();
   Status ReadMetadata();
   Status DecodeQuotaRecord();
@@ -54,8 +61,8 @@ class BackupReader final : public RecordSource {
   Status MakeDamageError(std::string_view cause) const;
 
   const std::string path_;
-  Descriptor file_;
-  uint64_t size_bytes_ = 0;
+  std::shared_ptr<const Descriptor> file_;
+  struct stat attributes_ {};  // At the time of Open.
   uint64_t offset_ = 0;
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor_;
   std::string compressed_;

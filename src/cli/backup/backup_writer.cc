@@ -12,6 +12,7 @@
 #include "base/path.h"
 #include "cli/backup/backup_format.h"
 #include "cli/errors.h"
+#include "cli/file_kind.h"
 
 namespace ridgeway {
 namespace {
@@ -59,6 +60,7 @@ Status BackupWriter::Open() {
       std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
     return MakeArgumentError("{} exists and is not a regular file", QuoteText(path_));
   }
+  RIDGEWAY_RETURN_IF_ERROR(CheckFileIsReplaceable(path_, FileKind::kBackup));
   // A file without a name disappears if the process is killed. NFS does not support it.
   const std::filesystem::path directory = std::filesystem::absolute(path_).parent_path();
   file_ = Descriptor(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));

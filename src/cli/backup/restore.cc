@@ -25,9 +25,9 @@ Result<RestoreScope> ParseScope(const RestoreRequest& request) {
 }
 
 // Reads the whole file. `locations` may be null.
-Result<EntryCounts> VerifyBackup(const std::string& file_path, const RestoreScope& scope,
+Result<EntryCounts> VerifyBackup(const BackupReader& backup, const RestoreScope& scope,
                                  RestoredLocations* locations) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(file_path, scope));
+  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
   ProgressBar progress("verify", source->size_bytes());
   const std::string& staging_path = scope.trash_staging_path;
   EntryCounts counts;
@@ -99,7 +99,7 @@ Status ReportTrashedCopy(Client& client, const RestoreScope& scope) {
 }
 
 // Verifies the backup, and makes sure that no collector frees the data of a restored file.
-Result<EntryCounts> ClaimLocations(Session& session, const std::string& file_path,
+Result<EntryCounts> ClaimLocations(Session& session, const BackupReader& backup,
                                    const pb::BackupMetadata& metadata, const RestoreScope& scope,
                                    bool accepts_freed_data, RestoredLocations& locations) {
   RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable(session, metadata, accepts_freed_data));
@@ -111,7 +111,7 @@ Result<EntryCounts> ClaimLocations(Session& session, const std::string& file_pat
            queue.has_unqueued_trees();
   });
   RIDGEWAY_ASSIGN_OR_RETURN(counts,
-                            VerifyBackup(file_path, scope, may_deliver ? &locations : nullptr));
+                            VerifyBackup(backup, scope, may_deliver ? &locations : nullptr));
   locations.Sort();
   RIDGEWAY_RETURN_IF_ERROR(may_deliver ? locations.ObserveNamespace(session)
                                        : ReportTrashedCopy(*client, scope));
@@ -139,9 +139,9 @@ Status MoveStagedTreesToTrash(Client& client, const std::string& staging_path,
   return status.code() == ErrorCode::kNotFound ? Status() : status;
 }
 
-Status CreateEntries(Session& session, const std::string& file_path, const RestoreScope& scope,
+Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
                      const RestoredLocations& locations, const ImportOptions& options) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(file_path, scope));
+  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   MissingEntrySource missing_entries(*source, locations);
@@ -155,13 +155,12 @@ Status CreateEntries(Session& session, const std::string& file_path, const Resto
 
 }  // namespace
 
-Result<EntryCounts> RestoreBackup(Session& session, const std::string& file_path,
+Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
                                   const RestoreRequest& request) {
   RIDGEWAY_ASSIGN_OR_RETURN(scope, ParseScope(request));
-  RIDGEWAY_ASSIGN_OR_RETURN(reader, BackupReader::Open(file_path));
-  const pb::BackupMetadata metadata = reader->metadata().value_or(pb::BackupMetadata());
+  const pb::BackupMetadata metadata = backup.metadata().value_or(pb::BackupMetadata());
   const bool is_whole_backup = !request.path;
-  if (is_whole_backup && !reader->metadata()) {
+  if (is_whole_backup && !backup.metadata()) {
     PrintMessage(
         "warning: a backup of release 0.1.0 has no revocations; repeat each 'ridgeway credentials "
         "revoke' in a new cluster");
@@ -172,23 +171,23 @@ Result<EntryCounts> RestoreBackup(Session& session, const std::string& file_path
   }
   if (request.verify_only) {
     if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
-    return VerifyBackup(file_path, scope, nullptr);
+    return VerifyBackup(backup, scope, nullptr);
   }
 
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   if (!request.merge) RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
   if (is_whole_backup) RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(session, metadata, scope));
   RestoredLocations locations;
-  RIDGEWAY_ASSIGN_OR_RETURN(counts, ClaimLocations(session, file_path, metadata, scope,
+  RIDGEWAY_ASSIGN_OR_RETURN(counts, ClaimLocations(session, backup, metadata, scope,
                                                    request.accepts_freed_data, locations));
-  RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, file_path, scope));
+  RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
   if (is_whole_backup) {
     RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
     RIDGEWAY_RETURN_IF_ERROR(RestoreGarbageSettings(session, metadata));
   }
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("the restore is incomplete",
-                 CreateEntries(session, file_path, scope, locations, request.import)));
+                 CreateEntries(session, backup, scope, locations, request.import)));
   return counts;
 }
 

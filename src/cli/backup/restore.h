@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/path.h"
+#include "cli/backup/backup_reader.h"
 #include "cli/session.h"
 #include "cli/transfer/importer.h"
 
@@ -33,7 +34,7 @@ struct RestoreRequest {
 };
 
 // Verifies the backup, and then creates the entries that `request` selects. Returns their counts.
-Result<EntryCounts> RestoreBackup(Session& session, const std::string& file_path,
+Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
                                   const RestoreRequest& request);
 
 }  // namespace ridgeway

@@ -4,9 +4,9 @@
 
 namespace ridgeway {
 
-Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const std::string& file_path,
+Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const BackupReader& backup,
                                                            const RestoreScope& scope) {
-  RIDGEWAY_ASSIGN_OR_RETURN(reader, BackupReader::Open(file_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(reader, backup.Reopen());
   return std::unique_ptr<RestoreSource>(new RestoreSource(std::move(reader), scope));
 }
 

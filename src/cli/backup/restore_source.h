@@ -26,7 +26,7 @@ struct RestoreScope {
 class RestoreSource final : public RecordSource {
  public:
   // `scope` must outlive the source.
-  static Result<std::unique_ptr<RestoreSource>> Open(const std::string& file_path,
+  static Result<std::unique_ptr<RestoreSource>> Open(const BackupReader& backup,
                                                      const RestoreScope& scope);
 
   Result<std::optional<EntryRecord>> ReadRecord() override;

@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/path.h"
 #include "cli/backup/backup_quotas.h"
@@ -64,6 +66,19 @@ Status WalkAvailableShards(ClusterCut& cut, const pb::BackupMetadata& metadata, 
   return Status();
 }
 
+// The old file may have the last copy of a skipped shard's entries.
+Status CheckNoShardIsDropped(const std::string& file_path, const pb::BackupMetadata& metadata) {
+  const Result<std::unique_ptr<BackupReader>> reader = BackupReader::Open(file_path);
+  if (!reader.ok()) return Status();
+  const pb::BackupMetadata old_metadata = (*reader)->metadata().value_or(pb::BackupMetadata());
+  if (std::ranges::includes(old_metadata.skipped_shards(), metadata.skipped_shards()))
+    return Status();
+  return Status(ErrorCode::kExists,
+                fmt::format("a backup that skips shards {} would replace the more complete backup "
+                            "{}; pass another file",
+                            fmt::join(metadata.skipped_shards(), ", "), QuoteText(file_path)));
+}
+
 Status RunBackup(Session& session, const BackupArguments& arguments) {
   if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
   RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
@@ -71,6 +86,7 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(garbage_positions, CollectGarbagePositions(session));
   RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, arguments.skips_unavailable));
   RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
+  RIDGEWAY_RETURN_IF_ERROR(CheckNoShardIsDropped(arguments.file_path, metadata));
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
   RIDGEWAY_RETURN_IF_ERROR(WriteQuotas(*cut, *writer));
@@ -100,7 +116,7 @@ Status RunRestore(Session& session, const BackupArguments& arguments) {
   if (request.destination && !request.path) return session.ReportUsageError("--to needs --path");
   const TimePoint start_time = std::chrono::steady_clock::now();
   RIDGEWAY_ASSIGN_OR_RETURN(reader, BackupReader::Open(arguments.file_path));
-  RIDGEWAY_ASSIGN_OR_RETURN(counts, RestoreBackup(session, arguments.file_path, request));
+  RIDGEWAY_ASSIGN_OR_RETURN(counts, RestoreBackup(session, *reader, request));
   return PrintSummary(session, request.verify_only ? "verified" : "restored", counts,
                       reader->size_bytes(),
                       ToSeconds(std::chrono::steady_clock::now() - start_time));

@@ -8,6 +8,7 @@
 #include "cli/deployment/config_files.h"
 #include "cli/deployment/host_addresses.h"
 #include "cli/deployment/text_file.h"
+#include "cli/file_kind.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "runtime/security/certificate_authority.h"
@@ -81,16 +82,29 @@ Result<Principal> GetPrincipal(Session& session, const CredentialArguments& argu
   return principal;
 }
 
+Status CheckOutputPaths(const CredentialArguments& arguments) {
+  if (!arguments.overwrite) {
+    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.credentials_path));
+    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.client_config_path));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      CheckFileIsReplaceable(arguments.credentials_path, FileKind::kCredentials));
+  if (arguments.client_config_path.empty()) return Status();
+  if (fs::weakly_canonical(fs::absolute(arguments.client_config_path)) ==
+      fs::weakly_canonical(fs::absolute(arguments.credentials_path))) {
+    return MakeArgumentError("--client-config and --output both name {}",
+                             QuoteText(arguments.credentials_path));
+  }
+  return CheckFileIsReplaceable(arguments.client_config_path, FileKind::kOther);
+}
+
 Status RunIssue(Session& session, const CredentialArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(principal, GetPrincipal(session, arguments));
   if (arguments.client_config_path.empty() != arguments.seeds.empty()) {
     return session.ReportUsageError("--client-config and --seed need each other");
   }
   RIDGEWAY_RETURN_IF_ERROR(CheckSeedSyntax(arguments.seeds));
-  if (!arguments.overwrite) {
-    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.credentials_path));
-    RIDGEWAY_RETURN_IF_ERROR(CheckFileIsAbsent(arguments.client_config_path));
-  }
+  RIDGEWAY_RETURN_IF_ERROR(CheckOutputPaths(arguments));
   RIDGEWAY_ASSIGN_OR_RETURN(authority, CertificateAuthority::Load(arguments.authority_path));
   const std::chrono::seconds lifetime = arguments.lifetime_days
                                             ? std::chrono::days(*arguments.lifetime_days)

@@ -62,6 +62,23 @@ TEST_F(BackupFileTest, ReadsMetadata) {
               ElementsAre(42));
 }
 
+TEST_F(BackupFileTest, ReopensItsFileAfterAnotherBackupHasTakenThePath) {
+  WriteBackup("old");
+  const auto first_reader = *BackupReader::Open(GetPath());
+  WriteBackup("new");
+  const auto reader = *first_reader->Reopen();
+  ASSERT_TRUE(reader->ReadRecord().ok());
+  EXPECT_EQ(reader->ReadRecord()->value_or(EntryRecord()).path, "/a/old");
+}
+
+TEST_F(BackupFileTest, RefusesAFileThatIsOverwrittenInPlace) {
+  const std::string new_bytes = WriteBackup("a longer name");
+  WriteBackup("old");
+  const auto reader = *BackupReader::Open(GetPath());
+  std::ofstream(GetPath()) << new_bytes;
+  EXPECT_THAT(reader->Reopen().status().message(), HasSubstr("modified"));
+}
+
 TEST_F(BackupFileTest, RefusesMaxIdThatWouldWrapAround) {
   metadata_.mutable_ids()->set_max_id(UINT64_MAX);
   EXPECT_EQ(ReadBackup(WriteBackup()).code(), ErrorCode::kCorruption);
