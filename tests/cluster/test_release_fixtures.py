@@ -70,6 +70,7 @@ def test_data_directories_open(create_cluster, fixture_directory):
     assert report["ok"] and report["unchecked_replicas"] == []
 
     assert cluster.run_json("create", "/split/new")["id"] not in {entry["id"] for entry in entries}
+    cluster.run("quota", "clear", "/split")  # A quota prevents the merge.
     cluster.run("admin", "merge", "/split")
 
 
