@@ -31,7 +31,7 @@ class Scan {
 class Client {
  public:
   // Called about every 50 ms on each waiting thread. If it returns true, that thread's call is
-  // abandoned and fails with outcome_unknown.
+  // abandoned: it fails with outcome_unknown, and sends nothing further.
   using InterruptCheck = std::function<bool()>;
 
   // Reads the credentials and resolves the seeds, but sends nothing.

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "client/client_core.h"
 #include "client/context_impl.h"
 #include "native/backend.h"
 #include "native/conversion.h"
@@ -45,21 +46,29 @@ class AsyncBackend : public Backend {
     const uint64_t token = ++last_token_;
     const auto is_cancelled = cancellations_[token] = std::make_shared<std::atomic<bool>>();
     Post([this, token, is_cancelled, start = std::move(start)]() mutable {
-      start(*client_, {[this, token](Outcome outcome) { PushOutcome(token, std::move(outcome)); },
-                       [is_cancelled] { return is_cancelled->load(); }});
+      const OperationScope scope(is_cancelled);
+      start(*client_, [this, token](Outcome outcome) { PushOutcome(token, std::move(outcome)); });
     });
     return py::int_(token);
   }
 
   void Post(Task task) override { context_->impl().loop().Post(std::move(task)); }
 
-  // Stops a batch from starting further items. Does nothing for a finished operation.
+  // The operation sends nothing further. Does nothing for a finished operation.
   void Cancel(uint64_t token) {
-    if (const auto flag = cancellations_.extract(token)) *flag.mapped() = true;
+    const auto flag = cancellations_.extract(token);
+    if (!flag || IsInherited()) return;
+    *flag.mapped() = true;
+    if (has_abandoned_calls_.exchange(true)) return;
+    Post([this] {
+      has_abandoned_calls_ = false;
+      client_->core().dispatcher().FailAbandonedCalls();
+    });
   }
 
-  // Returns a list of (token, result, exception).
-  py::list TakeOutcomes() {
+  // Calls `append` with each (token, result, exception). A returned list could be lost to a
+  // KeyboardInterrupt.
+  void TakeOutcomes(const py::object& append) {
     std::vector<std::pair<uint64_t, Outcome>> outcomes;
     {
       const std::lock_guard lock(mutex_);
@@ -67,16 +76,14 @@ class AsyncBackend : public Backend {
       eventfd_read(descriptor_, &event_count);
       outcomes.swap(outcomes_);
     }
-    py::list results;
     for (auto& [token, outcome] : outcomes) {
       cancellations_.erase(token);
       try {
-        results.append(py::make_tuple(token, outcome(), py::none()));
+        append(py::make_tuple(token, outcome(), py::none()));
       } catch (const py::error_already_set& error) {
-        results.append(py::make_tuple(token, py::none(), error.value()));
+        append(py::make_tuple(token, py::none(), error.value()));
       }
     }
-    return results;
   }
 
  private:
@@ -89,6 +96,7 @@ class AsyncBackend : public Backend {
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<AsyncClient> client_;
   int descriptor_;
+  std::atomic<bool> has_abandoned_calls_ = false;
 
   // Guarded by the GIL.
   uint64_t last_token_ = 0;

@@ -2,12 +2,12 @@
 
 #include <absl/functional/any_invocable.h>
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <functional>
 #include <memory>
 #include <utility>
 
+#include "base/fork_count.h"
 #include "ridgeway/async_client.h"
 #include "runtime/event_loop.h"
 
@@ -17,10 +17,7 @@ namespace ridgeway::python {
 // raises the error.
 using Outcome = absl::AnyInvocable<pybind11::object()>;
 
-struct Completion {
-  std::function<void(Outcome)> complete;
-  std::function<bool()> is_abandoned;
-};
+using Completion = std::function<void(Outcome)>;
 
 // Runs without the GIL, so it holds no Python object.
 using Starter = absl::AnyInvocable<void(AsyncClient&, const Completion&)>;
@@ -37,10 +34,10 @@ class Backend {
   virtual void Post(Task task) = 0;
 
   // True in a forked child, where the backend may be neither used nor destroyed.
-  bool IsInherited() const { return getpid() != owner_pid_; }
+  bool IsInherited() const { return GetForkCount() != fork_count_; }
 
  private:
-  pid_t owner_pid_ = getpid();
+  uint64_t fork_count_ = GetForkCount();
 };
 
 // Takes ownership of `backend`, and leaks it in a forked child: its threads do not exist there, and

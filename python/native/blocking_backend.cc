@@ -5,34 +5,31 @@
 namespace ridgeway::python {
 namespace {
 
-// While the interpreter exits, CPython ends a daemon thread that asks for the GIL by unwinding its
-// stack, which would abort the process or free Python objects without the GIL. Such a thread
-// sleeps instead.
-void AcquireGil(PyThreadState* thread_state) {
-  try {
-    PyEval_RestoreThread(thread_state);
-  } catch (...) {
-    for (;;) pause();
-  }
-}
+// The state of this thread during a GilRelease. CPython forgets it when the interpreter exits.
+thread_local PyThreadState* released_thread_state = nullptr;
 
 class GilRelease {
  public:
-  GilRelease() : thread_state_(PyEval_SaveThread()) {}
+  GilRelease() { released_thread_state = PyEval_SaveThread(); }
   GilRelease(const GilRelease&) = delete;
   GilRelease& operator=(const GilRelease&) = delete;
-  ~GilRelease() { AcquireGil(thread_state_); }
-
- private:
-  PyThreadState* thread_state_;
+  ~GilRelease() { CallInterpreter(PyEval_RestoreThread, released_thread_state); }
 };
 
 // Runs the pending signal handlers. If one raises, its exception stays set in this thread.
 bool CheckSignals() {
-  AcquireGil(PyGILState_GetThisThreadState());
+  CallInterpreter(PyEval_RestoreThread, released_thread_state);
   const bool has_raised = PyErr_CheckSignals() != 0;
   PyEval_SaveThread();
   return has_raised;
+}
+
+// The handler's exception may be the error of a call of its own, which says nothing about this one.
+[[noreturn]] void RaiseInterruption() {
+  py::error_already_set error;
+  if (py::hasattr(error.value(), "_is_refusal")) py::delattr(error.value(), "_is_refusal");
+  error.restore();
+  throw py::error_already_set();
 }
 
 class BlockingBackend : public Backend {
@@ -44,11 +41,10 @@ class BlockingBackend : public Backend {
     std::optional<Outcome> outcome;
     {
       const GilRelease release;
-      outcome = client_->driver().TryAwait<Outcome>([&](AsyncClient& client, const auto& done) {
-        start(client, {done, [done] { return done.IsAbandoned(); }});
-      });
+      outcome = client_->driver().TryAwait<Outcome>(
+          [&](AsyncClient& client, const auto& done) { start(client, done); });
     }
-    if (!outcome) throw py::error_already_set();
+    if (!outcome) RaiseInterruption();
     return (*outcome)();
   }
 

@@ -8,7 +8,9 @@
 namespace ridgeway::python {
 namespace {
 
-std::string Describe(py::handle value) { return py::repr(value); }
+std::string Describe(py::handle value) {
+  return py::str(StealOrRaise(CallInterpreter(PyObject_Repr, value.ptr())));
+}
 
 // A single path is iterable too, and would be taken for a list of one-letter paths.
 void RequireCollection(py::handle items, const char* parameter) {
@@ -60,14 +62,9 @@ void PrefetchLaterItem(py::handle items, size_t index) {
 
 }  // namespace
 
-py::object StealOrRaise(PyObject* object) {
-  if (object == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(object);
-}
-
 Path ToPath(py::handle path) {
   if (const auto ascii = ViewAscii(path)) return {std::string(*ascii)};
-  const py::object text = StealOrRaise(PyOS_FSPath(path.ptr()));
+  const py::object text = StealOrRaise(CallInterpreter(PyOS_FSPath, path.ptr()));
   if (PyBytes_Check(text.ptr())) return {text.cast<std::string>(), true};
   return {StealOrRaise(PyUnicode_EncodeFSDefault(text.ptr())).cast<std::string>()};
 }
@@ -75,19 +72,18 @@ Path ToPath(py::handle path) {
 std::vector<std::string> ToPaths(py::handle paths) {
   RequireCollection(paths, "paths");
   std::vector<std::string> result;
-  result.reserve(py::len_hint(paths));
-  for (const py::handle path : paths) result.push_back(ToPath(path).bytes);
+  VisitItems(paths, [&](py::handle path) { result.push_back(ToPath(path).bytes); });
   return result;
 }
 
 PackedStrings PackPaths(py::handle paths) {
   RequireCollection(paths, "paths");
   PackedStrings result;
-  for (const py::handle path : paths) {
+  VisitItems(paths, [&](py::handle path) {
     PrefetchLaterItem(paths, result.size());
     const std::optional<std::string_view> ascii = ViewAscii(path);
     ascii ? result.Append(*ascii) : result.Append(ToPath(path).bytes);
-  }
+  });
   return result;
 }
 
@@ -101,7 +97,7 @@ uint64_t ToUnsigned(py::handle value, const char* parameter, uint64_t max_value)
     throw py::type_error(fmt::format("{} must be an integer, not {}", parameter, Describe(value)));
   }
   const uint64_t number =
-      PyLong_AsUnsignedLongLong(StealOrRaise(PyNumber_Index(value.ptr())).ptr());
+      PyLong_AsUnsignedLongLong(StealOrRaise(CallInterpreter(PyNumber_Index, value.ptr())).ptr());
   if (PyErr_Occurred() == nullptr && number <= max_value) return number;
   PyErr_Clear();
   throw py::value_error(
@@ -125,24 +121,24 @@ Duration ToDuration(double seconds, const char* parameter) {
 std::vector<Location> ToLocations(py::handle locations) {
   std::vector<Location> result;
   if (locations.is_none()) return result;
-  for (const py::handle location : locations) {
+  VisitItems(locations, [&](py::handle location) {
     if (!py::isinstance<py::sequence>(location) || py::len(location) != 2) {
       throw py::type_error("a location must be a pair (server, object), not " + Describe(location));
     }
     const auto pair = py::reinterpret_borrow<py::sequence>(location);
     result.push_back({static_cast<uint32_t>(ToUnsigned(pair[0], "server", UINT32_MAX)),
                       ToUnsigned(pair[1], "object")});
-  }
+  });
   return result;
 }
 
 std::vector<NewFile> ToNewFiles(py::handle files) {
   RequireCollection(files, "files");
   std::vector<NewFile> result;
-  for (const py::handle file : files) {
+  VisitItems(files, [&](py::handle file) {
     if (!py::isinstance<py::tuple>(file)) {
       result.push_back({ToPath(file).bytes});
-      continue;
+      return;
     }
     const auto fields = py::reinterpret_borrow<py::tuple>(file);
     if (fields.size() != 2 && fields.size() != 3) {
@@ -151,28 +147,28 @@ std::vector<NewFile> ToNewFiles(py::handle files) {
     }
     result.push_back({ToPath(fields[0]).bytes, {.size = ToUnsigned(fields[1], "size")}});
     if (fields.size() == 3) result.back().options.locations = ToLocations(fields[2]);
-  }
+  });
   return result;
 }
 
 std::vector<FileUpdate> ToFileUpdates(py::handle updates) {
   RequireCollection(updates, "updates");
   std::vector<FileUpdate> result;
-  for (const py::handle update : updates) {
+  VisitItems(updates, [&](py::handle update) {
     const auto pair = py::reinterpret_borrow<py::sequence>(update);
     if (!py::isinstance<py::sequence>(update) || py::len(update) != 2 ||
         !py::isinstance<py::dict>(pair[1])) {
       throw py::type_error("an update must be a pair (path, dict), not " + Describe(update));
     }
     result.push_back({ToPath(pair[0]).bytes, ToUpdateOptions(pair[1])});
-  }
+  });
   return result;
 }
 
 py::object FromError(const Status& error, const Path* path) {
-  return py::module_::import("ridgeway._errors")
-      .attr("create_error")(GetErrorName(error.code()), FromPath(error.message(), false),
-                            path != nullptr ? FromPath(path->bytes, path->is_bytes) : py::none());
+  return CallPython("ridgeway._errors", "create_error", GetErrorName(error.code()),
+                    FromPath(error.message(), false),
+                    path != nullptr ? FromPath(path->bytes, path->is_bytes) : py::none());
 }
 
 void RaiseError(const Status& error, const Path* path) {

@@ -8,16 +8,12 @@
 
 #include "base/time.h"
 #include "client/calls/packed_lookups.h"
+#include "native/interpreter_calls.h"
 #include "ridgeway/operations.h"
 #include "ridgeway/status.h"
 
 // Conversions between Python objects and the types of the C++ client. Each needs the GIL.
 namespace ridgeway::python {
-
-namespace py = pybind11;
-
-// Takes the result of a function of the C API that returns a new reference.
-py::object StealOrRaise(PyObject* object);
 
 // As in the os module, names and paths in a result are bytes if the argument was bytes.
 struct Path {

@@ -209,7 +209,10 @@ void BindEntry(py::module_& module) {
   add_method("__eq__", CompareEntries);
   add_method("__hash__", [](py::handle self) { return CastToEntryObject(self).entry.id; });
   add_method("__repr__", FormatEntry);
-  add_method("__getstate__", GetState);
+  add_method("__reduce__", [](py::handle self) {
+    return py::make_tuple(py::module_::import("copyreg").attr("__newobj__"),
+                          py::make_tuple(self.get_type()), GetState(self));
+  });
   add_method("__setstate__", RestoreState);
   module.attr("Entry") = entry_class;
   entry_type = reinterpret_cast<PyTypeObject*>(entry_class.release().ptr());

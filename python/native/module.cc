@@ -34,16 +34,14 @@ py::int_ FromByteTotal(ByteTotal size_bytes) { return py::str(fmt::to_string(siz
 
 py::object ConvertResult(const Result<DiskUsage>& result, const Path& path) {
   const DiskUsage usage = GetValueOrRaise(result, &path);
-  return py::module_::import("ridgeway._types")
-      .attr("DiskUsage")(usage.file_count, usage.directory_count,
-                         FromByteTotal(usage.exact_size_bytes));
+  return CallPython("ridgeway._types", "DiskUsage", usage.file_count, usage.directory_count,
+                    FromByteTotal(usage.exact_size_bytes));
 }
 
 py::object ConvertResult(const Result<Quota>& result, const Path& path) {
   const Quota quota = GetValueOrRaise(result, &path);
-  return py::module_::import("ridgeway._types")
-      .attr("Quota")(quota.limits.entry_count, quota.limits.size_bytes, quota.entry_count,
-                     FromByteTotal(quota.size_bytes), quota.is_exact);
+  return CallPython("ridgeway._types", "Quota", quota.limits.entry_count, quota.limits.size_bytes,
+                    quota.entry_count, FromByteTotal(quota.size_bytes), quota.is_exact);
 }
 
 py::object ConvertResult(const Result<std::optional<Quota>>& result, const Path& path) {
@@ -51,11 +49,15 @@ py::object ConvertResult(const Result<std::optional<Quota>>& result, const Path&
   return quota ? ConvertResult(Result<Quota>(*quota), path) : py::none();
 }
 
+// True for an error other than a missing path.
+bool IsLookupFailure(ErrorCode code) {
+  return code != ErrorCode::kOk && code != ErrorCode::kNotFound && code != ErrorCode::kNotDirectory;
+}
+
 py::list ConvertLookups(BatchResults results) {
   py::list entries(results.size());
   for (size_t index = 0; index < results.size(); ++index) {
-    const ErrorCode code = results[index].code();
-    const bool is_absent = code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory;
+    const bool is_absent = !results[index].ok() && !IsLookupFailure(results[index].code());
     entries[index] = is_absent ? py::none() : FromEntry(GetValueOrRaise(std::move(results[index])));
   }
   return entries;
@@ -74,8 +76,8 @@ py::list ConvertWrites(BatchResults results) {
 template <typename Start>
 py::object ExecuteOnPath(Backend& backend, py::handle path_object, Start start) {
   return backend.Execute([path = ToPath(path_object), start = std::move(start)](
-                             AsyncClient& client, const Completion& completion) mutable {
-    start(client, path.bytes, [path, complete = completion.complete](auto result) {
+                             AsyncClient& client, const Completion& complete) mutable {
+    start(client, path.bytes, [path, complete](auto result) {
       complete([path, result = std::move(result)]() mutable {
         return ConvertResult(std::move(result), path);
       });
@@ -86,15 +88,12 @@ py::object ExecuteOnPath(Backend& backend, py::handle path_object, Start start) 
 py::object ExecuteBatch(Backend& backend, absl::AnyInvocable<Batch(AsyncClient&)> make_batch,
                         py::list (*convert)(BatchResults)) {
   return backend.Execute([make_batch = std::move(make_batch), convert](
-                             AsyncClient& client, const Completion& completion) mutable {
-    Batch batch = make_batch(client);
-    batch.is_abandoned = completion.is_abandoned;
-    StartBatch(client.core(), std::move(batch),
-               [convert, complete = completion.complete](BatchResults results) {
-                 complete([convert, results = std::move(results)]() mutable {
-                   return convert(std::move(results));
-                 });
-               });
+                             AsyncClient& client, const Completion& complete) mutable {
+    StartBatch(client.core(), make_batch(client), [convert, complete](BatchResults results) {
+      complete([convert, results = std::move(results)]() mutable {
+        return convert(std::move(results));
+      });
+    });
   });
 }
 
@@ -163,19 +162,20 @@ py::object LookupMany(Backend& backend, py::handle paths, double max_staleness) 
     return ExecuteBatch(
         backend,
         [paths = ToPaths(paths), options](AsyncClient& client) mutable {
-          return MakeLookupBatch(client, std::move(paths), options);
+          Batch batch = MakeLookupBatch(client, std::move(paths), options);
+          batch.is_fatal = IsLookupFailure;
+          return batch;
         },
         ConvertLookups);
   }
-  return backend.Execute(
-      [paths = PackPaths(paths)](AsyncClient& client, const Completion& completion) mutable {
-        StartPackedLookups(client.core(), std::move(paths), completion.is_abandoned,
-                           [complete = completion.complete](Result<PackedStrings> entries) {
-                             complete([entries = std::move(entries)]() mutable {
-                               return FromEncodedEntries(GetValueOrRaise(std::move(entries)));
-                             });
-                           });
+  return backend.Execute([paths = PackPaths(paths)](AsyncClient& client,
+                                                    const Completion& complete) mutable {
+    StartPackedLookups(client.core(), std::move(paths), [complete](Result<PackedStrings> entries) {
+      complete([entries = std::move(entries)]() mutable {
+        return FromEncodedEntries(GetValueOrRaise(std::move(entries)));
       });
+    });
+  });
 }
 
 template <auto kConvertItems, auto kMakeBatch>
@@ -198,21 +198,21 @@ py::object SetQuota(Backend& backend, py::handle path_object, py::handle entries
 }
 
 py::object ReadGarbage(Backend& backend, py::handle limit_object) {
-  return backend.Execute([limit = ToUnsigned(limit_object, "limit")](AsyncClient& client,
-                                                                     const Completion& completion) {
-    client.ReadGarbage(limit, [complete = completion.complete](Result<GarbageBatch> result) {
-      complete([result = std::move(result)]() mutable {
-        const GarbageBatch batch = GetValueOrRaise(std::move(result));
-        return py::module_::import("ridgeway._types")
-            .attr("GarbageBatch")(FromLocations(batch.locations), py::bytes(batch.receipt));
+  return backend.Execute(
+      [limit = ToUnsigned(limit_object, "limit")](AsyncClient& client, const Completion& complete) {
+        client.ReadGarbage(limit, [complete](Result<GarbageBatch> result) {
+          complete([result = std::move(result)]() mutable {
+            const GarbageBatch batch = GetValueOrRaise(std::move(result));
+            return CallPython("ridgeway._types", "GarbageBatch", FromLocations(batch.locations),
+                              py::bytes(batch.receipt));
+          });
+        });
       });
-    });
-  });
 }
 
 // For an operation that has neither a path nor a result.
-StatusCallback MakeStatusCallback(const Completion& completion) {
-  return [complete = completion.complete](const Status& status) {
+StatusCallback MakeStatusCallback(const Completion& complete) {
+  return [complete](const Status& status) {
     complete([status]() -> py::object {
       if (!status.ok()) RaiseError(status);
       return py::none();
@@ -221,8 +221,8 @@ StatusCallback MakeStatusCallback(const Completion& completion) {
 }
 
 py::object AcknowledgeGarbage(Backend& backend, const std::string& receipt) {
-  return backend.Execute([receipt](AsyncClient& client, const Completion& completion) {
-    client.AcknowledgeGarbage({.receipt = receipt}, MakeStatusCallback(completion));
+  return backend.Execute([receipt](AsyncClient& client, const Completion& complete) {
+    client.AcknowledgeGarbage({.receipt = receipt}, MakeStatusCallback(complete));
   });
 }
 
@@ -233,15 +233,15 @@ py::object RemoveTree(Backend& backend, py::handle path_object, bool permanent) 
 }
 
 py::object ListTrash(Backend& backend) {
-  return backend.Execute([](AsyncClient& client, const Completion& completion) {
-    client.ListTrash([complete = completion.complete](Result<std::vector<TrashedTree>> result) {
+  return backend.Execute([](AsyncClient& client, const Completion& complete) {
+    client.ListTrash([complete](Result<std::vector<TrashedTree>> result) {
       complete([result = std::move(result)]() mutable {
-        const py::object tree_type = py::module_::import("ridgeway._types").attr("TrashedTree");
         py::list trees;
         for (const TrashedTree& tree : GetValueOrRaise(std::move(result))) {
-          trees.append(tree_type(tree.id, FromPath(tree.path, false), tree.removed_at_ns,
-                                 FromPath(tree.removed_by, false),
-                                 FromPath(tree.trash_path, false)));
+          trees.append(CallPython("ridgeway._types", "TrashedTree", tree.id,
+                                  FromPath(tree.path, false), tree.removed_at_ns,
+                                  FromPath(tree.removed_by, false),
+                                  FromPath(tree.trash_path, false)));
         }
         return trees;
       });
@@ -252,27 +252,26 @@ py::object ListTrash(Backend& backend) {
 py::object RestoreTrash(Backend& backend, const std::string& id, py::handle destination) {
   RestoreOptions options;
   if (!destination.is_none()) options.destination = ToPath(destination).bytes;
-  return backend.Execute([id, options](AsyncClient& client, const Completion& completion) {
-    client.RestoreTrash(id, options, MakeStatusCallback(completion));
+  return backend.Execute([id, options](AsyncClient& client, const Completion& complete) {
+    client.RestoreTrash(id, options, MakeStatusCallback(complete));
   });
 }
 
 py::object PurgeTrash(Backend& backend, const std::string& id) {
-  return backend.Execute([id](AsyncClient& client, const Completion& completion) {
-    client.PurgeTrash(id, MakeStatusCallback(completion));
+  return backend.Execute([id](AsyncClient& client, const Completion& complete) {
+    client.PurgeTrash(id, MakeStatusCallback(complete));
   });
 }
 
 py::object GetStatistics(Backend& backend) {
-  return backend.Execute([](AsyncClient& client, const Completion& completion) {
+  return backend.Execute([](AsyncClient& client, const Completion& complete) {
     // A completion may not run inside a start.
-    client.core().RunLater([counts = client.GetStatistics(), complete = completion.complete] {
+    client.core().RunLater([counts = client.GetStatistics(), complete] {
       complete([counts] {
-        return py::module_::import("ridgeway._types")
-            .attr("Statistics")(counts.request_count, counts.attempt_count, counts.timeout_count,
-                                counts.redirect_count, counts.not_leader_count,
-                                counts.overloaded_count, counts.route_query_count,
-                                counts.cache_hit_count);
+        return CallPython("ridgeway._types", "Statistics", counts.request_count,
+                          counts.attempt_count, counts.timeout_count, counts.redirect_count,
+                          counts.not_leader_count, counts.overloaded_count,
+                          counts.route_query_count, counts.cache_hit_count);
       });
     });
   });
@@ -283,6 +282,7 @@ py::object GetStatistics(Backend& backend) {
 PYBIND11_MODULE(_native, module) {
   module.attr("__version__") = RIDGEWAY_VERSION;
   BindEntry(module);
+  module.def("get_fork_count", GetForkCount);
 
   const py::class_<ClientConfig> config_class(module, "Config");
   module.def("load_config", [](py::handle path, std::optional<double> timeout) {

@@ -41,7 +41,7 @@ class PythonScan {
     if (backend_->IsInherited()) {
       throw std::runtime_error("an iterator of list or walk cannot be used after fork");
     }
-    return backend_->Execute([state = state_](AsyncClient& client, const Completion& completion) {
+    return backend_->Execute([state = state_](AsyncClient& client, const Completion& complete) {
       const auto* const walk_options = std::get_if<WalkOptions>(&state->options);
       const bool is_walk = walk_options != nullptr;
       if (!state->scan) {
@@ -49,12 +49,11 @@ class PythonScan {
                           ? client.Walk(state->root.bytes, *walk_options)
                           : client.List(state->root.bytes, std::get<ListOptions>(state->options));
       }
-      state->scan->ReadPage(
-          [root = state->root, is_walk, complete = completion.complete](Result<EntryPage> page) {
-            complete([root, is_walk, page = std::move(page)]() mutable {
-              return ConvertPage(std::move(page), root, is_walk);
-            });
-          });
+      state->scan->ReadPage([root = state->root, is_walk, complete](Result<EntryPage> page) {
+        complete([root, is_walk, page = std::move(page)]() mutable {
+          return ConvertPage(std::move(page), root, is_walk);
+        });
+      });
     });
   }
 

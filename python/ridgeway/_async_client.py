@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, List
 
@@ -20,6 +21,7 @@ class _Connection:
         self.backend = AsyncBackend(config)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._futures: dict[int, asyncio.Future[Any]] = {}
+        self._outcomes: deque[tuple[int, Any, BaseException | None]] = deque()
 
     async def run_operation(self, start: Callable[..., int], *arguments: Any) -> Any:
         loop = asyncio.get_running_loop()
@@ -44,14 +46,23 @@ class _Connection:
                 yield item
 
     def _resolve_futures(self) -> None:
-        for token, result, error in self.backend.take_outcomes():
-            future = self._futures.get(token)
-            if future is None or future.done():
-                continue
-            if error is None:
-                future.set_result(result)
-            else:
-                future.set_exception(error)
+        try:
+            self.backend.take_outcomes(self._outcomes.append)
+            while self._outcomes:
+                self._resolve_future(*self._outcomes[0])
+                self._outcomes.popleft()
+        except BaseException:  # From a signal handler. The loop may run again.
+            asyncio.get_running_loop().call_soon(self._resolve_futures)
+            raise
+
+    def _resolve_future(self, token: int, result: Any, error: BaseException | None) -> None:
+        future = self._futures.get(token)
+        if future is None or future.done():
+            return
+        if error is None:
+            future.set_result(result)
+        else:
+            future.set_exception(error)
 
 
 class AsyncClient(BaseClient[_Connection]):

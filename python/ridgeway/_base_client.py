@@ -26,7 +26,7 @@ class BaseClient(abc.ABC, Generic[Connection]):
         self._config_path = os.path.abspath(os.fsdecode(config))
         self._timeout = timeout
         self._config = _native.load_config(self._config_path, timeout)
-        self._pid = os.getpid()
+        self._fork_count = _native.get_fork_count()
         self._connection: Connection | None = self._open_connection()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -46,10 +46,10 @@ class BaseClient(abc.ABC, Generic[Connection]):
 
     def _get_connection(self) -> Connection:
         # A child that kept its parent's identity would have its writes taken for retries.
-        pid = os.getpid()
-        if pid != self._pid and self._connection is not None:
+        fork_count = _native.get_fork_count()
+        if fork_count != self._fork_count and self._connection is not None:
             self._connection = self._open_connection()
-            self._pid = pid
+            self._fork_count = fork_count
         connection = self._connection
         if connection is None:
             raise ValueError("the client is closed")

@@ -38,6 +38,16 @@ _ERRORS: dict[str, tuple[type[OSError], int]] = {
 def create_error(code: str, message: str, filename: str | bytes | None) -> OSError:
     """Called by the native module."""
     error_type, error_number = _ERRORS.get(code, (OSError, errno.EIO))
-    if filename is None:
-        return error_type(error_number, message)
-    return error_type(error_number, message, filename)
+    error = (error_type(error_number, message) if filename is None
+             else error_type(error_number, message, filename))
+    if code in _ERRORS and code != "outcome_unknown":
+        setattr(error, "_is_refusal", True)
+    return error
+
+
+def is_refusal(error: BaseException) -> bool:
+    """True if `error` proves that the call which raised it changed nothing.
+
+    The type does not prove that: a signal handler can raise any exception from a waiting call.
+    """
+    return hasattr(error, "_is_refusal")

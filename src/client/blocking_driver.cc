@@ -1,5 +1,6 @@
 #include "client/blocking_driver.h"
 
+#include "client/client_core.h"
 #include "client/context_impl.h"
 
 namespace ridgeway {
@@ -48,6 +49,10 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
     check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
   }
   std::erase(waiters_, &waiter);
+  if (waiter.is_abandoned) {
+    has_abandoned_calls_ = true;
+    if (is_driving_) context_->impl().loop().Post([] {});
+  }
   WakeNextDriver();
   return !waiter.is_abandoned;
 }
@@ -60,7 +65,9 @@ void BlockingDriver::DriveLoop(std::unique_lock<std::mutex>& lock, const Waiter&
   }
   if (waiter.is_done) return;
   is_driving_ = true;
+  const bool has_abandoned_calls = std::exchange(has_abandoned_calls_, false);
   lock.unlock();
+  if (has_abandoned_calls) client_->core().dispatcher().FailAbandonedCalls();
   context_->impl().loop().RunOnce(kInterruptCheckInterval);
   lock.lock();
   is_driving_ = false;

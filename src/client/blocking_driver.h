@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/calls/abandonment.h"
 #include "ridgeway/async_client.h"
 #include "ridgeway/client.h"
 
@@ -36,8 +37,6 @@ class BlockingDriver {
       driver_->CompleteWaiter(*state_);
     }
 
-    bool IsAbandoned() const { return state_->is_abandoned; }
-
    private:
     friend class BlockingDriver;
     struct State : Waiter {
@@ -61,7 +60,11 @@ class BlockingDriver {
   template <typename T, typename Start>
   std::optional<T> TryAwait(Start start) {
     const Promise<T> promise(this);
-    if (!Wait([&] { start(*client_, promise); }, *promise.state_, /*is_interruptible=*/true)) {
+    const auto start_operation = [&] {
+      const OperationScope scope({promise.state_, &promise.state_->is_abandoned});
+      start(*client_, promise);
+    };
+    if (!Wait(start_operation, *promise.state_, /*is_interruptible=*/true)) {
       return std::nullopt;
     }
     return std::move(promise.state_->result);
@@ -78,7 +81,7 @@ class BlockingDriver {
   void RunExclusively(absl::FunctionRef<void(AsyncClient&)> task);
 
   static Status MakeInterruptedError() {
-    return Status(ErrorCode::kOutcomeUnknown, "the call was interrupted");
+    return Status(ErrorCode::kOutcomeUnknown, std::string(kAbandonmentCause));
   }
 
  private:
@@ -92,6 +95,7 @@ class BlockingDriver {
   Client::InterruptCheck is_interrupted_;
   std::mutex mutex_;
   bool is_driving_ = false;  // While it is false, `mutex_` guards the loop and the client too.
+  bool has_abandoned_calls_ = false;
   std::vector<Waiter*> waiters_;
 };
 

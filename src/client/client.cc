@@ -12,9 +12,7 @@ template <typename MakeBatch>
 BatchResults AwaitBatch(BlockingDriver& driver, size_t item_count, MakeBatch make_batch) {
   std::optional<BatchResults> results =
       driver.TryAwait<BatchResults>([&](AsyncClient& client, const auto& done) {
-        Batch batch = make_batch(client);
-        batch.is_abandoned = [done] { return done.IsAbandoned(); };
-        StartBatch(client.core(), std::move(batch), done);
+        StartBatch(client.core(), make_batch(client), done);
       });
   if (results) return *std::move(results);
   return BatchResults(item_count, BlockingDriver::MakeInterruptedError());

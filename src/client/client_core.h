@@ -43,7 +43,12 @@ class ClientCore {
       done(std::move(result));
     });
   }
-  void RunLater(Task task) { loop().Yield(guard_.Wrap(std::move(task))); }
+  void RunLater(Task task) {
+    loop().Yield(guard_.Wrap([task = std::move(task), flag = OperationScope::GetFlag()]() mutable {
+      const OperationScope scope(std::move(flag));
+      task();
+    }));
+  }
 
   // Keeps `state` until ReleaseState or the client's destruction, so that the callbacks of a batch
   // can refer to it by a plain pointer, which needs no allocation.

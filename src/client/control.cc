@@ -7,7 +7,8 @@ namespace ridgeway {
 
 void SendControlRequest(AsyncClient& client, const pb::ControlRequest& request, Duration timeout,
                         ResultCallback<pb::ControlReply> done) {
-  client.core().dispatcher().control().SendRequest(request, timeout, std::move(done));
+  client.core().dispatcher().control().SendRequest(request, timeout, std::move(done),
+                                                   OperationScope::GetFlag());
 }
 
 Result<pb::ControlReply> SendControlRequest(Client& client, const pb::ControlRequest& request,

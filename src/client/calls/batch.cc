@@ -16,7 +16,8 @@ constexpr size_t kGroupSize = kMaxPendingCount / 2;
 class EntryBatchRun final : public BatchRun {
  public:
   EntryBatchRun(ClientCore& core, Batch batch, BatchCallback done)
-      : BatchRun(core, batch.item_count, std::move(batch.is_abandoned)),
+      : BatchRun(core, batch.item_count),
+        is_fatal_(batch.is_fatal),
         start_item_(std::move(batch.start_item)),
         done_(std::move(done)) {
     results_.reserve(batch.item_count);
@@ -26,6 +27,7 @@ class EntryBatchRun final : public BatchRun {
   void StartItem(size_t index) override {
     results_.emplace_back(Status(ErrorCode::kUnavailable));
     start_item_(index, [this, index](Result<Entry> result) {
+      if (is_fatal_ != nullptr && is_fatal_(result.code())) SkipRemainingItems();
       results_[index] = std::move(result);
       CompleteItem();
     });
@@ -33,6 +35,7 @@ class EntryBatchRun final : public BatchRun {
 
   void DeliverResults() override { done_(std::move(results_)); }
 
+  const decltype(Batch::is_fatal) is_fatal_;
   decltype(Batch::start_item) start_item_;
   BatchCallback done_;
   std::vector<Result<Entry>> results_;
@@ -52,10 +55,10 @@ void BatchRun::CompleteItem() {
 }
 
 void BatchRun::Advance() {
-  const bool can_start_group =
-      started_count_ < item_count_ && pending_count_ + kGroupSize <= kMaxPendingCount;
+  const bool can_start_group = !skips_remaining_items_ && started_count_ < item_count_ &&
+                               pending_count_ + kGroupSize <= kMaxPendingCount;
   if (is_yielding_ || (pending_count_ > 0 && !can_start_group)) return;
-  const bool is_abandoned = is_abandoned_ && is_abandoned_();
+  const bool is_abandoned = IsAbandoned(abandonment_);
   if (!is_abandoned && can_start_group) StartGroup();
   if (pending_count_ > 0) return;
   if (!is_abandoned) DeliverResults();

@@ -6,14 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "client/calls/abandonment.h"
 #include "ridgeway/async_client.h"
 
 namespace ridgeway {
 
-// May be null. Once it returns true, no further item starts and the batch's callback does not run.
-using AbandonmentCheck = absl::AnyInvocable<bool()>;
-
-// Runs the items of a batch, a bounded number at a time.
+// Runs the items of a batch, a bounded number at a time. Once its operation is abandoned, no
+// further item starts and the batch's callback does not run.
 class BatchRun {
  public:
   // The client owns `run` until its last item has completed.
@@ -22,13 +21,15 @@ class BatchRun {
   virtual ~BatchRun() = default;
 
  protected:
-  BatchRun(ClientCore& core, size_t item_count, AbandonmentCheck is_abandoned)
-      : core_(core), item_count_(item_count), is_abandoned_(std::move(is_abandoned)) {}
+  BatchRun(ClientCore& core, size_t item_count) : core_(core), item_count_(item_count) {}
 
   ClientCore& core() const { return core_; }
 
   // Call this once for each item, but not inside StartItem. It may destroy the run.
   void CompleteItem();
+
+  // Starts no further group, because an error has decided the result.
+  void SkipRemainingItems() { skips_remaining_items_ = true; }
 
  private:
   // Items start in the order of their indexes.
@@ -40,9 +41,10 @@ class BatchRun {
 
   ClientCore& core_;
   const size_t item_count_;
-  AbandonmentCheck is_abandoned_;
+  const AbandonmentFlag abandonment_ = OperationScope::GetFlag();
   size_t started_count_ = 0;
   size_t pending_count_ = 0;
+  bool skips_remaining_items_ = false;
   bool is_yielding_ = false;
 };
 
@@ -50,7 +52,8 @@ class BatchRun {
 struct Batch {
   size_t item_count = 0;
   absl::AnyInvocable<void(size_t index, ResultCallback<Entry> done)> start_item;
-  AbandonmentCheck is_abandoned;
+  // May be null. After a result with such a code, the results may omit the last items.
+  bool (*is_fatal)(ErrorCode code) = nullptr;
 };
 
 Batch MakeLookupBatch(AsyncClient& client, std::vector<std::string> paths,

@@ -26,6 +26,7 @@ void CallPool::ReleaseCall(Call& call) {
   call.is_deferred = false;
   call.done = nullptr;
   call.entry_callback = nullptr;
+  call.abandonment = nullptr;
   call.progress = {};
   free_calls_.push_back(&call);
 }

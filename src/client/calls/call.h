@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "client/calls/abandonment.h"
 #include "protocol/frame.h"
 #include "protocol/request_id.h"
 #include "ridgeway/async_client.h"
@@ -103,6 +104,7 @@ struct Call {
   // Owned by the dispatcher.
   Dispatcher* owner = nullptr;  // Null while the call is free.
   uint32_t slot = 0;
+  AbandonmentFlag abandonment;
   Progress progress;
   Binding binding;
   ListHook owner_hook;

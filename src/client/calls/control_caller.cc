@@ -66,14 +66,15 @@ void ControlCaller::AvoidNodes(std::span<const Address> nodes) {
   preference_expiry_ = loop_.Now() + kPreferenceLifetime;
 }
 
-void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration timeout,
-                                Callback done) {
+void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done,
+                                AbandonmentFlag abandonment) {
   const uint64_t request_id = next_request_id_ += 2;  // Odd; see CallPool.
   PendingRequest& pending = requests_.try_emplace(request_id, loop_).first->second;
   pending.payload = request.SerializeAsString();
   pending.kind = request.kind_case();
   pending.deadline = loop_.Now() + timeout;
   pending.done = std::move(done);
+  pending.abandonment = std::move(abandonment);
   // A new client's second query goes to the node that answered its first, which is not paused.
   pending.node_index = loop_.Now() < preference_expiry_ ? preferred_index_ : ChooseNodeIndex({});
   SendAttempt(request_id);
@@ -113,6 +114,13 @@ void ControlCaller::AddSeeds(const std::vector<Address>& addresses) {
 
 void ControlCaller::SendAttempt(uint64_t request_id) {
   PendingRequest& request = requests_.at(request_id);
+  if (IsAbandoned(request.abandonment)) {
+    request.is_in_flight = false;
+    return request.timer.Start(Duration::zero(), [this, request_id] {
+      CompleteRequest(request_id,
+                      Status(ErrorCode::kOutcomeUnknown, std::string(kAbandonmentCause)));
+    });
+  }
   const auto remaining =
       std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
   std::string frame;
@@ -239,8 +247,15 @@ void ControlCaller::FailRequests(const Status& error) {
   }
 }
 
+void ControlCaller::FailAbandonedRequests() {
+  for (const auto& [request_id, request] : requests_) {
+    if (IsAbandoned(request.abandonment)) SendAttempt(request_id);  // Fails instead of sending.
+  }
+}
+
 void ControlCaller::CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result) {
   Callback done = std::move(requests_.at(request_id).done);
+  const OperationScope scope(requests_.at(request_id).abandonment);
   requests_.erase(request_id);
   done(std::move(result));
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/calls/abandonment.h"
 #include "client/flow/circuit_breakers.h"
 #include "client/routing/seeds.h"
 #include "protocol/control.pb.h"
@@ -29,7 +30,8 @@ class ControlCaller {
   size_t GetNodeCount() const { return nodes_.size(); }
 
   // `done` never runs inside this call. After `timeout` it gets unavailable.
-  void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done);
+  void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done,
+                   AbandonmentFlag abandonment = nullptr);
 
   // A request that follows at once starts at none of `nodes`, if another node is known.
   void AvoidNodes(std::span<const Address> nodes);
@@ -40,6 +42,7 @@ class ControlCaller {
   void OnReply(const Address& node, const Reply& reply);
   void OnUnreachable(const Address& node);
   void FailRequests(const Status& error);
+  void FailAbandonedRequests();
 
   // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have
   // failed the authentication of one request that the client should give up.
@@ -56,6 +59,7 @@ class ControlCaller {
     size_t node_index = 0;
     bool is_in_flight = false;
     absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
+    AbandonmentFlag abandonment;
     Callback done;
     Timer timer;
   };

@@ -64,7 +64,18 @@ void Dispatcher::StartCall(Call& call) {
   call.request.path = call.path;
   call.progress.started_at = loop_.Now();
   if (call_count_ == 1) freshness_.OnFirstCall(call.progress.started_at);
+  call.abandonment = OperationScope::GetFlag();
+  if (IsAbandoned(call.abandonment)) return scheduler_.timer().ScheduleCall(call, loop_.Now());
   scheduler_.AddStartedCall(call);
+}
+
+void Dispatcher::FailAbandonedCalls() {
+  std::vector<Call*> abandoned_calls;  // Callbacks may start new calls.
+  for (Call& call : calls_) {
+    if (IsAbandoned(call.abandonment)) abandoned_calls.push_back(&call);
+  }
+  control_.FailAbandonedRequests();
+  for (Call* call : abandoned_calls) FailCall(*call, ErrorCode::kOutcomeUnknown, kAbandonmentCause);
 }
 
 void Dispatcher::PrefetchSendState(const Call& call) const {
@@ -163,6 +174,9 @@ void Dispatcher::OnQueryDone() {
 }
 
 void Dispatcher::OnWake(Call& call) {
+  if (IsAbandoned(call.abandonment)) {
+    return FailCall(call, ErrorCode::kOutcomeUnknown, kAbandonmentCause);
+  }
   if (loop_.Now() >= GetDeadline(call)) return ExpireCall(call);
   if (call.progress.state == State::kInFlight) return OnTimeout(call);
   RetryCall(call, Duration::zero());
@@ -407,6 +421,7 @@ void Dispatcher::CompleteCall(Call& call, const Reply& reply) {
   if (completion_shard_ != nullptr && channel != nullptr) *completion_shard_ = channel->shard;
   UnbindCall(call);
   scheduler_.timer().CancelCall(call);
+  const OperationScope scope(std::move(call.abandonment));
   call.done(call, reply);
   if (completion_shard_ != nullptr) *completion_shard_ = 0;
   if (channel != nullptr && call.GetRequestClass() == RequestClass::kWrite)

@@ -42,6 +42,10 @@ class Dispatcher : private ClientTransport::Handler {
   // `call.done` never runs inside this call.
   void StartCall(Call& call);
 
+  // Ends the calls and control requests of abandoned operations with outcome_unknown. Call it after
+  // setting an AbandonmentFlag, and outside any callback.
+  void FailAbandonedCalls();
+
   Duration timeout() const { return timeout_; }
   ControlCaller& control() { return control_; }
   HotShards& hot_shards() { return policy_.hot_shards(); }

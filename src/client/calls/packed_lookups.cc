@@ -7,9 +7,8 @@ namespace {
 
 class PackedLookupRun final : public BatchRun {
  public:
-  PackedLookupRun(ClientCore& core, PackedStrings paths, AbandonmentCheck is_abandoned,
-                  ResultCallback<PackedStrings> done)
-      : BatchRun(core, paths.size(), std::move(is_abandoned)),
+  PackedLookupRun(ClientCore& core, PackedStrings paths, ResultCallback<PackedStrings> done)
+      : BatchRun(core, paths.size()),
         paths_(std::move(paths)),
         entries_(paths_.size()),
         done_(std::move(done)) {}
@@ -39,6 +38,7 @@ class PackedLookupRun final : public BatchRun {
   }
 
   void RecordError(size_t index, const Status& error) {
+    SkipRemainingItems();
     if (index > error_index_) return;
     error_index_ = index;
     error_ = error;
@@ -55,10 +55,8 @@ class PackedLookupRun final : public BatchRun {
 
 }  // namespace
 
-void StartPackedLookups(ClientCore& core, PackedStrings paths, AbandonmentCheck is_abandoned,
-                        ResultCallback<PackedStrings> done) {
-  BatchRun::Start(std::make_shared<PackedLookupRun>(core, std::move(paths), std::move(is_abandoned),
-                                                    std::move(done)));
+void StartPackedLookups(ClientCore& core, PackedStrings paths, ResultCallback<PackedStrings> done) {
+  BatchRun::Start(std::make_shared<PackedLookupRun>(core, std::move(paths), std::move(done)));
 }
 
 }  // namespace ridgeway

@@ -42,7 +42,6 @@ class PackedStrings {
 
 // Delivers for each path the input of DecodeEntry, which is empty if the path does not exist. If
 // any lookup fails otherwise, delivers the error of the first such path.
-void StartPackedLookups(ClientCore& core, PackedStrings paths, AbandonmentCheck is_abandoned,
-                        ResultCallback<PackedStrings> done);
+void StartPackedLookups(ClientCore& core, PackedStrings paths, ResultCallback<PackedStrings> done);
 
 }  // namespace ridgeway

@@ -14,6 +14,7 @@
 
 #include "base/check.h"
 #include "base/descriptor.h"
+#include "base/fork_count.h"
 #include "base/prefetch.h"
 #include "runtime/linux/loop/background_thread.h"
 #include "runtime/linux/loop/batch_pacer.h"
@@ -174,7 +175,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     return Watch(signals_.get(), EPOLLIN, signal_watcher_.get());
   }
 
-  bool IsInherited() const override { return getpid() != process_id_; }
+  bool IsInherited() const override { return GetForkCount() != fork_count_; }
 
   Status Watch(int descriptor, uint32_t events, Watcher* watcher) override {
     if (static_cast<size_t>(descriptor) >= watches_.size()) watches_.resize(descriptor + 1);
@@ -373,7 +374,7 @@ class EpollEventLoop final : public LinuxEventLoop {
     RunEventsAndClear(running_tasks_);
   }
 
-  const pid_t process_id_ = getpid();
+  const uint64_t fork_count_ = GetForkCount();
   Descriptor epoll_;
   Descriptor wakeup_;
   Descriptor signals_;
