@@ -7,18 +7,21 @@ from __future__ import annotations
 
 import datetime
 import errno
+import functools
 import operator
 import os
 import posixpath
 import re
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain
 from typing import Any
 
 import fsspec
 
 from ridgeway import Client, Entry
-from ridgeway._contents import Contents, FileReader, FileWriter
+from ridgeway._contents import Contents, FileReader
+from ridgeway._errors import is_refusal
+from ridgeway._traversal import Traversal
+from ridgeway._writers import FileWriter, TextWriter
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
@@ -30,6 +33,12 @@ _MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
 
 _WILDCARD = re.compile(r"[*?[]")
 
+# A component whose only wildcard character is "[".
+_BRACKETED_NAME = re.compile(r"(?<=/)[^/*?[]*\[[^/*?]*(?=/|\Z)")
+
+# A link of a chained URL that names a relative local path.
+_RELATIVE_LOCAL_URL = re.compile(r"((?:\A|::)(?:file|local)://)(?![/~])")
+
 # An empty, "." or ".." component, or a character class that contains a slash.
 _IRREGULAR_COMPONENT = re.compile(r"/\.{0,2}(/|\Z)|\[!?\]?[^]]*/")
 
@@ -38,8 +47,8 @@ def _compile_glob(pattern: str) -> re.Pattern[str]:
     """Translates `pattern` by the rules of the installed fsspec."""
     if not _IS_LEGACY_FSSPEC:
         return re.compile(fsspec.utils.glob_translate(pattern))
-    wildcards = {"**": ".*", "*": "[^/]*", "?": "."}
-    expression = re.sub(r"\*\*|[*?\\.+()|^${}]",
+    wildcards = {"**": ".*", "*": "[^/]*", "?": ".", "[[]": r"\["}
+    expression = re.sub(r"\*\*|\[\[]|[*?\\.+()|^${}]",
                         lambda token: wildcards.get(token[0], "\\" + token[0]), pattern)
     return re.compile(expression + "$")
 
@@ -51,6 +60,12 @@ def _count_components(path: str) -> int:
 def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
     return {"name": path, "type": entry.type, "size": entry.size, "mtime": entry.mtime_ns / 1e9,
             "id": entry.id, "version": entry.version, "locations": entry.locations}
+
+
+def _is_exclusive(mode: str) -> bool:
+    if mode not in ("create", "overwrite"):
+        raise ValueError(f"mode must be 'create' or 'overwrite', not {mode!r}")
+    return mode == "create"
 
 
 class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
@@ -65,6 +80,9 @@ class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
             object_store = os.environ.get("RIDGEWAY_OBJECT_STORE") or None
         if isinstance(object_store, (str, os.PathLike)) and "://" not in os.fspath(object_store):
             object_store = os.path.abspath(os.path.expanduser(object_store))
+        elif isinstance(object_store, str):
+            object_store = _RELATIVE_LOCAL_URL.sub(
+                lambda link: link[1] + os.path.join(os.getcwd(), ""), object_store)
         return super().__call__(config=config and os.path.abspath(config), timeout=timeout,
                                 object_store=object_store, **options)
 
@@ -85,6 +103,13 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self.client = Client(config, timeout)
         self.object_store = (FsspecObjectStore(object_store) if isinstance(object_store, str)
                              else object_store)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Each unpickled copy of a store object would stay in fsspec's cache, with its client."""
+        create_instance, (file_system_type, arguments, options) = super().__reduce__()
+        if not isinstance(options["object_store"] or "", str):
+            options = {**options, "skip_instance_cache": True}
+        return create_instance, (file_system_type, arguments, options)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -117,16 +142,31 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
     def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True,
              on_error: str | Callable[[OSError], object] = "omit", detail: bool = False,
              **options: Any) -> Iterator[tuple[str, Any, Any]]:
-        """An `on_error` of "omit" skips only a missing directory, and raises any other error."""
+        """An `on_error` of "omit" skips only a missing directory, and raises any other error.
+
+        It is an error if `path` is renamed or removed during the walk.
+        """
         if maxdepth is not None and maxdepth < 1 and not _IS_LEGACY_FSSPEC:
             raise ValueError("maxdepth must be at least 1")
-        path = self._strip_protocol(path)
+        yield from self._walk_directory(None, self._strip_protocol(path), maxdepth, topdown,
+                                        on_error, detail)
+
+    def _walk_directory(self, traversal: Traversal | None, path: str, maxdepth: int | None,
+                        topdown: bool, on_error: str | Callable[[OSError], object],
+                        detail: bool) -> Iterator[tuple[str, Any, Any]]:
+        """`traversal` is None for the root."""
         try:
-            items = self.ls(path)
+            traversal = traversal or Traversal(self.client, path, self.client.lookup(path).id)
+            items = traversal.read_directory(path, self.ls)
+            traversal.check_root()
+            if items is None:
+                if on_error == "omit":
+                    return
+                raise FileNotFoundError(errno.ENOENT, "No such file or directory", path)
         except OSError as error:
             if callable(on_error):
                 on_error(error)
-            elif on_error == "raise" or error.errno not in _MISSING_PATH_ERRNOS:
+            elif on_error == "raise" or traversal or error.errno not in _MISSING_PATH_ERRNOS:
                 raise
             return
         children: dict[str, dict[str, Any]] = {"directory": {}, "file": {}}
@@ -138,8 +178,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             yield path, directories, files
         if maxdepth is None or maxdepth > 1:
             for name in directories:
-                yield from self.walk(posixpath.join(path, name), maxdepth and maxdepth - 1, topdown,
-                                     on_error, detail)
+                yield from self._walk_directory(traversal, posixpath.join(path, name),
+                                                maxdepth and maxdepth - 1, topdown, on_error,
+                                                detail)
         if not topdown:
             yield path, directories, files
 
@@ -167,10 +208,8 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             item = self.info(path)
             return [item if detail else item["name"]]
 
-    def _scan_tree(self, path: str, maxdepth: int | None) -> Iterator[tuple[str, Entry]]:
+    def _scan_tree(self, path: str) -> Iterator[tuple[str, Entry]]:
         """Yields the paths and entries below the directory `path`, in no order."""
-        if maxdepth is not None:
-            return self._list_levels(path, maxdepth)
         root_depth = _count_components(path)
         if root_depth == path.count("/") or path == "/":  # `path` is canonical.
             return self.client.walk(path)
@@ -178,24 +217,19 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         return ((prefix + canonical_path.split("/", root_depth + 1)[-1], entry)
                 for canonical_path, entry in self.client.walk(path))
 
-    def _list_matches(self, path: str,
-                      match_name: Callable[[str], object]) -> Iterator[tuple[str, Entry]]:
-        """Yields nothing if `path` is not a directory."""
+    def _list_matches(self, traversal: Traversal, path: str,
+                      match_name: Callable[[str], object]) -> list[tuple[str, Entry]]:
         prefix = posixpath.join(path, "")
-        try:
-            for entry in self.client.list(path):
-                name = entry.name
-                if match_name(name):
-                    yield prefix + name, entry
-        except OSError as error:
-            if error.errno not in _MISSING_PATH_ERRNOS:
-                raise
+        return traversal.read_directory(path, lambda _: (
+            (prefix + name, entry) for entry in self.client.list(path)
+            if match_name(name := entry.name))) or []
 
-    def _list_levels(self, path: str, maxdepth: int) -> Iterator[tuple[str, Entry]]:
-        for name, entry in self._list_matches(path, bool):
+    def _list_levels(self, traversal: Traversal, path: str,
+                     maxdepth: int) -> Iterator[tuple[str, Entry]]:
+        for name, entry in self._list_matches(traversal, path, bool):
             yield name, entry
             if maxdepth > 1 and entry.type == "directory":
-                yield from self._list_levels(name, maxdepth - 1)
+                yield from self._list_levels(traversal, name, maxdepth - 1)
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False,
              detail: bool = False, **options: Any) -> Any:
@@ -206,9 +240,13 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
             return super().find(path, maxdepth=maxdepth, withdirs=withdirs, detail=detail,
                                 **options)
         items = {path: root} if withdirs and not _IS_LEGACY_FSSPEC else {}
-        for name, entry in self._scan_tree(path, maxdepth):
+        traversal = Traversal(self.client, path, root["id"])
+        for name, entry in (self._scan_tree(path) if maxdepth is None
+                            else self._list_levels(traversal, path, maxdepth)):
             if withdirs or entry.type == "file":
                 items[name] = _describe_entry(name, entry) if detail else {}
+        if maxdepth is not None and maxdepth > 1:
+            traversal.check_root()
         return {name: items[name] for name in sorted(items)} if detail else sorted(items)
 
     def _look_up_existing(self, paths: list[str]) -> Iterator[tuple[str, Entry]]:
@@ -227,28 +265,44 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         adds_slash = not _IS_LEGACY_FSSPEC and f"/{pattern}".endswith(("/", "/**"))
         if adds_slash and match(""):
             yield from self._look_up_existing([path])
-        for item in self._scan_tree(path, None):
+        for item in self._scan_tree(path):
             if match(f"{item[0]}/" if adds_slash and item[1].type == "directory" else item[0],
                      offset):
                 yield item
 
-    def _expand_pattern(self, directories: list[str], pattern: str) -> Iterator[tuple[str, Entry]]:
+    def _expand_pattern(self, traversal: Traversal, directories: list[str],
+                        pattern: str) -> list[tuple[str, Entry]]:
         """Matches one component at a time, and so reads only directories that can hold a match."""
         component, slash, remainder = pattern.partition("/")
         # Before a "**", fsspec lets a character class, and the legacy "?", match a slash.
         if "**" in pattern and re.search(r"\*\*|[?[]", component):
-            return chain.from_iterable(self._walk_matches(path, pattern) for path in directories)
+            walk_matches = functools.partial(self._walk_matches, pattern=pattern)
+            return [item for path in directories
+                    for item in traversal.read_directory(path, walk_matches) or []]
         if _WILDCARD.search(component):
             match_name = _compile_glob(component).match
-            matches: Iterator[tuple[str, Entry]] = chain.from_iterable(
-                self._list_matches(path, match_name) for path in directories)
+            matches = [item for path in directories
+                       for item in self._list_matches(traversal, path, match_name)]
         else:
-            matches = self._look_up_existing([f"{path}/{component}" for path in directories])
+            matches = self._look_up_matches(traversal, directories, component)
         if slash:
-            matches = (item for item in matches if item[1].type == "directory")
+            matches = [item for item in matches if item[1].type == "directory"]
         if remainder:
-            return self._expand_pattern([path for path, _ in matches], remainder)
+            return self._expand_pattern(traversal, [path for path, _ in matches], remainder)
         return matches
+
+    def _look_up_matches(self, traversal: Traversal, directories: list[str],
+                         name: str) -> list[tuple[str, Entry]]:
+        """Repeats the lookups of missing paths, since the root may have been away meanwhile."""
+        paths = [f"{directory}/{name}" for directory in directories]
+        matches = dict(self._look_up_existing(paths))
+        while paths := [path for path in paths if path not in matches]:
+            traversal.check_root()
+            late_matches = dict(self._look_up_existing(paths))
+            if not late_matches:
+                break
+            matches.update(late_matches)
+        return list(matches.items())
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
         """The base class would describe and sort every entry down to the depth of the pattern."""
@@ -260,11 +314,14 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if (not wildcard or root.endswith("/") or _IRREGULAR_COMPONENT.search(pattern, len(root))
                 or arguments
                 or any(key != "detail" and value is not None for key, value in options.items())
-                or not self.isdir(root or "/")):
+                or (root_info := self._find_info(root or "/")).get("type") != "directory"):
             return super().glob(path, *arguments, **options)
         _compile_glob(pattern)  # An invalid pattern raises even if no directory matches.
-        matches = self._expand_pattern([root or "/"],
+        traversal = Traversal(self.client, root or "/", root_info["id"])
+        matches = self._expand_pattern(traversal, [root or "/"],
                                        pattern[len(root) + 1:] + "/" * path.endswith("/"))
+        if "/" in pattern[len(root) + 1:]:
+            traversal.check_root()
         if options.get("detail"):
             return {name: _describe_entry(name, entry)
                     for name, entry in sorted(matches, key=operator.itemgetter(0))}
@@ -291,9 +348,30 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         path = self._strip_protocol(path)
         return Contents(self.object_store, path, self.client.lookup(path))
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+    def open(self, path: str, mode: str = "rb", block_size: int | None = None,
+             cache_options: dict[str, Any] | None = None, compression: str | None = None,
+             **options: Any) -> Any:
+        """The base class's wrappers for text and compression would hide a writer's errors."""
+        if "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compression = fsspec.core.get_compression(self._strip_protocol(path), compression)
+        text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
+        writer = super().open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
+        try:
+            if compression is not None:
+                writer.start_compression(fsspec.compression.compr[compression])
+            return writer if "b" in mode else TextWriter(writer, **text_options)
+        except BaseException:
+            writer.discard()
+            raise
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, exclusive: bool = False,
+              **options: Any) -> Any:
         if mode == "rb":
-            return FileReader(self, path, self._get_contents(path), **options)
+            stored = self._get_contents(path)
+            return FileReader(self, path, stored, _describe_entry(path, stored.entry), options)
+        if exclusive:
+            mode = "xb"
         store = self._check_writable(path)
         if mode not in ("wb", "xb", "ab"):
             raise ValueError(f"mode {mode!r} is not supported; use r, w, x or a")
@@ -311,8 +389,20 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         return self._get_contents(path).read_range(start, end)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
-        with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
+        with self.open(path, "xb" if _is_exclusive(mode) else "wb", **options) as file:
             file.write(value)
+
+    def put_file(self, lpath: str, rpath: str, callback: Any = fsspec.callbacks.NoOpCallback(),
+                 mode: str = "overwrite", **options: Any) -> None:
+        """The base class would check the mode "create" before the upload, and then overwrite."""
+        super().put_file(lpath, rpath, callback, exclusive=_is_exclusive(mode), **options)
+
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any,
+             **options: Any) -> None:
+        """By default the base class would skip the files of a source that is renamed meanwhile."""
+        if not any(isinstance(value, str) for value in (*arguments, options.get("on_error"))):
+            options["on_error"] = "raise"
+        super().copy(path1, path2, recursive, *arguments, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         """Copies the bytes, because a location has only one owner."""
@@ -348,20 +438,40 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self.client.delete(self._strip_protocol(path))
 
     def _is_pattern(self, path: Any) -> bool:
-        """An existing path stands for itself, even if it has a wildcard character."""
-        return bool(_WILDCARD.search(self._strip_protocol(path))) and not self.exists(path)
+        """For rm and mv, a pattern has "*" or "?", and is not the path of an existing entry."""
+        return bool(re.search(r"[*?]", self._strip_protocol(path))) and not self.exists(path)
 
-    def _expand_patterns(self, paths: Any) -> list[str]:
-        return [match for path in (paths if isinstance(paths, list) else [paths])
-                for match in (self.expand_path(self._strip_protocol(path)) if self._is_pattern(path)
-                              else [self._strip_protocol(path)])]
+    def _match_pattern(self, path: Any, maxdepth: int | None = None) -> list[str]:
+        """A component such as "seed[12]" stands for itself. A final slash selects directories."""
+        pattern = _BRACKETED_NAME.sub(lambda name: name[0].replace("[", "[[]"),
+                                      self._strip_protocol(path))
+        depth_options = {} if _IS_LEGACY_FSSPEC else {"maxdepth": maxdepth}
+        matches = [name for name, item in self.glob(pattern, detail=True, **depth_options).items()
+                   if item["type"] == "directory" or not str(path).endswith("/")]
+        if not matches:
+            raise FileNotFoundError(errno.ENOENT, "No path matches the pattern", path)
+        return matches
+
+    def _expand_removal(self, path: Any, maxdepth: int | None) -> Iterator[str]:
+        """Yields what `path` names, and with `maxdepth` also that many levels below it."""
+        if self._is_pattern(path):
+            names, maxdepth = self._match_pattern(path, maxdepth), maxdepth and maxdepth - 1
+        else:
+            names = [self._strip_protocol(path)]
+        for name in names:
+            yield name
+            if maxdepth:
+                yield from self.find(name, maxdepth, withdirs=True)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """With `recursive` and no `maxdepth`, removes a directory with Client.remove_tree."""
         self._check_writable(path)
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
         is_limited = recursive and maxdepth is not None
-        paths = sorted(set(self.expand_path(path, recursive, maxdepth) if is_limited
-                           else self._expand_patterns(path)), reverse=True)
+        paths = sorted({name for item in (path if isinstance(path, list) else [path])
+                        for name in self._expand_removal(item, maxdepth if recursive else None)},
+                       reverse=True)
         for name, result in zip(paths, self.client.delete_many(paths)):
             if not isinstance(result, IsADirectoryError):
                 if isinstance(result, OSError):
@@ -377,12 +487,17 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         self._check_writable(path1)
         if maxdepth is not None:
             raise ValueError("mv renames whole directories, so it takes no maxdepth")
-        sources = self._expand_patterns(path1)
+        sources = []
+        has_many_sources = isinstance(path1, list)
+        for path in path1 if has_many_sources else [path1]:
+            is_pattern = self._is_pattern(path)
+            has_many_sources |= is_pattern
+            sources += self._match_pattern(path) if is_pattern else [self._strip_protocol(path)]
         target = self._strip_protocol(path2)
         if isinstance(path2, list):
             destinations = target
-        elif (isinstance(path1, list) or self._is_pattern(path1) or str(path2).endswith("/")
-              or (sources != [target] and self.isdir(target))):
+        elif (has_many_sources or (sources != [target] and self.isdir(target))
+              or (str(path2).endswith("/") and not self.isdir(sources[0]))):
             destinations = [posixpath.join(target, posixpath.basename(name)) for name in sources]
         else:
             destinations = [target]
@@ -391,7 +506,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         for source, destination in zip(sources, destinations):
             try:
                 self.client.rename(source, destination, replace=True)
-            except FileNotFoundError:
+            except FileNotFoundError as error:
+                if not is_refusal(error):
+                    raise
                 self.client.lookup(source)  # Raises if it is the source that is missing.
                 self.makedirs(posixpath.dirname(destination), exist_ok=True)
                 self.client.rename(source, destination, replace=True)

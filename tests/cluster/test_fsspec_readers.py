@@ -1,0 +1,66 @@
+"""An fsspec reader returns the bytes of the version that it opened, or an error."""
+
+import errno
+import gc
+import os
+import pickle
+from unittest import mock
+
+import fsspec
+import pytest
+
+import ridgeway.fsspec  # noqa: F401
+from ridgeway.object_store import FsspecObjectStore
+
+
+@pytest.fixture
+def file_system(cluster, tmp_path):
+    return fsspec.filesystem("ridgeway", config=cluster.config_path,
+                             object_store=FsspecObjectStore(f"{tmp_path}/{{object}}"))
+
+
+def test_concurrent_reads_agree_on_the_offsets_of_objects(file_system, directory, tmp_path):
+    for object_id, data in enumerate([b"a", b"bcd", b"efghi"]):
+        (tmp_path / str(object_id)).write_bytes(data)
+    file_system.client.create(f"{directory}/file", 9, [(0, 0), (0, 1), (0, 2)])
+    reader = file_system.open(f"{directory}/file", cache_type="none")
+    store = file_system.object_store
+
+    def get_size_during_a_prefetch(location):
+        patch.stop()
+        reader.cache.fetcher(0, 1)
+        return store.get_size(location)
+
+    patch = mock.patch.object(store, "get_size", get_size_during_a_prefetch)
+    patch.start()
+    reader.seek(2)
+    assert reader.read(2) == b"cd"
+
+
+def test_reader_keeps_its_version_in_a_pickle_and_in_info(file_system, directory):
+    file_system.pipe(f"{directory}/file", b"old bytes")
+    with file_system.open(f"{directory}/file") as reader:
+        reader.seek(1)
+        file_system.pipe(f"{directory}/file", b"the new contents")
+        assert pickle.loads(pickle.dumps(reader)).read() == b"ld bytes"
+        assert reader.info()["size"] == 9
+
+
+def test_missing_object_is_not_a_missing_path(file_system, directory):
+    file_system.makedirs(f"{directory}/source")
+    file_system.client.create(f"{directory}/source/file", 1, [(0, 0)])
+    for read_file in (
+            lambda: file_system.copy(f"{directory}/source", f"{directory}/copy", recursive=True),
+            lambda: file_system.get_mapper(f"{directory}/source").get("file")):
+        with pytest.raises(OSError) as caught:
+            read_file()
+        assert caught.value.errno == errno.EIO
+
+
+def test_unpickled_file_systems_release_their_descriptors(file_system):
+    gc.collect()
+    descriptor_count = len(os.listdir("/proc/self/fd"))
+    for _ in range(20):
+        assert pickle.loads(pickle.dumps(file_system)).isdir("/")
+    gc.collect()
+    assert len(os.listdir("/proc/self/fd")) <= descriptor_count

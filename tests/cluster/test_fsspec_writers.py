@@ -1,0 +1,178 @@
+"""An fsspec writer publishes only at a deliberate close, and reports every error."""
+
+import contextlib
+import errno
+import gc
+import io
+import os
+import subprocess
+import sys
+from unittest import mock
+
+import fsspec
+import pytest
+
+import ridgeway.fsspec
+from node_pause import pause_nodes, raise_timeout, schedule_signal_handler
+
+for_each_wrapper = pytest.mark.parametrize("mode, data, compression", [
+    (mode, data, compression) for mode, data in [("wb", b"new"), ("w", "new")]
+    for compression in (None, "gzip", "bz2", "xz", "zip")])
+for_each_opener = pytest.mark.parametrize(
+    "open_file", [ridgeway.fsspec.RidgewayFileSystem.open, fsspec.core.OpenFile])
+
+
+@pytest.fixture
+def file_system(cluster, tmp_path):
+    return fsspec.filesystem("ridgeway", config=cluster.config_path,
+                             object_store=tmp_path / "objects")
+
+
+@pytest.fixture
+def path(file_system, directory):
+    file_system.pipe(f"{directory}/file", b"old")
+    return f"{directory}/file"
+
+
+def count_objects(tmp_path):
+    return sum(path.is_file() for path in (tmp_path / "objects").rglob("*"))
+
+
+@for_each_opener
+@for_each_wrapper
+def test_close_stores_the_file_or_raises(file_system, directory, path, open_file, mode, data,
+                                         compression):
+    with open_file(file_system, path, mode, compression=compression) as file:
+        file.write(data)
+    with file_system.open(path, compression=compression) as reader:
+        assert reader.read() == b"new"
+    with pytest.raises(IsADirectoryError):
+        with open_file(file_system, directory, mode, compression=compression) as file:
+            file.write(data)
+
+
+@for_each_opener
+@for_each_wrapper
+def test_exception_in_the_block_keeps_the_file(file_system, path, tmp_path, open_file, mode, data,
+                                               compression):
+    with pytest.raises(KeyError):
+        with open_file(file_system, path, mode, compression=compression) as file:
+            file.write(data)
+            raise KeyError
+    del file
+    gc.collect()
+    assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
+
+
+@pytest.mark.parametrize("options", [{"compression": "unknown"}, {"encoding": "unknown"}])
+def test_failed_open_keeps_the_file(file_system, path, options):
+    with pytest.raises((ValueError, LookupError)):
+        file_system.open(path, "w", **options)
+    gc.collect()
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("open_text", [
+    lambda file_system, path: file_system.open(path, "w", compression="gzip"),
+    lambda file_system, path: io.TextIOWrapper(file_system.open(path, "wb"))])
+def test_unclosed_writer_keeps_the_file_and_warns(file_system, path, tmp_path, open_text):
+    with pytest.warns(RuntimeWarning, match="was not closed"):
+        open_text(file_system, path).write("partial")
+        gc.collect()
+    assert (file_system.cat(path), count_objects(tmp_path)) == (b"old", 1)
+
+
+def test_deliberate_close_during_an_exception_stores_the_file(file_system, path):
+    file = file_system.open(path, "wb")
+    try:
+        file.write(b"handler")
+        raise KeyError
+    except KeyError:
+        file.close()
+    assert file_system.cat(path) == b"handler"
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.callback(file_system.pipe, path, b"cleanup")
+        raise KeyError
+    assert file_system.cat(path) == b"cleanup"
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b"new"), ("w", "new" * 10_000)], ids=["wb", "w"])
+def test_each_close_after_a_failed_write_raises(file_system, path, mode, data):
+    file = file_system.open(path, mode)
+    error = OSError(errno.ENOSPC, "the store is full")
+    with mock.patch.object(file_system.object_store, "create_object", side_effect=error):
+        with pytest.raises(OSError):
+            file.write(data)
+    for _ in range(2):
+        with pytest.raises(OSError, match="the store is full"):
+            file.close()
+    assert file_system.cat(path) == b"old"
+
+
+def test_transaction_commits_all_text_of_an_open_file(file_system, path):
+    with file_system.transaction:
+        file = file_system.open(path, "w", compression="gzip")
+        file.write("new")
+    with file_system.open(path, compression="gzip") as reader:
+        assert reader.read() == b"new"
+
+
+@pytest.mark.parametrize("calls_client", [False, True])
+def test_interrupted_close_keeps_its_object(cluster, file_system, path, tmp_path, calls_client):
+    create = file_system.client.create
+    handler = (lambda: file_system.client.lookup("/..")) if calls_client else raise_timeout
+
+    def create_with_interrupt(*arguments, **options):
+        with pause_nodes(cluster), schedule_signal_handler(handler):
+            create(*arguments, **options)
+
+    with mock.patch.object(file_system.client, "create", create_with_interrupt):
+        with pytest.raises(OSError):
+            file_system.pipe(path, b"new")
+    assert count_objects(tmp_path) == 2
+    assert file_system.cat(path) in (b"old", b"new")
+
+
+def test_exclusive_upload_overwrites_no_concurrent_file(file_system, directory, tmp_path):
+    class ConcurrentWriter(fsspec.callbacks.Callback):
+        def relative_update(self, increment=1):
+            file_system.pipe(f"{directory}/file", b"first")
+
+    (tmp_path / "local").write_bytes(b"second")
+    with pytest.raises(FileExistsError):
+        file_system.put_file(tmp_path / "local", f"{directory}/file", ConcurrentWriter(),
+                             mode="create")
+    with pytest.raises(ValueError, match="mode must be"):
+        file_system.pipe_file(f"{directory}/file", b"third", mode="exclusive")
+    assert file_system.cat(f"{directory}/file") == b"first"
+
+
+def test_exit_of_a_forked_child_does_not_flush_the_object(cluster, file_system, path, tmp_path):
+    subprocess.run([sys.executable, "-c", """
+import os, sys, ridgeway.fsspec, ridgeway.object_store
+class BufferingStore(ridgeway.object_store.FsspecObjectStore):
+    def create_object(self):
+        location, writer = super().create_object()
+        writer.close()
+        return location, open(self._get_path(location), "wb")
+file_system = ridgeway.fsspec.RidgewayFileSystem(sys.argv[1], None, BufferingStore(sys.argv[2]))
+with file_system.open(sys.argv[3], "wb") as file:
+    file.write(b"header,")
+    if os.fork() == 0:
+        sys.exit()
+    os.wait()
+    file.write(b"payload")
+""", cluster.config_path, tmp_path / "objects", path], check=True, timeout=120,
+                   env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    assert file_system.cat(path) == b"header,payload"
+
+
+def test_relative_store_url_does_not_follow_the_working_directory(cluster, directory, tmp_path,
+                                                                  monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                    object_store="file://objects")
+    monkeypatch.chdir(cluster.directory)
+    fsspec.filesystem("ridgeway", skip_instance_cache=True, **file_system.storage_options).pipe(
+        f"{directory}/file", b"data")
+    assert file_system.cat(f"{directory}/file") == b"data"
