@@ -3,14 +3,18 @@
 
 Readers see either no step directory or a complete one, even if a writer crashes. With the garbage
 queue enabled, no object leaks: each file is created before its data is written, and the staging
-directory of a failed attempt is removed by that attempt or by the next one.
+directory of a failed attempt is removed by that attempt or by the next one, after its writers have
+ended. If writers can outlive an attempt, as on other hosts, the queue's delay must outlast them.
 """
 
 import argparse
 import contextlib
 import multiprocessing
+import os
 import random
+import threading
 import uuid
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Optional
 
@@ -29,6 +33,17 @@ def store_data(storage_directory: Path, locations: list[ridgeway.Location]) -> N
     for server, object_id in locations:
         (storage_directory / str(server)).mkdir(parents=True, exist_ok=True)
         (storage_directory / str(server) / str(object_id)).touch()
+
+
+def exit_with_parent() -> None:
+    """A writer that went on could store data after the collector has freed its locations."""
+    def wait_and_exit() -> None:
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        parent.join()
+        os._exit(1)
+
+    threading.Thread(target=wait_and_exit, daemon=True).start()
 
 
 def write_rank(client: ridgeway.Client, directory: str, rank: int, file_count: int,
@@ -64,10 +79,13 @@ def main() -> None:
     remove_attempts(client, attempts_directory)
     try:
         client.mkdir(staging_directory, parents=True)
-        with multiprocessing.Pool(arguments.ranks) as pool:
-            pool.starmap(write_rank, [(client, staging_directory, rank, arguments.files_per_rank,
-                                       arguments.storage_directory)
-                                      for rank in range(arguments.ranks)])
+        # Unlike multiprocessing.Pool, the executor fails if a writer is killed.
+        with ProcessPoolExecutor(arguments.ranks, initializer=exit_with_parent) as executor:
+            writers = [executor.submit(write_rank, client, staging_directory, rank,
+                                       arguments.files_per_rank, arguments.storage_directory)
+                       for rank in range(arguments.ranks)]
+            for writer in writers:
+                writer.result()
         client.rename(staging_directory, arguments.directory)
     finally:
         remove_attempts(client, attempts_directory)

@@ -4,9 +4,9 @@
 from __future__ import annotations
 
 import argparse
-import multiprocessing
 import random
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 import ridgeway
 
@@ -43,8 +43,9 @@ def main() -> None:
                for offset in range(0, len(paths), arguments.batch_size)]
 
     start_time = time.monotonic()
-    with multiprocessing.Pool(arguments.workers, set_worker_client, [parent_client]) as pool:
-        size_bytes = sum(pool.imap(read_batch, batches))
+    with ProcessPoolExecutor(arguments.workers, initializer=set_worker_client,
+                             initargs=(parent_client,)) as executor:
+        size_bytes = sum(executor.map(read_batch, batches))
     rate = len(paths) / (time.monotonic() - start_time)
     print(f"resolved {len(paths)} files, {size_bytes} bytes, at {rate:.0f} paths/s")
 
