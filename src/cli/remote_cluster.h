@@ -16,6 +16,7 @@ class RemoteCluster final : public recovery::ClusterAccess {
 
   std::vector<Result<pb::ControlReply>> SendCalls(const std::vector<recovery::ControlCall>& calls,
                                                   Duration timeout) override;
+  std::vector<std::string> GetSeeds() const override { return config_.seeds; }
   TimePoint Now() const override { return std::chrono::steady_clock::now(); }
   void Sleep(Duration duration) override;
   void ReportProgress(std::string_view message) override;

@@ -33,6 +33,29 @@ const pb::GroupRecord* ClusterMap::FindGroup(GroupId group) const {
   return FindRecord(groups_, group);
 }
 
+bool ClusterMap::IsNodeRevoked(NodeId node) const {
+  if (const pb::NodeRecord* record = FindNode(node)) return record->is_revoked();
+  return absl::c_any_of(settings_.skipped_ids(), [&](const pb::SkippedIds& skipped) {
+    return skipped.first_node() <= node && node <= skipped.last_node();
+  });
+}
+
+NodeId ClusterMap::GetNextNodeId() const {
+  NodeId last_id = nodes_.empty() ? kNoNode : nodes_.rbegin()->first;
+  for (const pb::SkippedIds& skipped : settings_.skipped_ids()) {
+    last_id = std::max(last_id, skipped.last_node());
+  }
+  return last_id + 1;
+}
+
+uint64_t ClusterMap::GetFirstIncarnation(ShardId shard) const {
+  uint64_t incarnation = 0;
+  for (const pb::SkippedIds& skipped : settings_.skipped_ids()) {
+    if (shard >= skipped.first_shard()) incarnation = skipped.incarnation();
+  }
+  return incarnation;
+}
+
 const ClusterMap::ShardRoutes& ClusterMap::GetShardRoutes(ShardId shard) const {
   static const ShardRoutes kNoRoutes;
   const auto* known = FindRecord(routes_, shard);
@@ -151,6 +174,7 @@ uint64_t ClusterMap::CreateSnapshotPart(uint64_t route_offset, size_t max_bytes,
 void MarkRemoved(pb::NodeRecord& node) {
   node.set_lifecycle(pb::NodeRecord::REMOVED);
   node.set_up(false);
+  node.clear_is_removal_pending();
   node.clear_process();
 }
 
@@ -163,6 +187,12 @@ std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group) {
     }
   }
   return nodes;
+}
+
+bool HasAnyReplica(const ClusterMap& map, NodeId node) {
+  return absl::c_any_of(map.groups(), [&](const auto& item) {
+    return absl::c_linear_search(GetReplicaNodes(item.second), node);
+  });
 }
 
 bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed) {

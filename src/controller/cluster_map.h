@@ -43,6 +43,15 @@ class ClusterMap {
   // Shards are numbered from 1 to this count.
   uint32_t GetShardCount() const { return groups_.empty() ? 0 : groups_.rbegin()->first; }
 
+  // Also true for an id that a recovery of the controller has skipped.
+  bool IsNodeRevoked(NodeId node) const;
+  NodeId GetNextNodeId() const;
+
+  // Returns the incarnation in which `shard` was or will be created. See pb::SkippedIds.
+  uint64_t GetFirstIncarnation(ShardId shard) const;
+
+  // Returns no routes, at version 0, for a shard that has reported none.
+  const ShardRoutes& GetShardRoutes(ShardId shard) const;
   uint64_t GetRouteVersion(ShardId shard) const;
 
   // Returns the delta that takes this map's routes of `shard` to `routes`, at `route_version`, or
@@ -69,7 +78,6 @@ class ClusterMap {
   uint64_t CreateSnapshotPart(uint64_t route_offset, size_t max_bytes, pb::MapDelta& part) const;
 
  private:
-  const ShardRoutes& GetShardRoutes(ShardId shard) const;
   ShardRoutes& UnshareShardRoutes(ShardId shard);
 
   uint64_t version_ = 0;
@@ -89,6 +97,9 @@ void MarkRemoved(pb::NodeRecord& node);
 
 // The nodes that have, or are about to have, a replica of `group`: the observed voters first.
 std::vector<NodeId> GetReplicaNodes(const pb::GroupRecord& group);
+
+// True if GetReplicaNodes of any group has `node`.
+bool HasAnyReplica(const ClusterMap& map, NodeId node);
 
 // True if `observed` has exactly the target voters of `group`, and no learner.
 bool HasTargetMembership(const pb::GroupRecord& group, const pb::GroupObservation& observed);

@@ -125,6 +125,7 @@ void ControllerLeader::InitializeMap() {
 
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
+  tracker_.CompletePendingRemovals();
   tracker_.RaiseFeatureVersion();
   StoreIssueTime();
   key_rotator_.Advance(state_.map().settings());

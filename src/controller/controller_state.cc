@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/injected_bug.h"
 #include "controller/events.h"
 
@@ -12,6 +14,18 @@ constexpr size_t kSnapshotBlockBytes = 1 << 20;
 
 // Exceeds the number of versions that only unreachable nodes may have received.
 constexpr uint64_t kSkippedMapVersionCount = 1 << 20;
+// The same for the ids of nodes and the sequences of events.
+constexpr NodeId kSkippedNodeIdCount = 10'000;
+constexpr uint64_t kSkippedEventCount = 1'000'000;
+
+pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, uint64_t incarnation) {
+  pb::SkippedIds skipped;
+  skipped.set_incarnation(incarnation);
+  skipped.set_first_node(map.GetNextNodeId());
+  skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1);
+  skipped.set_first_shard(map.GetShardCount() + 1);
+  return skipped;
+}
 
 // The routes stay as they are, since each shard reports those that the map lacks. The gap in the
 // versions makes every node fetch a snapshot.
@@ -27,6 +41,10 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
     pb::NodeRecord& node = *revocations.add_changes()->mutable_node() = *known;
     MarkRemoved(node);
     node.set_is_revoked(true);
+  }
+  if (recovery.incarnation() > 0) {
+    pb::ClusterSettings& settings = *revocations.add_changes()->mutable_settings() = map.settings();
+    *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery.incarnation());
   }
   map.ApplyDelta(revocations);
 }
@@ -89,8 +107,10 @@ class Loader final : public raft::SnapshotLoader {
 void ControllerState::Apply(const pb::ControllerCommand& command) {
   if (command.has_recovery()) ApplyRecovery(command.recovery(), map_);
   if (command.has_delta()) map_.ApplyDelta(command.delta());
+  uint64_t skipped_count = command.recovery().incarnation() * kSkippedEventCount;
   for (const pb::Event& event : command.events()) {
-    const uint64_t next_sequence = events_.empty() ? 1 : events_.back().sequence() + 1;
+    const uint64_t next_sequence =
+        (events_.empty() ? 1 : events_.back().sequence() + 1) + std::exchange(skipped_count, 0);
     events_.push_back(event);
     if (event.sequence() == 0) events_.back().set_sequence(next_sequence);
     tree_event_count_ += IsTreeEvent(event) ? 1 : 0;

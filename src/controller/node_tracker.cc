@@ -57,7 +57,7 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   for (const auto& [id, node] : nodes) {
     if (node.join_token() == request.token()) return id;
   }
-  const NodeId id = nodes.rbegin()->first + 1;
+  const NodeId id = editor_.map().GetNextNodeId();
   pb::NodeRecord node;
   node.set_id(id);
   node.set_address(request.address());
@@ -86,14 +86,39 @@ bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
   if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
   last_sequences_[report.node()] = report.sequence();
   bool changed = false;
+  if (node->lifecycle() == pb::NodeRecord::REMOVED && !report.stopping() &&
+      HasAnyReplica(editor_.map(), node->id())) {
+    PostponeRemoval(*node);
+  }
   if (node->lifecycle() != pb::NodeRecord::REMOVED) {
     last_heard_[report.node()] = loop_.Now();
     changed = UpdateNode(*node, report);
     if (node->up() && !report.stopping()) reports_.Put(report, loop_.Now());
   }
-  // A removed node may still lead a group until its replica is replaced.
+  // A removed node may lead a group in whose record it does not appear yet.
   for (const pb::GroupReport& group : report.groups()) changed |= UpdateGroup(group);
   return changed;
+}
+
+// The group may have no majority, or no other copy, without the node's replica.
+void NodeTracker::PostponeRemoval(pb::NodeRecord node) {
+  RIDGEWAY_COVER("controller.removed_node_drains");
+  node.set_lifecycle(pb::NodeRecord::DRAINING);
+  node.set_is_removal_pending(true);
+  editor_.RecordEvent("node_draining", fmt::format("node {}", node.id()),
+                      "it was removed, and has returned before its replicas were replaced");
+  editor_.PutNode(std::move(node));
+}
+
+void NodeTracker::CompletePendingRemovals() {
+  for (const auto& [id, node] : editor_.map().nodes()) {
+    if (!node.is_removal_pending()) continue;
+    if (!HasAnyReplica(editor_.map(), id)) {
+      RetireNode(node, "its replicas are replaced");
+    } else if (!node.up() && GetUnresponsiveDuration(id) >= replacement_delay_) {
+      RetireNode(node, "it was removed before, and is down again");
+    }
+  }
 }
 
 bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report) {
@@ -198,6 +223,7 @@ Status NodeTracker::SetDraining(NodeId node, bool draining) {
   const auto lifecycle = draining ? pb::NodeRecord::DRAINING : pb::NodeRecord::ACTIVE;
   if (record->lifecycle() == lifecycle) return {};
   record->set_lifecycle(lifecycle);
+  record->clear_is_removal_pending();
   editor_.PutNode(*std::move(record));
   editor_.RecordEvent(draining ? "node_draining" : "drain_cancelled", fmt::format("node {}", node),
                       "requested by an administrator");
@@ -223,6 +249,7 @@ Status NodeTracker::RemoveNode(NodeId node) {
 
 Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
   for (const NodeId id : request.nodes()) {
+    if (editor_.map().IsNodeRevoked(id)) continue;
     const pb::NodeRecord* node = editor_.map().FindNode(id);
     if (node == nullptr) return GetMember(id).status();
     if (node->up()) {
@@ -231,8 +258,8 @@ Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
     }
   }
   for (const NodeId id : request.nodes()) {
+    if (editor_.map().IsNodeRevoked(id)) continue;
     pb::NodeRecord node = *editor_.map().FindNode(id);
-    if (node.is_revoked()) continue;
     node.set_is_revoked(true);
     RetireNode(std::move(node), GetGroupName(request.group()) + " is recovered without it");
   }

@@ -37,6 +37,9 @@ class NodeTracker {
   // interval.
   std::vector<NodeId> DetectUnresponsiveNodes();
 
+  // See pb::NodeRecord::is_removal_pending. Call it about once a report interval.
+  void CompletePendingRemovals();
+
   Status SetDraining(NodeId node, bool draining);
   Status RemoveNode(NodeId node);
   Status RevokeNodes(const pb::RevokeNodesRequest& request);
@@ -48,6 +51,7 @@ class NodeTracker {
 
  private:
   bool IsOvertaken(const pb::NodeReport& report) const;
+  void PostponeRemoval(pb::NodeRecord node);
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
   bool UpdateGroup(const pb::GroupReport& report);

@@ -43,6 +43,7 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
                              SeedList& seeds, pb::NodeIdentity identity)
     : runtime_(runtime),
       options_(options),
+      seeds_(seeds),
       identity_(std::move(identity)),
       messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
                  options.address),
@@ -119,7 +120,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
   }
   if (Status status = replicas_.Open(messenger_); !status.ok()) return status;
   if (identity_.has_initial_settings() && stored_map.version() == 0) {
-    replicas_.host().BootstrapGroup(kControllerGroup, {id()});
+    replicas_.host().BootstrapGroup(kControllerGroup, {id()}, {});
   }
   runtime_.client_port.OpenQueue(kNodeService);
   clock_.Start();
@@ -266,6 +267,9 @@ void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
     const Status status =
         options_.feature_versions.CheckClusterVersion(record.settings().feature_version());
     if (!status.ok()) return options_.on_fatal_error(status);
+    for (const pb::SkippedIds& skipped : record.settings().skipped_ids()) {
+      messenger_.RevokePeerRange(skipped.first_node(), skipped.last_node());
+    }
     if (record.has_node()) {
       messenger_.SetMappedAddress(record.node().id(), record.node().address());
       if (record.node().is_revoked() && !IsBugInjected("accept_revoked_node")) {
@@ -336,7 +340,9 @@ std::string ClusterMember::GetHealthProblem() const {
   if (is_stopping_) return "the node is stopping";
   if (record == nullptr) return "the node has no cluster map yet";
   if (record->lifecycle() == pb::NodeRecord::REMOVED) {
-    return "the node was removed from the cluster; empty its data directory to join again";
+    return HasAnyReplica(copy_.map(), id())
+               ? "the node was removed, but its replicas are not replaced yet; keep it running"
+               : "the node was removed from the cluster; empty its data directory to join again";
   }
   for (const auto& [group, member] : replicas_.members()) {
     if (group != kControllerGroup && member->group->GetLeader() == kNoNode) {

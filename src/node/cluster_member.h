@@ -72,6 +72,7 @@ class ClusterMember final : private PeerMessenger::Handler {
 
   const NodeRuntime runtime_;
   const NodeOptions& options_;
+  const SeedList& seeds_;
   const pb::NodeIdentity identity_;
   PeerMessenger messenger_;
   BatchReplyPort reply_port_{runtime_.client_port, messenger_};
@@ -93,7 +94,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   ReportRelay report_relay_;
   Reporter reporter_;
   ReportCollector collector_;
-  GroupReformer group_reformer_{id(), {runtime_.loop, clock_, copy_.map(), relay_, replicas_}};
+  GroupReformer group_reformer_{
+      id(), {runtime_.loop, clock_, copy_.map(), relay_, replicas_, messenger_, seeds_}};
   ControlService control_service_;
   RouteCollector route_collector_{runtime_.loop, copy_};
   HotReads hot_reads_{runtime_.loop,

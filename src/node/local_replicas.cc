@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "shard/state/command_entry.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -25,6 +26,14 @@ void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.malformed_count += metrics.malformed_count;
   total.lookup_latency += metrics.lookup_latency;
   total.write_latency += metrics.write_latency;
+}
+
+std::string EncodeFirstCommand(uint64_t incarnation) {
+  if (incarnation == 0) return {};
+  pb::ShardCommand command;
+  command.mutable_begin_recovery()->set_incarnation(incarnation);
+  command.mutable_begin_recovery()->set_is_new_shard(true);
+  return EncodeCommandEntry(command);
 }
 
 }  // namespace
@@ -110,7 +119,8 @@ void LocalReplicas::BootstrapIfNew(const pb::GroupRecord& record) {
   }
   std::vector<NodeId> voters(record.target_voters().begin(), record.target_voters().end());
   absl::c_rotate(voters, absl::c_find(voters, record.preferred_leader()));
-  host_->BootstrapGroup(record.id(), voters);
+  const uint64_t incarnation = dependencies_.map.GetFirstIncarnation(record.id());
+  host_->BootstrapGroup(record.id(), voters, {incarnation, EncodeFirstCommand(incarnation)});
 }
 
 raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& group) {

@@ -14,6 +14,8 @@ class SeedList {
   // `known_addresses` come from an earlier identity's map, and supplement the configured seeds.
   SeedList(EventLoop& loop, const NodeOptions& options, std::vector<Address> known_addresses);
 
+  const std::vector<Address>& addresses() const { return addresses_; }
+
   // Returns the next few addresses, in rotation. Never the local one.
   std::vector<Address> TakeNextAddresses();
 

@@ -27,8 +27,9 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   }
 
   void Start() override;
-  void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) override {
-    if (!has_failed_) directory_.Bootstrap(id, voters);
+  void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters,
+                      const LogStart& start) override {
+    if (!has_failed_) directory_.Bootstrap(id, voters, start);
   }
   Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) override {
     if (has_failed_) return Status(ErrorCode::kUnavailable, "the log of this node has failed");

@@ -9,6 +9,7 @@
 #include "base/memory_budget.h"
 #include "raft/group.h"
 #include "raft/group_status.h"
+#include "raft/incarnation.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
 #include "raft/transport.h"
@@ -68,11 +69,12 @@ class Host {
   // background, and reads fail until then. Required once, before any other method.
   virtual void Start() = 0;
 
-  // Creates the local replica of a new group. Every caller must pass the same `voters`, which
-  // include the local node; the first of them campaigns first. Does nothing if this node hosts the
-  // group or has ever hosted it. A majority of `voters` must make this call; the leader creates the
-  // other replicas, as it does for every member that is added later.
-  virtual void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters) = 0;
+  // Creates the local replica of a new group. Every caller must pass the same `start` and `voters`,
+  // which include the local node; the first of them campaigns first. Does nothing if this node
+  // hosts the group or has ever hosted it. A majority of `voters` must make this call; the leader
+  // creates the other replicas, as it does for every member that is added later.
+  virtual void BootstrapGroup(GroupId id, const std::vector<NodeId>& voters,
+                              const LogStart& start) = 0;
 
   // Starts `incarnation` of a group that has lost its majority; see raft/incarnation.h. The local
   // replica, which is created if there is none, becomes the only voter, and commits its whole log

@@ -30,6 +30,7 @@ class ClusterAccess {
   virtual std::vector<Result<pb::ControlReply>> SendCalls(const std::vector<ControlCall>& calls,
                                                           Duration timeout) = 0;
 
+  virtual std::vector<std::string> GetSeeds() const = 0;
   virtual TimePoint Now() const = 0;
   virtual void Sleep(Duration duration) = 0;
   virtual void ReportProgress(std::string_view message) = 0;

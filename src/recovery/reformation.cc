@@ -7,75 +7,32 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "raft/incarnation.h"
-#include "recovery/survivor_selection.h"
+#include "recovery/answering_nodes.h"
 
 namespace ridgeway::recovery {
 namespace {
 
-// A node that does not answer in this time is lost.
-constexpr Duration kProbeTimeout = 3s;
 // The survivor may have to apply a long log before it leads.
 constexpr Duration kElectionTimeout = 120s;
+// The planning starts again if a node starts or stops meanwhile.
+constexpr Duration kPlanningTimeout = 10s;
 
-using AddressesByNode = std::map<NodeId, std::string>;
+struct ReformationPlan {
+  AnsweringNodes nodes;
+  std::vector<pb::ReformGroupRequest> requests;
+};
 
-ProbesByNode ProbeNodes(ClusterAccess& cluster, const AddressesByNode& nodes, GroupId group) {
-  std::vector<ControlCall> calls;
-  for (const auto& [node, address] : nodes) {
-    calls.emplace_back(ControlCall{address}).request.mutable_probe_replica()->set_group(group);
-  }
-  ProbesByNode probes;
-  for (const Result<pb::ControlReply>& reply : cluster.SendCalls(calls, kProbeTimeout)) {
-    if (reply.ok()) probes[reply->replica_probe().node()] = reply->replica_probe();
-  }
-  return probes;
-}
-
-Result<AddressesByNode> FindAnsweringNodes(ClusterAccess& cluster, const pb::StatusReply& status) {
-  AddressesByNode nodes;
-  for (const pb::NodeStatus& node : status.nodes()) nodes[node.id()] = node.address();
-  const ProbesByNode probes = ProbeNodes(cluster, nodes, kControllerGroup);
-  for (const pb::NodeStatus& node : status.nodes()) {
-    if (probes.contains(node.id())) continue;
-    if (node.state() != pb::NODE_STATE_DOWN) {
-      return Status(ErrorCode::kUnavailable,
-                    fmt::format("node {} at {} answers other nodes, but not this command",
-                                node.id(), node.address()));
-    }
-    nodes.erase(node.id());
-  }
-  if (nodes.empty()) return Status(ErrorCode::kUnavailable, "no member of the cluster answers");
-  return nodes;
-}
-
-Result<ProbesByNode> ProbeEveryNode(ClusterAccess& cluster, const AddressesByNode& nodes,
-                                    GroupId group) {
-  ProbesByNode probes = ProbeNodes(cluster, nodes, group);
-  for (const auto& [node, address] : nodes) {
-    if (probes.contains(node)) continue;
+Status WaitForStep(const AnsweringNodes& nodes, GroupId group, std::string_view step,
+                   absl::FunctionRef<bool(const pb::ReplicaProbe&)> is_complete) {
+  return nodes.WaitForEveryNode(group, kElectionTimeout, [&](const pb::ReplicaProbe& probe) {
+    if (is_complete(probe)) return Status();
     return Status(ErrorCode::kUnavailable,
-                  fmt::format("node {} at {} has stopped answering", node, address));
-  }
-  return probes;
-}
-
-Status WaitForEveryNode(ClusterAccess& cluster, const AddressesByNode& nodes, GroupId group,
-                        std::string_view step,
-                        absl::FunctionRef<bool(const pb::ReplicaProbe&)> is_complete) {
-  const auto check_nodes = [&]() -> Status {
-    RIDGEWAY_ASSIGN_OR_RETURN(probes, ProbeEveryNode(cluster, nodes, group));
-    for (const auto& [node, probe] : probes) {
-      if (is_complete(probe)) continue;
-      return Status(ErrorCode::kUnavailable,
-                    fmt::format("node {} has not {} of shard {}", node, step, group));
-    }
-    return {};
-  };
-  return cluster.RetryUntilAvailable(check_nodes, kElectionTimeout);
+                  fmt::format("node {} has not {} of shard {}", probe.node(), step, group));
+  });
 }
 
 // The controller's first command revokes its own lost nodes.
-Status RevokeLostNodes(ClusterAccess& cluster, const AddressesByNode& nodes,
+Status RevokeLostNodes(ClusterAccess& cluster, const AnsweringNodes& nodes,
                        const pb::ReformGroupRequest& request) {
   if (request.group() == kControllerGroup) return {};
   ControlCall call;
@@ -83,42 +40,58 @@ Status RevokeLostNodes(ClusterAccess& cluster, const AddressesByNode& nodes,
   *call.request.mutable_revoke_nodes()->mutable_nodes() = request.lost_nodes();
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("cannot revoke the lost nodes", cluster.SendCall(call).status()));
-  return WaitForEveryNode(cluster, nodes, request.group(), "learned of the revoked nodes",
-                          [&](const pb::ReplicaProbe& probe) {
-                            return std::ranges::includes(probe.revoked_nodes(),
-                                                         request.lost_nodes());
-                          });
+  return WaitForStep(nodes, request.group(), "learned of the revoked nodes",
+                     [&](const pb::ReplicaProbe& probe) {
+                       return std::ranges::none_of(request.lost_nodes(), [&](NodeId node) {
+                         return std::ranges::binary_search(probe.unrevoked_nodes(), node);
+                       });
+                     });
 }
 
-Status ReformGroup(ClusterAccess& cluster, const AddressesByNode& nodes,
+Status ReformGroup(ClusterAccess& cluster, const AnsweringNodes& nodes,
                    const pb::ReformGroupRequest& request) {
   cluster.ReportProgress(fmt::format("shard {}: revoking nodes [{}], and continuing from node {}",
                                      request.group(), fmt::join(request.lost_nodes(), ", "),
                                      request.node()));
   RIDGEWAY_RETURN_IF_ERROR(RevokeLostNodes(cluster, nodes, request));
-  ControlCall call{nodes.at(request.node())};
+  ControlCall call{nodes.GetAddress(request.node())};
   *call.request.mutable_reform_group() = request;
   RIDGEWAY_RETURN_IF_ERROR(cluster.SendCall(call).status());
-  return WaitForEveryNode(cluster, nodes, request.group(), "learned of the new leader",
-                          [&](const pb::ReplicaProbe& probe) {
-                            return raft::GetIncarnation(probe.observed_term()) >=
-                                   request.incarnation();
-                          });
+  return WaitForStep(nodes, request.group(), "learned of the new leader",
+                     [&](const pb::ReplicaProbe& probe) {
+                       return raft::GetIncarnation(probe.observed_term()) >= request.incarnation();
+                     });
 }
 
-Result<std::vector<GroupId>> SelectLeaderlessGroups(const pb::StatusReply& status,
-                                                    const std::set<GroupId>& groups) {
-  std::vector<GroupId> leaderless_groups;
+bool HasLeader(const ProbesByNode& probes) {
+  return std::ranges::any_of(probes,
+                             [](const auto& item) { return item.second.replica().is_leader(); });
+}
+
+// Changes no replica. A leader that has lost its followers steps down during the discovery.
+Result<ReformationPlan> PlanReformation(ClusterAccess& cluster, const std::set<GroupId>& groups,
+                                        bool allows_empty) {
+  RIDGEWAY_ASSIGN_OR_RETURN(nodes, AnsweringNodes::Discover(cluster));
+  for (const GroupId group : groups) {
+    RIDGEWAY_RETURN_IF_ERROR(WaitForStep(nodes, group, "loaded its replica", [](const auto& probe) {
+      return !probe.replica().is_loading();
+    }));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(status, nodes.GetStatus());
+  std::vector<pb::ReformGroupRequest> requests;
   for (const GroupId group : groups) {
     if (group > static_cast<GroupId>(status.shards_size())) {
       return Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", group));
     }
-    const pb::GroupStatus& group_status = group == kControllerGroup
-                                              ? status.controller()
-                                              : status.shards(static_cast<int>(group) - 1);
-    if (group_status.leader() == kNoNode) leaderless_groups.push_back(group);
+    RIDGEWAY_ASSIGN_OR_RETURN(probes, nodes.Probe(group));
+    if (HasLeader(probes)) continue;
+    RIDGEWAY_ASSIGN_OR_RETURN(request, SelectSurvivor(group, probes, allows_empty));
+    requests.push_back(std::move(request));
   }
-  return leaderless_groups;
+  if (!requests.empty() && !status.controller_available() && !groups.contains(kControllerGroup)) {
+    return MakeArgumentError("the controller has no leader either; recover shard 0 first");
+  }
+  return ReformationPlan{std::move(nodes), std::move(requests)};
 }
 
 }  // namespace
@@ -126,27 +99,14 @@ Result<std::vector<GroupId>> SelectLeaderlessGroups(const pb::StatusReply& statu
 Result<std::vector<pb::ReformGroupRequest>> ReformGroups(ClusterAccess& cluster,
                                                          const std::set<GroupId>& groups,
                                                          bool allows_empty) {
-  RIDGEWAY_ASSIGN_OR_RETURN(first_status, cluster.GetStatus());
-  RIDGEWAY_ASSIGN_OR_RETURN(nodes, FindAnsweringNodes(cluster, first_status));
-  // A leader that has lost its followers has stepped down during the probes.
-  RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
-  RIDGEWAY_ASSIGN_OR_RETURN(leaderless_groups, SelectLeaderlessGroups(status, groups));
-  std::vector<pb::ReformGroupRequest> requests;
-  for (const GroupId group : leaderless_groups) {
-    RIDGEWAY_RETURN_IF_ERROR(
-        WaitForEveryNode(cluster, nodes, group, "loaded its replica",
-                         [](const auto& probe) { return !probe.replica().is_loading(); }));
-    RIDGEWAY_ASSIGN_OR_RETURN(probes, ProbeEveryNode(cluster, nodes, group));
-    RIDGEWAY_ASSIGN_OR_RETURN(request, SelectSurvivor(group, probes, allows_empty));
-    requests.push_back(std::move(request));
+  Result<ReformationPlan> plan = Status(ErrorCode::kUnavailable, "no plan exists yet");
+  RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
+      [&] { return (plan = PlanReformation(cluster, groups, allows_empty)).status(); },
+      kPlanningTimeout));
+  for (const pb::ReformGroupRequest& request : plan->requests) {
+    RIDGEWAY_RETURN_IF_ERROR(ReformGroup(cluster, plan->nodes, request));
   }
-  if (!requests.empty() && !status.controller_available() && !groups.contains(kControllerGroup)) {
-    return MakeArgumentError("the controller has no leader either; recover shard 0 first");
-  }
-  for (const pb::ReformGroupRequest& request : requests) {
-    RIDGEWAY_RETURN_IF_ERROR(ReformGroup(cluster, nodes, request));
-  }
-  return requests;
+  return std::move(plan->requests);
 }
 
 }  // namespace ridgeway::recovery

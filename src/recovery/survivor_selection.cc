@@ -65,9 +65,12 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
   };
   pb::ReformGroupRequest request;
   request.set_group(group);
+  const auto rank_for_empty_replica = [](const pb::ReplicaProbe& probe) {
+    return std::pair(!probe.has_replica(), probe.is_active());
+  };
   request.set_node(survivor.replica().has_state()
                        ? survivor.node()
-                       : FindMaximum(probes, std::not_fn(&pb::ReplicaProbe::has_replica)).node());
+                       : FindMaximum(probes, rank_for_empty_replica).node());
   request.set_incarnation(raft::GetIncarnation(get_term(FindMaximum(probes, get_term))) + 1);
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());

@@ -1,6 +1,7 @@
 #include "node/cluster_map/map_relay.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/coverage.h"
 #include "controller/report_table.h"
@@ -12,6 +13,21 @@ constexpr size_t kMaxSearchingNodeCount = 16;
 constexpr size_t kMaxPushedDeltaCount = 8;
 constexpr size_t kMaxHistoryBytes = 4 * kRouteDeltaBytes;
 constexpr Duration kMinFetchInterval = 20ms;
+constexpr Duration kAnnouncementInterval = 1s;
+constexpr size_t kMaxAnnouncementCount = 4;  // In one interval.
+
+// Returns the addresses of the seeds and of the members at which no node is up.
+std::vector<std::string> ListAbsentAddresses(const ClusterMap& map, const SeedList& seeds) {
+  std::set<std::string> addresses;
+  for (const Address& seed : seeds.addresses()) addresses.insert(seed.ToString());
+  for (const auto& [id, node] : map.nodes()) {
+    if (IsClusterMember(node) && !node.up()) addresses.insert(node.address());
+  }
+  for (const auto& [id, node] : map.nodes()) {
+    if (node.up()) addresses.erase(node.address());
+  }
+  return {addresses.begin(), addresses.end()};
+}
 
 }  // namespace
 
@@ -23,7 +39,23 @@ MapRelay::MapRelay(EventLoop& loop, PeerMessenger& messenger, MapCopy& copy, See
       seeds_(seeds),
       on_changed_(std::move(on_changed)),
       transfer_(loop, messenger, copy.map()),
-      expectation_timer_(loop) {}
+      expectation_timer_(loop),
+      announcement_timer_(loop) {
+  AnnounceToAbsentNodes();
+}
+
+// All nodes that a returning node knows may have been replaced. It would then never find the
+// cluster, and would report every shard as lost.
+void MapRelay::AnnounceToAbsentNodes() {
+  announcement_timer_.Start(kAnnouncementInterval, [this] { AnnounceToAbsentNodes(); });
+  const pb::GroupRecord* controller = copy_.map().FindGroup(kControllerGroup);
+  if (controller == nullptr || controller->observed().leader() != messenger_.local_node()) return;
+  const std::vector<std::string> addresses = ListAbsentAddresses(copy_.map(), seeds_);
+  for (size_t count = 0; count < std::min(addresses.size(), kMaxAnnouncementCount); ++count) {
+    const auto address = Address::Parse(addresses[announcement_count_++ % addresses.size()]);
+    if (address.ok()) FetchFrom(*address);
+  }
+}
 
 void MapRelay::Publish(const ClusterMap& committed_map, const pb::MapDelta* delta) {
   const uint64_t previous_version = GetVersion();
@@ -51,7 +83,10 @@ void MapRelay::HandleUpdate(NodeId sender, const pb::MapUpdate& update) {
 }
 
 void MapRelay::HandleFetch(NodeId sender, const pb::MapFetch& fetch) {
-  if (fetch.version() >= GetVersion()) return;
+  if (fetch.version() >= GetVersion()) {
+    // `sender` may be the only running node with that version, and absent from this node's map.
+    return ExpectVersion(fetch.version(), sender);
+  }
   const pb::NodeMessage message = CreateUpdate(fetch.version(), SIZE_MAX);
   if (message.map_update().deltas().empty()) return transfer_.SendPart(sender, fetch);
   messenger_.SendNodeMessage(sender, message);

@@ -42,6 +42,7 @@ class MapRelay {
   uint64_t GetVersion() const { return copy_.map().version(); }
   pb::NodeMessage CreateFetch() const;
   pb::NodeMessage CreateUpdate(uint64_t receiver_version, size_t max_delta_count) const;
+  void AnnounceToAbsentNodes();
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(ClusterMap snapshot);
   void Forward(uint64_t previous_version, NodeId parent);
@@ -56,6 +57,8 @@ class MapRelay {
   size_t history_bytes_ = 0;
   TimePoint next_fetch_time_;
   Timer expectation_timer_;
+  Timer announcement_timer_;
+  size_t announcement_count_ = 0;
 };
 
 }  // namespace ridgeway

@@ -11,7 +11,7 @@ void RouteIndexer::OnDeltaApplied(const pb::MapDelta& delta) {
   if (RunSlice()) job_.Wake();
 }
 
-// A later map has every shard of an earlier one.
+// The map of a recovered controller may lack routes of shards that `previous_map` has.
 void RouteIndexer::OnMapReplaced(const ClusterMap& previous_map) {
   replaced_shards_.insert(previous_map.routes().begin(), previous_map.routes().end());
   for (const auto& [shard, routes] : map_.routes()) replaced_shards_.try_emplace(shard);
@@ -34,7 +34,7 @@ bool RouteIndexer::RunSlice() {
 void RouteIndexer::UpdateFirstStaleRoute() {
   const auto [shard, directory_id, first_hash] = *stale_routes_.begin();
   stale_routes_.erase(stale_routes_.begin());
-  const auto& routes = map_.routes().at(shard)->routes;
+  const auto& routes = map_.GetShardRoutes(shard).routes;
   const auto found = routes.find({directory_id, first_hash});
   found == routes.end() ? table_.RemoveRoute(shard, directory_id, first_hash)
                         : table_.PutRoute(found->second);
@@ -43,7 +43,7 @@ void RouteIndexer::UpdateFirstStaleRoute() {
 size_t RouteIndexer::CompareFirstReplacedShard() {
   const auto [shard, previous] = *replaced_shards_.begin();
   replaced_shards_.erase(replaced_shards_.begin());
-  const ClusterMap::ShardRoutes& current = *map_.routes().at(shard);
+  const ClusterMap::ShardRoutes& current = map_.GetShardRoutes(shard);
   if (previous == nullptr || previous->version != current.version ||
       previous->part_count != current.part_count) {
     for (const pb::Route& route : table_.GetShardRoutes(shard)) MarkStale(shard, route);

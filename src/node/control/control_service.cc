@@ -141,7 +141,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kCut:
       return ReadCut(request.cut(), std::move(done));
     case pb::ControlRequest::kProbeReplica:
-      return done(dependencies_.reformer.ProbeReplica(request.probe_replica().group()));
+      return done(dependencies_.reformer.ProbeReplica(request.probe_replica()));
     case pb::ControlRequest::kReformGroup:
       return done(dependencies_.reformer.ReformGroup(request.reform_group()));
     case pb::ControlRequest::kMigrate:

@@ -28,10 +28,18 @@ pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool 
 
 }  // namespace
 
-Result<pb::ControlReply> GroupReformer::ProbeReplica(GroupId group) const {
+Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaRequest& request) {
+  const GroupId group = request.group();
   pb::ControlReply reply;
   pb::ReplicaProbe& probe = *reply.mutable_replica_probe();
   probe.set_node(local_node_);
+  probe.set_cluster_id(dependencies_.messenger.cluster_id());
+  probe.set_address(dependencies_.messenger.local_address().ToString());
+  if (request.lists_addresses()) {
+    std::set<std::string> addresses = dependencies_.messenger.ListPeerAddresses();
+    for (const Address& seed : dependencies_.seeds.addresses()) addresses.insert(seed.ToString());
+    probe.mutable_known_addresses()->Add(addresses.begin(), addresses.end());
+  }
   const LocalReplicas& replicas = dependencies_.replicas;
   for (const raft::GroupStatus& status : replicas.host().GetGroupStatuses()) {
     if (status.group != group) continue;
@@ -39,6 +47,12 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(GroupId group) const {
         DescribeReplica(status, replicas.FindLeaderHandler(group) != nullptr);
   }
   const ClusterMap& map = dependencies_.map;
+  if (map.version() < request.min_map_version()) {
+    RIDGEWAY_ASSIGN_OR_RETURN(holder, Address::Parse(request.map_holder_address()));
+    dependencies_.map_relay.FetchFrom(holder);
+  }
+  const pb::NodeRecord* own_record = map.FindNode(local_node_);
+  probe.set_is_active(own_record != nullptr && own_record->lifecycle() == pb::NodeRecord::ACTIVE);
   probe.set_map_version(map.version());
   probe.set_route_version(map.GetRouteVersion(group));
   if (const pb::GroupRecord* record = map.FindGroup(group)) {
@@ -47,8 +61,10 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(GroupId group) const {
     *probe.mutable_observed_voters() = record->observed().voters();
     for (const NodeId node : GetReplicaNodes(*record)) probe.add_replica_nodes(node);
   }
-  for (const auto& [id, node] : map.nodes()) {
-    if (node.is_revoked()) probe.add_revoked_nodes(id);
+  std::set<NodeId> nodes(probe.replica().members().begin(), probe.replica().members().end());
+  for (const auto& [id, node] : map.nodes()) nodes.insert(id);
+  for (const NodeId node : nodes) {
+    if (!map.IsNodeRevoked(node)) probe.add_unrevoked_nodes(node);
   }
   return reply;
 }
@@ -92,6 +108,7 @@ std::string GroupReformer::EncodeControllerCommand(const pb::ReformGroupRequest&
   pb::ControllerRecovery& recovery = *command.mutable_recovery();
   *recovery.mutable_newest_map() = dependencies_.map.CreateSnapshotWithoutRoutes();
   *recovery.mutable_lost_nodes() = request.lost_nodes();
+  recovery.set_incarnation(request.incarnation());
   for (const NodeId node : request.lost_nodes()) {
     pb::Event& event = *command.add_events();
     event.set_wall_time_us(dependencies_.loop.GetWallTimeNs() / 1000);

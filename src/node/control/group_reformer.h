@@ -16,12 +16,14 @@ class GroupReformer {
     const ClusterMap& map;
     MapRelay& map_relay;
     LocalReplicas& replicas;
+    const PeerMessenger& messenger;
+    const SeedList& seeds;
   };
 
   GroupReformer(NodeId local_node, const Dependencies& dependencies)
       : local_node_(local_node), dependencies_(dependencies) {}
 
-  Result<pb::ControlReply> ProbeReplica(GroupId group) const;
+  Result<pb::ControlReply> ProbeReplica(const pb::ProbeReplicaRequest& request);
   Result<pb::ControlReply> ReformGroup(const pb::ReformGroupRequest& request);
 
  private:

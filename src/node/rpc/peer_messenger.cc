@@ -75,7 +75,7 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
     return;
   }
   PeerAddress& sender = addresses_[envelope->sender];
-  if (sender.is_revoked) {
+  if (sender.is_revoked || IsInRevokedRange(envelope->sender)) {
     RIDGEWAY_COVER("node.message_of_revoked_node");
     ++dropped_message_count_;
     pb::NodeMessage notice;
@@ -93,6 +93,22 @@ void PeerMessenger::SetMappedAddress(NodeId peer, const std::string& address) {
   if (const Result<Address> parsed = Address::Parse(address); parsed.ok()) {
     addresses_[peer] = {*parsed, address};
   }
+}
+
+bool PeerMessenger::IsInRevokedRange(NodeId peer) const {
+  return std::ranges::any_of(revoked_ranges_, [&](const auto& range) {
+    return range.first <= peer && peer <= range.second;
+  });
+}
+
+std::set<std::string> PeerMessenger::ListPeerAddresses() const {
+  std::set<std::string> addresses;
+  for (const auto& [node, known] : addresses_) {
+    if (known.is_revoked || IsInRevokedRange(node)) continue;
+    addresses.insert(known.current.ToString());
+    if (!known.mapped.empty()) addresses.insert(known.mapped);
+  }
+  return addresses;
 }
 
 std::vector<NodeId> PeerMessenger::FindNodesAt(const Address& address) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,8 @@ class PeerMessenger final : public raft::Transport {
                 NodeId local_node, const Address& local_address);
 
   NodeId local_node() const { return local_node_; }
+  const Address& local_address() const { return local_address_; }
+  uint64_t cluster_id() const { return cluster_id_; }
   uint64_t dropped_message_count() const { return dropped_message_count_; }
 
   // Sends the concatenation of `prefix` and `body`, or drops it if the address is unknown. A
@@ -58,6 +61,13 @@ class PeerMessenger final : public raft::Transport {
 
   // From now on, sends `peer` nothing but a revocation notice for each of its messages.
   void RevokePeer(NodeId peer) { addresses_[peer].is_revoked = true; }
+  // The same for the ids from `first_peer` to `last_peer`.
+  void RevokePeerRange(NodeId first_peer, NodeId last_peer) {
+    revoked_ranges_.emplace(first_peer, last_peer);
+  }
+
+  // Returns the mapped and the current addresses of the peers that are not revoked.
+  std::set<std::string> ListPeerAddresses() const;
 
   // Returns, in sorted order, the nodes that were last seen at `address`.
   std::vector<NodeId> FindNodesAt(const Address& address) const;
@@ -69,6 +79,7 @@ class PeerMessenger final : public raft::Transport {
     bool is_revoked = false;
   };
 
+  bool IsInRevokedRange(NodeId peer) const;
   void Transmit(const Address& address, NodeId receiver, PeerPriority priority, PeerChannel channel,
                 std::string_view prefix, std::string_view body);
 
@@ -79,6 +90,7 @@ class PeerMessenger final : public raft::Transport {
   const NodeId local_node_;
   const Address local_address_;
   absl::flat_hash_map<NodeId, PeerAddress> addresses_;
+  std::set<std::pair<NodeId, NodeId>> revoked_ranges_;
   std::string header_;
   uint64_t dropped_message_count_ = 0;
   CallbackGuard guard_;

@@ -9,13 +9,16 @@ Consensus::Consensus(NodeId self, GroupId group, const Options& options, Environ
                      const PersistentState& persistent)
     : state_(self, group, options, environment, persistent), recovery_(std::in_place, state_) {}
 
-void Consensus::Bootstrap(const std::vector<NodeId>& voters) {
+void Consensus::Bootstrap(const std::vector<NodeId>& voters, const LogStart& start) {
   if (state_.term != 0 || state_.metadata.vote_floor.position != LogPosition{}) return;
   Membership membership;
   for (const NodeId voter : voters) InsertNode(membership.voters, voter);
-  state_.AppendEntry({1, EntryType::kMembership, EncodeMembership(membership)});
-  state_.AdvanceCommitIndex(1);
-  state_.BecomeFollower(1);
+  const uint64_t term = GetFirstTerm(start.incarnation) + 1;
+  // The command comes first, so that no crash leaves a voter that can lead without it.
+  if (!start.command.empty()) state_.AppendEntry({term, EntryType::kCommand, start.command});
+  state_.AppendEntry({term, EntryType::kMembership, EncodeMembership(membership)});
+  state_.AdvanceCommitIndex(state_.log.GetLastIndex());
+  state_.BecomeFollower(term);
   is_preferred_leader_ = voters.front() == state_.self;
   election_.RestartTimeout();
 }

@@ -9,6 +9,7 @@
 #include "raft/core/position_rounds.h"
 #include "raft/core/read_queue.h"
 #include "raft/core/recovery.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
 
@@ -36,7 +37,7 @@ class Consensus {
 
   // Writes the first entry, which is the same on every voter. Does nothing if the replica has ever
   // had any state.
-  void Bootstrap(const std::vector<NodeId>& voters);
+  void Bootstrap(const std::vector<NodeId>& voters, const LogStart& start = {});
 
   // See Host::ReformGroup.
   void Reform(uint64_t incarnation, std::string_view first_command);

@@ -58,12 +58,15 @@ HostedReplica* ReplicaDirectory::FindReplica(GroupId id) {
   return replica == replicas_.end() ? nullptr : &replica->second;
 }
 
-void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters) {
+void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters,
+                                 const LogStart& start) {
   RIDGEWAY_CHECK(id <= kMaxShard && voters.size() <= kMaxMemberCount / 2);
   RIDGEWAY_CHECK(ContainsNode(voters, host_.node) && !ContainsNode(voters, kNoNode));
   if (tombstones_.contains(id)) return;
   HostedReplica* replica = FindReplica(id);
-  (replica == nullptr ? CreateReplica(id, kNoNode) : *replica).UpdateConsensus().Bootstrap(voters);
+  (replica == nullptr ? CreateReplica(id, kNoNode) : *replica)
+      .UpdateConsensus()
+      .Bootstrap(voters, start);
 }
 
 Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_view first_command) {

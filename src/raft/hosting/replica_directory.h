@@ -24,7 +24,7 @@ class ReplicaDirectory {
   HostedReplica* FindReplica(GroupId id);
 
   // See Host::BootstrapGroup.
-  void Bootstrap(GroupId id, const std::vector<NodeId>& voters);
+  void Bootstrap(GroupId id, const std::vector<NodeId>& voters, const LogStart& start);
 
   // See Host::ReformGroup.
   Status Reform(GroupId id, uint64_t incarnation, std::string_view first_command);

@@ -203,13 +203,14 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     state.last_intent_id += kSkippedNumberCount;
     state.last_transaction_number += kSkippedNumberCount;
   }
+  recovery.set_incarnation(begin.incarnation());
+  if (begin.is_new_shard()) return;
   const int64_t newest_issue_time_us = state.retries.FindNewestIssueTimeUs();
   if (!recovery.is_offline()) {
     const int64_t issue_time_lead_us = begin.issue_time_us() - begin.wall_time_us();
     recovery.set_last_write_time_us(
         newest_issue_time_us == 0 ? 0 : newest_issue_time_us - issue_time_lead_us);
   }
-  recovery.set_incarnation(begin.incarnation());
   recovery.set_is_offline(true);
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // A client may still retry a write that the lost part of the log has executed.

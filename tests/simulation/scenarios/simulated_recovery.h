@@ -29,6 +29,7 @@ class SimulatedRecovery final : public recovery::ClusterAccess {
 
   std::vector<Result<pb::ControlReply>> SendCalls(const std::vector<recovery::ControlCall>& calls,
                                                   Duration timeout) override;
+  std::vector<std::string> GetSeeds() const override { return {}; }
   TimePoint Now() const override { return simulator_.Now(); }
   void Sleep(Duration duration) override { simulator_.RunFor(duration); }
   void ReportProgress(std::string_view /*message*/) override {}

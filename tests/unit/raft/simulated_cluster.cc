@@ -90,7 +90,7 @@ Status SimulatedCluster::StartNode(NodeId node) {
 
 void SimulatedCluster::Bootstrap(GroupId group, const std::vector<NodeId>& voters) {
   for (const NodeId voter : voters) {
-    if (Host* host = FindHost(voter)) host->BootstrapGroup(group, voters);
+    if (Host* host = FindHost(voter)) host->BootstrapGroup(group, voters, {});
   }
 }
 

@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+
+#include "recovery/reformation.h"
+#include "simulation/cluster/cluster_fixture.h"
+#include "simulation/scenarios/simulated_recovery.h"
+
+// Recoveries in which the nodes disagree about the members of the cluster.
+namespace ridgeway::simulation {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class RecoveryMembershipTest : public ClusterFixture {
+ protected:
+  void TearDown() override { EXPECT_EQ(cluster_->GetFatalErrors().size(), expected_exit_count_); }
+
+  void StopNodes(const std::vector<size_t>& indexes) {
+    simulator_.RunFor(2s);  // Each node stores its map.
+    for (const size_t index : indexes) cluster_->GetMachine(index).Kill();
+  }
+
+  void StartNodes(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) cluster_->StartNode(index);
+    simulator_.RunFor(3s);
+  }
+
+  std::vector<size_t> GetVoterIndexes(const pb::GroupStatus& group) {
+    std::vector<size_t> indexes;
+    for (const NodeId voter : group.replicas()) indexes.push_back(GetIndex(voter));
+    return indexes;
+  }
+
+  // Of three nodes, the one with index 2 stops, and a new one with index 3 gets its replicas.
+  void ReplaceThirdNode() {
+    StartCluster({.node_count = 3});
+    StopNodes({2});
+    cluster_->AddNode();
+    simulator_.RunFor(40s);
+    ASSERT_THAT(GetVoterIndexes(GetStatus().shards(0)), testing::UnorderedElementsAre(0, 1, 3));
+  }
+
+  void RecoverAll(bool allows_empty = false) {
+    const Status status = SimulatedRecovery(simulator_, *cluster_).RecoverAll(allows_empty);
+    ASSERT_TRUE(status.ok()) << status.ToString();
+    ReplaceClient();
+  }
+
+  void FillDirectoryOnShard(const std::string& path, ShardId shard) {
+    ASSERT_EQ(Await([&](auto done) { client_->Mkdir(path, {}, done); }), ErrorCode::kOk);
+    pb::ControlRequest request;
+    request.mutable_migrate()->set_path(path);
+    request.mutable_migrate()->set_destination(shard);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+    FillDirectory(path + "/files");
+  }
+
+  EntryId GetEntryId(const std::string& path) {
+    EntryId id = 0;
+    const auto look_up = [&](auto done) {
+      client_->Lookup(path, {}, [&id, done](const Result<Entry>& entry) {
+        if (entry.ok()) id = entry->id;
+        done(entry);
+      });
+    };
+    EXPECT_EQ(Await(look_up), ErrorCode::kOk);
+    return id;
+  }
+
+  // Returns a shard without whose nodes the controller keeps its majority.
+  pb::GroupStatus FindShardApartFromController() {
+    const pb::StatusReply status = GetStatus();
+    return *std::ranges::min_element(status.shards(), {}, [&](const pb::GroupStatus& shard) {
+      return std::ranges::count_if(shard.replicas(), [&](NodeId node) {
+        return std::ranges::count(status.controller().replicas(), node) > 0;
+      });
+    });
+  }
+
+  void StopAndRemoveVoters(const pb::GroupStatus& shard) {
+    StopNodes(GetVoterIndexes(shard));
+    simulator_.RunFor(3s);
+    for (const NodeId voter : shard.replicas()) {
+      pb::ControlRequest request;
+      request.mutable_remove_node()->set_node(voter);
+      ASSERT_TRUE(cluster_->Control(request).ok());
+    }
+  }
+
+  size_t expected_exit_count_ = 0;
+};
+
+TEST_P(RecoveryMembershipTest, ContinuesFromANodeThatTheSeedDoesNotKnow) {
+  ReplaceThirdNode();
+  FillDirectory("/data");
+  StopNodes({0, 1});
+  StartNodes({2});
+  RecoverAll();
+  ExpectFilledDirectory("/data");
+}
+
+TEST_P(RecoveryMembershipTest, ReturningSeedFindsAMajorityOfNodesThatItDoesNotKnow) {
+  ReplaceThirdNode();
+  cluster_->AddNode();
+  StopNodes({0});
+  simulator_.RunFor(40s);
+  StopNodes({1});
+  StartNodes({2});
+  pb::ControlRequest request;
+  request.mutable_status();
+  EXPECT_TRUE(cluster_->ControlAt(2, request)->status().serving());
+}
+
+TEST_P(RecoveryMembershipTest, CutOffSeedDoesNotRevokeARunningMajority) {
+  ReplaceThirdNode();
+  StopNodes({0, 1, 3});
+  const Address seed = cluster_->GetMachine(2).GetAddress();
+  for (const size_t index : {0, 3}) {
+    simulator_.GetNetwork().Partition({&seed, 1}, {&cluster_->GetMachine(index).GetAddress(), 1});
+  }
+  StartNodes({2});
+  ASSERT_EQ(GetStatus().nodes_size(), 3);  // Later requests go to the same node.
+  StartNodes({0, 3});
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  recovery.SetCallHook([](const pb::ControlRequest& request) {
+    EXPECT_FALSE(request.has_reform_group() || request.has_revoke_nodes());
+    return Status();
+  });
+  EXPECT_THAT(recovery::ReformGroups(recovery, {kControllerGroup}, false).status().message(),
+              HasSubstr("cannot fetch the cluster map"));
+}
+
+TEST_P(RecoveryMembershipTest, ControllerWithoutASurvivorGetsTheRoutesAgain) {
+  StartCluster({.node_count = 7});
+  StopNodes(GetVoterIndexes(GetStatus().controller()));
+  simulator_.RunFor(2s);
+  RecoverAll(/*allows_empty=*/true);
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  FillAllShards("/data");
+}
+
+TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
+  StartCluster({.node_count = 3});
+  StopNodes({2});
+  for (int count = 0; count < 2; ++count) cluster_->AddNode();
+  simulator_.RunFor(40s);
+  FillDirectoryOnShard("/before", 4);
+  const EntryId lost_entry_id = GetEntryId("/before/files/0");
+  const NodeId max_lost_node_id = std::max(GetId(3), GetId(4));
+  StopNodes({0, 1, 3, 4});
+  StartNodes({2});
+  RecoverAll();
+
+  for (int count = 0; count < 3; ++count) cluster_->AddNode();
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  for (const size_t index : {5, 6, 7}) EXPECT_GT(GetId(index), max_lost_node_id);
+  FillDirectoryOnShard("/after", 4);
+  EXPECT_GT(GetEntryId("/after/files/0"), lost_entry_id);
+
+  StartNodes({3, 4});
+  expected_exit_count_ = 2;
+  ASSERT_EQ(cluster_->GetFatalErrors().size(), expected_exit_count_);
+  StartNodes({3, 4});
+  ASSERT_TRUE(cluster_->WaitUntilSettled());
+  ExpectFilledDirectory("/after/files");
+}
+
+TEST_P(RecoveryMembershipTest, RemovedNodesThatReturnHandOverTheirShard) {
+  StartCluster({.node_count = 7});
+  const pb::GroupStatus shard = FindShardApartFromController();
+  FillDirectoryOnShard("/data", shard.id());
+  StopAndRemoveVoters(shard);
+  StartNodes(GetVoterIndexes(shard));
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  EXPECT_THAT(*recovery::ReformGroups(recovery, {shard.id()}, /*allows_empty=*/true), IsEmpty());
+  ASSERT_TRUE(cluster_->WaitForStatus(
+      [](const pb::StatusReply& status) { return status.settled() && status.nodes_size() == 4; }));
+  StopNodes(GetVoterIndexes(shard));
+  ReplaceClient();
+  ExpectFilledDirectory("/data/files");
+}
+
+TEST_P(RecoveryMembershipTest, RemovedNodeCanBeTheSurvivor) {
+  StartCluster({.node_count = 7});
+  const pb::GroupStatus shard = FindShardApartFromController();
+  FillDirectoryOnShard("/data", shard.id());
+  StopAndRemoveVoters(shard);
+  StartNodes({GetVoterIndexes(shard)[0]});
+  RecoverAll(/*allows_empty=*/true);
+  ExpectFilledDirectory("/data/files");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryMembershipTest, GetTestSeeds());
+
+}  // namespace
+}  // namespace ridgeway::simulation
