@@ -4,7 +4,8 @@
 #include "base/errors.h"
 #include "base/path.h"
 #include "cli/concurrent_calls.h"
-#include "client/control.h"
+#include "cli/output.h"
+#include "protocol/quota_messages.h"
 
 namespace ridgeway {
 namespace {
@@ -21,6 +22,21 @@ Result<pb::CutReply> ReadQuotaPage(ClusterCut& cut, ClusterCut::Shard& shard,
     if (page.ok()) return page;
   }
   return ClusterCut::MakeUnreadableError(shard);
+}
+
+void ReportDifference(const pb::Quota& backup_quota, const QuotaLimits& limits) {
+  const QuotaLimits backup_limits = ToQuota(backup_quota).limits;
+  if (backup_limits.entry_count == limits.entry_count &&
+      backup_limits.size_bytes == limits.size_bytes) {
+    return;
+  }
+  const auto format_limit = [](std::optional<uint64_t> limit) {
+    return limit ? fmt::to_string(*limit) : "any number of";
+  };
+  PrintMessage(
+      fmt::format("warning: {} keeps its quota; that of the backup allows {} entries and {} bytes",
+                  QuoteText(backup_quota.path()), format_limit(backup_limits.entry_count),
+                  format_limit(backup_limits.size_bytes)));
 }
 
 }  // namespace
@@ -42,18 +58,33 @@ Status WriteQuotas(ClusterCut& cut, BackupWriter& writer) {
 
 Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
-  const auto set_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
-    const pb::Quota& quota = quotas[index];
-    pb::ControlRequest request;
-    request.mutable_quota()->set_path(quota.path());
-    *request.mutable_quota()->mutable_set() = quota.limits();
-    SendControlRequest(async_client, request, config.timeout,
-                       [&quota, done = std::move(done)](const Result<pb::ControlReply>& reply) {
-                         done(AddContext("set_quota " + QuoteText(quota.path()), reply.status()));
-                       });
+  std::vector<const pb::Quota*> missing_quotas;
+  const auto compare_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+    const pb::Quota* quota = &quotas[index];
+    async_client.GetQuota(quota->path(), [&missing_quotas, quota, done = std::move(done)](
+                                             const Result<std::optional<Quota>>& result) {
+      if (!result.ok()) return done(result.status());
+      if (const std::optional<Quota>& existing_quota = *result) {
+        ReportDifference(*quota, existing_quota->limits);
+      } else {
+        missing_quotas.push_back(quota);
+      }
+      done(Status());
+    });
   };
-  return RunConcurrentCalls(*client, quotas.size(), set_quota);
+  Status comparison = RunConcurrentCalls(*client, quotas.size(), compare_quota);
+  const auto set_quota = [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+    const pb::Quota& quota = *missing_quotas[index];
+    async_client.SetQuota(
+        quota.path(), ToQuota(quota).limits,
+        [done = std::move(done)](const Result<Quota>& result) { done(result.status()); });
+  };
+  RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(*client, missing_quotas.size(), set_quota));
+  if (!missing_quotas.empty()) {
+    PrintMessage(fmt::format("set the quotas of {} directories as in the backup, such as {}",
+                             missing_quotas.size(), QuoteText(missing_quotas.front()->path())));
+  }
+  return comparison;
 }
 
 }  // namespace ridgeway

@@ -11,6 +11,7 @@ namespace ridgeway {
 Status WriteQuotas(ClusterCut& cut, BackupWriter& writer);
 
 // Call this after the entries are created, since a quota may have been exceeded at the backup.
+// Keeps each quota that exists, with a warning if it differs.
 Status RestoreQuotas(Session& session, const std::vector<pb::Quota>& quotas);
 
 }  // namespace ridgeway

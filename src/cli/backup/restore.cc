@@ -6,11 +6,10 @@
 #include "cli/backup/cluster_metadata.h"
 #include "cli/backup/restore_source.h"
 #include "cli/backup/restored_locations.h"
-#include "cli/concurrent_calls.h"
+#include "cli/backup/trash_staging.h"
 #include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
-#include "client/trash.h"
 
 namespace ridgeway {
 namespace {
@@ -21,27 +20,38 @@ Result<RestoreScope> ParseScope(const RestoreRequest& request) {
   RIDGEWAY_ASSIGN_OR_RETURN(
       destination, NormalizePath(request.destination.value_or(std::string(GetOriginalPath(path)))));
   if (IsTrashPath(destination)) return MakeArgumentError("--to must not be in the trash");
-  return RestoreScope{.path = path, .destination = destination};
+  return RestoreScope{
+      .path = path,
+      .destination = destination,
+      .requires_directory = HasDirectorySuffix(*request.path) ||
+                            HasDirectorySuffix(request.destination.value_or(*request.path))};
 }
 
 // Reads the whole file. `locations` may be null.
-Result<EntryCounts> VerifyBackup(const BackupReader& backup, const RestoreScope& scope,
+Result<EntryCounts> VerifyBackup(RestoreSource& source, const RestoreScope& scope,
                                  RestoredLocations* locations) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
-  ProgressBar progress("verify", source->size_bytes());
+  ProgressBar progress("verify", source.size_bytes());
   const std::string& staging_path = scope.trash_staging_path;
   EntryCounts counts;
   while (true) {
-    RIDGEWAY_ASSIGN_OR_RETURN(record, source->ReadRecord());
+    RIDGEWAY_ASSIGN_OR_RETURN(record, source.ReadRecord());
     if (!record) break;
+    if (scope.requires_directory && record->type == EntryType::kFile &&
+        record->path == scope.destination) {
+      return Status(
+          ErrorCode::kNotDirectory,
+          fmt::format("{} is a file in the backup, but --path or --to ends in a slash; --to "
+                      "is the file's new path, not a directory to restore it into",
+                      QuoteText(scope.path)));
+    }
     counts.AddEntry(record->type,
                     !staging_path.empty() && HasPathPrefix(record->path, staging_path));
     if (locations != nullptr) locations->AddFile(*record);
     progress.AddEntries(1);
-    progress.SetCompletedBytes(source->consumed_bytes());
+    progress.SetCompletedBytes(source.consumed_bytes());
   }
   if (IsRootPath(scope.path) || counts.file_count + counts.directory_count > 0) return counts;
-  const std::string& trashed_path = source->trashed_scope_path();
+  const std::string& trashed_path = source.trashed_scope_path();
   return Status(ErrorCode::kNotFound,
                 fmt::format("the backup has no entry {}{}", QuoteText(scope.path),
                             trashed_path.empty()
@@ -71,12 +81,8 @@ std::string GetTrashStagingPath(const pb::BackupMetadata& metadata) {
   return fmt::format("/.ridgeway-restored-trash-{:016x}", metadata.cluster_id());
 }
 
-// The backup's own cluster has restored or purged the trees that its trash now lacks.
-Status IncludeTrash(Session& session, const pb::BackupMetadata& metadata, RestoreScope& scope) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-  if (status.cluster_id() == metadata.cluster_id()) return Status();
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  RIDGEWAY_ASSIGN_OR_RETURN(trees, client->ListTrash());
+Status IncludeTrash(Client& client, const pb::BackupMetadata& metadata, RestoreScope& scope) {
+  RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
   for (const TrashedTree& tree : trees)
     scope.completed_trees.emplace(tree.path, tree.removed_at_ns);
   scope.trash_staging_path = GetTrashStagingPath(metadata);
@@ -84,11 +90,13 @@ Status IncludeTrash(Session& session, const pb::BackupMetadata& metadata, Restor
 }
 
 // Without the garbage queue, a location may have two owners, and the trash is not in the way.
-Status ReportTrashedCopy(Client& client, const RestoreScope& scope) {
+Status ReportTrashedCopy(Client& client, const RestoreScope& scope,
+                         const TrashedTreeKeys& trees_of_backup) {
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
+  const std::string_view path = GetOriginalPath(scope.path);
   const auto copy = std::ranges::find_if(trees, [&](const TrashedTree& tree) {
-    return (HasPathPrefix(tree.path, scope.path) || HasPathPrefix(scope.path, tree.path)) &&
-           !scope.completed_trees.contains({tree.path, tree.removed_at_ns});
+    return (HasPathPrefix(tree.path, path) || HasPathPrefix(path, tree.path)) &&
+           !trees_of_backup.contains({tree.path, tree.removed_at_ns});
   });
   if (copy == trees.end()) return Status();
   PrintMessage(
@@ -98,29 +106,6 @@ Status ReportTrashedCopy(Client& client, const RestoreScope& scope) {
   return Status();
 }
 
-// Verifies the backup, and makes sure that no collector frees the data of a restored file.
-Result<EntryCounts> ClaimLocations(Session& session, const BackupReader& backup,
-                                   const pb::BackupMetadata& metadata, const RestoreScope& scope,
-                                   bool accepts_freed_data, RestoredLocations& locations) {
-  RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable(session, metadata, accepts_freed_data));
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  // A disabled queue still delivers its backlog.
-  const bool may_deliver = std::ranges::any_of(queues, [](const pb::GarbageReply& queue) {
-    return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
-           queue.has_unqueued_trees();
-  });
-  RIDGEWAY_ASSIGN_OR_RETURN(counts,
-                            VerifyBackup(backup, scope, may_deliver ? &locations : nullptr));
-  locations.Sort();
-  RIDGEWAY_RETURN_IF_ERROR(may_deliver ? locations.ObserveNamespace(session)
-                                       : ReportTrashedCopy(*client, scope));
-  RIDGEWAY_RETURN_IF_ERROR(CancelQueuedLocations(
-      session, metadata, [&](const Location& location) { return locations.IsRestored(location); },
-      accepts_freed_data));
-  return counts;
-}
-
 Status RecordRestoreEvent(Session& session, std::string_view file_path, const RestoreScope& scope) {
   pb::ControlRequest request;
   request.set_record_restore(
@@ -128,29 +113,73 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
-Status MoveStagedTreesToTrash(Client& client, const std::string& staging_path,
-                              const std::vector<TrashedTree>& trees) {
-  RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(
-      client, trees.size(), [&](AsyncClient& async_client, size_t index, StatusCallback done) {
-        RecreateTrashedTree(async_client, JoinPath(staging_path, trees[index].id), trees[index],
-                            std::move(done));
-      }));
-  const Status status = client.Rmdir(staging_path);
-  return status.code() == ErrorCode::kNotFound ? Status() : status;
-}
-
-Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
-                     const RestoredLocations& locations, const ImportOptions& options) {
-  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
+Status CreateEntries(Session& session, RestoreSource& source, TrashStaging& trash,
+                     RestoredLocations& locations, ImportOptions options) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
-  MissingEntrySource missing_entries(*source, locations);
+  options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
+    const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
+    if (exists || code == ErrorCode::kOutcomeUnknown) locations.MarkCreated(record);
+    if (!exists) trash.AddMissingFile(record.path);
+  };
+  RIDGEWAY_RETURN_IF_ERROR(trash.SpreadOverShards(session));
+  MissingEntrySource missing_entries(source, locations);
   RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
-  RIDGEWAY_RETURN_IF_ERROR(summary.status);
-  RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, source->GetQuotas()));
-  if (scope.trash_staging_path.empty()) return Status();
+  if (summary.has_stopped_early) return summary.status;
+  if (Status status = RestoreQuotas(session, source.GetQuotas()); !status.ok()) {
+    // --keep-going has reported the file that is in the way of a quota's directory.
+    if (summary.status.ok() || status.code() != ErrorCode::kNotDirectory) return status;
+    PrintMessage(status.ToString());
+  }
+  RIDGEWAY_RETURN_IF_ERROR(trash.MoveTreesToTrash(session));
+  return summary.status;
+}
+
+Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
+                                     const pb::BackupMetadata& metadata,
+                                     const RestoreRequest& request, RestoreScope scope) {
+  const bool is_whole_backup = !request.path;
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  return MoveStagedTreesToTrash(*client, scope.trash_staging_path, source->GetStagedTrees());
+  if (!request.merge) RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, session.GetClusterStatus());
+  const bool is_same_cluster = cluster.cluster_id() == metadata.cluster_id();
+  // The backup's own cluster has restored or purged the trees that its trash now lacks.
+  if (is_whole_backup && !is_same_cluster) {
+    RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(*client, metadata, scope));
+  }
+  const RestoreGuard guard(session, metadata, is_same_cluster, request.accepts_freed_data);
+  RIDGEWAY_RETURN_IF_ERROR(guard.CheckBackupIsRestorable());
+  RIDGEWAY_ASSIGN_OR_RETURN(may_deliver, guard.MayDeliver(/*restores_settings=*/is_whole_backup));
+
+  RestoredLocations locations;
+  RIDGEWAY_ASSIGN_OR_RETURN(verified_source, RestoreSource::Open(backup, scope));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      counts, VerifyBackup(*verified_source, scope, may_deliver ? &locations : nullptr));
+  locations.Sort();
+  if (Status status = locations.CheckOwnersAreUnique(); !status.ok()) {
+    // If the backup's cluster ran its queue over both files, the restore adds no risk to that.
+    if (!request.accepts_freed_data || !metadata.garbage().settings().enabled()) return status;
+    PrintMessage("warning: " + status.message());
+  }
+  RIDGEWAY_RETURN_IF_ERROR(
+      may_deliver ? locations.ObserveNamespace(session)
+                  : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
+
+  const auto restore_entries = [&]() -> Status {
+    RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
+    if (is_whole_backup) {
+      RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
+      RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
+    }
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
+    TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees());
+    return AddContext("the restore is incomplete",
+                      CreateEntries(session, *source, trash, locations, request.import));
+  };
+  RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
+      scope.path, [&](const Location& location) { return locations.IsRestored(location); },
+      restore_entries, [&](const Location& location) { return locations.IsCreated(location); }));
+  return counts;
 }
 
 }  // namespace
@@ -169,26 +198,10 @@ Result<EntryCounts> RestoreBackup(Session& session, const BackupReader& backup,
     PrintMessage(fmt::format("warning: the backup lacks the entries of shards {}",
                              fmt::join(metadata.skipped_shards(), ", ")));
   }
-  if (request.verify_only) {
-    if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
-    return VerifyBackup(backup, scope, nullptr);
-  }
-
-  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  if (!request.merge) RIDGEWAY_RETURN_IF_ERROR(CheckDestinationIsEmpty(*client, scope.destination));
-  if (is_whole_backup) RIDGEWAY_RETURN_IF_ERROR(IncludeTrash(session, metadata, scope));
-  RestoredLocations locations;
-  RIDGEWAY_ASSIGN_OR_RETURN(counts, ClaimLocations(session, backup, metadata, scope,
-                                                   request.accepts_freed_data, locations));
-  RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
-  if (is_whole_backup) {
-    RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
-    RIDGEWAY_RETURN_IF_ERROR(RestoreGarbageSettings(session, metadata));
-  }
-  RIDGEWAY_RETURN_IF_ERROR(
-      AddContext("the restore is incomplete",
-                 CreateEntries(session, backup, scope, locations, request.import)));
-  return counts;
+  if (!request.verify_only) return VerifyAndRestore(session, backup, metadata, request, scope);
+  if (is_whole_backup) scope.trash_staging_path = GetTrashStagingPath(metadata);
+  RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
+  return VerifyBackup(*source, scope, nullptr);
 }
 
 }  // namespace ridgeway

@@ -45,6 +45,7 @@ bool RestoreSource::TranslateTrashPath(EntryRecord& record) {
     tree.removed_by = parsed->GetCredential();
     tree.trash_path = record.path;
     if (scope_.completed_trees.contains({tree.path, tree.removed_at_ns})) {
+      skipped_trees_.emplace(tree.path, tree.removed_at_ns);
       trees_.erase(found);
       return false;
     }

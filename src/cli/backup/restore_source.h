@@ -11,15 +11,19 @@
 
 namespace ridgeway {
 
+// The former path and the removal time of each tree, which a restore keeps.
+using TrashedTreeKeys = std::set<std::pair<std::string, int64_t>>;
+
 // Which entries of a backup a restore creates, and where.
 struct RestoreScope {
   std::string path = "/";  // In the backup. The trash is not below "/".
   std::string destination = "/";
+  bool requires_directory = false;  // One of the two was given with a trailing slash.
 
   // If not empty, each tree of the backup's trash is created below this directory, under its id.
   std::string trash_staging_path;
-  // The former path and the removal time of the trees that an earlier attempt has completed.
-  std::set<std::pair<std::string, int64_t>> completed_trees;
+  // The trees in the cluster's trash. An earlier attempt has completed those that the backup has.
+  TrashedTreeKeys completed_trees;
 };
 
 // The records of a backup that are in a RestoreScope, with the paths that they get.
@@ -41,6 +45,9 @@ class RestoreSource final : public RecordSource {
   // The trees below `trash_staging_path`, as far as the records have been read.
   std::vector<TrashedTree> GetStagedTrees() const;
 
+  // Those of RestoreScope::completed_trees that the records have had so far.
+  const TrashedTreeKeys& skipped_trees() const { return skipped_trees_; }
+
   // The quotas in the scope, with the paths that they get. Requires that all records were read.
   std::vector<pb::Quota> GetQuotas();
 
@@ -58,6 +65,7 @@ class RestoreSource final : public RecordSource {
   const std::unique_ptr<BackupReader> reader_;
   const RestoreScope& scope_;
   std::map<TrashId, TrashedTree> trees_;
+  TrashedTreeKeys skipped_trees_;
   std::string trashed_scope_path_;
 };
 

@@ -46,6 +46,38 @@ void RestoredLocations::AddFile(const EntryRecord& record) {
 void RestoredLocations::Sort() {
   std::ranges::sort(owners_);
   std::ranges::sort(path_hashes_);
+  is_created_ = std::vector<std::atomic<bool>>(path_hashes_.size());
+}
+
+Status RestoredLocations::CheckOwnersAreUnique() const {
+  const auto owner = std::ranges::adjacent_find(owners_, [](const Owner& left, const Owner& right) {
+    return left.object == right.object && left.server == right.server &&
+           left.path_hash != right.path_hash;
+  });
+  if (owner == owners_.end()) return Status();
+  return Status(
+      ErrorCode::kExists,
+      fmt::format(
+          "two files of the backup or its trash have the location {}:{}, so the garbage queue "
+          "would free it while a file still has it; restore one of them with --path, or "
+          "both after 'ridgeway garbage disable', once the queue is empty",
+          owner->server, owner->object));
+}
+
+size_t RestoredLocations::FindFileIndex(uint64_t path_hash) const {
+  const auto position = std::ranges::lower_bound(path_hashes_, path_hash);
+  const bool is_found = position != path_hashes_.end() && *position == path_hash;
+  return is_found ? position - path_hashes_.begin() : path_hashes_.size();
+}
+
+void RestoredLocations::MarkCreated(const EntryRecord& record) {
+  const size_t index = FindFileIndex(HashPath(record.path));
+  if (index < is_created_.size()) is_created_[index] = true;
+}
+
+bool RestoredLocations::IsCreated(const Location& location) const {
+  return HasOwner(location,
+                  [&](uint64_t path_hash) { return is_created_[FindFileIndex(path_hash)].load(); });
 }
 
 bool RestoredLocations::HasOwner(const Location& location,

@@ -3,20 +3,25 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <deque>
+#include <vector>
 
 #include "cli/session.h"
 #include "cli/transfer/record_source.h"
 
 namespace ridgeway {
 
-// The files with locations that a restore may create, at 8 bytes each and 24 for each location.
+// The files with locations that a restore may create, at 9 bytes each and 24 for each location.
 class RestoredLocations {
  public:
   void AddFile(const EntryRecord& record);
 
   // Call it after the last AddFile, and before the methods below.
   void Sort();
+
+  // Fails with exists if two of the files share a location.
+  Status CheckOwnersAreUnique() const;
 
   // Calls ObserveEntry for each entry of a cut of the whole namespace.
   Status ObserveNamespace(Session& session);
@@ -27,6 +32,12 @@ class RestoredLocations {
 
   // Returns true if a file whose path was not observed has `location`.
   bool IsRestored(const Location& location) const;
+
+  // Notes that the file may exist now. Thread-safe.
+  void MarkCreated(const EntryRecord& record);
+
+  // Returns true if a file that MarkCreated has noted has `location`.
+  bool IsCreated(const Location& location) const;
 
   // Returns false if the file was observed as `record` describes it, and fails with exists if
   // anything else was at its path. Creating it after a concurrent delete or rename would give it
@@ -45,9 +56,13 @@ class RestoredLocations {
   // Returns true if `matches` accepts the path hash of a file that has `location`.
   bool HasOwner(const Location& location, absl::FunctionRef<bool(uint64_t)> matches) const;
 
+  // Returns the size of `path_hashes_` if that lacks `path_hash`.
+  size_t FindFileIndex(uint64_t path_hash) const;
+
   // A vector would need three times the memory while it grows.
   std::deque<Owner> owners_;
   std::deque<uint64_t> path_hashes_;
+  std::vector<std::atomic<bool>> is_created_;  // By index in `path_hashes_`.
   absl::flat_hash_map<uint64_t, uint64_t> observed_attribute_hashes_;  // By path hash.
 };
 

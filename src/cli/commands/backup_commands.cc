@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/check.h"
 #include "base/path.h"
@@ -11,7 +12,7 @@
 #include "cli/backup/restore.h"
 #include "cli/commands/commands.h"
 #include "cli/cut/cut_walker.h"
-#include "cli/garbage/restore_guard.h"
+#include "cli/garbage/freed_data_check.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/wait.h"
@@ -57,6 +58,31 @@ Result<std::unique_ptr<ClusterCut>> BeginBackupCut(Session& session, bool skips_
                                 "; --skip-unavailable leaves out the shards that do not serve");
 }
 
+// Sets `positions` to the state of the garbage queues before the cut, with every shard of the cut.
+Result<std::unique_ptr<ClusterCut>> BeginCutAfterPositions(Session& session, bool skips_unavailable,
+                                                           pb::GarbagePositions& positions) {
+  constexpr int kMaxAttemptCount = 10;
+  RIDGEWAY_ASSIGN_OR_RETURN(first_queues, PollGarbageQueues(session));
+  positions = MakeGarbagePositions(first_queues);
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, skips_unavailable));
+    std::set<ShardId> skipped_shards;
+    // A backup without a time is better than none. A restore treats its age as unknown.
+    bool is_complete = positions.wall_time_us() != 0 || attempt_count >= kMaxAttemptCount / 2;
+    for (const ClusterCut::Shard& shard : cut->shards()) {
+      if (shard.is_skipped) skipped_shards.insert(shard.id);
+      is_complete &= shard.is_skipped || positions.next_sequences().contains(shard.id);
+    }
+    if (is_complete) return std::move(cut);
+    cut.reset();
+    // The nodes compare their clocks once a second.
+    if (attempt_count > 0) std::this_thread::sleep_for(1s);
+    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session, skipped_shards));
+    positions = MakeGarbagePositions(queues);
+  }
+  return Status(ErrorCode::kUnavailable, "not every shard reports its garbage queue");
+}
+
 Status WalkAvailableShards(ClusterCut& cut, const pb::BackupMetadata& metadata, CutVisitor visit) {
   if (metadata.skipped_shards().empty()) return WalkCut(cut, visit);
   RIDGEWAY_ASSIGN_OR_RETURN(incomplete_paths, WalkPartialCut(cut, visit));
@@ -83,8 +109,9 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
   if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
   RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
   ProgressBar progress("backup", 0);
-  RIDGEWAY_ASSIGN_OR_RETURN(garbage_positions, CollectGarbagePositions(session));
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, BeginBackupCut(session, arguments.skips_unavailable));
+  pb::GarbagePositions garbage_positions;
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      cut, BeginCutAfterPositions(session, arguments.skips_unavailable, garbage_positions));
   RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
   RIDGEWAY_RETURN_IF_ERROR(CheckNoShardIsDropped(arguments.file_path, metadata));
   *metadata.mutable_garbage() = std::move(garbage_positions);

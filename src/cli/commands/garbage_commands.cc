@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "cli/commands/commands.h"
 #include "cli/garbage/garbage_control.h"
+#include "cli/garbage/restore_guard.h"
 #include "cli/output.h"
 #include "protocol/garbage_messages.h"
 
@@ -81,7 +82,7 @@ Status RunDisable(Session& session, const GarbageArguments& arguments) {
 }
 
 Status RunResume(Session& session, const GarbageArguments& arguments) {
-  RIDGEWAY_RETURN_IF_ERROR(ResumeGarbageDelivery(session, arguments.reason));
+  RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session, arguments.reason));
   return RunStatus(session, arguments);
 }
 

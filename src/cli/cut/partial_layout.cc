@@ -50,6 +50,10 @@ Result<PartialLayout> ReadPartialLayout(ClusterCut& cut) {
   std::map<EntryId, FragmentMap> fragments;
   RIDGEWAY_ASSIGN_OR_RETURN(audits, ReadAudits(cut));
   for (const auto& [shard, audit] : audits) {
+    // A cut waits for every transaction except those of a skipped coordinator, which may have
+    // committed and acknowledged them.
+    layout.incomplete_paths.insert(audit.undecided_directories().begin(),
+                                   audit.undecided_directories().end());
     for (const pb::Partition& partition : audit.space().partitions()) {
       const pb::Route& route = partition.route();
       AddPartition(route, layout);

@@ -16,7 +16,8 @@ struct PartialLayout {
   std::set<EntryId> boundary_ids;
   // The prefixes and their ancestors, without the roots, which have no entry.
   std::set<std::string> ancestor_paths;
-  // The known boundaries of which a skipped shard has some or all children.
+  // The known boundaries of which a skipped shard has some or all children, and the directories
+  // that a transaction of a skipped shard may have changed.
   std::set<std::string> incomplete_paths;
 };
 

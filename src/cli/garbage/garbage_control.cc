@@ -74,10 +74,10 @@ std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page,
   return live_ranges;
 }
 
-Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, uint64_t end,
+Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t end,
                                LocationPredicate is_live) {
   uint64_t cancelled_count = 0;
-  while (first < end) {
+  for (uint64_t first = 0; first < end;) {
     pb::GarbageRequest request;
     request.set_shard(shard);
     request.set_list_from(first);
@@ -116,15 +116,19 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies) {
   return newest;
 }
 
-// A shard that is added later gets the settings with its first partition.
 Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  pb::GarbageRequest request;
-  pb::GarbageSettings& settings = *request.mutable_command()->mutable_configure();
-  settings = GetNewestSettings(queues);
+  pb::GarbageSettings settings = GetNewestSettings(queues);
   settings.set_version(settings.version() + 1);
   settings.set_enabled(enabled);
   settings.set_delay_s(delay_s.value_or(settings.delay_s()));
+  return ReplaceGarbageSettings(session, settings);
+}
+
+// A shard that is added later gets the settings with its first partition.
+Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings) {
+  pb::GarbageRequest request;
+  *request.mutable_command()->mutable_configure() = settings;
   const Result<GarbageReplies> replies = SendUntilAnswered(session, request);
   RIDGEWAY_RETURN_IF_ERROR(
       AddContext("some shards may lack the new settings, so repeat the command", replies.status()));
@@ -154,24 +158,38 @@ Status ResumeGarbageDelivery(Session& session, std::string_view reason,
       SendUntilAnswered(session, request, skipped_shards).status());
 }
 
-Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
-                                     const pb::GarbagePositions& start,
-                                     const std::set<ShardId>& skipped_shards) {
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session, skipped_shards));
-  uint64_t cancelled_count = 0;
+Result<QueueEnds> WaitForQueueEnds(Session& session) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+  QueueEnds ends;
   for (const pb::GarbageReply& queue : queues) {
     RIDGEWAY_ASSIGN_OR_RETURN(end, WaitForRemovedTrees(session, queue));
-    RIDGEWAY_ASSIGN_OR_RETURN(
-        count, CancelOnShard(session, queue.shard(), GetStartSequence(start, queue.shard()), end,
-                             is_live));
+    ends[queue.shard()] = end;
+  }
+  return ends;
+}
+
+Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
+                            absl::FunctionRef<void(const Location&)> visit) {
+  const auto visit_and_keep = [&](const Location& location) {
+    visit(location);
+    return false;
+  };
+  return CancelLiveLocations(session, visit_and_keep, ends).status();
+}
+
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
+                                     const QueueEnds& ends) {
+  uint64_t cancelled_count = 0;
+  for (const auto& [shard, end] : ends) {
+    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, end, is_live));
     cancelled_count += count;
   }
   return cancelled_count;
 }
 
-uint64_t GetStartSequence(const pb::GarbagePositions& positions, ShardId shard) {
-  const auto position = positions.next_sequences().find(shard);
-  return position == positions.next_sequences().end() ? 0 : position->second;
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live) {
+  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
+  return CancelLiveLocations(session, is_live, ends);
 }
 
 }  // namespace ridgeway

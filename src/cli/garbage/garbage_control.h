@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,7 @@
 namespace ridgeway {
 
 using GarbageReplies = std::vector<pb::GarbageReply>;
+using QueueEnds = std::map<ShardId, uint64_t>;
 using LocationPredicate = absl::FunctionRef<bool(const Location&)>;
 
 // Asks each shard once. The reply of a shard that does not answer has an error.
@@ -29,19 +31,27 @@ pb::GarbageSettings GetNewestSettings(const GarbageReplies& replies);
 // Without `delay_s`, the delay stays as it is.
 Status ConfigureGarbageQueues(Session& session, bool enabled, std::optional<uint64_t> delay_s);
 
+// `settings` must have a higher version than the present ones.
+Status ReplaceGarbageSettings(Session& session, const pb::GarbageSettings& settings);
+
 // A shard delivers nothing while it has any reason. It keeps its reasons across restarts.
 Status SuspendGarbageDelivery(Session& session, std::string_view reason,
                               const std::set<ShardId>& skipped_shards = {});
 Status ResumeGarbageDelivery(Session& session, std::string_view reason,
                              const std::set<ShardId>& skipped_shards = {});
 
-// Waits until the removed trees have queued their locations, and removes those that `is_live`
-// accepts, from the sequences in `start` on. Returns their number. Suspend the delivery first.
-Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
-                                     const pb::GarbagePositions& start = {},
-                                     const std::set<ShardId>& skipped_shards = {});
+// Waits until the removed trees have queued their locations, and returns each next sequence.
+Result<QueueEnds> WaitForQueueEnds(Session& session);
 
-// Returns 0 for a shard that `positions` lacks.
-uint64_t GetStartSequence(const pb::GarbagePositions& positions, ShardId shard);
+Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
+                            absl::FunctionRef<void(const Location&)> visit);
+
+// Removes the locations before `ends` that `is_live` accepts, and returns their number. Suspend the
+// delivery first.
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
+                                     const QueueEnds& ends);
+
+// The same, with the result of WaitForQueueEnds.
+Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live);
 
 }  // namespace ridgeway

@@ -1,102 +1,158 @@
 #include "cli/garbage/restore_guard.h"
 
-#include <absl/time/clock.h>
-
+#include <algorithm>
 #include <random>
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/name_hash.h"
+#include "cli/garbage/freed_data_check.h"
+#include "cli/garbage/live_locations.h"
+#include "cli/interrupt.h"
 #include "cli/output.h"
+#include "cli/wait.h"
 
 namespace ridgeway {
 namespace {
 
-Status MakeRefusal(std::string_view cause) {
-  return MakeArgumentError(
-      "{}, so the data of the backup's deleted files may have been freed; use a newer backup, or "
-      "pass --accept-freed-data and verify the data of the restored files",
-      cause);
-}
+constexpr std::string_view kReasonPrefix = "restore-";
+constexpr Duration kClusterTimeTimeout = 10s;
 
-// The positions of another cluster say nothing about this one's queues.
-Result<pb::GarbagePositions> GetLocalPositions(Session& session,
-                                               const pb::BackupMetadata& metadata) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-  return status.cluster_id() == metadata.cluster_id() ? metadata.garbage() : pb::GarbagePositions();
-}
-
-// Needs no clock: a file of the backup releases its locations after the backup's position.
-Status CheckNothingWasDelivered(const GarbageReplies& queues,
-                                const pb::GarbagePositions& positions) {
+Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
+                                const QueueEnds& ends) {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
   for (const pb::GarbageReply& queue : queues) {
-    if (queue.header().deliverable_end() <= GetStartSequence(positions, queue.shard())) continue;
-    return MakeRefusal(
-        fmt::format("shard {} has delivered garbage that is newer than the backup", queue.shard()));
+    if (!ends.contains(queue.shard()) ||
+        std::ranges::count(queue.header().suspensions(), reason) > 0)
+      continue;
+    return Status(ErrorCode::kOutcomeUnknown,
+                  fmt::format("another command ended the suspension {} on shard {} during this "
+                              "restore; verify the data of the restored files",
+                              reason, queue.shard()));
   }
   return {};
 }
 
-// The only check for a cluster that is lost.
-Status CheckAge(const pb::GarbagePositions& positions, const pb::GarbageSettings& settings) {
-  const absl::Duration age = absl::Now() - absl::FromUnixMicros(positions.wall_time_us());
-  if (!settings.enabled() || positions.wall_time_us() == 0 ||
-      age < absl::Seconds(settings.delay_s()))
-    return {};
-  return MakeRefusal(
-      fmt::format("the backup is {:.0f} s old, and the delay of the garbage queue is {} s",
-                  absl::ToDoubleSeconds(age), settings.delay_s()));
-}
-
 }  // namespace
 
-Result<pb::GarbagePositions> CollectGarbagePositions(Session& session) {
-  pb::GarbagePositions positions;
-  positions.set_wall_time_us(absl::ToUnixMicros(absl::Now()));
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, PollGarbageQueues(session));
-  *positions.mutable_settings() = GetNewestSettings(queues);
-  for (const pb::GarbageReply& queue : queues) {
-    (*positions.mutable_next_sequences())[queue.shard()] = queue.header().next_sequence();
-  }
-  return positions;
-}
-
-Status CheckBackupIsRestorable(Session& session, const pb::BackupMetadata& metadata,
-                               bool accepts_freed_data) {
-  if (accepts_freed_data) return {};
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  RIDGEWAY_ASSIGN_OR_RETURN(positions, GetLocalPositions(session, metadata));
-  const bool is_same_cluster = positions.wall_time_us() != 0;
-  RIDGEWAY_RETURN_IF_ERROR(CheckAge(metadata.garbage(), is_same_cluster
-                                                            ? GetNewestSettings(queues)
-                                                            : metadata.garbage().settings()));
-  return CheckNothingWasDelivered(queues, positions);
-}
-
-Status CancelQueuedLocations(Session& session, const pb::BackupMetadata& metadata,
-                             LocationPredicate is_restored, bool accepts_freed_data) {
-  RIDGEWAY_ASSIGN_OR_RETURN(initial_queues, DescribeGarbageQueues(session));
-  if (GetNewestSettings(initial_queues).version() == 0) return {};
-  RIDGEWAY_ASSIGN_OR_RETURN(positions, GetLocalPositions(session, metadata));
-  // Concurrent restores must not end each other's suspension.
-  const std::string reason = fmt::format("restore-{:08x}", std::random_device()());
-  Status status = [&]() -> Status {
-    RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session, reason));
-    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-    if (!accepts_freed_data) RIDGEWAY_RETURN_IF_ERROR(CheckNothingWasDelivered(queues, positions));
-    return CancelLiveLocations(session, is_restored, positions).status();
-  }();
-  const Status resumption = ResumeGarbageDelivery(session, reason);
-  if (!resumption.ok()) PrintMessage("warning: " + resumption.message());
+Status RestoreGuard::CheckBackupIsRestorable() const {
+  if (accepts_freed_data_) return {};
+  Status status;
+  const auto is_decided = [&] {
+    const Result<GarbageReplies> queues = DescribeGarbageQueues(session_);
+    status = queues.ok() ? CheckNoDataWasFreed(metadata_.garbage(), *queues, is_same_cluster_)
+                         : queues.status();
+    return !queues.ok() || status.code() != ErrorCode::kUnavailable;
+  };
+  WaitUntil(is_decided, session_.GetTimeout(kClusterTimeTimeout));
   return status;
 }
 
-Status RestoreGarbageSettings(Session& session, const pb::BackupMetadata& metadata) {
-  const pb::GarbageSettings& settings = metadata.garbage().settings();
-  if (!settings.enabled()) return {};
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
-  if (GetNewestSettings(queues).version() != 0) return {};
-  PrintMessage("enabling the garbage queue, as in the backup; start a collector for this cluster");
-  return ConfigureGarbageQueues(session, /*enabled=*/true, settings.delay_s());
+std::optional<pb::GarbageSettings> RestoreGuard::GetRestoredSettings(
+    pb::GarbageSettings settings) const {
+  const pb::GarbageSettings& backup_settings = metadata_.garbage().settings();
+  if (backup_settings.version() <= settings.inherited_version()) return std::nullopt;
+  if (settings.version() == settings.inherited_version()) {
+    settings = backup_settings;
+  } else if (is_same_cluster_) {
+    return std::nullopt;
+  } else {
+    settings.set_version(std::max(settings.version(), backup_settings.version()) + 1);
+  }
+  if (!is_same_cluster_) {
+    settings.set_inherited_version(backup_settings.version());
+    settings.set_inherited_delay_s(backup_settings.delay_s());
+  }
+  return settings;
+}
+
+Result<bool> RestoreGuard::MayDeliver(bool restores_settings) const {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  const std::optional<pb::GarbageSettings> settings =
+      GetRestoredSettings(GetNewestSettings(queues));
+  if (restores_settings && settings && settings->enabled()) return true;
+  // A disabled queue still delivers its backlog.
+  return std::ranges::any_of(queues, [](const pb::GarbageReply& queue) {
+    return queue.header().settings().enabled() || queue.header().location_count() > 0 ||
+           queue.has_unqueued_trees();
+  });
+}
+
+Status RestoreGuard::RestoreSettings() const {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  const pb::GarbageSettings old_settings = GetNewestSettings(queues);
+  const pb::GarbageSettings settings = GetRestoredSettings(old_settings).value_or(old_settings);
+  if (settings.enabled() && !old_settings.enabled()) {
+    PrintMessage(
+        "enabling the garbage queue, as in the backup; start a collector for this cluster");
+  }
+  // An interrupted attempt may have configured only some shards.
+  return settings.version() == 0 ? Status() : ReplaceGarbageSettings(session_, settings);
+}
+
+Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_prefix,
+                                                       const std::string& reason,
+                                                       LocationPredicate is_restored) const {
+  RIDGEWAY_RETURN_IF_ERROR(SuspendGarbageDelivery(session_, reason));
+  RIDGEWAY_RETURN_IF_ERROR(CheckBackupIsRestorable());
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  std::set<std::string> reasons;
+  for (const pb::GarbageReply& queue : queues) {
+    reasons.insert(queue.header().suspensions().begin(), queue.header().suspensions().end());
+  }
+  for (const std::string& earlier_reason : reasons) {
+    if (earlier_reason == reason || !earlier_reason.starts_with(reason_prefix)) continue;
+    RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session_, earlier_reason));
+  }
+  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session_));
+  bool is_any_queued = false;
+  RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
+      session_, ends, [&](const Location& location) { is_any_queued |= is_restored(location); }));
+  return is_any_queued ? ends : QueueEnds();
+}
+
+Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
+                                 absl::FunctionRef<Status()> create_files,
+                                 LocationPredicate is_created) const {
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  if (GetNewestSettings(queues).version() == 0) return create_files();
+  const std::string reason_prefix =
+      fmt::format("{}{:08x}-", kReasonPrefix, HashName(metadata_.cluster_id(), scope_name));
+  // Concurrent restores each need a suspension.
+  const std::string reason = fmt::format("{}{:08x}", reason_prefix, std::random_device()());
+  const auto resume_delivery = [&] {
+    const Status status = ResumeGarbageDelivery(session_, reason);
+    if (!status.ok()) PrintMessage("warning: " + status.message());
+  };
+  const Result<QueueEnds> ends = SuspendAndSearchQueues(reason_prefix, reason, is_restored);
+  if (!ends.ok() || ends->empty()) {
+    resume_delivery();
+    return ends.ok() ? create_files() : ends.status();
+  }
+
+  const InterruptDeferral interrupt_deferral;
+  Status status = create_files();
+  // A restored file that is deleted meanwhile queues its locations again, beyond `ends`.
+  const Status cancellation = CancelLiveLocations(session_, is_created, *ends).status();
+  if (cancellation.ok()) {
+    if (status.ok()) status = CheckSuspensionHasLasted(session_, reason, *ends);
+    resume_delivery();
+    return status;
+  }
+  if (!status.ok()) PrintMessage(status.ToString());
+  return AddContext(fmt::format("the garbage queue still has locations of restored files, and "
+                                "delivers nothing until 'ridgeway garbage resume {}' removes them",
+                                reason),
+                    cancellation);
+}
+
+Status ResumeAfterInterruption(Session& session, std::string_view reason) {
+  if (reason.starts_with(kReasonPrefix)) {
+    RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(session));
+    PrintMessage(fmt::format("removed {} locations of restored files from the garbage queue",
+                             cancelled_count));
+  }
+  return ResumeGarbageDelivery(session, reason);
 }
 
 }  // namespace ridgeway

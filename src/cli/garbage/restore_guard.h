@@ -1,27 +1,58 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "cli/garbage/garbage_control.h"
 #include "protocol/backup.pb.h"
 
-// Keeps a restore from creating files whose data a garbage collector frees. `accepts_freed_data`
-// turns each refusal into a success.
 namespace ridgeway {
 
-// Call it before the backup's cut. A shard that does not answer gets the position 0.
-Result<pb::GarbagePositions> CollectGarbagePositions(Session& session);
+// Keeps a restore from creating files whose data a garbage collector has freed or will free.
+class RestoreGuard {
+ public:
+  // The session and `metadata` must outlive the guard. `accepts_freed_data` turns each refusal into
+  // a success.
+  RestoreGuard(Session& session, const pb::BackupMetadata& metadata, bool is_same_cluster,
+               bool accepts_freed_data)
+      : session_(session),
+        metadata_(metadata),
+        is_same_cluster_(is_same_cluster),
+        accepts_freed_data_(accepts_freed_data) {}
 
-// Fails with invalid_argument if the backup is older than the delay of the garbage queue, or if a
-// location that was released after it may have been delivered.
-Status CheckBackupIsRestorable(Session& session, const pb::BackupMetadata& metadata,
-                               bool accepts_freed_data);
+  // See CheckNoDataWasFreed.
+  Status CheckBackupIsRestorable() const;
 
-// Suspends the delivery, checks that nothing newer than the backup was delivered, and removes the
-// locations that `is_restored` accepts from the queues. Call it when no live or trashed file has
-// them, and before the files are created.
-Status CancelQueuedLocations(Session& session, const pb::BackupMetadata& metadata,
-                             LocationPredicate is_restored, bool accepts_freed_data);
+  // Returns true if the queues may deliver a location, now or after RestoreSettings.
+  Result<bool> MayDeliver(bool restores_settings) const;
 
-// Gives a cluster whose queue was never configured the settings of the backup.
-Status RestoreGarbageSettings(Session& session, const pb::BackupMetadata& metadata);
+  // Gives a cluster whose queue no administrator has configured the settings of the backup.
+  Status RestoreSettings() const;
+
+  // Runs `create_files` while no location that `is_restored` accepts is delivered. Whether or not
+  // that fails, then removes those that `is_created` accepts from the queues. Call it when no live
+  // or trashed file has a restored location. All attempts of one restore have the same
+  // `scope_name`.
+  Status CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
+                     absl::FunctionRef<Status()> create_files, LocationPredicate is_created) const;
+
+ private:
+  // Returns nothing if a restore keeps `settings`.
+  std::optional<pb::GarbageSettings> GetRestoredSettings(pb::GarbageSettings settings) const;
+
+  // Returns the ends of the queues if they have a restored location, and otherwise no ends.
+  Result<QueueEnds> SuspendAndSearchQueues(std::string_view reason_prefix,
+                                           const std::string& reason,
+                                           LocationPredicate is_restored) const;
+
+  Session& session_;
+  const pb::BackupMetadata& metadata_;
+  const bool is_same_cluster_;
+  const bool accepts_freed_data_;
+};
+
+// Ends a suspension that an interrupted command has left. After a restore, the queues may still
+// have the locations of the files that it created, so this removes them first.
+Status ResumeAfterInterruption(Session& session, std::string_view reason);
 
 }  // namespace ridgeway

@@ -6,7 +6,7 @@
 namespace ridgeway {
 
 std::optional<EntryRecord> ImportTracker::ReadValidRecord(RecordSource& source) {
-  while (!should_stop_) {
+  while (!should_stop()) {
     Result<std::optional<EntryRecord>> result = source.ReadRecord();
     if (result.ok()) return *std::move(result);
     AddFailure(source.record_line_number(), source.failed_line_count(), result.status());
@@ -51,6 +51,7 @@ void ImportTracker::PrintWarnings() const {
 }
 
 Status ImportTracker::GetStatus() const {
+  if (IsInterrupted()) return Status(ErrorCode::kUnavailable, "a signal has interrupted it");
   if (keep_going_ && !first_error_.ok()) {
     return Status(
         first_error_.code(),

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "cli/interrupt.h"
 #include "cli/transfer/record_source.h"
 #include "ridgeway/status.h"
 
@@ -26,8 +27,12 @@ class ImportTracker {
   // The directory of `record` exists with another `mtime_ns`, which cannot be changed.
   void AddUnappliedDirectoryTime(const EntryRecord& record);
 
-  // If true, the cluster accepts no writes: discard the lines that were read.
-  bool should_abort() const { return should_abort_; }
+  // If true, the cluster accepts no writes or the command is interrupted: discard the lines that
+  // were read.
+  bool should_abort() const { return should_abort_ || IsInterrupted(); }
+
+  // If true, some lines may be neither imported nor reported.
+  bool should_stop() const { return should_stop_ || IsInterrupted(); }
 
   // Call both after the threads have ended. The failure with the lowest line number wins.
   Status GetStatus() const;

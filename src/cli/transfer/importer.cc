@@ -84,7 +84,7 @@ void VerifyExistingFiles(Client& client, std::span<const EntryRecord* const> rec
 }
 
 void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
-                 ImportTracker& tracker) {
+                 const ImportOptions& options, ImportTracker& tracker) {
   std::vector<NewFile> files;
   files.reserve(records.size());
   for (const EntryRecord* record : records) {
@@ -94,6 +94,7 @@ void CreateFiles(Client& client, std::span<const EntryRecord* const> records,
   std::vector<const EntryRecord*> existing_records;
   uint64_t created_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {
+    options.on_create_result(*records[index], results[index].code());
     if (results[index].ok()) {
       ++created_count;
     } else if (results[index].code() == ErrorCode::kExists) {
@@ -133,7 +134,7 @@ std::vector<const EntryRecord*> RejectRoundedIds(Client& client,
 
 // A record with a version never creates a file, which would undo a concurrent delete.
 void UpdateFiles(Client& client, std::span<const EntryRecord* const> all_records,
-                 ImportTracker& tracker) {
+                 const ImportOptions& options, ImportTracker& tracker) {
   const std::vector<const EntryRecord*> records = RejectRoundedIds(client, all_records, tracker);
   std::vector<FileUpdate> updates;
   updates.reserve(records.size());
@@ -159,7 +160,7 @@ void UpdateFiles(Client& client, std::span<const EntryRecord* const> all_records
     }
   }
   tracker.updated_file_count += updated_count;
-  if (!missing_records.empty()) CreateFiles(client, missing_records, tracker);
+  if (!missing_records.empty()) CreateFiles(client, missing_records, options, tracker);
   if (!changed_records.empty()) VerifyExistingFiles(client, changed_records, tracker);
 }
 
@@ -206,11 +207,11 @@ void RunDirectoryStage(DirectoryCreator& creator, DirectorySpreader& spreader,
   batches.Close();
 }
 
-void RunFileStage(Client& client, bool is_update, BoundedQueue<Batch>& batches,
+void RunFileStage(Client& client, const ImportOptions& options, BoundedQueue<Batch>& batches,
                   ImportTracker& tracker, ProgressBar& progress) {
   while (const std::optional<Batch> batch = batches.Pop()) {
     if (tracker.should_abort()) continue;
-    (is_update ? UpdateFiles : CreateFiles)(client, batch->files, tracker);
+    (options.update ? UpdateFiles : CreateFiles)(client, batch->files, options, tracker);
     progress.AddEntries(batch->files.size());
   }
 }
@@ -236,13 +237,13 @@ Result<ImportSummary> ImportEntries(const ClientConfig& config, RecordSource& so
     std::vector<std::jthread> threads;
     threads.emplace_back([&] { RunDirectoryStage(*creator, spreader, chunks, batches, progress); });
     for (const auto& client : clients) {
-      threads.emplace_back(
-          [&] { RunFileStage(*client, options.update, batches, tracker, progress); });
+      threads.emplace_back([&] { RunFileStage(*client, options, batches, tracker, progress); });
     }
     RunParserStage(source, chunks, tracker);
   }
   tracker.PrintWarnings();
   return ImportSummary{.status = tracker.GetStatus(),
+                       .has_stopped_early = tracker.should_stop(),
                        .created_file_count = tracker.created_file_count,
                        .updated_file_count = tracker.updated_file_count,
                        .existing_file_count = tracker.existing_file_count,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/host_resources.h"
 #include "cli/transfer/record_source.h"
@@ -16,10 +17,15 @@ struct ImportOptions {
   size_t thread_count = std::clamp(CountCores() / 2, 2U, 8U);
   bool keep_going = false;  // Report each failed line and continue.
   bool update = false;      // Change the files that exist, instead of comparing them.
+
+  // Gets the cluster's answer to the create of each file, on any thread.
+  std::function<void(const EntryRecord&, ErrorCode)> on_create_result = [](const EntryRecord&,
+                                                                           ErrorCode) {};
 };
 
 struct ImportSummary {
-  Status status;  // The counts hold after a failure too.
+  Status status;                   // The counts hold after a failure too.
+  bool has_stopped_early = false;  // Otherwise each record was imported or reported.
   uint64_t created_file_count = 0;
   uint64_t updated_file_count = 0;
   uint64_t existing_file_count = 0;

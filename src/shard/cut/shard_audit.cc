@@ -136,6 +136,17 @@ class ShardAuditor {
   uint64_t unreachable_count_ = 0;
 };
 
+void AddUndecidedDirectories(const pb::Intent& intent, pb::ShardAudit& audit) {
+  if (intent.subtree().action() == pb::SubtreeIntent::PIN) return;
+  for (const std::string* path : {&intent.source().path(), &intent.destination().path(),
+                                  &intent.subtree().prefix(), &intent.subtree().new_prefix()}) {
+    if (!path->empty()) audit.add_undecided_directories(std::string(GetParentPath(*path)));
+  }
+  if (intent.staged().has_prepared()) {
+    audit.add_undecided_directories(intent.staged().prepared().route().prefix());
+  }
+}
+
 }  // namespace
 
 pb::ShardAudit AuditShard(const ShardImage& image) {
@@ -155,6 +166,7 @@ pb::ShardAudit AuditShard(const ShardImage& image) {
   for (const pb::GarbageRange& root : name_space.released_garbage()) auditor.CountUnreachable(root);
   for (const pb::Intent& intent : image.metadata.intents()) {
     *audit.add_intents() = intent.transaction();
+    AddUndecidedDirectories(intent, audit);
     const pb::ImportIntent& staged = GetStaging(intent);
     if (staged.chunk_count() > 0) auditor.CountUnreachable(staged.root());
   }

@@ -196,6 +196,10 @@ pb::GarbageReply GarbageService::DescribeQueue() const {
   reply.set_has_unqueued_trees(name_space.store().HasReleasedGarbage());
   reply.set_has_partitions(name_space.partitions().size() > 0 || name_space.HasTrash());
   reply.set_max_known_shard(FindMaxKnownShard(context_));
+  reply.set_incarnation(context_.state.recovery.incarnation());
+  if (context_.node.time.IsSynchronized()) {
+    reply.set_wall_time_us(context_.node.time.GetWallTime(context_.loop.Now()) / 1us);
+  }
   reply.set_is_waiting_for_voter(IsVoterOverdue());
   return reply;
 }

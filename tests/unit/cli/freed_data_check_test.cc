@@ -1,0 +1,78 @@
+#include "cli/garbage/freed_data_check.h"
+
+#include <gmock/gmock.h>
+
+namespace ridgeway {
+namespace {
+
+using testing::HasSubstr;
+
+class FreedDataCheckTest : public testing::Test {
+ protected:
+  FreedDataCheckTest() {
+    queue_.set_shard(1);
+    AdvanceTime(1'000'000);
+  }
+
+  pb::GarbageSettings& settings() { return *queue_.mutable_header()->mutable_settings(); }
+
+  void AdvanceTime(int64_t duration_s) {
+    queue_.set_wall_time_us(queue_.wall_time_us() + duration_s * 1'000'000);
+  }
+
+  void EnableQueue(uint64_t delay_s) {
+    settings().set_version(settings().version() + 1);
+    settings().set_enabled(true);
+    settings().set_delay_s(delay_s);
+  }
+
+  void TakeBackup() { positions_ = MakeGarbagePositions({queue_}); }
+
+  // Empty if the backup is accepted.
+  std::string GetRefusal(bool is_same_cluster) const {
+    return CheckNoDataWasFreed(positions_, {queue_}, is_same_cluster).message();
+  }
+
+  pb::GarbageReply queue_;
+  pb::GarbagePositions positions_;
+};
+
+TEST_F(FreedDataCheckTest, BackupWithoutATimeNeedsAQueueThatIsOff) {
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/false), "");
+  EnableQueue(100);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("does not record its time"));
+}
+
+TEST_F(FreedDataCheckTest, RefusesABackupFromTheFuture) {
+  EnableQueue(100);
+  TakeBackup();
+  AdvanceTime(-1);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/false), "");
+  AdvanceTime(-59);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("60 s ahead"));
+}
+
+TEST_F(FreedDataCheckTest, RaisedDelayCountsOnlyWithACompleteRecordOfDeliveries) {
+  EnableQueue(10);
+  TakeBackup();
+  AdvanceTime(50);
+  EnableQueue(100);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/true), "");
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/false), HasSubstr("is 10 s"));
+  queue_.set_incarnation(1);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/true), HasSubstr("is 10 s"));
+}
+
+TEST_F(FreedDataCheckTest, RecoveryAfterUnknownSettingsIsNoEvidence) {
+  queue_.set_incarnation(1);
+  EnableQueue(100);
+  TakeBackup();
+  EnableQueue(0);
+  EnableQueue(100);
+  EXPECT_EQ(GetRefusal(/*is_same_cluster=*/true), "");
+  queue_.set_incarnation(2);
+  EXPECT_THAT(GetRefusal(/*is_same_cluster=*/true), HasSubstr("recovered shard"));
+}
+
+}  // namespace
+}  // namespace ridgeway
