@@ -29,11 +29,11 @@ struct MemoryBudget {
   void Deduct(uint64_t byte_count) {
     growth_bytes -= std::min(growth_bytes, byte_count);
     rename_bytes -= std::min(rename_bytes, byte_count);
+    eventual_growth_bytes -= std::min(eventual_growth_bytes, byte_count);
   }
 
   void LimitTo(const MemoryBudget& other) {
-    awaits_purge = (awaits_purge || other.awaits_purge) && (awaits_purge || growth_bytes > 0) &&
-                   (other.awaits_purge || other.growth_bytes > 0);
+    eventual_growth_bytes = std::min(eventual_growth_bytes, other.eventual_growth_bytes);
     growth_bytes = std::min(growth_bytes, other.growth_bytes);
     rename_bytes = std::min(rename_bytes, other.rename_bytes);
   }
@@ -45,8 +45,9 @@ struct MemoryBudget {
 
   uint64_t reserved_bytes = 0;  // Since the last call of Renew.
 
-  // Each node that lacks memory is emptying its trash, so a create waits and does not fail.
-  bool awaits_purge = false;
+  // What `growth_bytes` can become without a delete: after a purge of the trash, or a pause in fast
+  // growth. Work that fits into it waits and does not fail.
+  uint64_t eventual_growth_bytes = kUnlimitedBytes;
 };
 
 }  // namespace ridgeway

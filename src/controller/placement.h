@@ -35,6 +35,7 @@ struct PlacementGroup {
   bool has_leader = false;  // Without one, the membership cannot change.
   uint64_t entry_count = 0;
   uint64_t memory_bytes = 0;
+  uint64_t trash_bytes = 0;  // A part of `memory_bytes`.
 };
 
 struct PlacementInput {

@@ -31,6 +31,7 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
       group.has_leader = true;
       group.entry_count = report->summary().entry_count();
       group.memory_bytes = report->summary().memory_bytes();
+      group.trash_bytes = std::min(report->summary().trash_bytes(), group.memory_bytes);
     }
   }
   return input;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxIncomingReplicaCount = 4;
 constexpr double kMaxMemoryFraction = 0.9;
+// Above this, a node purges its trash or refuses creates.
+constexpr double kPurgeMemoryFraction = 0.84;
 
 }  // namespace
 
@@ -21,6 +23,11 @@ bool PlacementModel::Node::CanReceive() const {
 double PlacementModel::Node::GetMemoryFraction(uint64_t added_bytes) const {
   if (memory_limit_bytes == 0) return 0;
   return static_cast<double>(resident_bytes + added_bytes) / memory_limit_bytes;
+}
+
+bool PlacementModel::Node::HasMemoryAfterPurge(const PlacementGroup& group) const {
+  return memory_limit_bytes == 0 || resident_bytes + group.memory_bytes - group.trash_bytes <=
+                                        kMaxMemoryFraction * memory_limit_bytes + trash_bytes;
 }
 
 PlacementModel::PlacementModel(const PlacementInput& input) : replica_count_(input.replica_count) {
@@ -37,6 +44,7 @@ PlacementModel::PlacementModel(const PlacementInput& input) : replica_count_(inp
     if (group.id == kControllerGroup) continue;
     ++nodes_.at(group.preferred_leader).leader_count;
     for (const NodeId voter : group.target_voters) ++nodes_.at(voter).replica_count;
+    for (const NodeId voter : group.voters) nodes_.at(voter).trash_bytes += group.trash_bytes;
     if (!group.has_leader || group.voters == group.target_voters) continue;
     ++move_count_;
     for (const NodeId voter : group.target_voters) {
@@ -100,15 +108,15 @@ const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, 
   }
   const std::vector<NodeId> leader_voters = ListVotersOfLeader(group);
   const Node* best = nullptr;
-  std::tuple<size_t, bool, size_t, ptrdiff_t, size_t> best_rank;
+  std::tuple<size_t, bool, bool, size_t, ptrdiff_t, size_t> best_rank;
   for (size_t count = 0; count < serving_nodes_.size(); ++count) {
     const Node* node = serving_nodes_[(start_index + count) % serving_nodes_.size()];
-    if (absl::c_linear_search(group.target_voters, node->id) ||
-        node->GetMemoryFraction(group.memory_bytes) > kMaxMemoryFraction) {
+    if (absl::c_linear_search(group.target_voters, node->id) || !node->HasMemoryAfterPurge(group)) {
       continue;
     }
+    const bool needs_purge = node->GetMemoryFraction(group.memory_bytes) > kPurgeMemoryFraction;
     const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
-                                   !node->CanReceive(), node->replica_count,
+                                   !node->CanReceive(), needs_purge, node->replica_count,
                                    -absl::c_count(leader_voters, node->id), node->leader_count);
     if (best == nullptr || rank < best_rank) {
       best = node;
@@ -198,6 +206,7 @@ void PlacementModel::AddFollower(Group& group, size_t index_offset) {
 void PlacementModel::CountIncomingReplica(const Group& group, NodeId node) {
   ++nodes_.at(node).incoming_count;
   nodes_.at(node).resident_bytes += group.memory_bytes;
+  nodes_.at(node).trash_bytes += group.trash_bytes;
 }
 
 void PlacementModel::SetPreferredLeader(Group& group, NodeId leader) {

@@ -17,12 +17,14 @@ class PlacementModel {
     size_t leader_count = 0;
     size_t incoming_count = 0;
     size_t outgoing_count = 0;
+    uint64_t trash_bytes = 0;  // A part of `resident_bytes`.
 
     bool IsServing() const {
       return condition == NodeCondition::kAvailable || condition == NodeCondition::kSuspect;
     }
     bool CanReceive() const;
     double GetMemoryFraction(uint64_t added_bytes) const;
+    bool HasMemoryAfterPurge(const PlacementGroup& group) const;
   };
 
   struct Group : PlacementGroup {

@@ -206,7 +206,7 @@ void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
     context->space_level = GetSpaceLevel(*member->group);
     context->delays_growth = context->space_level == SpaceLevel::kAllWrites &&
                              context->memory_budget.growth_bytes == 0 &&
-                             context->memory_budget.awaits_purge;
+                             context->memory_budget.eventual_growth_bytes > 0;
     if (context->memory_budget.growth_bytes == 0) {
       context->space_level = std::max(context->space_level, SpaceLevel::kNoGrowth);
     }

@@ -46,8 +46,9 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
   const double reserve_bytes =
       fraction < kHardLimitFraction ? kRenameReserveFraction * limit_bytes_ : 0;
   budget_.rename_bytes = static_cast<uint64_t>(std::max(free_bytes + reserve_bytes, 0.0));
-  budget_.growth_bytes =
-      is_state_full_ || is_growing_too_fast ? 0 : static_cast<uint64_t>(free_bytes);
+  free_bytes_ = static_cast<int64_t>(free_bytes);
+  budget_.eventual_growth_bytes = is_state_full_ ? 0 : free_bytes_;
+  budget_.growth_bytes = is_growing_too_fast ? 0 : budget_.eventual_growth_bytes;
 }
 
 }  // namespace ridgeway

@@ -27,6 +27,12 @@ class MemoryAccount {
   const MemoryBudget& GetBudget() const { return budget_; }
   bool IsExhausted() const { return budget_.growth_bytes == 0; }
 
+  // What the state may still add, as measured, without the forecast. Negative above the soft limit.
+  int64_t free_bytes() const { return free_bytes_; }
+
+  // From the next update on, a full state may grow again as soon as it has shrunk by any amount.
+  void ClearHysteresis() { is_state_full_ = false; }
+
   // The old pages that all copies of trees may pin. Unlimited except near the limit.
   uint64_t GetMaxPinnedBytes() const { return max_pinned_bytes_; }
 
@@ -36,6 +42,7 @@ class MemoryAccount {
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   std::optional<double> previous_fraction_;
   bool is_state_full_ = false;
+  int64_t free_bytes_ = MemoryBudget::kUnlimitedBytes;
   MemoryBudget budget_;
   uint64_t max_pinned_bytes_ = UINT64_MAX;
 };

@@ -3,46 +3,134 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "controller/call_reply.h"
+#include "protocol/garbage_messages.h"
 #include "shard/state/shard_state.h"
-#include "shard/trash/trash_index.h"
+#include "shard/trash/purge_selection.h"
 
 namespace ridgeway {
 namespace {
 
-// Fractions of the memory limit.
-constexpr double kMaxTrashFraction = 0.1;
-constexpr double kMinFreeFraction = 0.01;
+// A trash below this fraction of the memory limit relieves no shortage.
+constexpr double kMinPurgeFraction = 0.005;
+// The part of the memory limit by which a snapshot may exceed the capacity if no purge prevents it.
+constexpr double kSnapshotReserveFraction = 0.15;
 
-// For each rule in one round, which bounds its time on the event loop.
+// In one round, which bounds its time on the event loop.
 constexpr size_t kMaxSelectedCount = 1024;
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kFailureLifetime = 2s;
+constexpr Duration kConfirmationLifetime = 1s;
 
 }  // namespace
 
-void TrashLimiter::EnforceLimits(const MemoryBudget& budget) {
-  std::vector<Replica*> replicas;
-  bool has_garbage = false;
+struct TrashLimiter::ReplicaSurvey {
+  std::vector<const Replica*> current_replicas;
+  uint64_t state_bytes = 0;
+  uint64_t transient_bytes = 0;  // Of lagging states, and of locations that are being collected.
+  uint64_t purgeable_bytes = 0;
+  bool is_loading = false;
+  bool is_reclaiming = false;
+  std::optional<RefusedSnapshot> refused_snapshot;  // The smallest one.
+};
+
+void TrashLimiter::EnforceLimits(const std::vector<raft::GroupStatus>& groups, int64_t free_bytes) {
+  const auto has_expired = [now = loop_.Now()](const auto& item) { return item.second <= now; };
+  std::erase_if(current_shards_, has_expired);
+  std::erase_if(failed_shards_, has_expired);
   for (const auto& [id, member] : replicas_.members()) {
-    Replica* replica = member->replica.get();
+    const Replica* replica = member->replica.get();
     if (replica == nullptr) continue;
     replica->trash_index().Refresh();
-    has_garbage |= replica->state().name_space.store().HasGarbage();
-    if (!replica->state().name_space.HasTrash()) continue;
-    replicas.push_back(replica);
-    if (!member->group->IsLeader()) continue;
+    const std::optional<uint64_t> max_state_bytes =
+        std::exchange(member->context->requested_state_bytes, std::nullopt);
+    if (!member->group->IsLeader() || !replica->state().name_space.HasTrash()) continue;
     SelectExpiredTrees(*replica);
     SelectByPartitionCount(*replica);
+    if (max_state_bytes) SelectByRequestedSize(*replica, *max_state_bytes);
   }
+  RelieveShortage(SurveyReplicas(groups), free_bytes);
+  for (auto& [shard, request] : std::exchange(unsent_requests_, {})) {
+    SendRequest(shard, std::move(request));
+  }
+}
 
-  const bool lacks_memory = budget.growth_bytes < kMinFreeFraction * memory_limit_bytes_;
-  is_freeing_memory_ = lacks_memory && (!replicas.empty() || (is_freeing_memory_ && has_garbage));
-  if (lacks_memory) {
-    SelectByMemory(replicas, 0, "a node is short of memory");
-  } else if (memory_limit_bytes_ != 0) {
-    SelectByMemory(replicas, static_cast<uint64_t>(kMaxTrashFraction * memory_limit_bytes_),
-                   "the trash exceeded a tenth of a node's memory limit");
+uint64_t TrashLimiter::GetMaxStateBytes() const {
+  return may_exceed_capacity_ ? UINT64_MAX : shortages_.GetCapacityBytes();
+}
+
+TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
+    const std::vector<raft::GroupStatus>& groups) const {
+  ReplicaSurvey survey;
+  for (const raft::GroupStatus& group : groups) {
+    const Replica* replica = replicas_.FindReplica(group.group);
+    if (replica == nullptr) continue;
+    const uint64_t state_bytes = replica->state().GetBytes();
+    survey.state_bytes += state_bytes;
+    survey.is_loading |= group.is_loading;
+    if (group.refused_state_bytes > state_bytes) {
+      const uint64_t growth_bytes = group.refused_state_bytes - state_bytes;
+      if (survey.refused_snapshot && survey.refused_snapshot->growth_bytes <= growth_bytes)
+        continue;
+      survey.refused_snapshot = {group.group, group.refused_state_bytes, growth_bytes};
+    } else if (group.leader != kNoNode) {
+      survey.purgeable_bytes += replica->trash_index().GetPurgeableBytes();
+      survey.is_reclaiming |= replica->state().name_space.store().HasGarbage();
+      if (current_shards_.contains(group.group)) {
+        survey.current_replicas.push_back(replica);
+        survey.transient_bytes += replica->trash_index().GetDrainingBytes();
+      } else {
+        survey.transient_bytes += state_bytes;
+      }
+    }
   }
-  SendRequests();
+  return survey;
+}
+
+void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_bytes) {
+  const std::optional<RefusedSnapshot>& snapshot = survey.refused_snapshot;
+  const uint64_t required_bytes = survey.state_bytes + (snapshot ? snapshot->growth_bytes : 0);
+  const uint64_t needed_bytes = shortages_.AddSample(
+      {static_cast<int64_t>(survey.state_bytes), free_bytes, static_cast<int64_t>(required_bytes)});
+  const bool is_purge_useful = survey.purgeable_bytes >= GetMinPurgeBytes();
+  if (is_purge_useful) {
+    purgeable_bytes_ = survey.purgeable_bytes;
+  } else if (!survey.is_reclaiming) {
+    purgeable_bytes_ = 0;
+  }
+  if (!snapshot) may_exceed_capacity_ = false;
+  if (shortages_.is_near_shortage() && (is_purge_useful || snapshot)) ConfirmReplicas();
+
+  if (needed_bytes <= survey.transient_bytes || survey.is_loading || survey.is_reclaiming) return;
+  if (is_purge_useful) {
+    SelectByMemory(survey.current_replicas, needed_bytes - survey.transient_bytes,
+                   "a node is short of memory");
+  } else if (snapshot) {
+    RequestSmallerSnapshot(*snapshot, needed_bytes - survey.transient_bytes);
+  }
+}
+
+void TrashLimiter::ConfirmReplicas() {
+  const TimePoint expiry_time = loop_.Now() + kConfirmationLifetime;
+  for (const auto& [id, member] : replicas_.members()) {
+    if (member->replica == nullptr) continue;
+    member->replica->ConfirmRead(guard_.Wrap([this, shard = id, expiry_time](bool is_confirmed) {
+      if (is_confirmed) current_shards_[shard] = expiry_time;
+    }));
+  }
+}
+
+// This node has no part of the trash that the snapshot would bring, so the leader selects the
+// trees.
+void TrashLimiter::RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint64_t excess_bytes) {
+  pb::PurgeTrashRequest request;
+  request.set_max_state_bytes(snapshot.state_bytes - std::min(snapshot.state_bytes, excess_bytes));
+  const auto reserve_bytes = static_cast<uint64_t>(kSnapshotReserveFraction * memory_limit_bytes_);
+  request.set_min_trash_bytes(
+      std::max(excess_bytes - std::min(excess_bytes, reserve_bytes), GetMinPurgeBytes()));
+  SendRequest(snapshot.shard, std::move(request), [this](const pb::ShardReply& reply) {
+    may_exceed_capacity_ = reply.outcome() == pb::ShardReply::FAILED;
+  });
 }
 
 // The logged watermark follows the clocks of a quorum of nodes, so one wrong clock purges nothing.
@@ -71,33 +159,29 @@ void TrashLimiter::SelectByPartitionCount(const Replica& replica) {
   for (const TrashId id : ids) SelectTree(id, "the trash had too many partitions on one shard");
 }
 
-void TrashLimiter::SelectByMemory(const std::vector<Replica*>& replicas, uint64_t max_bytes,
-                                  std::string_view reason) {
-  uint64_t total_bytes = 0;
-  struct Queue {
-    TrashIndex::TreeMap::const_iterator next;
-    TrashIndex::TreeMap::const_iterator end;
-  };
-  std::vector<Queue> queues;
-  for (const Replica* replica : replicas) {
-    const TrashIndex& index = replica->trash_index();
-    total_bytes += index.total().memory_bytes;
-    if (!index.trees().empty()) queues.push_back({index.trees().begin(), index.trees().end()});
-  }
-  for (size_t count = 0; count < kMaxSelectedCount && total_bytes > max_bytes; ++count) {
+void TrashLimiter::SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes) {
+  const ShardState& state = replica.state();
+  max_state_bytes += replica.trash_index().GetDrainingBytes();
+  if (state.GetBytes() <= max_state_bytes || state.name_space.store().HasGarbage()) return;
+  SelectByMemory({&replica}, state.GetBytes() - max_state_bytes,
+                 "a node is short of memory for a replica of the shard");
+}
+
+void TrashLimiter::SelectByMemory(const std::vector<const Replica*>& replicas,
+                                  uint64_t needed_bytes, std::string_view reason) {
+  std::vector<const TrashIndex*> indexes;
+  indexes.reserve(replicas.size());
+  for (const Replica* replica : replicas) indexes.push_back(&replica->trash_index());
+  const auto can_purge = [this](ShardId shard) { return !failed_shards_.contains(shard); };
+  for (const TrashId id : SelectTreesToPurge(indexes, needed_bytes, can_purge)) {
     RIDGEWAY_COVER("trash.over_memory_limit");
-    const auto oldest =
-        std::ranges::min_element(queues, {}, [](const auto& queue) { return queue.next->first; });
-    SelectTree(oldest->next->first, reason);
-    total_bytes -= oldest->next->second.memory_bytes;
-    if (++oldest->next == oldest->end) queues.erase(oldest);
+    SelectTree(id, reason);
   }
 }
 
 // A request has one reason. The trees with another wait for a later round.
 void TrashLimiter::SelectTree(TrashId id, std::string_view reason) {
-  if (called_shards_.contains(id.shard)) return;
-  pb::PurgeTrashRequest& request = *unsent_requests_[id.shard].mutable_purge_trash();
+  pb::PurgeTrashRequest& request = unsent_requests_[id.shard];
   if (request.numbers().empty()) {
     request.set_reason(std::string(reason));
   } else if (request.reason() != reason || *request.numbers().rbegin() == id.number) {
@@ -106,15 +190,27 @@ void TrashLimiter::SelectTree(TrashId id, std::string_view reason) {
   request.add_numbers(id.number);
 }
 
-void TrashLimiter::SendRequests() {
-  for (const auto& [shard, request] : std::exchange(unsent_requests_, {})) {
-    called_shards_.insert(shard);
-    replicas_.caller().Call(
-        shard, request.SerializeAsString(), PeerPriority::kUrgent, kCallTimeout,
-        guard_.Wrap([this, shard = shard](const Result<std::string_view>& /*reply*/) {
-          called_shards_.erase(shard);
-        }));
-  }
+void TrashLimiter::SendRequest(ShardId shard, pb::PurgeTrashRequest request,
+                               std::function<void(const pb::ShardReply&)> on_reply) {
+  if (!called_shards_.insert(shard).second) return;
+  request.set_expiry_time_us(time_.GetIssueTimeUs(loop_.Now() + kCallTimeout + kMaxClockSkew));
+  pb::ShardRequest call;
+  *call.mutable_purge_trash() = std::move(request);
+  replicas_.caller().Call(
+      shard, call.SerializeAsString(), PeerPriority::kUrgent, kCallTimeout,
+      guard_.Wrap(
+          [this, shard, on_reply = std::move(on_reply)](const Result<std::string_view>& bytes) {
+            called_shards_.erase(shard);
+            const Result<pb::ShardReply> reply = ParseCallReply<pb::ShardReply>(bytes);
+            if (!reply.ok() || reply->outcome() != pb::ShardReply::OK) {
+              failed_shards_[shard] = loop_.Now() + kFailureLifetime;
+            }
+            if (reply.ok() && on_reply) on_reply(*reply);
+          }));
+}
+
+uint64_t TrashLimiter::GetMinPurgeBytes() const {
+  return static_cast<uint64_t>(kMinPurgeFraction * memory_limit_bytes_) + 1;
 }
 
 }  // namespace ridgeway

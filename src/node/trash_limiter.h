@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/trash_path.h"
 #include "node/local_replicas.h"
+#include "node/shortage_detector.h"
 #include "protocol/shard.pb.h"
 
 namespace ridgeway {
@@ -17,27 +19,52 @@ inline constexpr Duration kTrashRetention = 24h;
 class TrashLimiter {
  public:
   // A `memory_limit_bytes` of 0 means no limit.
-  TrashLimiter(const LocalReplicas& replicas, uint64_t memory_limit_bytes)
-      : replicas_(replicas), memory_limit_bytes_(memory_limit_bytes) {}
+  TrashLimiter(EventLoop& loop, const ClusterTime& time, const LocalReplicas& replicas,
+               uint64_t memory_limit_bytes)
+      : loop_(loop), time_(time), replicas_(replicas), memory_limit_bytes_(memory_limit_bytes) {}
 
-  // Call this at a fixed interval, with the node's current budget.
-  void EnforceLimits(const MemoryBudget& budget);
+  // Call this at a fixed interval, with the local replicas and MemoryAccount::free_bytes.
+  void EnforceLimits(const std::vector<raft::GroupStatus>& groups, int64_t free_bytes);
 
-  // True from the time when a lack of memory starts to empty the trash until its entries are freed.
-  bool is_freeing_memory() const { return is_freeing_memory_; }
+  // The memory that purges would free or are freeing. 0 if that is too little to be of use.
+  uint64_t purgeable_bytes() const { return purgeable_bytes_; }
+
+  // A snapshot with which the node's states would exceed this size must wait for a purge.
+  uint64_t GetMaxStateBytes() const;
 
  private:
+  struct RefusedSnapshot {
+    ShardId shard = 0;
+    uint64_t state_bytes = 0;
+    uint64_t growth_bytes = 0;
+  };
+  struct ReplicaSurvey;
+
+  ReplicaSurvey SurveyReplicas(const std::vector<raft::GroupStatus>& groups) const;
+  void RelieveShortage(const ReplicaSurvey& survey, int64_t free_bytes);
+  void ConfirmReplicas();
+  void RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint64_t excess_bytes);
   void SelectExpiredTrees(const Replica& replica);
   void SelectByPartitionCount(const Replica& replica);
-  void SelectByMemory(const std::vector<Replica*>& replicas, uint64_t max_bytes,
+  void SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes);
+  void SelectByMemory(const std::vector<const Replica*>& replicas, uint64_t needed_bytes,
                       std::string_view reason);
   void SelectTree(TrashId id, std::string_view reason);
-  void SendRequests();
+  void SendRequest(ShardId shard, pb::PurgeTrashRequest request,
+                   std::function<void(const pb::ShardReply&)> on_reply = nullptr);
+  uint64_t GetMinPurgeBytes() const;
 
+  EventLoop& loop_;
+  const ClusterTime& time_;
   const LocalReplicas& replicas_;
   const uint64_t memory_limit_bytes_;
-  bool is_freeing_memory_ = false;
-  std::map<ShardId, pb::ShardRequest> unsent_requests_;
+  ShortageDetector shortages_{memory_limit_bytes_};
+  uint64_t purgeable_bytes_ = 0;
+  bool may_exceed_capacity_ = false;  // No purge makes the refused snapshot fit.
+  // Each with the time at which that expires.
+  std::map<ShardId, TimePoint> current_shards_;  // The local replica has caught up.
+  std::map<ShardId, TimePoint> failed_shards_;   // The leader could not purge.
+  std::map<ShardId, pb::PurgeTrashRequest> unsent_requests_;
   std::set<ShardId> called_shards_;  // At most one call to each is pending.
   CallbackGuard guard_;
 };

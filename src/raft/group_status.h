@@ -26,6 +26,9 @@ struct GroupStatus {
   bool is_loading = false;       // It lacks its state, and is reading that from the local disk.
   Membership latest_membership;  // Possibly uncommitted.
 
+  // The size of a state that the leader keeps offering and that does not fit into memory, or 0.
+  uint64_t refused_state_bytes = 0;
+
   // Counted since the replica object was created.
   uint64_t election_count = 0;  // Campaigns that raised the term.
   uint64_t snapshot_count = 0;  // Snapshots written or received.

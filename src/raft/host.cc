@@ -52,6 +52,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   MemoryBudget GetMemoryBudget(GroupId id) const override {
     return memory_reports_.GetMemoryBudget(id);
   }
+  void LimitStateBytes(uint64_t max_bytes) override { max_state_bytes = max_bytes; }
   void SetAvoidsLeadership(bool avoids) override { avoids_leadership = avoids; }
   void HandOverLeadership(Duration timeout, Task done) override;
 

@@ -106,6 +106,10 @@ class Host {
   // On the leader of a group, the smallest budget of this node and the voters that are up.
   virtual MemoryBudget GetMemoryBudget(GroupId id) const = 0;
 
+  // Refuses each snapshot with which the states would exceed `max_bytes`, as it does for
+  // Options::max_state_bytes. See GroupStatus::refused_state_bytes.
+  virtual void LimitStateBytes(uint64_t max_bytes) = 0;
+
   // While set, this node hands over its leaderships, declines transfers, and campaigns last. It
   // still leads a group in which no other voter can.
   virtual void SetAvoidsLeadership(bool avoids) = 0;

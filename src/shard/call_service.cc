@@ -107,12 +107,6 @@ std::optional<Conflict> FindAwaitedHandover(const ShardState& state, const pb::I
   return ImportConflict{import->id()};
 }
 
-pb::ShardReply MakeNoSpaceReply() {
-  RIDGEWAY_COVER("shard.entries_refused_for_space");
-  return CommandResult::FromError(ErrorCode::kNoSpace, "the destination is short of memory or disk")
-      .reply;
-}
-
 }  // namespace
 
 void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond) {
@@ -159,7 +153,7 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
 void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback respond) {
   const pb::ShardCommand& command = request.command();
   if (GetRoutedPath(command).empty()) {
-    if (!TryReserveMemory(context_, request)) return respond(MakeNoSpaceReply());
+    if (const auto refusal = ReserveMemory(context_, request)) return respond(*refusal);
     return commands_.Run(command, std::move(respond));
   }
   // Any other command belongs to work that already holds locks, or to a migration.
@@ -201,7 +195,7 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     };
     return writes_.AdmitCommand(bytes, std::move(resume));
   }
-  if (!TryReserveMemory(context_, *request)) return respond(MakeNoSpaceReply());
+  if (const auto refusal = ReserveMemory(context_, *request)) return respond(*refusal);
   auto on_applied = [this, request = std::move(request),
                      respond = std::move(respond)](const pb::ShardReply& reply) mutable {
     if (reply.outcome() == pb::ShardReply::NOT_OWNER) {

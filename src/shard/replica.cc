@@ -64,7 +64,8 @@ struct Replica::Components {
             state,
             metrics,
             [this](const Partition& partition) { return load.sizer().EstimateBytes(partition); },
-            [this] { return trash_index.total().entry_count; }},
+            [this] { return trash_index.total().entry_count; },
+            [this] { return trash_index.GetPurgeableBytes(); }},
         admission(node.loop),
         responder(context, admission),
         read_barrier(group),
@@ -236,6 +237,10 @@ void Replica::HandleCall(std::string_view request, raft::CallCallback respond) {
 
 void Replica::HandleCutRequest(const pb::CutRequest& request, CutCallback respond) {
   components_->cuts.HandleRequest(request, components_->state, std::move(respond));
+}
+
+void Replica::ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done) {
+  components_->read_barrier.Wait(std::move(done));
 }
 
 void Replica::DropLargeCuts() {

@@ -40,6 +40,9 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Leaders and followers answer it.
   void HandleCutRequest(const pb::CutRequest& request, CutCallback respond);
 
+  // Runs `done` once the state has every entry that was committed before this call, or on failure.
+  void ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done);
+
   // Drops each cut that exceeds ReplicaContext::max_pinned_bytes. Its backup or check then fails.
   void DropLargeCuts();
 

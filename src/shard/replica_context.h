@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/latency_histogram.h"
 #include "base/memory_budget.h"
@@ -27,7 +28,7 @@ struct ReplicaContext {
 
   // The node updates these three for each replica. A leader refuses imports as it does creates.
   SpaceLevel space_level = SpaceLevel::kAllWrites;
-  bool delays_growth = false;  // The level is kNoGrowth only until the trash is purged.
+  bool delays_growth = false;  // The level is kNoGrowth only for now. See MemoryBudget.
   uint64_t max_retry_bytes = UINT64_MAX;
 
   // The old pages that a cut, a migration or a snapshot may pin. Limited only on a full node.
@@ -35,6 +36,9 @@ struct ReplicaContext {
 
   // That of the shard's fullest replica. The leader reserves from it until the node's next update.
   mutable MemoryBudget memory_budget;
+
+  // Set by the leader for the node's TrashLimiter. See pb::PurgeTrashRequest::max_state_bytes.
+  mutable std::optional<uint64_t> requested_state_bytes;
 
   // Called when the result of Replica::GetRoutes has changed.
   std::function<void(ShardId)> on_routes_changed;

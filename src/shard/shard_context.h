@@ -21,6 +21,9 @@ struct ShardContext {
 
   // The entries of the shard that are in the trash, as last measured.
   std::function<uint64_t()> count_trash_entries = [] { return 0; };
+
+  // See TrashIndex::GetPurgeableBytes.
+  std::function<uint64_t()> get_purgeable_bytes = [] { return 0; };
 };
 
 }  // namespace ridgeway

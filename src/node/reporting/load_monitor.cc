@@ -44,18 +44,20 @@ void LoadMonitor::TakeSample() {
   if (runtime_.loop.Now() >= next_disk_measurement_) MeasureDiskSpace();
   CheckClockAndCertificate();
 
-  memory_account_.Update(
-      usage.resident_bytes, state_bytes,
-      std::ranges::any_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_recovering));
+  const std::vector<raft::GroupStatus> groups = replicas_.host().GetGroupStatuses();
+  memory_account_.Update(usage.resident_bytes, state_bytes,
+                         std::ranges::any_of(groups, &raft::GroupStatus::is_recovering));
   replicas_.LimitPinnedPages(memory_account_.GetMaxPinnedBytes());
+  trash_limiter_.EnforceLimits(groups, memory_account_.free_bytes());
+  replicas_.host().LimitStateBytes(trash_limiter_.GetMaxStateBytes());
+  if (trash_limiter_.purgeable_bytes() > 0) memory_account_.ClearHysteresis();
   MemoryBudget budget = memory_account_.GetBudget();
-  trash_limiter_.EnforceLimits(budget);
-  budget.awaits_purge = trash_limiter_.is_freeing_memory();
+  budget.eventual_growth_bytes += trash_limiter_.purgeable_bytes();
   replicas_.UpdateMemoryBudgets(budget);
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
-  const SpaceLevel level = std::max(
-      disk_level, memory_account_.IsExhausted() && !budget.awaits_purge ? SpaceLevel::kNoGrowth
-                                                                        : SpaceLevel::kAllWrites);
+  const SpaceLevel level =
+      std::max(disk_level,
+               budget.eventual_growth_bytes == 0 ? SpaceLevel::kNoGrowth : SpaceLevel::kAllWrites);
   replicas_.UpdateSpaceLimits(level);
   if (static_cast<uint32_t>(level) == load_.space_level()) return;
   load_.set_space_level(static_cast<uint32_t>(level));

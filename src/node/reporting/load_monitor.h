@@ -39,7 +39,7 @@ class LoadMonitor {
   const ClockSynchronizer& clock_;
   const std::function<void()> on_space_changed_;
   MemoryAccount memory_account_;
-  TrashLimiter trash_limiter_{replicas_, options_.memory_limit_bytes};
+  TrashLimiter trash_limiter_{runtime_.loop, clock_, replicas_, options_.memory_limit_bytes};
   pb::NodeLoad load_;
 
   // At the start of the current rate window.

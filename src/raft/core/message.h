@@ -51,7 +51,8 @@ enum class MessageType : uint8_t {
   // Echoes `nonce` and `sequence`. `position` is the later of the sender's last and its vote floor.
   // After kNeedsEntries, `payload` may be an encoded kAppend. No recovering replica sends it.
   kPositionReply = 18,
-  // For the node. `index` and `sequence` are `growth_bytes` and `rename_bytes` of a MemoryBudget.
+  // For the node. `index`, `sequence` and `commit_index` are `growth_bytes`, `rename_bytes` and
+  // `eventual_growth_bytes - growth_bytes` of a MemoryBudget.
   kMemoryReport = 19,
 };
 
@@ -68,7 +69,6 @@ enum MessageFlag : uint16_t {
   kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
-  kAwaitsPurge = 1 << 15,    // kMemoryReport: see MemoryBudget.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }

@@ -51,6 +51,8 @@ class HostContext {
   RollbackDetector rollback_detector;
   Outbox outbox;
 
+  uint64_t max_state_bytes = UINT64_MAX;  // See Host::LimitStateBytes.
+
   bool is_stopping = false;
   bool avoids_leadership = false;
   bool is_disk_stalled = false;

@@ -31,6 +31,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .has_state = snapshots_.HasState(),
           .is_loading = snapshots_.IsLoading(),
           .latest_membership = state.GetMembership(),
+          .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
           .election_count = state.election_count,
           .snapshot_count = snapshots_.GetSnapshotCount(),
           .read_round_count = state.read_round_count};

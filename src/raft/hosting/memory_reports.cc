@@ -16,8 +16,8 @@ void MemoryReports::PublishMemoryBudget(const MemoryBudget& budget) {
   for (const NodeId leader : leaders) {
     if (leader == kNoNode || leader == host_.node) continue;
     host_.outbox.Add(leader, {.type = MessageType::kMemoryReport,
-                              .flags = GetFlagIf(budget.awaits_purge, kAwaitsPurge),
                               .index = budget.growth_bytes,
+                              .commit_index = budget.eventual_growth_bytes - budget.growth_bytes,
                               .sequence = budget.rename_bytes});
   }
   absl::erase_if(reports_, [now = host_.loop.Now()](const auto& entry) {
@@ -39,7 +39,7 @@ MemoryBudget MemoryReports::GetMemoryBudget(GroupId id) const {
 void MemoryReports::HandleReport(NodeId sender, const Message& report) {
   reports_[sender] = {{.growth_bytes = report.index,
                        .rename_bytes = report.sequence,
-                       .awaits_purge = report.HasFlag(kAwaitsPurge)},
+                       .eventual_growth_bytes = report.index + report.commit_index},
                       host_.loop.Now() + kReportLifetime};
 }
 

@@ -15,6 +15,9 @@ constexpr double kOverdueFactor = 1.25;
 // A transfer pins old pages, so it ends after this many election timeouts without any reply.
 constexpr int kFollowerTimeoutCount = 40;
 
+// A leader repeats a refused snapshot after one election timeout.
+constexpr int kOfferTimeoutCount = 8;
+
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
 
@@ -135,9 +138,18 @@ void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
     const LogIndex min_index =
         std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
     const bool is_refused = message.sequence == 0 && !HasMemoryForState(message.commit_index);
+    if (message.sequence == 0) {
+      refused_state_bytes_ = is_refused ? message.commit_index : 0;
+      last_offer_time_ = host_.loop.Now();
+    }
     store_.HandleBlock(sender, message,
                        is_refused ? std::numeric_limits<LogIndex>::max() : min_index);
   }
+}
+
+uint64_t ReplicaSnapshots::GetRefusedStateBytes() const {
+  const Duration offer_lifetime = kOfferTimeoutCount * host_.options.election_timeout;
+  return host_.loop.Now() < last_offer_time_ + offer_lifetime ? refused_state_bytes_ : 0;
 }
 
 uint64_t ReplicaSnapshots::GetReservedBytes() const {
@@ -146,13 +158,13 @@ uint64_t ReplicaSnapshots::GetReservedBytes() const {
 
 bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
   const uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
-  if (state_bytes <= GetReservedBytes() ||
-      other_bytes + state_bytes <= host_.options.max_state_bytes) {
+  const uint64_t max_bytes = std::min(host_.options.max_state_bytes, host_.max_state_bytes);
+  if (state_bytes <= GetReservedBytes() || other_bytes + state_bytes <= max_bytes) {
     return true;
   }
   RIDGEWAY_COVER("raft.snapshot_exceeds_memory");
   spdlog::warn("event=snapshot_refused group={} state_bytes={} other_state_bytes={} limit_bytes={}",
-               state_.group, state_bytes, other_bytes, host_.options.max_state_bytes);
+               state_.group, state_bytes, other_bytes, max_bytes);
   return false;
 }
 

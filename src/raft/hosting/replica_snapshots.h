@@ -30,6 +30,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   // The size of the state, or of the one that is being received or loaded if that is larger.
   uint64_t GetReservedBytes() const;
 
+  // See GroupStatus.
+  uint64_t GetRefusedStateBytes() const;
+
   uint64_t GetSnapshotCount() const { return snapshot_count_; }
 
   // The disk space that the next snapshot takes beyond the present files.
@@ -102,6 +105,8 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   Job replay_job_;
   std::map<NodeId, SnapshotSender> senders_;
   uint64_t sending_term_ = 0;
+  uint64_t refused_state_bytes_ = 0;
+  TimePoint last_offer_time_;
 
   uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
   uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.

@@ -4,6 +4,8 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kResendDelay = 2ms;
+constexpr Duration kMemoryResendDelay = 50ms;
+constexpr Duration kMaxMemoryWaitTime = 10s;
 
 }  // namespace
 
@@ -44,12 +46,17 @@ void ChunkSender::OnReply(std::unique_ptr<pb::ShardRequest> request, const pb::S
     return Fail(Status(static_cast<ErrorCode>(reply.error()), reply.message()));
   }
   if (reply.outcome() != pb::ShardReply::OK) {
-    loop_.StartTimer(kResendDelay, guard_.Wrap([this, request = std::move(request)]() mutable {
+    if (reply.awaits_memory() && loop_.Now() < progress_time_ + kMaxMemoryWaitTime) {
+      StartProgressTimer();
+    }
+    const Duration delay = reply.awaits_memory() ? kMemoryResendDelay : kResendDelay;
+    loop_.StartTimer(delay, guard_.Wrap([this, request = std::move(request)]() mutable {
       CallDestination(std::move(request));
     }));
     return;
   }
   acknowledged_count_ = sequence + 1;
+  progress_time_ = loop_.Now();
   GetUnacknowledgedCount() == 0 ? progress_timer_.Cancel() : StartProgressTimer();
   on_progress_(Status());
 }

@@ -40,6 +40,7 @@ class ChunkSender {
   uint64_t sent_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   bool has_failed_ = false;
+  TimePoint progress_time_ = loop_.Now();
   Timer progress_timer_;
   CallbackGuard guard_;
 };

@@ -1,6 +1,10 @@
 #include "shard/coordination/memory_reservation.h"
 
+#include "base/coverage.h"
+#include "shard/state/apply_command.h"
+
 namespace ridgeway {
+namespace {
 
 bool TryReserveMemory(const ShardContext& context, const pb::ShardRequest& request) {
   MemoryBudget& budget = context.node.memory_budget;
@@ -20,6 +24,40 @@ bool TryReserveMemory(const ShardContext& context, const pb::ShardRequest& reque
   if (destination.entries().empty() || !destination.hints().empty()) return true;
   return context.node.space_level < SpaceLevel::kRemovalsOnly &&
          budget.TryReserveForRename(destination.entries().size());
+}
+
+}  // namespace
+
+std::optional<pb::ShardReply> ReserveMemory(const ShardContext& context,
+                                            const pb::ShardRequest& request) {
+  if (TryReserveMemory(context, request)) return std::nullopt;
+  const ReplicaContext& node = context.node;
+  const pb::ShardCommand& command = request.command();
+  const bool fits_eventually =
+      (node.space_level == SpaceLevel::kAllWrites || node.delays_growth) &&
+      request.entry_bytes() + command.ByteSizeLong() < node.memory_budget.eventual_growth_bytes;
+  // A renamed directory keeps its boundary instead of waiting.
+  if (!fits_eventually || command.prepare().destination().records_nesting()) {
+    RIDGEWAY_COVER("shard.entries_refused_for_space");
+    return CommandResult::FromError(ErrorCode::kNoSpace,
+                                    "the destination is short of memory or disk")
+        .reply;
+  }
+  // The chunks of a migration wait, so that the trash is purged only as they fill the memory.
+  if (command.prepare().has_staged() && !command.prepare().staged().has_inline_entries()) {
+    return std::nullopt;
+  }
+  // A hot directory's few entries cannot wait during their hold.
+  if (command.prepare().has_staged() &&
+      node.memory_budget.TryReserveForRename(command.ByteSizeLong())) {
+    return std::nullopt;
+  }
+  RIDGEWAY_COVER("trash.entries_wait_for_purge");
+  pb::ShardReply reply =
+      CommandResult::FromOutcome(pb::ShardReply::CONFLICT, "the destination is freeing memory")
+          .reply;
+  reply.set_awaits_memory(true);
+  return reply;
 }
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 #include "protocol/request_id.h"
 #include "shard/serving/bulk_write.h"
 #include "shard/state/log_compression.h"
+#include "shard/trash/trash_index.h"
 #include "shard/trash/trash_requests.h"
 
 namespace ridgeway {
@@ -29,6 +30,7 @@ constexpr std::string_view kCommandFlow = "commands";
 constexpr size_t kMaxBulkBytes = 1 << 20;
 // The retry table keeps a client until its newest write is old, so that time must be plausible.
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
+constexpr Duration kUnreservedRemovalInterval = 50ms;
 
 bool MayNeedTransaction(Operation operation) {
   return operation == Operation::kRmdir || operation == Operation::kRename ||
@@ -212,11 +214,26 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (context_.node.delays_growth && MayNeedMemory(request_)) {
     RIDGEWAY_COVER("trash.create_waits_for_purge");
     Answer(write, {Disposition::kOverloaded}, request_);
+  } else if (!TryReserveRemoval(request_)) {
+    RIDGEWAY_COVER("trash.removal_waits_for_memory");
+    Answer(write, {Disposition::kOverloaded}, request_);
   } else if (request_.operation == Operation::kRename) {
     StartRename(write, encoded);
   } else {
     ProposeRequest(write, encoded);
   }
+}
+
+// A few removals pass without a reservation, because their purge is what relieves a full node.
+bool WriteService::TryReserveRemoval(const Request& request) {
+  if (request.operation != Operation::kRemoveTree || !request.moves_to_trash) return true;
+  if (!context_.node.delays_growth &&
+      context_.node.memory_budget.TryReserveForRename(EstimateRemovalBytes(request.path))) {
+    return true;
+  }
+  if (context_.loop.Now() < next_unreserved_removal_time_) return false;
+  next_unreserved_removal_time_ = context_.loop.Now() + kUnreservedRemovalInterval;
+  return true;
 }
 
 bool WriteService::StartsSubtreeTransaction(const Request& request) const {

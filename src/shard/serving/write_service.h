@@ -74,6 +74,7 @@ class WriteService {
   bool IsLogBacklogged() const;
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
+  bool TryReserveRemoval(const Request& request);
   bool StartsSubtreeTransaction(const Request& request) const;
 
   // In these, `request_` is the decoded form of the write.
@@ -117,6 +118,7 @@ class WriteService {
   boost::circular_buffer<PendingWrite*> proposed_;
   size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.
   size_t lock_waiter_bytes_ = 0;
+  TimePoint next_unreserved_removal_time_;
   std::map<uint64_t, PendingWrite*> in_transaction_;
   Timer overdue_timer_{context_.loop};
 };

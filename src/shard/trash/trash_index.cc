@@ -1,5 +1,6 @@
 #include "shard/trash/trash_index.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "namespace/subtree_reader.h"
@@ -11,24 +12,55 @@ namespace {
 // A page stores neighboring entries as differences, so an entry has no size of its own. These fit
 // the measured sizes of pages with random object ids (journal/trash.md).
 constexpr uint64_t kEntryBytes = 12;
+constexpr uint64_t kDirectoryBytes = 40;
 constexpr uint64_t kNameCompressionRatio = 2;
 constexpr uint64_t kLocationBytes = 10;
 constexpr uint64_t kPartitionBytes = 512;
 // The directory /../trash-SHARD/NUMBER, and the tree's record in the index.
 constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
+// A garbage queue that has not shrunk for this long has no running collector.
+constexpr Duration kCollectorTimeout = 3s;
 
 TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
   TrashUsage usage;
   SubtreeReader(tree, entries).Read([&](const EntryKey& key, const StoredEntry& entry) {
     ++usage.entry_count;
-    usage.memory_bytes += kEntryBytes + key.name.size() / kNameCompressionRatio +
-                          kLocationBytes * entry.attributes.locations.size();
+    const uint64_t location_bytes = kLocationBytes * entry.attributes.locations.size();
+    usage.location_bytes += location_bytes;
+    usage.memory_bytes += (entry.attributes.is_directory() ? kDirectoryBytes : kEntryBytes) +
+                          key.name.size() / kNameCompressionRatio + location_bytes;
     return true;
   });
   return usage;
 }
 
 }  // namespace
+
+uint64_t EstimateRemovalBytes(std::string_view path) {
+  const uint64_t directory_count = std::ranges::count(path, '/') + 1;
+  return kItemUsage.memory_bytes + directory_count * kDirectoryBytes + path.size();
+}
+
+uint64_t TrashIndex::GetDrainingBytes() const {
+  return is_queue_draining_ ? queued_location_count_ * kLocationBytes : 0;
+}
+
+uint64_t TrashIndex::GetFreedBytes(const TrashUsage& usage) const {
+  const bool keeps_locations =
+      name_space_.store().garbage_queue().is_enabled() && !is_queue_draining_;
+  return usage.memory_bytes - (keeps_locations ? usage.location_bytes : 0);
+}
+
+void TrashIndex::ObserveGarbageQueue() {
+  const GarbageQueue& queue = name_space_.store().garbage_queue();
+  const uint64_t location_count = queue.header().location_count();
+  if (location_count == 0 || location_count < queued_location_count_) {
+    collector_deadline_ = loop_.Now() + kCollectorTimeout;
+  }
+  queued_location_count_ = location_count;
+  is_queue_draining_ = queue.header().settings().delay_s() == 0 && !queue.is_suspended() &&
+                       loop_.Now() < collector_deadline_;
+}
 
 struct TrashIndex::Measurement {
   // Runs on a background thread.
@@ -67,6 +99,7 @@ void TrashIndex::Contents::AddUsage(TrashId id, TrashUsage usage) {
   for (TrashUsage* sum : {&trees[id], &total}) {
     sum->entry_count += usage.entry_count;
     sum->memory_bytes += usage.memory_bytes;
+    sum->location_bytes += usage.location_bytes;
   }
 }
 
@@ -75,9 +108,11 @@ void TrashIndex::Contents::RemoveTree(TrashId id) {
   if (node.empty()) return;
   total.entry_count -= node.mapped().entry_count;
   total.memory_bytes -= node.mapped().memory_bytes;
+  total.location_bytes -= node.mapped().location_bytes;
 }
 
 void TrashIndex::Refresh() {
+  ObserveGarbageQueue();
   if (is_measuring_) return;
   std::set<TrashId> changed_ids = name_space_.TakeTrashChanges();
   const bool is_rebuild = std::exchange(needs_rebuild_, false);

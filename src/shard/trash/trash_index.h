@@ -10,8 +10,12 @@ namespace ridgeway {
 
 struct TrashUsage {
   uint64_t entry_count = 0;
-  uint64_t memory_bytes = 0;  // An estimate.
+  uint64_t memory_bytes = 0;    // An estimate.
+  uint64_t location_bytes = 0;  // A part of `memory_bytes`.
 };
+
+// Returns the memory that the removal of the directory `path` to the trash adds.
+uint64_t EstimateRemovalBytes(std::string_view path);
 
 // The trees in the trash of which one replica stores entries, oldest first, with the size of its
 // part of each. It is not replicated: a background walk measures each tree once.
@@ -30,6 +34,14 @@ class TrashIndex {
   const TreeMap& trees() const { return contents_.trees; }
   const TrashUsage& total() const { return contents_.total; }
 
+  // The memory that a purge of `usage`, or of all trees, frees promptly. That excludes locations
+  // which would stay in the garbage queue.
+  uint64_t GetFreedBytes(const TrashUsage& usage) const;
+  uint64_t GetPurgeableBytes() const { return GetFreedBytes(total()); }
+
+  // The memory of the queued locations that collectors are about to free.
+  uint64_t GetDrainingBytes() const;
+
  private:
   struct Contents {
     TreeMap trees;
@@ -40,6 +52,7 @@ class TrashIndex {
   };
   struct Measurement;
 
+  void ObserveGarbageQueue();
   void ApplyMeasurement(Measurement& measurement);
 
   EventLoop& loop_;
@@ -47,6 +60,9 @@ class TrashIndex {
   Contents contents_;
   bool needs_rebuild_ = false;
   bool is_measuring_ = false;
+  uint64_t queued_location_count_ = 0;
+  TimePoint collector_deadline_;
+  bool is_queue_draining_ = false;
   CallbackGuard guard_;
 };
 

@@ -5,87 +5,13 @@
 
 #include "controller/controller_state.h"
 #include "shard/trash/trash_index.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
 namespace {
 
 using enum ErrorCode;
 using testing::ElementsAre;
-using testing::IsEmpty;
-
-class TrashTest : public testing::Test {
- protected:
-  explicit TrashTest(uint64_t memory_limit_bytes = 0)
-      : test_(1, [=](size_t, NodeOptions& options) {
-          options.memory_limit_bytes = memory_limit_bytes;
-        }) {}
-
-  std::vector<std::string> ListTrashedPaths() {
-    std::vector<std::string> paths;
-    for (const TrashedTree& tree : test_.ListTrash()) paths.push_back(tree.path);
-    return paths;
-  }
-
-  void TrashTree(const std::string& path) {
-    ASSERT_EQ(test_.Wait(test_.StartTrashTree(path)), kOk);
-  }
-
-  uint64_t SumOverLeaders(absl::FunctionRef<uint64_t(const Replica&)> get_count) {
-    uint64_t sum = 0;
-    VisitReplicas(test_.cluster(), [&](size_t, raft::Group& group, const Replica& replica) {
-      if (group.IsLeader()) sum += get_count(replica);
-    });
-    return sum;
-  }
-
-  uint64_t CountStoredEntries() {
-    return SumOverLeaders(
-        [](const Replica& replica) { return replica.state().name_space.tree().entry_count(); });
-  }
-
-  // Each file takes about 1 KB. Returns the number of files that got no_space.
-  size_t CreateLargeFiles(const std::string& directory, size_t file_count) {
-    test_.Mkdir(directory);
-    size_t refused_count = 0;
-    for (size_t index = 0; index < file_count; ++index) {
-      CreateOptions options;
-      for (uint32_t server = 0; server < 100; ++server) {
-        options.locations.push_back(
-            {server * 9, test_.simulator().GetRandom().GenerateBetween(1, UINT64_MAX - 1)});
-      }
-      const ErrorCode code = test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
-        client.Create(fmt::format("{}/{}", directory, index), options,
-                      [done](const Result<Entry>& entry) { done(entry.code()); });
-      }));
-      EXPECT_THAT(code, testing::AnyOf(kOk, kNoSpace));
-      refused_count += code == kNoSpace ? 1 : 0;
-    }
-    return refused_count;
-  }
-
-  std::vector<pb::Event> ListEvents(std::string_view kind) {
-    std::vector<pb::Event> events;
-    pb::ControlRequest request;
-    request.mutable_events();
-    while (true) {
-      const pb::EventsReply page = test_.cluster().Control(request)->events();
-      std::ranges::copy_if(page.events(), std::inserter(events, events.begin()),
-                           [&](const pb::Event& event) { return event.kind() == kind; });
-      if (!page.has_older_events()) return events;
-      request.mutable_events()->set_before_sequence(page.events(0).sequence());
-    }
-  }
-
-  void JumpClocks(size_t first_index, size_t end_index, Duration offset) {
-    for (size_t index = first_index; index < end_index; ++index) {
-      test_.cluster().GetMachine(index).JumpWallClock(offset);
-    }
-    test_.simulator().RunFor(6min);  // The watermark is five minutes behind.
-  }
-
-  Scenario test_;
-};
 
 TEST_F(TrashTest, FragmentsLeaveTheRoutesWithoutACopy) {
   test_.Mkdir("/runs/step");
@@ -249,64 +175,6 @@ TEST_F(TrashTest, OldestTreeIsPurgedAtThePartitionLimit) {
   }
   test_.simulator().RunFor(2s);
   EXPECT_THAT(ListTrashedPaths(), ElementsAre("/second", "/third"));
-}
-
-class TrashMemoryTest : public TrashTest {
- protected:
-  TrashMemoryTest() : TrashTest(/*memory_limit_bytes=*/4'000'000) {}
-};
-
-TEST_F(TrashMemoryTest, OldestTreesArePurgedAboveATenthOfTheLimit) {
-  test_.MkdirOnShard("/first", 2);
-  test_.MkdirOnShard("/second", 2);
-  test_.MkdirOnShard("/third", 2);
-  for (const std::string path : {"/first", "/second", "/third"}) {
-    ASSERT_EQ(CreateLargeFiles(path, 160), 0);
-  }
-  TrashTree("/first");
-  TrashTree("/second");
-  test_.simulator().RunFor(2s);
-  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/first", "/second"));
-
-  // The sizes are not stored, so a restarted node must measure them again.
-  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
-    test_.cluster().GetMachine(index).LosePower();
-    test_.cluster().StartNode(index);
-  }
-  TrashTree("/third");
-  test_.simulator().RunFor(5s);
-  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/second", "/third"));
-}
-
-TEST_F(TrashMemoryTest, CreateWaitsUntilTheTrashIsEmpty) {
-  test_.MkdirOnShard("/removed", 2);
-  test_.MkdirOnShard("/live", 2);
-  ASSERT_EQ(CreateLargeFiles("/removed", 350), 0);
-  test_.Mkdir("/live/new");
-  ASSERT_GT(CreateLargeFiles("/live/old", 4000), 0);
-
-  // Only the first shard can purge the tree, because it has the tree's entry.
-  TrashTree("/removed");
-  test_.BlockCallsTo(kFirstShard);
-  test_.simulator().RunFor(3s);
-  const Future create = test_.StartCreate("/live/waiting");
-  test_.simulator().RunFor(1s);
-  EXPECT_NE(*create, kNoSpace);
-  test_.UnblockCalls();
-  EXPECT_EQ(test_.Wait(create), kOk);
-  EXPECT_THAT(ListTrashedPaths(), IsEmpty());
-  EXPECT_EQ(CreateLargeFiles("/live/new", 200), 0);
-}
-
-TEST_F(TrashMemoryTest, NoCreateIsRefusedWhileTheTrashHasMemory) {
-  ASSERT_EQ(CreateLargeFiles("/removed", 350), 0);
-  TrashTree("/removed");
-  size_t batch_count = 0;
-  for (; !ListTrashedPaths().empty(); ++batch_count) {
-    ASSERT_EQ(CreateLargeFiles(fmt::format("/live-{}", batch_count), 100), 0);
-  }
-  EXPECT_GT(batch_count, 20);
-  EXPECT_EQ(ListEvents("tree_purged").at(0).reason(), "a node is short of memory");
 }
 
 }  // namespace

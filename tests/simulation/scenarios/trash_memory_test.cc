@@ -1,0 +1,237 @@
+// The trash is purged early only when its memory is needed, and then it blocks nothing.
+
+#include "base/coverage.h"
+#include "shard/trash/trash_index.h"
+#include "simulation/scenarios/trash_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kLimitBytes = 4'000'000;
+
+// A node's resident size is that of its states, plus the extra bytes.
+struct ResidentSizes {
+  uint64_t MeasureNode(size_t index) const {
+    uint64_t byte_count = extra_bytes + extra_bytes_by_node.at(index);
+    ClusterMember* node = cluster == nullptr ? nullptr : cluster->FindMember(index);
+    if (node == nullptr) return byte_count;
+    for (const auto& [id, member] : node->replicas().members()) {
+      if (member->replica != nullptr) byte_count += member->replica->state().GetBytes();
+    }
+    return byte_count;
+  }
+
+  SimulatedCluster* cluster = nullptr;
+  uint64_t extra_bytes = 0;
+  std::array<uint64_t, Scenario::kShardCount> extra_bytes_by_node{};
+};
+
+class TrashMemoryTest : protected ResidentSizes, public TrashTest {
+ protected:
+  TrashMemoryTest()
+      : TrashTest([this](size_t index, NodeOptions& options) {
+          options.memory_limit_bytes = kLimitBytes;
+          options.raft.min_snapshot_log_bytes = 64 << 10;
+          options.measure_usage = [this, index] { return ProcessUsage{MeasureNode(index)}; };
+        }) {
+    cluster = &test_.cluster();
+  }
+
+  void TrashLargeTree(const std::string& path, size_t file_count) {
+    ASSERT_EQ(CreateLargeFiles(path, file_count), 0);
+    TrashTree(path);
+    test_.simulator().RunFor(500ms);
+  }
+
+  // Has the directory /N on each shard N, and takes each node to about 75% of its limit.
+  void FillAllNodesWithTrash() {
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      test_.MkdirOnShard(fmt::format("/{}", shard), shard);
+      for (int index = 0; index < 10; ++index) TrashLargeTree(fmt::format("/{}/tree", shard), 95);
+    }
+  }
+
+  uint64_t MeasureFullestNode() const {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
+      byte_count = std::max(byte_count, MeasureNode(index));
+    }
+    return byte_count;
+  }
+
+  size_t FindFollowerIndex(ShardId shard) {
+    size_t follower_index = 0;
+    VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+      if (replica.state().shard() == shard && !group.IsLeader()) follower_index = index;
+    });
+    return follower_index;
+  }
+
+  void ExpectRebuildAfterLossOf(size_t index) {
+    const NodeId lost_node =
+        cluster->FindMember(index)->replicas().members().rbegin()->second->context->id;
+    cluster->GetMachine(index).Kill();
+    EXPECT_TRUE(cluster->WaitForStatus(
+        [&](const pb::StatusReply& status) {
+          return std::ranges::all_of(status.shards(), [&](const pb::GroupStatus& shard) {
+            return shard.replicas_size() == 3 &&
+                   std::ranges::count(shard.replicas(), lost_node) == 0;
+          });
+        },
+        2min));
+    EXPECT_LT(MeasureFullestNode(), kLimitBytes * 86 / 100);
+    cluster->StartNode(index);
+    EXPECT_TRUE(cluster->WaitUntilSettled());
+  }
+};
+
+TEST_F(TrashMemoryTest, LargeTreeStaysOnNodesWithFreeMemory) {
+  TrashLargeTree("/small", 1);
+  TrashLargeTree("/large", 2000);
+  test_.simulator().RunFor(30s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/small", "/large"));
+}
+
+TEST_F(TrashMemoryTest, ShortPeakOfTheResidentSizePurgesNothing) {
+  TrashLargeTree("/tree", 300);
+  for (const uint64_t peak_bytes : {kLimitBytes / 2, kLimitBytes * 9 / 10}) {
+    extra_bytes = peak_bytes;
+    test_.simulator().RunFor(2s);
+    extra_bytes = 0;
+    test_.simulator().RunFor(5s);
+    EXPECT_THAT(ListTrashedPaths(), ElementsAre("/tree"));
+  }
+}
+
+TEST_F(TrashMemoryTest, LastingShortagePurgesOnlyTheOldestTreeThatHelps) {
+  TrashLargeTree("/tiny", 1);
+  for (const std::string path : {"/first", "/second", "/third"}) TrashLargeTree(path, 160);
+  // The sizes are not stored, so a restarted node must measure them again.
+  for (size_t index = 0; index < Scenario::kShardCount; ++index) {
+    cluster->GetMachine(index).LosePower();
+    cluster->StartNode(index);
+  }
+  ASSERT_TRUE(cluster->WaitUntilSettled());
+  extra_bytes = kLimitBytes * 845 / 1000 - MeasureFullestNode();
+  test_.simulator().RunFor(30s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/tiny", "/second", "/third"));
+}
+
+TEST_F(TrashMemoryTest, StateOfAPausedFollowerPurgesNothing) {
+  extra_bytes = kLimitBytes / 2;
+  test_.simulator().RunFor(1s);
+  TrashLargeTree("/tree", 300);
+  ASSERT_EQ(CreateLargeFiles("/live", 600), 0);
+  Machine& follower = cluster->GetMachine(FindFollowerIndex(kFirstShard));
+  extra_bytes += kLimitBytes * 845 / 1000 - MeasureFullestNode();
+  test_.simulator().RunFor(2850ms);
+  follower.Pause();
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/live")), kOk);
+  test_.simulator().RunFor(10s);
+  follower.Resume();
+  test_.simulator().RunFor(10s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/tree"));
+}
+
+TEST_F(TrashMemoryTest, TreeThatFreesTooLittleStaysOnAFullNode) {
+  extra_bytes = kLimitBytes / 2;
+  test_.simulator().RunFor(1s);
+  TrashLargeTree("/tiny", 1);
+  ASSERT_GT(CreateLargeFiles("/live", 2000), 0);
+  test_.simulator().RunFor(10s);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/file")), kNoSpace);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/tiny"));
+}
+
+TEST_F(TrashMemoryTest, CreateWaitsUntilTheTrashIsEmpty) {
+  test_.MkdirOnShard("/removed", 2);
+  test_.MkdirOnShard("/live", 2);
+  ASSERT_EQ(CreateLargeFiles("/removed", 350), 0);
+  test_.Mkdir("/live/new");
+  ASSERT_GT(CreateLargeFiles("/live/old", 4000), 0);
+
+  // Only the first shard can purge the tree, because it has the tree's entry.
+  TrashTree("/removed");
+  test_.BlockCallsTo(kFirstShard);
+  test_.simulator().RunFor(3s);
+  const Future create = test_.StartCreate("/live/waiting");
+  test_.simulator().RunFor(1s);
+  EXPECT_NE(*create, kNoSpace);
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(create), kOk);
+  EXPECT_THAT(ListTrashedPaths(), IsEmpty());
+  EXPECT_EQ(CreateLargeFiles("/live/new", 200), 0);
+}
+
+TEST_F(TrashMemoryTest, NoCreateIsRefusedWhileTheTrashHasMemory) {
+  ASSERT_EQ(CreateLargeFiles("/removed", 350), 0);
+  TrashTree("/removed");
+  size_t batch_count = 0;
+  for (; !ListTrashedPaths().empty(); ++batch_count) {
+    ASSERT_EQ(CreateLargeFiles(fmt::format("/live-{}", batch_count), 100), 0);
+  }
+  EXPECT_GT(batch_count, 20);
+  EXPECT_EQ(ListEvents("tree_purged").at(0).reason(), "a node is short of memory");
+}
+
+TEST_F(TrashMemoryTest, FullTrashDoesNotBlockTheRebuildOfALostHost) {
+  FillAllNodesWithTrash();
+  ASSERT_EQ(test_.ListTrash().size(), 60);
+  ExpectRebuildAfterLossOf(FindFollowerIndex(2));
+  EXPECT_GE(test_.ListTrash().size(), 30);
+}
+
+// Only the trash that the new replica would bring is in the way.
+TEST_F(TrashMemoryTest, RebuiltShardPurgesItsOwnTrash) {
+  for (size_t index = 0; index < cluster->GetNodeCount(); ++index) {
+    if (cluster->FindMember(index)->replicas().FindReplica(kFirstShard) != nullptr) continue;
+    extra_bytes_by_node[index] = kLimitBytes * 6 / 10;
+  }
+  for (int index = 0; index < 10; ++index) TrashLargeTree("/tree", 180);
+  ASSERT_EQ(test_.ListTrash().size(), 10);
+  ExpectRebuildAfterLossOf(FindFollowerIndex(kFirstShard));
+  EXPECT_GE(test_.ListTrash().size(), 4);
+}
+
+TEST_F(TrashMemoryTest, FullTrashDoesNotBlockAMigration) {
+  FillAllNodesWithTrash();
+  ASSERT_EQ(CreateLargeFiles("/1/live", 1000), 0);
+  const uint64_t wait_count = GetCoverageCounts()["trash.entries_wait_for_purge"];
+  EXPECT_EQ(test_.Wait(test_.StartMigrate("/1/live", 2)), kOk);
+  EXPECT_GT(GetCoverageCounts()["trash.entries_wait_for_purge"], wait_count);
+  EXPECT_GE(test_.ListTrash().size(), 30);
+}
+
+// Each removal adds one directory for each component of its path.
+TEST_F(TrashMemoryTest, RemovalsOfDeepDirectoriesStayWithinTheLimit) {
+  extra_bytes = kLimitBytes / 2;
+  test_.simulator().RunFor(1s);
+  std::string parent;
+  for (int depth = 0; depth < 100; ++depth) parent += "/d";
+  constexpr int kDirectoryCount = 800;
+  for (int index = 0; index < kDirectoryCount; ++index)
+    test_.Mkdir(fmt::format("{}/{}", parent, index));
+  test_.ReplaceClient(2min);
+  std::vector<Future> removals;
+  removals.reserve(kDirectoryCount);
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    removals.push_back(test_.StartTrashTree(fmt::format("{}/{}", parent, index)));
+  }
+  uint64_t peak_bytes = 0;
+  for (const Future& removal : removals) {
+    while (!removal->has_value()) {
+      test_.simulator().RunFor(10ms);
+      peak_bytes = std::max(peak_bytes, MeasureFullestNode());
+    }
+    EXPECT_EQ(*removal, kOk);
+  }
+  EXPECT_GT(peak_bytes, kLimitBytes * 8 / 10);
+  EXPECT_LT(peak_bytes, kLimitBytes * 95 / 100);
+  test_.Create("/file");
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
