@@ -208,7 +208,7 @@ bool DecodeRequest(ByteReader& reader, Request& request) {
       request.max_entry_count = ReadVarint32(reader);
       request.filter = reader.ReadFixed<WalkFilter>();
       request.server = ReadVarint32(reader);
-      return reader.ok() && request.filter <= WalkFilter::kTotalsOnly;
+      return reader.ok() && request.filter <= WalkFilter::kDirectoriesAndFilesOnServer;
     case Operation::kControl:
       request.payload = reader.ReadBytes();
       return reader.ok();

@@ -107,6 +107,8 @@ enum class WalkFilter : uint8_t {
   kAllEntries = 0,
   kFilesOnServer = 1,  // Only files with a location on Request::server.
   kTotalsOnly = 2,
+  kDirectories = 3,
+  kDirectoriesAndFilesOnServer = 4,
 };
 
 // A hash for each bucket of a HotShardTable, or 0 for an empty bucket.

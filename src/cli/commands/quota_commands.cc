@@ -45,8 +45,7 @@ Status PrintQuotas(const Session& session, const QuotaMap& quotas) {
     rows.push_back({fmt::format("{}{}", estimate_mark, quota.entry_count),
                     FormatCell(entry_limit.has_value(), entry_limit.value_or(0)),
                     fmt::format("{}{}", estimate_mark, quota.size_bytes),
-                    FormatCell(byte_limit.has_value(), byte_limit.value_or(0)),
-                    QuoteIfNeeded(path)});
+                    FormatCell(byte_limit.has_value(), byte_limit.value_or(0)), FormatName(path)});
   }
   return WriteOutput(session.json() ? json_lines : FormatTable(rows));
 }
@@ -65,7 +64,7 @@ Status RunGet(Session& session, const QuotaArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(quota, client->GetQuota(arguments.path));
   if (quota) return PrintQuotas(session, {{arguments.path, *quota}});
   return session.PrintResult(FormatQuotaJson(arguments.path, std::nullopt),
-                             fmt::format("{} has no quota\n", QuoteIfNeeded(arguments.path)));
+                             fmt::format("{} has no quota\n", FormatName(arguments.path)));
 }
 
 Status RunClear(Session& session, const QuotaArguments& arguments) {

@@ -1,6 +1,5 @@
 #include <absl/functional/function_ref.h>
 #include <fmt/ranges.h>
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,7 +13,11 @@
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "cli/scan/directory_change_detector.h"
+#include "cli/scan/export_writer.h"
+#include "cli/scan/name_pattern.h"
 #include "cli/transfer/entry_json.h"
+#include "client/blocking_driver.h"
 
 namespace ridgeway {
 namespace {
@@ -33,25 +36,43 @@ struct ScanArguments {
 
 enum class ScanDepth : uint8_t { kChildren, kDescendants };
 
-// Appends the output for one entry.
-using EntryFormatter =
-    absl::FunctionRef<void(std::string_view path, const Entry& entry, std::string& output)>;
+struct EntryPrinter {
+  // Appends the output for one entry.
+  absl::FunctionRef<void(std::string_view path, const Entry& entry, std::string& output)>
+      format_entry;
+  absl::FunctionRef<Status(std::string_view output)> write_output;
+};
 
 bool MatchesServer(const Entry& entry, std::optional<uint32_t> server) {
   return !server || std::ranges::count(entry.locations, *server, &Location::server) > 0;
 }
 
-// `directory` is the parent of the names that `scan` returns, or empty if those are paths.
-Status PrintScan(Scan& scan, std::string_view directory, EntryFormatter format_entry) {
-  for (std::string output;; output.clear()) {
-    RIDGEWAY_ASSIGN_OR_RETURN(page, scan.ReadPage());
+// The pages have absolute paths.
+Status VisitPages(Client& client, std::string_view path, const ScanRequest& request,
+                  absl::FunctionRef<Status(const EntryPage&)> visit_page) {
+  std::unique_ptr<AsyncScan> scan;
+  client.driver().RunExclusively(
+      [&](AsyncClient& async_client) { scan = CreateScan(async_client.core(), path, request); });
+  while (true) {
+    RIDGEWAY_ASSIGN_OR_RETURN(page,
+                              client.driver().Await<Result<EntryPage>>(
+                                  [&](AsyncClient&, const auto& done) { scan->ReadPage(done); }));
     if (page.empty()) return Status();
-    for (auto& [name, entry] : page) {
-      if (!directory.empty()) name = JoinPath(directory, name);
-      format_entry(name, entry, output);
+    if (request.operation == Operation::kList) {
+      for (NamedEntry& child : page) child.name = JoinPath(path, child.name);
     }
-    RIDGEWAY_RETURN_IF_ERROR(WriteOutput(output));
+    RIDGEWAY_RETURN_IF_ERROR(visit_page(page));
   }
+}
+
+Status PrintScan(Client& client, std::string_view path, const ScanRequest& request,
+                 const EntryPrinter& printer) {
+  std::string output;
+  return VisitPages(client, path, request, [&](const EntryPage& page) {
+    output.clear();
+    for (const NamedEntry& item : page) printer.format_entry(item.name, item.entry, output);
+    return printer.write_output(output);
+  });
 }
 
 // Returns the directories in the trash that hold what was below `path`.
@@ -71,38 +92,46 @@ std::set<std::string> FindTrashScanRoots(const std::vector<TrashedTree>& trees,
   return roots;
 }
 
-// Prints the files in the trash that were below `path`. Their data is needed as long as they can be
-// restored.
-Status PrintTrashedFiles(Client& client, std::string_view path, const WalkOptions& options,
-                         EntryFormatter format_entry) {
+// The data of a file in the trash is needed as long as it can be restored.
+Status ScanTrash(Client& client, std::string_view path,
+                 absl::FunctionRef<Status(const std::string& root)> scan_root) {
   RIDGEWAY_ASSIGN_OR_RETURN(trees, client.ListTrash());
   for (const std::string& root : FindTrashScanRoots(trees, path)) {
-    const Status status = PrintScan(*client.Walk(root, options), "", format_entry);
-    if (status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory)
-      continue;
-    RIDGEWAY_RETURN_IF_ERROR(status);
+    RIDGEWAY_RETURN_IF_ERROR(IgnoreMissingDirectory(scan_root(root)));
   }
   return Status();
 }
 
 // Prints the entries below the path of `arguments`, or the entry itself if it is a file.
 Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth depth,
-                    EntryFormatter format_entry) {
+                    DirectoryChangeDetector& detector, const EntryPrinter& printer) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
   RIDGEWAY_ASSIGN_OR_RETURN(top_entry, client->Lookup(arguments.path));
-  std::string output;
   if (!top_entry.is_directory()) {
-    if (MatchesServer(top_entry, arguments.walk.server)) format_entry(path, top_entry, output);
-    return WriteOutput(output);
+    std::string output;
+    if (MatchesServer(top_entry, arguments.walk.server))
+      printer.format_entry(path, top_entry, output);
+    return printer.write_output(output);
   }
-  const std::unique_ptr<Scan> scan = depth == ScanDepth::kChildren
-                                         ? client->List(path, arguments.list)
-                                         : client->Walk(path, arguments.walk);
-  RIDGEWAY_RETURN_IF_ERROR(
-      PrintScan(*scan, depth == ScanDepth::kChildren ? path : "", format_entry));
-  if (!arguments.walk.server) return Status();
-  return PrintTrashedFiles(*client, path, arguments.walk, format_entry);
+  if (depth == ScanDepth::kChildren) {
+    return PrintScan(*client, path, {.operation = Operation::kList, .limit = arguments.list.limit},
+                     printer);
+  }
+  RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(*client, path, top_entry.id));
+  ScanRequest request{.root_id = top_entry.id, .observer = &detector};
+  if (!arguments.walk.server) return PrintScan(*client, path, request, printer);
+
+  RIDGEWAY_RETURN_IF_ERROR(ScanTrash(*client, path, [&](const std::string& root) {
+    return detector.RecordDirectories(*client, root, /*root_id=*/0);
+  }));
+  request.filter = WalkFilter::kDirectoriesAndFilesOnServer;
+  request.server = arguments.walk.server.value_or(0);
+  RIDGEWAY_RETURN_IF_ERROR(PrintScan(*client, path, request, printer));
+  request.root_id = 0;
+  return ScanTrash(*client, path, [&](const std::string& root) {
+    return PrintScan(*client, root, request, printer);
+  });
 }
 
 void AppendListingLine(const ScanArguments& arguments, std::string_view name, const Entry& entry,
@@ -116,13 +145,11 @@ void AppendListingLine(const ScanArguments& arguments, std::string_view name, co
 }
 
 Status PrintListing(Session& session, const ScanArguments& arguments, ScanDepth depth) {
+  const std::optional<NamePattern> pattern(arguments.name_pattern);
   bool is_empty = true;
   const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
     if (!arguments.type.empty() && arguments.type.starts_with('d') != entry.is_directory()) return;
-    if (arguments.name_pattern &&
-        fnmatch(arguments.name_pattern->c_str(), std::string(GetBaseName(path)).c_str(), 0) != 0) {
-      return;
-    }
+    if (pattern && !pattern->Matches(GetBaseName(path))) return;
     if (session.json()) {
       output += std::exchange(is_empty, false) ? "[" : ",\n ";
       AppendEntryJson(path, entry, EntryDetail::kFull, output);
@@ -131,8 +158,11 @@ Status PrintListing(Session& session, const ScanArguments& arguments, ScanDepth 
                         output);
     }
   };
-  RIDGEWAY_RETURN_IF_ERROR(PrintEntries(session, arguments, depth, format_entry));
-  return session.PrintResult(is_empty ? "[]" : "]");
+  DirectoryChangeDetector detector;
+  RIDGEWAY_RETURN_IF_ERROR(
+      PrintEntries(session, arguments, depth, detector, {format_entry, WriteOutput}));
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(is_empty ? "[]" : "]"));
+  return detector.ReportChanges();
 }
 
 Status RunList(Session& session, const ScanArguments& arguments) {
@@ -146,65 +176,77 @@ Status RunFind(Session& session, const ScanArguments& arguments) {
 Status RunExport(Session& session, const ScanArguments& arguments) {
   std::optional<ProgressBar> progress;
   if (isatty(STDOUT_FILENO) == 0) progress.emplace("export", 0);
-  return PrintEntries(session, arguments, ScanDepth::kDescendants,
-                      [&](std::string_view path, const Entry& entry, std::string& output) {
-                        AppendEntryJson(path, entry, EntryDetail::kImportable, output);
-                        output += '\n';
-                        if (progress) progress->AddEntries(1);
-                      });
+  const auto format_entry = [&](std::string_view path, const Entry& entry, std::string& output) {
+    AppendEntryJson(path, entry, EntryDetail::kImportable, output);
+    output += '\n';
+    if (progress) progress->AddEntries(1);
+  };
+  ExportWriter writer;
+  const auto write_lines = [&](std::string_view lines) { return writer.WriteLines(lines); };
+  DirectoryChangeDetector detector;
+  const Status status = PrintEntries(session, arguments, ScanDepth::kDescendants, detector,
+                                     {format_entry, write_lines});
+  return writer.Finish(arguments.path, status.ok() ? detector.ReportChanges() : status);
 }
 
 struct DirectoryUsage {
   std::string path;
+  EntryId id = 0;
   size_t parent_index = 0;
   DiskUsage usage;
 };
 
-// A subdirectory that is removed or renamed meanwhile counts as empty.
-Status IgnoreMissingSubdirectory(size_t index, const Status& status) {
-  const bool is_missing =
-      status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kNotDirectory;
-  return index > 0 && is_missing ? Status() : status;
-}
-
 // Counts the children of `directories[index]`, and appends the subdirectories among them.
-Status ExpandDirectory(Client& client, size_t index, std::vector<DirectoryUsage>& directories) {
-  for (const std::unique_ptr<Scan> scan = client.List(directories[index].path);;) {
-    RIDGEWAY_ASSIGN_OR_RETURN(page, scan->ReadPage());
-    if (page.empty()) return Status();
-    for (const auto& [name, entry] : page) {
-      DiskUsage& usage = directories[index].usage;
-      ++(entry.is_directory() ? usage.directory_count : usage.file_count);
-      usage.exact_size_bytes += entry.size;
-      if (entry.is_directory())
-        directories.push_back({JoinPath(directories[index].path, name), index});
-    }
-  }
+Status ExpandDirectory(Client& client, size_t index, DirectoryChangeDetector& detector,
+                       std::vector<DirectoryUsage>& directories) {
+  const auto count_entry = [&](std::string_view path, const Entry& entry) {
+    DiskUsage& usage = directories[index].usage;
+    ++(entry.is_directory() ? usage.directory_count : usage.file_count);
+    usage.exact_size_bytes += entry.size;
+    if (entry.is_directory()) directories.push_back({std::string(path), entry.id, index});
+  };
+  const DirectoryUsage directory = directories[index];
+  return VisitPages(client, directory.path,
+                    {.operation = Operation::kList, .root_id = directory.id, .observer = &detector},
+                    [&](const EntryPage& page) {
+                      for (const auto& [path, entry] : page) count_entry(path, entry);
+                      return Status();
+                    });
 }
 
-// Returns `path`, and then each directory up to `depth` levels below it. Reads each entry once.
+// Returns `path`, and then each directory up to `depth` levels below it.
 Result<std::vector<DirectoryUsage>> CountDirectories(Client& client, const std::string& path,
-                                                     uint32_t depth) {
-  std::vector<DirectoryUsage> directories = {{path}};
+                                                     EntryId id, uint32_t depth,
+                                                     DirectoryChangeDetector& detector) {
+  RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(client, path, id));
+  std::vector<DirectoryUsage> directories = {{path, id}};
+  bool is_any_missing = false;
+  const auto ignore_missing_subdirectory = [&](size_t index, const Status& status) {
+    is_any_missing |= !status.ok();
+    return index > 0 ? IgnoreMissingDirectory(status) : status;
+  };
   size_t expanded_count = 0;
   for (; depth > 0 && expanded_count < directories.size(); --depth) {
     for (const size_t level_end = directories.size(); expanded_count < level_end;
          ++expanded_count) {
-      RIDGEWAY_RETURN_IF_ERROR(IgnoreMissingSubdirectory(
-          expanded_count, ExpandDirectory(client, expanded_count, directories)));
+      RIDGEWAY_RETURN_IF_ERROR(ignore_missing_subdirectory(
+          expanded_count, ExpandDirectory(client, expanded_count, detector, directories)));
     }
   }
   const auto count_leaf = [&](AsyncClient& async_client, size_t leaf_index, StatusCallback done) {
     const size_t index = expanded_count + leaf_index;
-    async_client.GetDiskUsage(
-        directories[index].path,
-        [&directories, index, done = std::move(done)](const Result<DiskUsage>& usage) {
-          if (usage.ok()) directories[index].usage = *usage;
-          done(IgnoreMissingSubdirectory(index, usage.status()));
-        });
+    CountDiskUsage(async_client.core(), directories[index].path,
+                   {.filter = WalkFilter::kDirectories,
+                    .root_id = directories[index].id,
+                    .observer = &detector},
+                   [&, index, done = std::move(done)](const Result<DiskUsage>& usage) {
+                     if (usage.ok()) directories[index].usage = *usage;
+                     done(ignore_missing_subdirectory(index, usage.status()));
+                   });
   };
   RIDGEWAY_RETURN_IF_ERROR(
       RunConcurrentCalls(client, directories.size() - expanded_count, count_leaf));
+  if (is_any_missing) RIDGEWAY_RETURN_IF_ERROR(client.Lookup(path).status());
   for (size_t index = directories.size() - 1; index > 0; --index) {
     const DiskUsage& usage = directories[index].usage;
     DiskUsage& parent_usage = directories[directories[index].parent_index].usage;
@@ -225,13 +267,13 @@ Status PrintUsageTable(const Session& session, const ScanArguments& arguments,
   std::ranges::sort(directories, {}, &DirectoryUsage::path);
   std::vector<std::string> objects;
   std::vector<std::vector<std::string>> rows = {{"SIZE", "FILES", "DIRECTORIES", "PATH"}};
-  for (const auto& [path, parent_index, usage] : directories) {
+  for (const auto& [path, id, parent_index, usage] : directories) {
     objects.push_back(
         fmt::format(R"({{"path": {}, {}}})", FormatJsonString(path), FormatUsageFields(usage)));
     rows.push_back({arguments.human_readable ? FormatByteCount(usage.exact_size_bytes)
                                              : fmt::to_string(usage.exact_size_bytes),
                     fmt::to_string(usage.file_count), fmt::to_string(usage.directory_count),
-                    QuoteIfNeeded(path)});
+                    FormatName(path)});
   }
   return session.PrintResult(fmt::format("[{}]", fmt::join(objects, ",\n ")), FormatTable(rows));
 }
@@ -241,19 +283,23 @@ Status RunDiskUsage(Session& session, const ScanArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(entry, client->Lookup(arguments.path));
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
   const std::vector<DirectoryUsage> file = {
-      {path, 0, {.file_count = 1, .exact_size_bytes = entry.size}}};
+      {path, entry.id, 0, {.file_count = 1, .exact_size_bytes = entry.size}}};
+  DirectoryChangeDetector detector;
   RIDGEWAY_ASSIGN_OR_RETURN(
-      directories,
-      entry.is_directory() ? CountDirectories(*client, path, arguments.depth.value_or(0)) : file);
+      directories, entry.is_directory() ? CountDirectories(*client, path, entry.id,
+                                                           arguments.depth.value_or(0), detector)
+                                        : file);
   if (arguments.depth || (arguments.human_readable && !session.json())) {
-    return PrintUsageTable(session, arguments, std::move(directories));
+    RIDGEWAY_RETURN_IF_ERROR(PrintUsageTable(session, arguments, std::move(directories)));
+    return detector.ReportChanges();
   }
   const DiskUsage& usage = directories.front().usage;
-  return session.PrintResult(
+  RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(
       fmt::format("{{{}}}", FormatUsageFields(usage)),
       fmt::format("{} bytes ({}) in {} files and {} directories\n", usage.exact_size_bytes,
                   FormatByteCount(usage.exact_size_bytes), usage.file_count,
-                  usage.directory_count));
+                  usage.directory_count)));
+  return detector.ReportChanges();
 }
 
 }  // namespace

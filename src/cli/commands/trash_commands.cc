@@ -19,8 +19,7 @@ Status RunList(Session& session) {
   for (const TrashedTree& tree : trees) {
     const std::string removed_at = FormatUtcTime(tree.removed_at_ns / 1'000'000'000);
     if (!session.json()) {
-      rows.push_back(
-          {tree.id, removed_at, QuoteIfNeeded(tree.removed_by), QuoteIfNeeded(tree.path)});
+      rows.push_back({tree.id, removed_at, FormatName(tree.removed_by), FormatName(tree.path)});
       continue;
     }
     RIDGEWAY_RETURN_IF_ERROR(WriteOutput(

@@ -100,6 +100,10 @@ Result<EntryType> ParseEntryType(std::string_view text) {
   const std::string name = GetLowerCaseLettersAndDigits(text);
   if (name == "file" || name == "f") return EntryType::kFile;
   if (name == "directory" || name == "dir" || name == "d") return EntryType::kDirectory;
+  if (name == kIncompleteExportType) {
+    return MakeArgumentError(
+        "the export that wrote this input failed, so it lacks entries; export again");
+  }
   return MakeArgumentError("type {} is neither \"file\" nor \"directory\"", QuoteExcerpt(text));
 }
 

@@ -69,6 +69,9 @@ std::string_view GetFieldName(RecordField field);
 // Returns false for the size and the location fields of a directory.
 bool HasAttribute(EntryType type, RecordField field);
 
+// The type of the last line of an export that has failed.
+inline constexpr std::string_view kIncompleteExportType = "incomplete";
+
 Result<EntryType> ParseEntryType(std::string_view text);
 
 // Appends the locations of "SERVER:OBJECT" pairs, separated by white space, ',', ';' or '|'.

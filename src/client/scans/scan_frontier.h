@@ -18,6 +18,8 @@ struct ScanRange {
   NameHash last_hash = kMaxNameHash;
   // How many hashes the previous page of this directory covered. 0 before its first page.
   uint64_t page_hash_count = 0;
+  uint32_t miss_count = 0;        // Of the requests that did not find the directory at `path`.
+  bool needs_root_check = false;  // Before the next request.
 };
 
 // The range of `continuation`, an item of the page that was requested for `range`.

@@ -21,29 +21,27 @@ constexpr size_t kMinStreamScanBytes = 4 << 20;
 constexpr size_t kDatagramBufferBytes = 192 << 10;
 constexpr size_t kInitialPageCount = kDatagramBufferBytes / kMaxReplyFrameBytes;
 
+// The root may be away for a request, and back for the check that follows. So a directory has gone
+// only after this many requests have missed it, each followed by a check that has found the root.
+constexpr uint32_t kMaxMissCount = 16;
+
 bool IsMissingDirectory(ErrorCode error) {
   return error == ErrorCode::kNotFound || error == ErrorCode::kNotDirectory;
 }
-
-struct ScanRequest {
-  Operation operation = Operation::kWalk;
-  WalkFilter filter = WalkFilter::kAllEntries;
-  uint32_t server = 0;
-  uint64_t limit = 0;
-};
 
 // Shared with the calls in flight, which may outlive the AsyncScan.
 class TreeScan : public std::enable_shared_from_this<TreeScan> {
  public:
   TreeScan(ClientCore& core, std::string_view path, const ScanRequest& request)
-      : core_(core), request_(request) {
-    Result<std::string> canonical_path = NormalizePath(path);
+      : core_(core), request_(request), root_id_(request.root_id) {
+    Result<std::string> canonical_path =
+        root_id_ != 0 ? Result(std::string(path)) : NormalizePath(path);
     if (!canonical_path.ok()) {
       error_ = AddOperationName(request.operation, canonical_path.status());
       return;
     }
     root_path_ = *std::move(canonical_path);
-    frontier_.PushRange({.path = root_path_});
+    frontier_.PushRange({.path = root_path_, .directory_id = root_id_});
   }
 
   const DiskUsage& usage() const { return usage_; }
@@ -114,14 +112,16 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   void RequestPage(ScanRange range) {
-    const Result<Call*> created = core_.CreateUncheckedCall(request_.operation, range.path);
+    const ScanRange& requested = range.needs_root_check ? GetRootCheckRange() : range;
+    const Result<Call*> created = core_.CreateUncheckedCall(request_.operation, requested.path);
     if (!created.ok()) {
       error_ = created.status();
       return;
     }
     Call& call = **created;
-    call.argument = range.name;
-    call.request.cursor = {range.directory_id, range.hash, call.argument, range.last_hash};
+    call.argument = requested.name;
+    call.request.cursor = {requested.directory_id, requested.hash, call.argument,
+                           requested.last_hash};
     call.request.filter = request_.filter;
     call.request.server = request_.server;
     if (request_.limit != 0) {
@@ -151,13 +151,25 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
+    if (reply.error == ErrorCode::kOk && std::exchange(range.needs_root_check, false)) {
+      if (++range.miss_count < kMaxMissCount) {
+        frontier_.PushRange(std::move(range));
+      } else if (request_.observer != nullptr) {
+        request_.observer->OnDirectoryMissing(range.path);
+      }
+      return Status();
+    }
     if (reply.error == ErrorCode::kOk) {
       RecordPageSize(reply.payload.size());
       return DecodePage(range, reply.payload) ? Status() : MakeMalformedReplyError(call);
     }
-    if (IsMissingDirectory(reply.error) && range.path != root_path_) {
-      frontier_.PushRange(GetRootCheckRange());
-      return Status();
+    if (IsMissingDirectory(reply.error)) {
+      if (range.path != root_path_ && !std::exchange(range.needs_root_check, true)) {
+        frontier_.PushRange(std::move(range));
+        return Status();
+      }
+      if (request_.observer != nullptr && root_id_ != 0)
+        request_.observer->OnDirectoryMissing(root_path_);
     }
     // The timeout counts while the reader waits. A blocking client's loop does not run otherwise.
     const bool was_prefetched = !reader_ || call.progress.started_at < read_started_at_;
@@ -180,6 +192,11 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
                                                                  : JoinPath(directory, item.text),
                           std::move(item.entry)});
           ++entry_count_;
+          if (request_.observer != nullptr && page.back().entry.is_directory()) {
+            request_.observer->OnDirectoryFound(JoinPath(directory, item.text),
+                                                page.back().entry.id);
+            if (request_.filter != WalkFilter::kAllEntries) page.pop_back();
+          }
           break;
         case PageItem::Kind::kDirectory:
           directory = JoinPath(range.path, item.text);
@@ -196,6 +213,8 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
           break;
         case PageItem::Kind::kWalkRoot:
           root_id_ = item.cursor.directory_id;
+          if (request_.observer != nullptr)
+            request_.observer->OnDirectoryFound(root_path_, root_id_);
           break;
       }
     }
@@ -248,10 +267,19 @@ std::unique_ptr<AsyncScan> CreateWalkScan(ClientCore& core, std::string_view pat
                   .server = options.server.value_or(0)});
 }
 
-// The pages have no entries, so the first one that is delivered is the end.
+std::unique_ptr<AsyncScan> CreateScan(ClientCore& core, std::string_view path,
+                                      const ScanRequest& request) {
+  return std::make_unique<ScanHandle>(core, path, request);
+}
+
 void CountDiskUsage(ClientCore& core, std::string_view path, ResultCallback<DiskUsage> done) {
-  const auto scan =
-      std::make_shared<TreeScan>(core, path, ScanRequest{.filter = WalkFilter::kTotalsOnly});
+  CountDiskUsage(core, path, {.filter = WalkFilter::kTotalsOnly}, std::move(done));
+}
+
+// The pages have no entries, so the first one that is delivered is the end.
+void CountDiskUsage(ClientCore& core, std::string_view path, const ScanRequest& request,
+                    ResultCallback<DiskUsage> done) {
+  const auto scan = std::make_shared<TreeScan>(core, path, request);
   scan->ReadPage([&usage = scan->usage(), done = std::move(done)](const Result<EntryPage>& page) {
     done(page.ok() ? Result(usage) : page.status());
   });

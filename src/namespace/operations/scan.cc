@@ -69,9 +69,11 @@ class PageScanner {
   }
 
   bool IsSelected(const Entry& entry) const {
-    if (request_.filter != WalkFilter::kFilesOnServer) {
-      return request_.filter == WalkFilter::kAllEntries;
-    }
+    using enum WalkFilter;
+    const WalkFilter filter = request_.filter;
+    if (filter == kAllEntries || filter == kTotalsOnly) return filter == kAllEntries;
+    if (entry.is_directory()) return filter != kFilesOnServer;
+    if (filter == kDirectories) return false;
     return std::ranges::any_of(entry.locations, [&](const Location& location) {
       return location.server == request_.server;
     });

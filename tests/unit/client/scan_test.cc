@@ -96,6 +96,17 @@ TEST_F(ClientScanTest, WalkSkipsADirectoryThatWasRemoved) {
   EXPECT_EQ(ReadNames(*client_->Walk("/d")).size(), kFileCount + 1);
 }
 
+// The root is away for three requests for the subdirectory, and back for each check.
+TEST_F(ClientScanTest, WalkCompletesADirectoryAfterItsRootHasReturned) {
+  int miss_count = 0;
+  cluster_.script = [&](const auto& attempt, Reply& reply) {
+    if (attempt.path != "/d/sub" || ++miss_count > 3) return false;
+    reply.error = ErrorCode::kNotFound;
+    return true;
+  };
+  EXPECT_TRUE(ReadNames(*client_->Walk("/d")).contains("/d/sub/f"));
+}
+
 TEST_F(ClientScanTest, DiskUsageSumsAllPages) {
   EXPECT_EQ(*Await<Result<DiskUsage>>([&](auto done) { client_->GetDiskUsage("/d", done); }),
             (DiskUsage{kFileCount + 1, 1, 2 * kFileCount + 5, 2 * kFileCount + 5}));

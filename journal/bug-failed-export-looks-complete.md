@@ -1,0 +1,13 @@
+# The output of a failed `export` looked complete
+
+**Found by** the caveats tester, a model. `import` exited with 0 after 5,339 of 200,000 files.
+
+**Cause.** A failed export ended at the end of a line, like a complete one.
+
+**Fix.** It now ends with a line of the type `incomplete`, which earlier versions of `import` refuse too. For a killed export, each write
+ends inside an object and is small enough to be atomic in a pipe. A header and a trailer, as the tester proposed, would have changed the
+output of every export. An export that is killed before its first entry still leaves an empty file.
+
+**Test.** `test_import_refuses_a_failed_or_killed_export`.
+
+**Cost.** One system call for each 4 KiB of output.

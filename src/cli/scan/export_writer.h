@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ridgeway/status.h"
+
+namespace ridgeway {
+
+// Writes the lines of an export to standard output, so that an import refuses them unless the
+// export has succeeded. Until Finish, the output ends inside a JSON object, in case the process is
+// killed.
+class ExportWriter {
+ public:
+  Status WriteLines(std::string_view lines);
+
+  // If `result` is an error, adds a last line with the type kIncompleteExportType, unless there was
+  // no root to export. Returns `result`, or else the error of a write.
+  Status Finish(std::string_view root_path, const Status& result);
+
+ private:
+  std::string unwritten_text_;
+};
+
+}  // namespace ridgeway

@@ -1,0 +1,137 @@
+"""`export`, `du` and `find` never hide that they missed entries, and keep names intact."""
+
+import json
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import ridgeway
+
+from local_cluster import get_program_path, run_program
+
+DIRECTORY_COUNT = 40
+FILE_COUNT = 2000
+
+
+@pytest.fixture
+def client(cluster):
+    with ridgeway.Client(cluster.config_path, timeout=60) as open_client:
+        yield open_client
+
+
+@pytest.fixture
+def subdirectories(cluster, directory):
+    """Their files are many more than a scan prefetches."""
+    paths = [f"{directory}/part-{index}" for index in range(DIRECTORY_COUNT)]
+    rows = "".join(f"{path}/{number},17:1\n" for path in paths for number in range(FILE_COUNT))
+    cluster.run("import", "-", stdin=f"path,locations\n{rows}".encode())
+    return paths
+
+
+def run_during_change(cluster, change, *arguments):
+    """Calls change(process) while the command waits for its reader. Returns its three results."""
+    with subprocess.Popen([get_program_path("ridgeway"), "--config", cluster.config_path,
+                           *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          bufsize=0) as process:
+        first_byte = process.stdout.read(1)
+        change(process)
+        output, errors = process.communicate()
+    return process.returncode, first_byte + output, errors.decode()
+
+
+def get_import_error(cluster, lines):
+    return cluster.run("import", "--dry-run", "-", stdin=lines, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("command", [["export"], ["find", "--json", "--server=17"]])
+def test_each_incomplete_or_repeated_directory_is_named(cluster, client, directory, subdirectories,
+                                                        command):
+    def rename_directories(_):
+        for path in subdirectories[::2]:
+            client.rename(path, f"{path}.new")
+
+    status, output, errors = run_during_change(cluster, rename_directories, *command, directory)
+    assert status == 1
+    for index, path in enumerate(subdirectories):
+        file_count = output.count(f"{path}/".encode()) + output.count(f"{path}.new/".encode())
+        assert file_count == FILE_COUNT or f'"{path}"' in errors
+        assert index % 2 == 0 or f'"{path}"' not in errors
+    if command == ["export"]:
+        assert "export that wrote this input failed" in get_import_error(cluster, output)
+    else:
+        assert json.loads(output)
+
+
+def test_new_directories_and_changed_files_are_no_failure(cluster, client, directory,
+                                                          subdirectories):
+    def write_entries(_):
+        for path in subdirectories:
+            client.mkdir(f"{path}/new")
+            client.delete(f"{path}/0")
+
+    assert run_during_change(cluster, write_entries, "export", directory)[0] == 0
+
+
+def test_find_reports_a_tree_that_leaves_the_trash(cluster, client, directory, subdirectories):
+    for path in subdirectories:
+        client.remove_tree(path)
+
+    def restore_trees(_):
+        for tree in client.list_trash():
+            client.restore_trash(tree.id)
+
+    assert run_during_change(cluster, restore_trees, "find", directory, "--server=17")[0] == 1
+
+
+def test_import_refuses_a_failed_or_killed_export(cluster, client, directory, subdirectories):
+    for change in (lambda process: process.send_signal(signal.SIGKILL),
+                   lambda _: client.remove_tree(directory, permanent=True)):
+        status, output, _ = run_during_change(cluster, change, "export", directory)
+        assert status != 0 and get_import_error(cluster, output)
+
+
+def test_du_is_exact_or_fails_while_its_root_is_renamed(cluster, client, directory):
+    rows = "".join(f"{directory}/{number}/file\n" for number in range(5000))
+    cluster.run("import", "-", stdin=f"path\n{rows}".encode())
+    is_finished = threading.Event()
+
+    def rename_root():
+        while not is_finished.wait(0.02):
+            client.rename(directory, f"{directory}.away")
+            client.rename(f"{directory}.away", directory)
+
+    with ThreadPoolExecutor() as executor:
+        renames = executor.submit(rename_root)
+        try:
+            results = [cluster.run("du", directory, "--depth", 1, "--json", expected_status=None)
+                       for _ in range(10)]
+        finally:
+            is_finished.set()
+        renames.result()
+    for result in results:
+        assert ("not_found" in result.stderr if result.returncode
+                else json.loads(result.stdout)[0]["file_count"] == 5000)
+
+
+def test_find_matches_characters(cluster, client, directory):
+    for name in ("café.tar", "猫.tar", "caf\udce9.tar"):
+        client.create(f"{directory}/{name}".encode(errors="surrogateescape"))
+    for pattern, expected_count in (("caf?.tar", 2), ("caf[eé].tar", 1), ("?.tar", 1),
+                                    ("???.tar", 0), ("*", 3)):
+        result = run_program("ridgeway", "--config", cluster.config_path, "find", directory,
+                             "--name", pattern.encode(), environment={"LC_ALL": "C.UTF-8"})
+        assert result.stdout.count("\n") == expected_count, pattern
+
+
+def test_tables_write_exact_names_into_a_pipe(create_cluster):
+    cluster = create_cluster(node_count=1)
+    path = '/run-"1"'
+    cluster.run("mkdir", path)
+    assert cluster.run("quota", "get", path).stdout.startswith(path)
+    cluster.run("quota", "set", path, "--entries", 5)
+    for command in (["du", "--depth", 1], ["quota", "ls"], ["route", f"{path}/file"]):
+        assert path in cluster.run(*command).stdout
+    cluster.run("rm", "-r", path)
+    assert path in cluster.run("trash", "ls").stdout
