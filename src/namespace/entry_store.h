@@ -69,6 +69,7 @@ class EntryStore {
   void RemoveQueuedLocations(uint64_t first_sequence, uint64_t end_sequence) {
     garbage_queue_.Remove(first_sequence, end_sequence, tree_);
   }
+  void SkipGarbageSequences(uint64_t count) { garbage_queue_.SkipSequences(count, tree_); }
 
   // See EntryTree::Compact. It is not a change of the replicated state.
   bool Compact(size_t max_page_count) { return tree_.Compact(max_page_count); }

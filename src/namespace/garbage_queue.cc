@@ -32,7 +32,9 @@ bool IsLess(const Location& left, const Location& right) {
 }  // namespace
 
 GarbageQueue::GarbageQueue(const pb::GarbageQueueState& state)
-    : header_(state.header()), tail_(ToLocations(state.tail())) {}
+    : header_(state.header()), tail_(ToLocations(state.tail())) {
+  absl::c_copy(ToLocations(state.freed_locations()), std::back_inserter(freed_locations_));
+}
 
 bool GarbageQueue::IsRecordKey(const EntryKey& key) {
   return key.directory == MakeRecordKey(GetSequence(key)).directory;
@@ -42,6 +44,9 @@ pb::GarbageQueueState GarbageQueue::SaveState() const {
   pb::GarbageQueueState state;
   *state.mutable_header() = header_;
   AppendLocations(tail_, *state.mutable_tail());
+  for (const Location& location : freed_locations_) {
+    AppendLocations({&location, 1}, *state.mutable_freed_locations());
+  }
   return state;
 }
 
@@ -126,6 +131,19 @@ void GarbageQueue::Scan(uint64_t first, uint64_t end, const EntryTree& tree,
                    locations.subspan(overlap_first - sequence, overlap_end - overlap_first));
   };
   if (ScanRecords(first, end, tree, visit_overlap)) visit_overlap(GetTailSequence(), tail_);
+}
+
+void GarbageQueue::SkipSequences(uint64_t count, EntryTree& tree) {
+  FlushTail(tree);
+  header_.set_next_sequence(header_.next_sequence() + count);
+}
+
+void GarbageQueue::RecordFreedLocations(uint64_t first, uint64_t end, const EntryTree& tree) {
+  Scan(first, end, tree, [this](uint64_t, std::span<const Location> locations) {
+    freed_locations_.insert(freed_locations_.end(), locations.begin(), locations.end());
+    while (freed_locations_.size() > kMaxFreedLocationCount) freed_locations_.pop_front();
+    return true;
+  });
 }
 
 bool GarbageQueue::ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,13 @@ class GarbageQueue {
   // Visits those locations in order.
   void Scan(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor) const;
 
+  void SkipSequences(uint64_t count, EntryTree& tree);
+
+  // The latest kMaxFreedLocationCount locations that readers have acknowledged. With them, a
+  // recovery finds the files that it has brought back without their data.
+  const std::deque<Location>& freed_locations() const { return freed_locations_; }
+  void RecordFreedLocations(uint64_t first, uint64_t end, const EntryTree& tree);
+
  private:
   // Visits the whole records that have one of those sequences.
   static bool ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree, RunVisitor visitor);
@@ -69,6 +77,7 @@ class GarbageQueue {
 
   pb::GarbageQueueHeader header_;
   std::vector<Location> tail_;  // Keeps the tree out of the cost of most deletes.
+  std::deque<Location> freed_locations_;
 };
 
 // Returns those of `locations` that `excluded` lacks.

@@ -88,6 +88,34 @@ StoredEntry MakeDirectory(EntryId id, DirectoryKey children_key, int64_t mtime_n
   return directory;
 }
 
+// Creates the missing ancestors of `address`, and passes its empty slot to `put_entry`.
+void PutEntryAt(Namespace& name_space, const pb::EntryAddress& address, int64_t ancestor_mtime_ns,
+                bool may_rename_others, absl::FunctionRef<void(const AddressedSlot&)> put_entry) {
+  // Each iteration vacates or creates one component.
+  while (true) {
+    const AddressedSlot slot(name_space, address);
+    if (slot.parent.partition == nullptr || slot.has_addressed_entry()) return;
+    if (slot.exists) {
+      if (!may_rename_others) return;
+      RenameConflictingEntry(name_space, slot);
+    } else if (!slot.is_last_component()) {
+      RIDGEWAY_COVER("recovery.ancestor_created");
+      const EntryId id = name_space.AllocateId();
+      name_space.PutEntry(*slot.parent.partition, slot.key,
+                          MakeDirectory(id, id, ancestor_mtime_ns));
+    } else {
+      return put_entry(slot);
+    }
+  }
+}
+
+void PushUnraisedRange(const EntryRange& entries, pb::RecoveryState& recovery) {
+  pb::GarbageRange& range = *recovery.add_unraised_ranges();
+  range.set_directory_key(entries.directory);
+  range.set_first_hash(entries.range.first);
+  range.set_last_hash(entries.range.last);
+}
+
 }  // namespace
 
 Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddress& entry) {
@@ -138,29 +166,86 @@ void AttachDirectory(Namespace& name_space, const pb::AttachDirectory& attach,
     name_space.AllocateTrashId(removal_time_us);  // No later tree gets this number.
     name_space.RecordTrashChange(path);
   }
-  // Each iteration vacates or creates one component.
-  while (true) {
-    const AddressedSlot slot(name_space, attach.entry());
-    if (slot.parent.partition == nullptr || slot.has_addressed_entry()) return;
+  const auto put_directory = [&](const AddressedSlot& slot) {
     Partition& partition = *slot.parent.partition;
-    if (slot.exists) {
-      if (!may_rename_others) return;
-      RenameConflictingEntry(name_space, slot);
-    } else if (!slot.is_last_component()) {
-      RIDGEWAY_COVER("recovery.ancestor_created");
-      const EntryId id = name_space.AllocateId();
-      name_space.PutEntry(partition, slot.key, MakeDirectory(id, id, ancestor_mtime_ns));
-    } else {
-      StoredEntry directory =
-          MakeDirectory(attach.entry().id(), attach.directory_key(), attach.mtime_ns());
-      directory.delegated = true;
-      if (slot.relative_path().size() > kMaxPathBytes) {
-        RecordNesting(name_space, partition, slot.path, 0);
+    StoredEntry directory =
+        MakeDirectory(attach.entry().id(), attach.directory_key(), attach.mtime_ns());
+    directory.delegated = true;
+    if (slot.relative_path().size() > kMaxPathBytes) {
+      RecordNesting(name_space, partition, slot.path, 0);
+    }
+    partition.AddBoundary(slot.path, {attach.entry().id(), FragmentMap(attach.hints())});
+    name_space.PutEntry(partition, slot.key, directory);
+  };
+  PutEntryAt(name_space, attach.entry(), ancestor_mtime_ns, may_rename_others, put_directory);
+}
+
+std::string FormatLostAndFoundPath(EntryId directory_id) {
+  return fmt::format("/lost+found-{}", directory_id);
+}
+
+void SalvageEntryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                    EntryId& lost_and_found_id) {
+  const AddressedSlot source(name_space, entry);
+  if (!source.has_addressed_entry()) return;
+  RIDGEWAY_COVER("recovery.entry_salvaged");
+  const int64_t mtime_ns = source.entry.attributes.mtime_ns;
+  if (name_space.partitions().FindByDirectory(lost_and_found_id, 0) == nullptr) {
+    lost_and_found_id = name_space.AllocateId();
+    name_space
+        .InsertPartition({.prefix = FormatLostAndFoundPath(lost_and_found_id),
+                          .directory_id = lost_and_found_id,
+                          .directory_key = lost_and_found_id})
+        .mtime_ns = mtime_ns;
+  }
+  pb::EntryAddress destination = entry;
+  destination.set_directory_id(lost_and_found_id);
+  *destination.mutable_relative_path() = GetOriginalPath(source.path).substr(1);
+  const auto move_entry = [&](const AddressedSlot& slot) {
+    Partition& partition = *slot.parent.partition;
+    for (auto& [remainder, boundary] : ExtractEntry(name_space, source)) {
+      partition.boundaries[std::string(slot.relative_path()) + remainder] = std::move(boundary);
+    }
+    RecordNesting(name_space, partition, slot.path, source.entry.nesting_bytes);
+    name_space.PutEntry(partition, slot.key, source.entry);
+  };
+  PutEntryAt(name_space, destination, mtime_ns, /*may_rename_others=*/true, move_entry);
+}
+
+void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, pb::RecoveryState& recovery) {
+  if (recovery.version_increment() == 0) return;
+  if (recovery.unraised_ranges().empty()) {
+    for (const std::string_view root : {std::string_view("/"), kTrashPath}) {
+      for (const Partition* partition : name_space.partitions().FindBelow(root)) {
+        PushUnraisedRange({partition->directory_key, partition->range}, recovery);
       }
-      partition.AddBoundary(slot.path, {attach.entry().id(), FragmentMap(attach.hints())});
-      name_space.PutEntry(partition, slot.key, directory);
     }
   }
+  for (size_t cost = 0; cost < max_entry_count && !recovery.unraised_ranges().empty(); ++cost) {
+    const pb::GarbageRange range = *recovery.unraised_ranges().rbegin();
+    recovery.mutable_unraised_ranges()->RemoveLast();
+    std::vector<std::tuple<NameHash, std::string, StoredEntry>> children;
+    const auto add_child = [&](const EntryKey& key, const StoredEntry& entry) {
+      // A range cannot start between two names with one hash.
+      if (cost++ >= max_entry_count && key.hash != std::get<NameHash>(children.back())) {
+        PushUnraisedRange({key.directory, {key.hash, range.last_hash()}}, recovery);
+        return false;
+      }
+      children.emplace_back(key.hash, key.name, entry);
+      return true;
+    };
+    name_space.tree().Scan({range.directory_key(), range.first_hash()}, range.last_hash(),
+                           add_child);
+    for (auto& [hash, name, child] : children) {
+      if (!child.attributes.is_directory()) {
+        child.attributes.version += recovery.version_increment();
+        name_space.store().Put({range.directory_key(), hash, name}, child);
+      } else if (!child.delegated) {
+        PushUnraisedRange({child.children_key}, recovery);
+      }
+    }
+  }
+  if (recovery.unraised_ranges().empty()) recovery.clear_version_increment();
 }
 
 void UpdateBoundaryHints(Namespace& name_space, const pb::AttachDirectory& update,

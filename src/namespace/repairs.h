@@ -14,6 +14,17 @@ Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddr
 void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry);
 void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 
+// Returns /lost+found-ID.
+std::string FormatLostAndFoundPath(EntryId directory_id);
+
+// Moves the entry to its path below the directory `lost_and_found_id`. If this shard has no such
+// partition, creates one, without a parent entry, and sets `lost_and_found_id`.
+void SalvageEntryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                    EntryId& lost_and_found_id);
+
+// Visits about `max_entry_count` entries; see pb::RecoveryState::version_increment.
+void RaiseFileVersions(Namespace& name_space, size_t max_entry_count, pb::RecoveryState& recovery);
+
 // Gives the entry the unused name NAME.recovered-N.
 void RenameEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 

@@ -16,6 +16,8 @@ namespace ridgeway {
 inline constexpr uint32_t kMaxGarbagePageSize = 16384;
 // In one cancellation. Each range rewrites a record of the queue.
 inline constexpr int kMaxGarbageRangeCount = 256;
+// A shard keeps this many acknowledged locations.
+inline constexpr size_t kMaxFreedLocationCount = 32768;
 // The memory of a queued location with a 64-bit object id.
 inline constexpr uint64_t kTypicalGarbageLocationBytes = 9;
 inline constexpr uint64_t kMaxGarbageDelaySeconds = 1'000'000'000;

@@ -13,19 +13,15 @@ struct ShardIds {
   std::string_view ids;
 };
 
-// Returns the union of `shards`, and adds to `duplicates` each id that an earlier element has too.
+// Returns the union of `shards`, and adds to `duplicates` each id that several have.
 // Halving reads each id once for each level, and not once for each shard.
 // NOLINTNEXTLINE(misc-no-recursion): the depth is at most 17.
-std::string UniteShards(std::span<const ShardIds> shards, IdSetsByShard& duplicates) {
+std::string UniteShards(std::span<const ShardIds> shards, std::string& duplicates) {
   if (shards.size() <= 1) return std::string(shards.empty() ? "" : shards[0].ids);
   const std::span later_shards = shards.subspan(shards.size() / 2);
   const std::string earlier_ids = UniteShards(shards.first(shards.size() / 2), duplicates);
   const std::string later_ids = UniteShards(later_shards, duplicates);
-  const std::string shared_ids = IntersectIdSets(earlier_ids, later_ids);
-  for (const auto& [shard, ids] : later_shards) {
-    const std::string repeated_ids = IntersectIdSets(shared_ids, ids);
-    if (!repeated_ids.empty()) duplicates[shard] = UniteIdSets(duplicates[shard], repeated_ids);
-  }
+  duplicates = UniteIdSets(duplicates, IntersectIdSets(earlier_ids, later_ids));
   return UniteIdSets(earlier_ids, later_ids);
 }
 
@@ -41,7 +37,7 @@ std::vector<ShardIds> SelectShards(const PartitionGraph& graph, bool is_offline)
 }  // namespace
 
 std::string UniteOnlineIds(const PartitionGraph& graph) {
-  IdSetsByShard duplicates;
+  std::string duplicates;
   return UniteShards(SelectShards(graph, /*is_offline=*/false), duplicates);
 }
 
@@ -63,12 +59,19 @@ IdSetsByShard FindUndelegatedDirectories(const PartitionGraph& graph) {
   return undelegated;
 }
 
-IdSetsByShard FindDuplicateIds(const PartitionGraph& graph, std::string_view online_ids) {
-  std::vector<ShardIds> shards = SelectShards(graph, /*is_offline=*/true);
-  shards.insert(shards.begin(), {.ids = online_ids});
-  IdSetsByShard duplicates;
-  UniteShards(shards, duplicates);
+std::string FindOfflineDuplicates(const PartitionGraph& graph) {
+  std::string duplicates;
+  UniteShards(SelectShards(graph, /*is_offline=*/true), duplicates);
   return duplicates;
+}
+
+IdSetsByShard FindOfflineCopies(const PartitionGraph& graph, std::string_view ids) {
+  IdSetsByShard copies;
+  for (const ShardIds& offline : SelectShards(graph, /*is_offline=*/true)) {
+    std::string shared_ids = IntersectIdSets(ids, offline.ids);
+    if (!shared_ids.empty()) copies[offline.shard] = std::move(shared_ids);
+  }
+  return copies;
 }
 
 }  // namespace ridgeway::recovery

@@ -17,7 +17,10 @@ std::string UniteOnlineIds(const PartitionGraph& graph);
 // partition or a boundary elsewhere.
 IdSetsByShard FindUndelegatedDirectories(const PartitionGraph& graph);
 
-// For each offline shard, its ids that are in `online_ids` or on an offline shard with a lower id.
-IdSetsByShard FindDuplicateIds(const PartitionGraph& graph, std::string_view online_ids);
+// Returns the ids that several offline shards have.
+std::string FindOfflineDuplicates(const PartitionGraph& graph);
+
+// For each offline shard, its ids that are in `ids`.
+IdSetsByShard FindOfflineCopies(const PartitionGraph& graph, std::string_view ids);
 
 }  // namespace ridgeway::recovery

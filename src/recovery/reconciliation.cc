@@ -8,8 +8,7 @@
 #include "base/path.h"
 #include "recovery/duplicate_ids.h"
 #include "recovery/inventory_cut.h"
-#include "shard/recovery/id_set.h"
-#include "shard/recovery/inventory.h"
+#include "recovery/stale_copies.h"
 
 namespace ridgeway::recovery {
 namespace {
@@ -22,13 +21,18 @@ constexpr size_t kMaxRoundCount = 1000;
 // An online shard applies a request in one task of its event loop.
 constexpr int kMaxRepairsPerRequest = 256;
 constexpr size_t kMaxRequestBytes = 256 << 10;
+constexpr uint32_t kRaisedVersionsPerRequest = 4096;
+
+bool HasUnraisedVersions(const pb::ShardInventory& inventory) {
+  return inventory.recovery().is_offline() && inventory.recovery().version_increment() > 0;
+}
 
 // Each round reads the inventories of all shards, and executes the first plan that has a repair. So
 // no plan depends on the effect of another, and the last round verifies the result.
 class Reconciler {
  public:
-  Reconciler(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report)
-      : cluster_(cluster), final_step_(final_step), report_(report) {}
+  Reconciler(ClusterAccess& cluster, ReconciliationReport& report)
+      : cluster_(cluster), report_(report) {}
 
   Status Run() {
     for (size_t round_count = 0; phase_ != Phase::kDone; ++round_count) {
@@ -44,18 +48,22 @@ class Reconciler {
 
  private:
   enum class Phase : uint8_t { kDeliverCommits, kResolveIntents, kRepairNamespace, kDone };
-  using RepairField = pb::EntryAddress* (pb::Repair::*)();
 
   Status RunRound() {
     RIDGEWAY_ASSIGN_OR_RETURN(cut, InventoryCut::Begin(cluster_));
     if (std::exchange(offline_shards_, cut->offline_shards()) != cut->offline_shards()) {
       phase_ = Phase::kDeliverCommits;
     }
-    if (offline_shards_.empty()) return ExecuteAndAdvance({}, Phase::kDone);
     RIDGEWAY_ASSIGN_OR_RETURN(inventories, ReadAllInventories(*cut));
     const PartitionGraph graph(std::move(inventories));
+    AddStoredFindings(graph);
+    if (offline_shards_.empty()) {
+      AddRecoveredShards(graph);
+      return ExecuteAndAdvance({}, Phase::kDone);
+    }
     switch (phase_) {
       case Phase::kDeliverCommits:
+        RIDGEWAY_RETURN_IF_ERROR(ExecutePlan(PlanGarbageConfiguration(graph)));
         return ExecuteAndAdvance(
             IsBugInjected("recovery_drops_commits") ? RepairPlan() : PlanCommitDelivery(graph),
             Phase::kResolveIntents);
@@ -64,8 +72,13 @@ class Reconciler {
         online_ids_ = UniteOnlineIds(graph);
         return ExecuteAndAdvance(PlanIntentResolution(graph, online_ids_), Phase::kRepairNamespace);
       default:
-        RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanNamespaceRepair(*cut, graph));
-        return plan.repairs.empty() ? PutShardsOnline(graph) : ExecutePlan(plan);
+        RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanStaleCopyRemoval(*cut, graph, online_ids_));
+        cut.reset();  // It would keep the old copy of each page that a repair changes.
+        if (plan.repairs.empty()) plan = PlanTreeRepair(graph);
+        if (!plan.repairs.empty()) return ExecutePlan(plan);
+        return std::ranges::any_of(graph.inventories(), HasUnraisedVersions)
+                   ? RaiseFileVersions(graph)
+                   : PutShardsOnline(graph);
     }
   }
 
@@ -87,37 +100,41 @@ class Reconciler {
     return std::move(inventories);
   }
 
-  Result<RepairPlan> PlanNamespaceRepair(InventoryCut& cut, const PartitionGraph& graph) {
-    if (const IdSetsByShard ids = FindUndelegatedDirectories(graph); !ids.empty()) {
-      return PlanEntryRepairs(cut, ids, &pb::Repair::mutable_delegate_directory);
-    }
-    if (RepairPlan plan = PlanOverlapRemoval(graph, online_ids_); !plan.repairs.empty())
-      return plan;
-    if (const IdSetsByShard ids = FindDuplicateIds(graph, online_ids_);
-        !ids.empty() && !IsBugInjected("recovery_keeps_duplicate_ids")) {
-      RIDGEWAY_ASSIGN_OR_RETURN(plan,
-                                PlanEntryRepairs(cut, ids, &pb::Repair::mutable_remove_entry));
-      for (const auto& [shard, repairs] : plan.repairs) report_.duplicate_count += repairs.size();
-      return std::move(plan);
-    }
-    return PlanTreeRepair(graph);
-  }
-
-  // Finds the entries with `ids`, and returns a repair of the kind `field` for each.
-  static Result<RepairPlan> PlanEntryRepairs(InventoryCut& cut, const IdSetsByShard& ids,
-                                             RepairField field) {
-    std::map<ShardId, pb::InventoryRequest> requests;
-    for (const auto& [shard, id_set] : ids) {
-      requests[shard].set_searched_ids(EncodeIdSet(DecodeIdSet(id_set, kMaxSearchedIdCount)));
-    }
-    RIDGEWAY_ASSIGN_OR_RETURN(inventories, cut.ReadInventories(std::move(requests)));
-    RepairPlan plan;
-    for (const pb::ShardInventory& inventory : inventories) {
-      for (const pb::EntryAddress& entry : inventory.found_entries()) {
-        *(plan.AddRepair(inventory.shard()).*field)() = entry;
+  void AddStoredFindings(const PartitionGraph& graph) {
+    for (const pb::ShardInventory& inventory : graph.inventories()) {
+      for (const pb::RecoveryFinding& finding : inventory.recovery().findings()) {
+        report_.findings.emplace(static_cast<Finding>(finding.kind()), finding.path());
       }
     }
-    return plan;
+  }
+
+  void AddRecoveredShards(const PartitionGraph& graph) {
+    for (const pb::ShardInventory& inventory : graph.inventories()) {
+      const pb::RecoveryState& recovery = inventory.recovery();
+      if (!recovery.is_offline() && !recovery.is_unreported()) continue;
+      auto& summary =
+          report_.shards[inventory.shard()] = {.last_write_time_us = recovery.last_write_time_us(),
+                                               .incarnation = recovery.incarnation(),
+                                               .is_former_voter = recovery.is_former_voter()};
+      for (const pb::Partition& partition : inventory.space().partitions()) {
+        if (!IsTrashPath(partition.route().prefix()))
+          summary.prefixes.insert(partition.route().prefix());
+      }
+    }
+    report_.may_lack_garbage_settings = report_.shards.size() == graph.inventories().size();
+  }
+
+  Status RaiseFileVersions(const PartitionGraph& graph) {
+    for (const pb::ShardInventory& inventory : graph.inventories()) {
+      if (!HasUnraisedVersions(inventory)) continue;
+      pb::Repair repair;
+      repair.set_raise_versions(kRaisedVersionsPerRequest);
+      for (uint64_t count = 0; count <= inventory.entry_count();
+           count += kRaisedVersionsPerRequest) {
+        RIDGEWAY_RETURN_IF_ERROR(SendRepairs(inventory.shard(), {repair}));
+      }
+    }
+    return {};
   }
 
   // The routes of all shards are complete before the first goes online.
@@ -127,20 +144,14 @@ class Reconciler {
     for (const ShardId shard : offline_shards_) {
       plan.AddRepair(shard).set_go_online(true);
       probes.emplace_back().request.mutable_probe_replica()->set_group(shard);
-      const pb::ShardInventory& inventory = graph.inventories()[shard - kFirstShard];
-      auto& summary = report_.shards[shard] = {inventory.recovery().last_write_time_us()};
-      for (const pb::Partition& partition : inventory.space().partitions()) {
-        if (!IsTrashPath(partition.route().prefix()))
-          summary.prefixes.insert(partition.route().prefix());
-      }
     }
+    AddRecoveredShards(graph);
     uint64_t published_version = 0;
     for (const Result<pb::ControlReply>& reply : cluster_.SendCalls(probes, kRequestTimeout)) {
       RIDGEWAY_RETURN_IF_ERROR(reply.status());
       published_version = std::max(published_version, reply->replica_probe().route_version());
     }
     RIDGEWAY_RETURN_IF_ERROR(ExecutePlan(PlanRouteReset(graph, published_version)));
-    RIDGEWAY_RETURN_IF_ERROR(final_step_(offline_shards_));
     return ExecuteAndAdvance(plan, Phase::kDone);
   }
 
@@ -150,28 +161,44 @@ class Reconciler {
     return {};
   }
 
+  // A shard stores the findings first, because the repairs destroy their evidence.
   Status ExecutePlan(const RepairPlan& plan) {
+    std::vector<pb::Repair> new_findings;
+    for (const auto& finding : plan.findings) {
+      if (report_.findings.contains(finding)) continue;
+      pb::RecoveryFinding& stored = *new_findings.emplace_back().mutable_add_finding();
+      stored.set_kind(static_cast<uint32_t>(finding.first));
+      stored.set_path(finding.second);
+    }
+    if (!new_findings.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(SendRepairs(*offline_shards_.begin(), new_findings));
+    }
     report_.findings.insert(plan.findings.begin(), plan.findings.end());
     for (const auto& [shard, repairs] : plan.repairs) {
-      for (auto repair = repairs.begin(); repair != repairs.end();) {
-        pb::ShardAdminRequest call;
-        pb::RepairRequest& request = *call.mutable_repair();
-        request.mutable_offline_shards()->Add(offline_shards_.begin(), offline_shards_.end());
-        if (offline_shards_.contains(shard)) request.set_repair_count(repair_counts_[shard]++);
-        for (size_t bytes = 0; repair != repairs.end() && bytes < kMaxRequestBytes &&
-                               request.repairs_size() < kMaxRepairsPerRequest;
-             ++repair) {
-          bytes += (*request.add_repairs() = *repair).ByteSizeLong();
-          if (repair->has_create_partition()) request.set_reclaims_garbage(true);
-        }
-        RIDGEWAY_RETURN_IF_ERROR(cluster_.CallShard(shard, std::move(call)).status());
+      RIDGEWAY_RETURN_IF_ERROR(SendRepairs(shard, repairs));
+    }
+    report_.duplicate_count += plan.duplicate_count;
+    return {};
+  }
+
+  Status SendRepairs(ShardId shard, const std::vector<pb::Repair>& repairs) {
+    for (auto repair = repairs.begin(); repair != repairs.end();) {
+      pb::ShardAdminRequest call;
+      pb::RepairRequest& request = *call.mutable_repair();
+      request.mutable_offline_shards()->Add(offline_shards_.begin(), offline_shards_.end());
+      if (offline_shards_.contains(shard)) request.set_repair_count(repair_counts_[shard]++);
+      for (size_t bytes = 0; repair != repairs.end() && bytes < kMaxRequestBytes &&
+                             request.repairs_size() < kMaxRepairsPerRequest;
+           ++repair) {
+        bytes += (*request.add_repairs() = *repair).ByteSizeLong();
+        if (repair->has_create_partition()) request.set_reclaims_garbage(true);
       }
+      RIDGEWAY_RETURN_IF_ERROR(cluster_.CallShard(shard, std::move(call)).status());
     }
     return {};
   }
 
   ClusterAccess& cluster_;
-  const FinalStep final_step_;
   ReconciliationReport& report_;
   Phase phase_ = Phase::kDeliverCommits;
   std::set<ShardId> offline_shards_;
@@ -181,8 +208,18 @@ class Reconciler {
 
 }  // namespace
 
-Status Reconcile(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report) {
-  return Reconciler(cluster, final_step, report).Run();
+Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report) {
+  return Reconciler(cluster, report).Run();
+}
+
+Status AcknowledgeReport(ClusterAccess& cluster, const ReconciliationReport& report) {
+  for (const auto& item : report.shards) {
+    pb::ShardAdminRequest call;
+    call.mutable_repair()->add_repairs()->set_acknowledge_report(item.second.incarnation);
+    RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
+        [&] { return cluster.CallShard(item.first, call).status(); }, kRequestTimeout));
+  }
+  return {};
 }
 
 }  // namespace ridgeway::recovery

@@ -13,19 +13,22 @@ struct ReconciliationReport {
   struct Shard {
     int64_t last_write_time_us = 0;  // See pb::RecoveryState.
     std::set<std::string> prefixes;  // Of its partitions afterwards.
+    uint64_t incarnation = 0;
+    bool is_former_voter = false;
   };
 
   std::map<ShardId, Shard> shards;  // Those that were offline.
   Findings findings;
   uint64_t duplicate_count = 0;  // Of the entries that were removed, since another shard has them.
+  bool may_lack_garbage_settings = false;  // No shard has its whole log.
 };
-
-// Gets the offline shards when their entries are final, before they serve. It may run repeatedly.
-using FinalStep = absl::FunctionRef<Status(const std::set<ShardId>&)>;
 
 // Repairs the offline shards until they form one valid tree with the others, which keep serving,
 // and then puts them online. Needs a leader for every shard. A new call continues an interrupted
 // one. After an error, `report` has the findings so far.
-Status Reconcile(ClusterAccess& cluster, FinalStep final_step, ReconciliationReport& report);
+Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report);
+
+// Until this call, each Reconcile repeats the shards and findings of `report`.
+Status AcknowledgeReport(ClusterAccess& cluster, const ReconciliationReport& report);
 
 }  // namespace ridgeway::recovery

@@ -53,6 +53,14 @@ Status ReformGroup(ClusterAccess& cluster, const AnsweringNodes& nodes,
   cluster.ReportProgress(fmt::format("shard {}: revoking nodes [{}], and continuing from node {}",
                                      request.group(), fmt::join(request.lost_nodes(), ", "),
                                      request.node()));
+  if (request.group() == kControllerGroup) {
+    cluster.ReportProgress(fmt::format(
+        "warning: the controller continues from the cluster map of node {}, and loses what only "
+        "the "
+        "lost nodes knew; repeat each revocation of credentials, retirement of ticket keys, drain "
+        "and change of the balancer since that node was last in contact with them",
+        request.map_holder()));
+  }
   RIDGEWAY_RETURN_IF_ERROR(RevokeLostNodes(cluster, nodes, request));
   ControlCall call{nodes.GetAddress(request.node())};
   *call.request.mutable_reform_group() = request;

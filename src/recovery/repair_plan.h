@@ -8,16 +8,16 @@
 
 #include "recovery/partition_graph.h"
 
-// The decisions of a reconciliation. Each function but the first two requires that those before it
-// return an empty plan. `online_ids` is the id set of the entries on all online shards.
+// The decisions of a reconciliation. Each function but the first three requires that those before
+// it return an empty plan. `online_ids` is the id set of the entries on all online shards.
 namespace ridgeway::recovery {
 
-// What the operator must know about a directory.
+// What the operator must know about a directory. Shards store the values.
 enum class Finding : uint8_t {
   kEntriesLost,   // No copy of it, or of one of its fragments, has survived.
   kIncomplete,    // Only a copy from an unfinished migration has survived.
   kReattached,    // Its entry was lost, and possibly those of its ancestors.
-  kLostAndFound,  // Its path was lost, so it is now a child of the root.
+  kLostAndFound,  // Its path, or that of its entries, was lost, so it is a child of the root.
 };
 
 using Findings = std::set<std::pair<Finding, std::string>>;  // With the directory's path.
@@ -25,9 +25,14 @@ using Findings = std::set<std::pair<Finding, std::string>>;  // With the directo
 struct RepairPlan {
   std::map<ShardId, std::vector<pb::Repair>> repairs;
   Findings findings;
+  uint64_t duplicate_count = 0;  // Of the entries that it removes, since another shard has them.
 
   pb::Repair& AddRepair(ShardId shard) { return repairs[shard].emplace_back(); }
 };
+
+// garbage_repairs.cc
+// Gives the offline shards the newest garbage settings, and the suspensions of the online shards.
+RepairPlan PlanGarbageConfiguration(const PartitionGraph& graph);
 
 // transaction_repairs.cc
 // Commits the intents that a committed record names, if an offline shard has either of them.

@@ -50,9 +50,9 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
   if (has_newest_membership) {
     members.insert(survivor.replica().members().begin(), survivor.replica().members().end());
   }
-  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(
-      group, has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters(),
-      probes));
+  const NodeList& voters =
+      has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters();
+  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, probes));
   if (!survivor.replica().has_state() && !allows_empty) {
     return MakeArgumentError(
         "none of the nodes {} answers with a loaded replica of shard {}; start one, or pass "
@@ -72,6 +72,8 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
                        ? survivor.node()
                        : FindMaximum(probes, rank_for_empty_replica).node());
   request.set_incarnation(raft::GetIncarnation(get_term(FindMaximum(probes, get_term))) + 1);
+  request.set_is_former_voter(survivor.replica().has_state() &&
+                              std::ranges::count(voters, survivor.node()) == 0);
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());
   for (const NodeId member : members) {

@@ -1,10 +1,9 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "base/trash_path.h"
+#include "namespace/repairs.h"
 #include "protocol/frame.h"
 #include "recovery/repair_plan.h"
 
@@ -122,7 +121,8 @@ class TreeRepairer {
   }
 
   void AttachOrphan(const BoundaryDirectory& orphan) {
-    if (CanAttachAtPrefix(orphan)) {
+    const std::string lost_and_found_path = FormatLostAndFoundPath(orphan.id);
+    if (GetPrefix(orphan) != lost_and_found_path && CanAttachAtPrefix(orphan)) {
       RIDGEWAY_COVER("recovery.orphan_reattached");
       return AttachAt(orphan, GetPrefix(orphan), Finding::kReattached);
     }
@@ -140,7 +140,7 @@ class TreeRepairer {
       return;
     }
     RIDGEWAY_COVER("recovery.orphan_in_lost_and_found");
-    AttachAt(orphan, fmt::format("/lost+found-{}", orphan.id), Finding::kLostAndFound);
+    AttachAt(orphan, lost_and_found_path, Finding::kLostAndFound);
   }
 
   // Returns the partition that holds, or would hold, the entry `path`.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -81,6 +82,10 @@ def test_survivor_that_is_behind_and_lost_nodes_that_return(disaster: Disaster) 
                          "--accept-data-loss").stdout
     assert "may be lost, in these directories and below:\n  /lost\n" in output
     assert output.endswith(": ok\n")
+    # The survivor cannot tell this deleted file from one that was renamed before the migration.
+    (lost_and_found,) = re.findall(r"^lost_and_found: (\S+):", output, re.MULTILINE)
+    expected_paths |= {lost_and_found + path
+                       for path in ["", "/lost", "/lost/plain", "/lost/plain/0"]}
     assert cluster.export_entries().keys() == expected_paths
 
     disaster.return_lost_nodes()

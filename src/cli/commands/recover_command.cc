@@ -9,7 +9,6 @@
 #include "cli/output.h"
 #include "cli/parsing.h"
 #include "cli/remote_cluster.h"
-#include "raft/incarnation.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
 
@@ -32,6 +31,7 @@ struct RecoveryResult {
   std::vector<ShardId> leaderless_shards;
   std::vector<ShardId> offline_shards;
   recovery::ReconciliationReport report;
+  LocationConflicts conflicts;
   std::optional<CheckOutput> check;
 };
 
@@ -47,7 +47,51 @@ std::pair<std::string_view, std::string_view> DescribeFinding(Finding finding) {
     case Finding::kLostAndFound:
       break;
   }
-  return {"lost_and_found", "a directory that was renamed or removed, and whose new path is lost"};
+  return {"lost_and_found", "entries that were renamed or deleted, and whose new path is unknown"};
+}
+
+struct PrintedFinding {
+  std::string_view name;
+  std::string_view explanation;
+  std::string_view path;
+};
+
+std::vector<PrintedFinding> ListFindings(const RecoveryResult& result) {
+  std::vector<PrintedFinding> findings;
+  for (const auto& [finding, path] : result.report.findings) {
+    const auto [name, explanation] = DescribeFinding(finding);
+    findings.push_back({name, explanation, path});
+  }
+  for (const std::string& path : result.conflicts.freed_paths) {
+    findings.push_back(
+        {"data_freed", "it was deleted or updated, and a collector may have freed its data", path});
+  }
+  for (const std::string& path : result.conflicts.shared_paths) {
+    findings.push_back({"shared_location", "another file has one of its locations", path});
+  }
+  return findings;
+}
+
+std::vector<std::string> ListWarnings(const RecoveryResult& result) {
+  std::vector<std::string> warnings;
+  for (const auto& [id, shard] : result.report.shards) {
+    if (!shard.is_former_voter) continue;
+    warnings.push_back(fmt::format(
+        "the survivor of shard {} was no voter, so a collector may have freed the data of any "
+        "file that was deleted or updated in the lost time",
+        id));
+  }
+  if (result.conflicts.is_incomplete) {
+    warnings.emplace_back(
+        "a collector may also have freed the data of other files that had left a recovered shard; "
+        "the shards remember only their latest freed locations");
+  }
+  if (result.report.may_lack_garbage_settings) {
+    warnings.emplace_back(
+        "every shard was recovered, so a change of the garbage settings may be lost; check "
+        "'ridgeway garbage status'");
+  }
+  return warnings;
 }
 
 std::string FormatJson(const RecoveryResult& result) {
@@ -59,16 +103,19 @@ std::string FormatJson(const RecoveryResult& result) {
                                  id, shard.last_write_time_us, fmt::join(directories, ", ")));
   }
   std::vector<std::string> findings;
-  for (const auto& [finding, path] : result.report.findings) {
-    findings.push_back(fmt::format(R"({{"kind": "{}", "path": {}}})",
-                                   DescribeFinding(finding).first, FormatJsonString(path)));
+  for (const PrintedFinding& finding : ListFindings(result)) {
+    findings.push_back(fmt::format(R"({{"kind": "{}", "path": {}}})", finding.name,
+                                   FormatJsonString(finding.path)));
   }
-  return fmt::format(
-      R"({{"revoked_nodes": [{}], "leaderless_shards": {}, "offline_shards": {}, )"
-      R"("recovered_shards": [{}], "findings": [{}], "duplicate_count": {}, "check": {}}})",
-      fmt::join(result.revoked_nodes, ", "), result.leaderless_shards, result.offline_shards,
-      fmt::join(shards, ", "), fmt::join(findings, ", "), result.report.duplicate_count,
-      result.check ? result.check->json_text : "null");
+  std::vector<std::string> warnings;
+  std::ranges::transform(ListWarnings(result), std::back_inserter(warnings), FormatJsonString);
+  return fmt::format(R"({{"revoked_nodes": [{}], "leaderless_shards": {}, "offline_shards": {}, )"
+                     R"("recovered_shards": [{}], "findings": [{}], "duplicate_count": {}, )"
+                     R"("warnings": [{}], "check": {}}})",
+                     fmt::join(result.revoked_nodes, ", "), result.leaderless_shards,
+                     result.offline_shards, fmt::join(shards, ", "), fmt::join(findings, ", "),
+                     result.report.duplicate_count, fmt::join(warnings, ", "),
+                     result.check ? result.check->json_text : "null");
 }
 
 std::string FormatShard(ShardId id, const recovery::ReconciliationReport::Shard& shard) {
@@ -96,10 +143,10 @@ std::string FormatText(const RecoveryResult& result) {
     text += fmt::format("revoked nodes: {}\n", fmt::join(result.revoked_nodes, ", "));
   }
   for (const auto& [id, shard] : result.report.shards) text += FormatShard(id, shard);
-  for (const auto& [finding, path] : result.report.findings) {
-    const auto [name, explanation] = DescribeFinding(finding);
+  for (const auto& [name, explanation, path] : ListFindings(result)) {
     text += fmt::format("{}: {}: {}\n", name, QuoteIfNeeded(path), explanation);
   }
+  for (const std::string& warning : ListWarnings(result)) text += "warning: " + warning + "\n";
   if (result.report.duplicate_count > 0) {
     text +=
         fmt::format("removed the old names of {} entries that renames had moved to other shards\n",
@@ -142,39 +189,37 @@ Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& re
   return {};
 }
 
-// Returns the shards that are past their first incarnation.
-Result<std::set<ShardId>> ListRecoveredShards(RemoteCluster& cluster) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, cluster.GetStatus());
-  std::set<ShardId> shards;
-  for (const pb::GroupStatus& shard : status.shards()) {
-    recovery::ControlCall call;
-    call.request.mutable_probe_replica()->set_group(shard.id());
-    RIDGEWAY_ASSIGN_OR_RETURN(reply, cluster.SendCall(call));
-    if (raft::GetIncarnation(reply.replica_probe().observed_term()) > 0) shards.insert(shard.id());
-  }
-  return shards;
-}
-
-// An earlier command may have put some shards online before it was interrupted, so the guard reads
-// all that were ever recovered.
-Status CompleteRecovery(Session& session, RemoteCluster& cluster, RecoveryGuard& guard,
-                        RecoveryResult& result) {
-  RIDGEWAY_ASSIGN_OR_RETURN(recovered_shards, ListRecoveredShards(cluster));
-  const auto collect_locations = [&](const std::set<ShardId>& offline_shards) {
-    recovered_shards.insert(offline_shards.begin(), offline_shards.end());
-    return guard.CollectLiveLocations(recovered_shards);
-  };
-  if (result.offline_shards.empty()) {
-    RIDGEWAY_RETURN_IF_ERROR(collect_locations({}));
-  } else {
+Status ReconcileAndCheck(Session& session, RemoteCluster& cluster, RecoveryGuard& guard,
+                         RecoveryResult& result) {
+  if (!result.offline_shards.empty()) {
     PrintMessage(fmt::format("reconciling shards {} with the others", result.offline_shards));
-    RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, collect_locations, result.report));
-    result.offline_shards.clear();
   }
-  RIDGEWAY_RETURN_IF_ERROR(guard.ResumeDelivery());
+  RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, result.report));
+  result.offline_shards.clear();
+  std::set<ShardId> recovered_shards;
+  for (const auto& [id, shard] : result.report.shards) recovered_shards.insert(id);
+  RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
+      [&]() -> Status {
+        RIDGEWAY_ASSIGN_OR_RETURN(conflicts, guard.FindLocationConflicts(recovered_shards));
+        result.conflicts = std::move(conflicts);
+        return {};
+      },
+      kElectionTimeout));
   RIDGEWAY_ASSIGN_OR_RETURN(check, CheckCluster(session));
   result.check = std::move(check);
   return {};
+}
+
+// The suspension marks the recovery as incomplete, so it ends last, after the report is printed.
+Status CompleteRecovery(RemoteCluster& cluster, RecoveryGuard& guard,
+                        const RecoveryResult& result) {
+  if (!result.conflicts.shared_paths.empty()) {
+    return Status(ErrorCode::kExists,
+                  "garbage delivery stays suspended while files share a location; first delete or "
+                  "purge the obsolete ones");
+  }
+  RIDGEWAY_RETURN_IF_ERROR(recovery::AcknowledgeReport(cluster, result.report));
+  return guard.ResumeDelivery();
 }
 
 Status RunRecover(Session& session, const RecoverArguments& arguments) {
@@ -195,14 +240,16 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   RecoveryGuard guard(session);
   if (!result.offline_shards.empty()) RIDGEWAY_RETURN_IF_ERROR(guard.SuspendDelivery());
   RIDGEWAY_ASSIGN_OR_RETURN(is_suspended, guard.IsDeliverySuspended());
-  if (requests.empty() && result.offline_shards.empty() && !is_suspended) {
+  is_suspended |= !result.offline_shards.empty();
+  if (requests.empty() && !is_suspended) {
     return MakeArgumentError("shard {} has a leader, so it needs no recovery",
                              fmt::join(arguments.groups, ", "));
   }
-  const Status status = result.leaderless_shards.empty()
-                            ? CompleteRecovery(session, *cluster, guard, result)
-                            : Status();
+  Status status;
+  if (result.leaderless_shards.empty())
+    status = ReconcileAndCheck(session, *cluster, guard, result);
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
+  if (result.check && is_suspended) status = CompleteRecovery(*cluster, guard, result);
   RIDGEWAY_RETURN_IF_ERROR(AddContext("the recovery is incomplete; run the command again", status));
   return result.check ? result.check->status : Status();
 }

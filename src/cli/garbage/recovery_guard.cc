@@ -4,11 +4,96 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/path.h"
 #include "cli/cut/cut_walker.h"
+#include "cli/garbage/live_locations.h"
 #include "cli/output.h"
+#include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
 
 namespace ridgeway {
+namespace {
+
+struct RecoveredLocation {
+  uint64_t object = 0;
+  uint32_t server = 0;
+  bool is_freed = false;
+  bool has_owner = false;
+  bool is_shared = false;
+
+  std::pair<uint64_t, uint32_t> GetKey() const { return {object, server}; }
+};
+
+using RecoveredLocations = std::vector<RecoveredLocation>;  // Sorted by key.
+
+// Returns each of `locations` that `recovered` has, once.
+std::set<RecoveredLocation*> FindLocations(RecoveredLocations& recovered,
+                                           std::span<const Location> locations) {
+  std::set<RecoveredLocation*> matches;
+  for (const Location& location : locations) {
+    const std::pair key(location.object, location.server);
+    const auto found = std::ranges::lower_bound(recovered, key, {}, &RecoveredLocation::GetKey);
+    if (found != recovered.end() && found->GetKey() == key) matches.insert(&*found);
+  }
+  return matches;
+}
+
+Result<RecoveredLocations> ReadLocations(Session& session, const std::set<ShardId>& shards) {
+  const auto is_selected = [&](const pb::GroupStatus& shard) {
+    return shards.contains(shard.id());
+  };
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session, is_selected));
+  RecoveredLocations recovered;
+  const auto add_locations = [&](std::string_view, std::string_view, const Entry& entry) {
+    for (const Location& location : entry.locations) {
+      recovered.push_back({location.object, location.server});
+    }
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_locations).status());
+  std::ranges::sort(recovered, {}, &RecoveredLocation::GetKey);
+  return recovered;
+}
+
+Status MarkFreedLocations(Session& session, const GarbageReplies& queues,
+                          RecoveredLocations& recovered, bool& is_incomplete) {
+  const auto mark_freed = [&](const Location& location) {
+    for (RecoveredLocation* match : FindLocations(recovered, {&location, 1}))
+      match->is_freed = true;
+  };
+  QueueEnds deliverable_ends;
+  for (const pb::GarbageReply& queue : queues) {
+    deliverable_ends[queue.shard()] = queue.header().deliverable_end();
+    RIDGEWAY_ASSIGN_OR_RETURN(locations, ListFreedLocations(session, queue.shard()));
+    std::ranges::for_each(locations, mark_freed);
+    is_incomplete |= locations.size() == kMaxFreedLocationCount;
+  }
+  return VisitQueuedLocations(session, deliverable_ends, mark_freed);
+}
+
+Status AddConflictingPaths(Session& session, RecoveredLocations& recovered,
+                           LocationConflicts& conflicts) {
+  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
+  bool has_conflict = false;
+  const auto count_owners = [&](std::string_view, std::string_view, const Entry& entry) {
+    for (RecoveredLocation* match : FindLocations(recovered, entry.locations)) {
+      match->is_shared = std::exchange(match->has_owner, true);
+      has_conflict |= match->is_shared || match->is_freed;
+    }
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(WalkCut(*cut, count_owners));
+  if (!has_conflict) return {};
+  return WalkCut(*cut, [&](std::string_view directory, std::string_view name, const Entry& entry) {
+    for (const RecoveredLocation* match : FindLocations(recovered, entry.locations)) {
+      if (match->is_freed) conflicts.freed_paths.insert(JoinPath(directory, name));
+      if (match->is_shared) conflicts.shared_paths.insert(JoinPath(directory, name));
+    }
+    return Status();
+  });
+}
+
+}  // namespace
 
 Result<std::set<ShardId>> RecoveryGuard::ListUnavailableShards() {
   RIDGEWAY_ASSIGN_OR_RETURN(status, session_.GetClusterStatus());
@@ -31,39 +116,24 @@ Result<bool> RecoveryGuard::IsDeliverySuspended() {
   });
 }
 
-Status RecoveryGuard::CollectLiveLocations(const std::set<ShardId>& shards) {
-  live_locations_.clear();
-  RIDGEWAY_ASSIGN_OR_RETURN(queues, PollGarbageQueues(session_));
-  // A shard gets the settings with its first partition, at the latest.
-  const bool was_never_enabled = GetNewestSettings(queues).version() == 0 &&
-                                 std::ranges::any_of(queues, &pb::GarbageReply::has_partitions);
-  if (shards.empty() || was_never_enabled) return {};
-  const auto is_selected = [&](const pb::GroupStatus& shard) {
-    return shards.contains(shard.id());
-  };
-  RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session_, is_selected));
-  const auto add_locations = [this](std::string_view, std::string_view, const Entry& entry) {
-    for (const Location& location : entry.locations) {
-      live_locations_.emplace_back(location.object, location.server);
-    }
-    return Status();
-  };
-  RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_locations).status());
-  std::ranges::sort(live_locations_);
-  return {};
+Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
+    const std::set<ShardId>& recovered_shards) {
+  LocationConflicts conflicts;
+  RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
+  if (recovered_shards.empty() || GetNewestSettings(queues).version() == 0) return conflicts;
+  RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocations(session_, recovered_shards));
+  if (recovered.empty()) return conflicts;
+  RIDGEWAY_RETURN_IF_ERROR(
+      MarkFreedLocations(session_, queues, recovered, conflicts.is_incomplete));
+  RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, recovered, conflicts));
+  return conflicts;
 }
 
 Status RecoveryGuard::ResumeDelivery() {
-  if (!live_locations_.empty()) {
-    const auto is_live = [this](const Location& location) {
-      return std::ranges::binary_search(live_locations_,
-                                        std::pair(location.object, location.server));
-    };
-    RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLiveLocations(session_, is_live));
-    if (cancelled_count > 0) {
-      PrintMessage(fmt::format("removed {} locations of recovered files from the garbage queue",
-                               cancelled_count));
-    }
+  RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(session_));
+  if (cancelled_count > 0) {
+    PrintMessage(fmt::format("removed {} locations of existing files from the garbage queue",
+                             cancelled_count));
   }
   return ResumeGarbageDelivery(session_, kRecoverySuspension);
 }

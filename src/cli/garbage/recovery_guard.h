@@ -1,15 +1,21 @@
 #pragma once
 
 #include <set>
-#include <vector>
+#include <string>
 
 #include "cli/garbage/garbage_control.h"
 
 namespace ridgeway {
 
-// Keeps a garbage collector from freeing the data of a file that a recovery brings back. Such a
-// file had moved from the recovered shard to another, which has deleted it and queued its
-// locations.
+// The files that a recovery has brought back, and that no longer own their data.
+struct LocationConflicts {
+  std::set<std::string> freed_paths;   // A collector has, or may have, received a location.
+  std::set<std::string> shared_paths;  // All files that have one location with a recovered file.
+  bool is_incomplete = false;          // A shard has forgotten some of its freed locations.
+};
+
+// Keeps a garbage collector from freeing live data after a recovery. A recovered shard may have a
+// file that another shard has deleted, or may queue a location that another shard's file has.
 class RecoveryGuard {
  public:
   explicit RecoveryGuard(Session& session) : session_(session) {}
@@ -20,17 +26,17 @@ class RecoveryGuard {
   // Returns true if an interrupted recovery has left any shard suspended.
   Result<bool> IsDeliverySuspended();
 
-  // Reads the locations of the files of `shards`, unless the queue was never enabled.
-  Status CollectLiveLocations(const std::set<ShardId>& shards);
+  // The remaining methods require that every shard serves. Unless the queue was never enabled, they
+  // read the whole namespace.
+  Result<LocationConflicts> FindLocationConflicts(const std::set<ShardId>& recovered_shards);
 
-  // Removes those locations from all queues first. Requires that every shard serves.
+  // Removes the locations of all files from all queues first.
   Status ResumeDelivery();
 
  private:
   Result<std::set<ShardId>> ListUnavailableShards();
 
   Session& session_;
-  std::vector<std::pair<uint64_t, uint32_t>> live_locations_;  // Sorted; the object and the server.
 };
 
 }  // namespace ridgeway

@@ -9,6 +9,7 @@
 #include "raft/core/membership.h"
 #include "raft/incarnation.h"
 #include "shard/state/command_entry.h"
+#include "shard/state/shard_state.h"
 
 namespace ridgeway {
 namespace {
@@ -126,6 +127,11 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
   begin.set_incarnation(request.incarnation());
   begin.set_issue_time_us(dependencies_.time.GetIssueTimeUs(now));
   begin.set_wall_time_us(dependencies_.time.GetWallTime(now) / 1us);
+  // A deposed leader may have logged writes that are later than acknowledged ones that it lacks.
+  const Replica* replica = dependencies_.replicas.FindReplica(request.group());
+  begin.set_committed_issue_time_us(
+      replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
+  begin.set_is_former_voter(request.is_former_voter());
   return EncodeCommandEntry(command);
 }
 

@@ -78,6 +78,7 @@ void GarbageService::RunCommand(const pb::GarbageCommand& command, raft::CallCal
   }
   pb::ShardCommand entry;
   *entry.mutable_garbage() = command;
+  entry.mutable_garbage()->set_records_freed_locations(command.has_acknowledge());
   commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
                         respond = std::move(respond)](const pb::ShardReply& result) mutable {
     SendReply(needs_status && result.error() == 0
@@ -94,6 +95,11 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
     return SendReply(ReadPage(FindPage(request.list_from(), queue().header().next_sequence()),
                               kMaxGarbagePageSize),
                      respond);
+  }
+  if (request.has_list_freed()) {
+    pb::GarbageReply reply;
+    *reply.mutable_locations() = queue().SaveState().freed_locations();
+    return SendReply(reply, respond);
   }
   if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
   if (request.read_limit() == 0) return StartProbe(std::move(respond));

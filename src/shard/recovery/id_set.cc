@@ -112,4 +112,16 @@ std::string IntersectIdSets(std::string_view left_set, std::string_view right_se
   return writer.Finish();
 }
 
+std::string SubtractIdSets(std::string_view set, std::string_view excluded_set) {
+  RunWriter complement;
+  uint64_t first = 0;
+  for (RunReader excluded(excluded_set); excluded.has_run(); excluded.Advance()) {
+    if (excluded.run().first > first) complement.AddRun({first, excluded.run().first - 1});
+    if (excluded.run().last == UINT64_MAX) return IntersectIdSets(set, complement.Finish());
+    first = excluded.run().last + 1;
+  }
+  complement.AddRun({first, UINT64_MAX});
+  return IntersectIdSets(set, complement.Finish());
+}
+
 }  // namespace ridgeway

@@ -17,5 +17,6 @@ std::vector<EntryId> DecodeIdSet(std::string_view set, size_t max_count);
 
 std::string UniteIdSets(std::string_view left_set, std::string_view right_set);
 std::string IntersectIdSets(std::string_view left_set, std::string_view right_set);
+std::string SubtractIdSets(std::string_view set, std::string_view excluded_set);
 
 }  // namespace ridgeway

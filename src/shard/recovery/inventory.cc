@@ -61,9 +61,56 @@ void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
                          address.set_directory_id(partition.route().directory_id());
                          address.set_relative_path(std::string(relative_path));
                          address.set_id(entry.attributes.id);
+                         address.set_version(entry.attributes.version);
+                         if (entry.attributes.is_directory())
+                           address.set_directory_key(entry.children_key);
                        });
   }
   inventory.set_ids(EncodeIdSet(std::move(ids)));
+}
+
+void ScanIdsAfterRemovals(const ShardImage& image, const pb::InventoryRequest& request,
+                          pb::ShardInventory& inventory) {
+  const std::vector<EntryId> decoded = DecodeIdSet(request.removed_ids(), image.tree.entry_count());
+  const absl::flat_hash_set<EntryId> removed_ids(decoded.begin(), decoded.end());
+  std::map<EntryId, FragmentMap> dropped_ranges;
+  for (const pb::Route& route : request.dropped_ranges()) {
+    dropped_ranges[route.directory_id()].Assign({GetRange(route)});
+  }
+  std::vector<EntryId> kept_ids;
+  std::vector<EntryId> erased_ids;
+  std::vector<std::pair<DirectoryKey, bool>> stack;  // With whether the children are erased.
+  const auto add_entry = [&](const StoredEntry& entry, bool is_erased) {
+    const bool is_removed = removed_ids.contains(entry.attributes.id);
+    if (!is_removed && !(is_erased && entry.delegated)) {
+      (is_erased ? erased_ids : kept_ids).push_back(entry.attributes.id);
+    }
+    if (entry.attributes.is_directory() && !entry.delegated) {
+      stack.emplace_back(entry.children_key, is_erased || is_removed);
+    }
+    return true;
+  };
+  for (const pb::Partition& partition : image.metadata.space().partitions()) {
+    const pb::Route& route = partition.route();
+    const auto& dropped = dropped_ranges[route.directory_id()].fragments();
+    image.tree.Scan({partition.directory_key(), route.first_hash()}, route.last_hash(),
+                    [&](const EntryKey& key, const StoredEntry& entry) {
+                      return add_entry(entry,
+                                       std::ranges::any_of(dropped, [&](const Fragment& part) {
+                                         return part.range.Contains(key.hash);
+                                       }));
+                    });
+  }
+  while (!stack.empty()) {
+    const std::pair<DirectoryKey, bool> directory = stack.back();
+    stack.pop_back();
+    image.tree.Scan({directory.first}, kMaxNameHash,
+                    [&](const EntryKey&, const StoredEntry& entry) {
+                      return add_entry(entry, directory.second);
+                    });
+  }
+  inventory.set_ids(EncodeIdSet(std::move(kept_ids)));
+  inventory.set_erased_ids(EncodeIdSet(std::move(erased_ids)));
 }
 
 pb::Partition DescribeGarbage(const EntryTree& tree, const pb::GarbageRange& garbage) {
@@ -93,6 +140,9 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
   *inventory.mutable_space()->mutable_forwardings() = name_space.forwardings();
   inventory.mutable_space()->set_id_base(name_space.id_base());
   inventory.mutable_space()->set_version_clock(name_space.version_clock());
+  *inventory.mutable_space()->mutable_garbage_queue()->mutable_header() =
+      name_space.garbage_queue().header();
+  inventory.set_entry_count(image.tree.entry_count());
   if (name_space.last_trash_number() == 0) {
     *inventory.mutable_space()->add_partitions() = MakeTrashRoot(image.shard).ToProto(image.shard);
   }
@@ -100,7 +150,11 @@ pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryR
     DescribePartition(image, partition, inventory);
   }
   DescribeTransactions(image.metadata, inventory);
-  if (request.includes_ids() || !request.searched_ids().empty()) ScanIds(image, request, inventory);
+  if (!request.removed_ids().empty() || !request.dropped_ranges().empty()) {
+    ScanIdsAfterRemovals(image, request, inventory);
+  } else if (request.includes_ids() || !request.searched_ids().empty()) {
+    ScanIds(image, request, inventory);
+  }
   if (request.includes_ids() && inventory.recovery().is_offline()) {
     for (const pb::GarbageRange& garbage : name_space.migrated_garbage()) {
       *inventory.add_restorable_partitions() = DescribeGarbage(image.tree, garbage);

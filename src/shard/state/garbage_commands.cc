@@ -19,11 +19,13 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
     case pb::GarbageCommand::kResume:
       queue.Resume(command.resume());
       break;
-    case pb::GarbageCommand::kAcknowledge:
-      store.RemoveQueuedLocations(
-          command.acknowledge().first(),
-          std::min(command.acknowledge().end(), queue.header().deliverable_end()));
+    case pb::GarbageCommand::kAcknowledge: {
+      const uint64_t first = command.acknowledge().first();
+      const uint64_t end = std::min(command.acknowledge().end(), queue.header().deliverable_end());
+      if (command.records_freed_locations()) queue.RecordFreedLocations(first, end, store.tree());
+      store.RemoveQueuedLocations(first, end);
       break;
+    }
     case pb::GarbageCommand::kCancel:
       for (const pb::SequenceRange& range : command.cancel().ranges()) {
         store.RemoveQueuedLocations(range.first(), range.end());

@@ -14,6 +14,8 @@ namespace {
 
 // Exceeds the ids, intents and transactions that the lost part of the log may have numbered.
 constexpr uint32_t kSkippedNumberCount = UINT32_MAX;
+// The same for the updates of one file. The version then still takes 4 bytes.
+constexpr uint64_t kSkippedVersionCount = 1 << 30;
 
 // A record that is out of date may name an intent whose chunks or whose key range do not permit it.
 bool CanCommit(const Namespace& name_space, const pb::Intent& intent) {
@@ -125,6 +127,31 @@ void ResetRoutes(Namespace& name_space, uint64_t version) {
   name_space.GetTrashRoot().version = kTrashRootVersion;
 }
 
+void SalvageEntry(ShardState& state, const pb::EntryAddress& entry) {
+  EntryId directory_id = state.recovery.lost_and_found_id();
+  SalvageEntryAt(state.name_space, entry, directory_id);
+  state.recovery.set_lost_and_found_id(directory_id);
+}
+
+void ConfigureGarbage(GarbageQueue& queue, const pb::GarbageQueueHeader& header) {
+  queue.Configure(header.settings());
+  for (const std::string& reason : header.suspensions()) queue.Suspend(reason);
+}
+
+void AcknowledgeReport(pb::RecoveryState& recovery, uint64_t incarnation) {
+  if (recovery.is_offline() || recovery.incarnation() != incarnation) return;
+  recovery.clear_is_unreported();
+  recovery.clear_findings();
+  recovery.clear_is_former_voter();
+}
+
+// Returns true if `repair` may add or move an entry, which RaiseFileVersions could then miss.
+bool MayMoveEntries(const pb::Repair& repair) {
+  return repair.has_commit_intents() || repair.has_attach_directory() ||
+         repair.has_delegate_directory() || repair.has_restore_partition() ||
+         repair.has_salvage_entry();
+}
+
 void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
   Namespace& name_space = state.name_space;
   switch (repair.kind_case()) {
@@ -145,7 +172,16 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
           ToFragment(repair.add_forwarding()));
     case pb::Repair::kRaiseIdBase:
       return name_space.RaiseIdBase(repair.raise_id_base());
+    case pb::Repair::kSalvageEntry:
+      return SalvageEntry(state, repair.salvage_entry());
+    case pb::Repair::kRaiseVersions:
+      return RaiseFileVersions(name_space, repair.raise_versions(), state.recovery);
+    case pb::Repair::kAddFinding:
+      return state.recovery.add_findings()->CopyFrom(repair.add_finding());
+    case pb::Repair::kConfigureGarbage:
+      return ConfigureGarbage(name_space.store().garbage_queue(), repair.configure_garbage());
     case pb::Repair::kGoOnline:
+      state.recovery.clear_lost_and_found_id();
       return state.recovery.set_is_offline(false);
     default:
       return;
@@ -154,6 +190,7 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
 
 void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
   const bool is_offline = state.recovery.is_offline();
+  if (MayMoveEntries(repair)) state.recovery.clear_unraised_ranges();
   switch (repair.kind_case()) {
     case pb::Repair::kCommitIntents:
       return repair.commit_intents().intent_ids().empty()
@@ -167,6 +204,8 @@ void ApplySingleRepair(ShardState& state, const pb::Repair& repair) {
       return SetPrefix(state.name_space, repair.set_prefix());
     case pb::Repair::kDropRange:
       return DropRangeIfPermitted(state, repair.drop_range());
+    case pb::Repair::kAcknowledgeReport:
+      return AcknowledgeReport(state.recovery, repair.acknowledge_report());
     default:
       if (is_offline) ApplyOfflineRepair(state, repair);
   }
@@ -202,15 +241,24 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     if (!IsBugInjected("recovery_reuses_ids")) state.name_space.AllocateIds(kSkippedNumberCount);
     state.last_intent_id += kSkippedNumberCount;
     state.last_transaction_number += kSkippedNumberCount;
+    if (!begin.has_committed_issue_time_us() && !begin.is_new_shard()) continue;
+    state.name_space.store().SkipGarbageSequences(kSkippedNumberCount);
+    if (begin.is_new_shard()) continue;
+    recovery.set_version_increment(recovery.version_increment() + kSkippedVersionCount);
+    recovery.clear_unraised_ranges();
   }
   recovery.set_incarnation(begin.incarnation());
   if (begin.is_new_shard()) return;
-  const int64_t newest_issue_time_us = state.retries.FindNewestIssueTimeUs();
-  if (!recovery.is_offline()) {
+  const int64_t newest_issue_time_us = begin.has_committed_issue_time_us()
+                                           ? begin.committed_issue_time_us()
+                                           : state.retries.FindNewestIssueTimeUs();
+  if (!recovery.is_offline() && !recovery.is_unreported()) {
     const int64_t issue_time_lead_us = begin.issue_time_us() - begin.wall_time_us();
     recovery.set_last_write_time_us(
         newest_issue_time_us == 0 ? 0 : newest_issue_time_us - issue_time_lead_us);
   }
+  recovery.set_is_unreported(begin.has_committed_issue_time_us());
+  if (begin.is_former_voter()) recovery.set_is_former_voter(true);
   recovery.set_is_offline(true);
   state.name_space.store().garbage_queue().Suspend(kRecoverySuspension);
   // A client may still retry a write that the lost part of the log has executed.

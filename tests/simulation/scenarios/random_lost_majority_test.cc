@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "bench/verify/workload.h"
 #include "client/client_factory.h"
+#include "namespace/relative_paths.h"
 #include "simulation/faults/random_repartitioner.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/scenarios/simulated_recovery.h"
@@ -86,6 +87,24 @@ class RandomLostMajorityTest : public testing::TestWithParam<uint64_t> {
     return entries;
   }
 
+  // Returns the ids of the files on all shards that have a leader.
+  std::set<EntryId> CollectFileIds() {
+    std::set<EntryId> ids;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      const ShardState* state = test_.FindLeaderState(shard);
+      if (state == nullptr) continue;
+      const pb::NamespaceState name_space = state->name_space.SaveState();
+      for (const pb::Partition& partition : name_space.partitions()) {
+        VisitRelativePaths(state->name_space.tree(),
+                           {partition.directory_key(), GetRange(partition.route())},
+                           [&](std::string_view, const StoredEntry& entry) {
+                             if (!entry.attributes.is_directory()) ids.insert(entry.attributes.id);
+                           });
+      }
+    }
+    return ids;
+  }
+
   // Interrupts the command, and restarts nodes, between its repairs.
   Status InjectFault(const pb::ControlRequest& request) {
     if (!request.relay().request().has_repair()) return {};
@@ -164,12 +183,22 @@ TEST_P(RandomLostMajorityTest, RecoveryLeavesOneTreeWithAllEntriesOfTheOtherShar
   }
 
   SimulatedRecovery recovery(simulator_, cluster_);
-  recovery.SetCallHook([this](const pb::ControlRequest& request) { return InjectFault(request); });
+  std::set<EntryId> expected_file_ids;  // Before the first removal of a stale copy.
+  recovery.SetCallHook([&](const pb::ControlRequest& request) {
+    for (const pb::Repair& repair : request.relay().request().repair().repairs()) {
+      if ((repair.has_drop_range() || repair.has_remove_entry()) && !is_workload_running_ &&
+          expected_file_ids.empty()) {
+        expected_file_ids = CollectFileIds();
+      }
+    }
+    return InjectFault(request);
+  });
   Status status;
   do {
     status = recovery.RecoverAll();
   } while (status.code() == ErrorCode::kIoError);
   EXPECT_TRUE(status.ok()) << status.ToString();
+  EXPECT_TRUE(std::ranges::includes(CollectFileIds(), expected_file_ids));
   for (const size_t index : lost_indexes_) {
     if (!cluster_.GetMachine(index).IsRunning()) cluster_.StartNode(index);
   }

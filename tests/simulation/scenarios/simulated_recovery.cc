@@ -22,8 +22,7 @@ std::set<GroupId> SimulatedRecovery::ListLeaderlessGroups() {
 Status SimulatedRecovery::RecoverAll(bool allows_empty) {
   RIDGEWAY_RETURN_IF_ERROR(
       recovery::ReformGroups(*this, ListLeaderlessGroups(), allows_empty).status());
-  return recovery::Reconcile(
-      *this, [](const std::set<ShardId>&) { return Status(); }, report_);
+  return recovery::Reconcile(*this, report_);
 }
 
 std::vector<Result<pb::ControlReply>> SimulatedRecovery::SendCalls(

@@ -38,6 +38,19 @@ TEST(IdSetTest, UnionAndIntersectionMatchAModel) {
   }
 }
 
+TEST(IdSetTest, DifferenceMatchesAModel) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 1000; ++round) {
+    const std::set<EntryId> left = GenerateIds(random);
+    const std::set<EntryId> right = GenerateIds(random);
+    std::multiset<EntryId> expected_ids;
+    std::ranges::set_difference(left, right, std::inserter(expected_ids, expected_ids.end()));
+    ASSERT_EQ(DecodeAll(SubtractIdSets(EncodeIdSet({left.begin(), left.end()}),
+                                       EncodeIdSet({right.begin(), right.end()}))),
+              expected_ids);
+  }
+}
+
 TEST(IdSetTest, ConsecutiveIdsOfAShardAreOneRun) {
   std::vector<EntryId> ids;
   for (uint64_t counter = 1; counter <= 100'000; ++counter) ids.push_back(MakeEntryId(7, counter));

@@ -1,0 +1,71 @@
+"""`admin recover-shard` and the owners of locations."""
+
+import pytest
+
+from disaster import Disaster
+from local_cluster import wait_until
+
+
+@pytest.fixture
+def disaster(create_cluster):
+    return Disaster(create_cluster(node_count=5))
+
+
+def recover_shards(disaster, groups, expected_status=0):
+    result = disaster.cluster.run_json("admin", "recover-shard", *groups, "--accept-data-loss",
+                                       expected_status=expected_status)
+    return [(finding["kind"], finding["path"]) for finding in result["findings"]]
+
+
+def test_revived_file_with_freed_data_is_named(disaster):
+    client = disaster.client
+    disaster.cluster.run("garbage", "enable")
+    client.create("/lost/freed", locations=[(7, 1)])
+    client.create("/lost/intact", locations=[(7, 2)])
+    status = disaster.cluster.get_status()
+    disaster.stop_survivor()
+    (survivor_id,) = [node["id"] for node in status["nodes"]
+                      if f"/node-{disaster.survivor}/" in node["data_directory"]]
+    # A shard delivers nothing while one of its voters is down.
+    complete_shard = next(shard["id"] for shard in status["shards"]
+                          if survivor_id not in shard["replicas"])
+    client.mkdir("/published")
+    disaster.cluster.run("admin", "migrate", "/published", "--to", complete_shard)
+    client.rename("/lost/freed", "/published/freed")
+    client.delete("/published/freed")
+    batch = wait_until(lambda: (batch := client.read_garbage()).locations and batch, "garbage")
+    client.acknowledge_garbage(batch)
+    disaster.lose_majority()
+
+    findings = recover_shards(disaster, disaster.get_groups_without_majority())
+    assert findings == [("data_freed", "/lost/freed")]
+
+
+def test_locations_of_restored_files_on_other_shards_are_not_delivered(disaster, tmp_path):
+    cluster, client = disaster.cluster, disaster.client
+    cluster.run("garbage", "enable", "--delay", 3600)
+    client.mkdir("/lost/data")
+    for name, number in [("data/queued", 1), ("data/shared", 2), ("obsolete", 3)]:
+        client.create(f"/lost/{name}", locations=[(7, number)])
+    cluster.run("backup", tmp_path / "backup")
+    client.delete("/lost/data/queued")
+    client.delete("/lost/obsolete")
+    disaster.stop_survivor()
+    client.delete("/lost/data/shared")
+    cluster.run("restore", tmp_path / "backup", "--path", "/lost/data")
+    cluster.run("admin", "migrate", "/lost/data", "--to", disaster.other_shard)
+    disaster.lose_majority()
+
+    groups = disaster.get_groups_without_majority()
+    (_, lost_and_found), *findings = recover_shards(disaster, groups, expected_status=1)
+    stale_path = f"{lost_and_found}/lost/data/shared"
+    assert findings == [("shared_location", stale_path), ("shared_location", "/lost/data/shared")]
+    client.delete(stale_path)
+    assert recover_shards(disaster, groups) == [("lost_and_found", lost_and_found)]
+    refusal = cluster.run("admin", "recover-shard", *groups, "--accept-data-loss",
+                          expected_status=1)
+    assert "needs no recovery" in refusal.stderr
+
+    cluster.run("status", "--wait")
+    cluster.run("garbage", "enable", "--delay", 0)
+    assert wait_until(lambda: client.read_garbage().locations, "garbage") == [(7, 3)]
