@@ -47,5 +47,4 @@ Random faults did not reach the interleaving of `commit_old_term`; only its scen
 ## Open
 
 - The random runs damage one disk each, and restore copies only. Block-level rollback has a scenario test.
-- A floor can include a leader's unsynced tail. If a power loss drops that tail, the other voters must elect without the
-  recovered replica, which a group of two voters cannot do.
+- Later changes: bug-rollback-evidence.md, bug-unwitnessed-rollback.md and bug-vote-floor.md.

@@ -118,7 +118,9 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
     copy_.InstallSnapshot(stored_map);
     AdoptRecords(stored_map.CreateSnapshotWithoutRoutes());
   }
-  if (Status status = replicas_.Open(messenger_); !status.ok()) return status;
+  if (Status status = replicas_.Open(messenger_, EncodeLogOwner(identity_)); !status.ok()) {
+    return status;
+  }
   if (identity_.has_initial_settings() && stored_map.version() == 0) {
     replicas_.host().BootstrapGroup(kControllerGroup, {id()}, {});
   }
@@ -343,6 +345,10 @@ std::string ClusterMember::GetHealthProblem() const {
     return HasAnyReplica(copy_.map(), id())
                ? "the node was removed, but its replicas are not replaced yet; keep it running"
                : "the node was removed from the cluster; empty its data directory to join again";
+  }
+  for (const raft::GroupStatus& status : replicas_.host().GetGroupStatuses()) {
+    if (status.has_diverged)
+      return "the replica of " + GetGroupName(status.group) + " has diverged";
   }
   for (const auto& [group, member] : replicas_.members()) {
     if (group != kControllerGroup && member->group->GetLeader() == kNoNode) {

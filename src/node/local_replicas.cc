@@ -50,10 +50,12 @@ LocalReplicas::~LocalReplicas() {
   const auto members = std::exchange(members_, {});
 }
 
-Status LocalReplicas::Open(raft::Transport& transport) {
+Status LocalReplicas::Open(raft::Transport& transport, std::string log_owner) {
   const NodeOptions& options = dependencies_.options;
+  SharedLogOptions log_options = options.log;
+  log_options.owner = std::move(log_owner);
   auto host = raft::Host::Open(runtime_.loop, runtime_.file_system, transport, *this,
-                               {.node = local_node_, .raft = options.raft, .log = options.log});
+                               {.node = local_node_, .raft = options.raft, .log = log_options});
   if (!host.ok()) return host.status();
   host_ = *std::move(host);
   host_->Start();

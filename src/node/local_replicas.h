@@ -37,7 +37,7 @@ class LocalReplicas final : private raft::Host::Handler {
   ~LocalReplicas() override;
 
   // Opens the log, as raft::Host::Open does, and starts the replicas. The other methods need this.
-  Status Open(raft::Transport& transport);
+  Status Open(raft::Transport& transport, std::string log_owner);
 
   raft::GroupCaller& caller() const { return dependencies_.replica_context.caller; }
   raft::Host& host() { return *host_; }

@@ -70,15 +70,13 @@ Status Node::Recover() {
 }
 
 Status Node::RestartMember(const ClusterMap& stored_map) {
-  Result<pb::NodeIdentity> identity = LoadIdentity(runtime_.file_system);
-  if (identity.ok() && identity->is_revoked()) {
+  RIDGEWAY_ASSIGN_OR_RETURN(identity, LoadOrRestoreIdentity(runtime_.file_system));
+  if (identity.is_revoked()) {
     return Status(
         ErrorCode::kCorruption,
-        fmt::format("the data directory is that of the revoked node {}", identity->node()));
+        fmt::format("the data directory is that of the revoked node {}", identity.node()));
   }
-  if (identity.ok()) return StartMember(*std::move(identity), stored_map);
-  if (identity.code() != ErrorCode::kNotFound) return identity.status();
-  return Status(ErrorCode::kCorruption, "the data directory has a node's files, but no identity");
+  return StartMember(std::move(identity), stored_map);
 }
 
 Status Node::StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map) {

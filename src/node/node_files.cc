@@ -11,6 +11,7 @@
 #include "base/feature_version.h"
 #include "storage/atomic_file.h"
 #include "storage/node_file_names.h"
+#include "storage/shared_log.h"
 
 namespace ridgeway {
 namespace {
@@ -49,6 +50,12 @@ Result<std::string> ChooseQuarantinePrefix(FileSystem& file_system,
   }
 }
 
+// A node must start on a full disk, and tries again at its next start.
+Status SaveIdentityUnlessFull(FileSystem& file_system, const pb::NodeIdentity& identity) {
+  const Status status = SaveIdentity(file_system, identity);
+  return status.code() == ErrorCode::kNoSpace ? Status() : status;
+}
+
 }  // namespace
 
 Result<bool> HasNodeFiles(FileSystem& file_system) {
@@ -82,9 +89,7 @@ Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system) {
   for (uint32_t version = kIdentityFormatVersion - 1; version > 0; --version) {
     auto earlier_identity = LoadMessage<pb::NodeIdentity>(file_system, kIdentityFileName, version);
     if (!earlier_identity.ok()) continue;
-    // A node must start on a full disk, and tries again at its next start.
-    const Status status = SaveIdentity(file_system, *earlier_identity);
-    if (!status.ok() && status.code() != ErrorCode::kNoSpace) return status;
+    RIDGEWAY_RETURN_IF_ERROR(SaveIdentityUnlessFull(file_system, *earlier_identity));
     return earlier_identity;
   }
   return identity;
@@ -93,6 +98,40 @@ Result<pb::NodeIdentity> LoadIdentity(FileSystem& file_system) {
 Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity) {
   return WriteAtomicFile(file_system, kIdentityFileName, kIdentityFormatVersion,
                          identity.SerializeAsString());
+}
+
+std::string EncodeLogOwner(const pb::NodeIdentity& identity) {
+  pb::NodeIdentity owner;
+  *owner.mutable_cluster() = identity.cluster();
+  owner.set_node(identity.node());
+  return owner.SerializeAsString();
+}
+
+Result<pb::NodeIdentity> LoadOrRestoreIdentity(FileSystem& file_system) {
+  Result<pb::NodeIdentity> loaded = LoadIdentity(file_system);
+  if (loaded.code() != ErrorCode::kNotFound && loaded.code() != ErrorCode::kCorruption) {
+    return loaded;
+  }
+  const std::string cause = loaded.status().ToString();
+  const Result<std::string> owner = SharedLog::ReadOwner(file_system);
+  if (owner.code() == ErrorCode::kNotFound) {
+    return Status(
+        ErrorCode::kCorruption,
+        fmt::format("the data directory has a node's files, but no log and no identity ({})",
+                    cause));
+  }
+  if (!owner.ok()) return owner.status();
+  pb::NodeIdentity identity;
+  if (!identity.ParseFromString(*owner) || identity.node() == kNoNode) {
+    return Status(
+        ErrorCode::kNotFound,
+        fmt::format("the data directory has a log, but no identity ({}); put back the file "
+                    "`identity`, or empty the directory if the other replicas are intact",
+                    cause));
+  }
+  RIDGEWAY_RETURN_IF_ERROR(SaveIdentityUnlessFull(file_system, identity));
+  spdlog::warn("event=file_repaired file={} cause=[{}]", kIdentityFileName, cause);
+  return identity;
 }
 
 Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
@@ -110,10 +149,13 @@ Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
 }
 
 Status QuarantineNodeFiles(FileSystem& file_system) {
+  const Result<pb::NodeIdentity> identity = LoadIdentity(file_system);
+  const bool is_revoked = identity.ok() && identity->is_revoked();
   RIDGEWAY_ASSIGN_OR_RETURN(names, ListNodeFiles(file_system));
   RIDGEWAY_ASSIGN_OR_RETURN(prefix, ChooseQuarantinePrefix(file_system, names));
-  std::ranges::stable_sort(names, {}, [](const std::string& name) {
-    return std::pair(!name.starts_with(kIdentityFileName), name.starts_with(kClusterMapFileName));
+  std::ranges::stable_sort(names, {}, [is_revoked](const std::string& name) {
+    return std::pair(name.starts_with(kClusterMapFileName),
+                     name.starts_with(kIdentityFileName) == is_revoked);
   });
   for (const std::string& name : names) {
     spdlog::warn("event=file_quarantined file={} new_name={}", name, prefix + name);

@@ -29,10 +29,18 @@ Status SaveIdentity(FileSystem& file_system, const pb::NodeIdentity& identity);
 Result<ClusterMap> LoadClusterMap(FileSystem& file_system);
 Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot);
 
+// Returns the copy of `identity` that the log keeps. See SharedLogOptions::owner.
+std::string EncodeLogOwner(const pb::NodeIdentity& identity);
+
+// As LoadIdentity, but takes the log's copy if the others are lost. Fails with corruption if there
+// is no log either, and with not_found if the log has no copy.
+Result<pb::NodeIdentity> LoadOrRestoreIdentity(FileSystem& file_system);
+
 // Prefixes the names of the identity, the log, the snapshots and the map with "discarded-N-", so
 // that the node starts empty and an operator can still examine them. N is chosen so that no file is
-// replaced. The identity goes first, so a crash never leaves it without its log. The map goes last,
-// because it has the addresses through which the node joins again.
+// replaced. The identity goes first, so a crash never leaves it without its log, unless it
+// is revoked, which the log's copy does not show. The map goes last, because it has the addresses
+// through which the node joins again.
 Status QuarantineNodeFiles(FileSystem& file_system);
 
 }  // namespace ridgeway

@@ -28,6 +28,13 @@ struct GroupStatus {
 
   // The size of a state that the leader keeps offering and that does not fit into memory, or 0.
   uint64_t refused_state_bytes = 0;
+  bool is_behind_in_apply = false;     // See Options::max_candidate_backlog_bytes.
+  std::vector<NodeId> lagging_voters;  // On the leader: those that have not caught up with its log.
+
+  // The group may lack entries that this replica has committed, so it keeps them and stays out.
+  bool has_diverged = false;
+  // The replica had ended its recovery before a peer showed that the node's disk was rolled back.
+  bool has_resumed_from_old_disk = false;
 
   // Counted since the replica object was created.
   uint64_t election_count = 0;  // Campaigns that raised the term.

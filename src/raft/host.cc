@@ -4,11 +4,13 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "raft/hosting/evidence_exchange.h"
 #include "raft/hosting/memory_reports.h"
 #include "raft/hosting/replica_directory.h"
 #include "raft/hosting/send_pacer.h"
 #include "raft/hosting/snapshot_scheduler.h"
 #include "storage/atomic_file.h"
+#include "storage/node_file_names.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -63,7 +65,6 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
   void SkipAppendDelay() override { pacer_.SkipAppendDelay(); }
   size_t CountGroupsLedWith(NodeId peer) const override;
   uint64_t GetReservedStateBytes() const override;
-  void ReportRollback() override;
   void Fail(const Status& error) override;
   void OnLogDurable(GroupId group, LogSequence sequence) override;
   void OnLogFailure(const Status& error) override { Fail(error); }
@@ -81,6 +82,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
   ReplicaDirectory directory_{*this};
   MemoryReports memory_reports_{*this, directory_};
+  EvidenceExchange evidence_exchange_{*this, directory_};
   bool has_failed_ = false;
 
   std::vector<GroupId> dirty_groups_;
@@ -109,7 +111,7 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
 
 void HostImpl::Start() {
   log->SetHandler(this);
-  rollback_detector.SaveIfDue();
+  rollback_detector.Save();
   directory_.StartRecoveredReplicas();
   tick_time_ = loop.Now();
   tick_timer_.Start(options.tick_interval, [this] { Tick(); });
@@ -120,13 +122,13 @@ void HostImpl::HandleMessage(NodeId sender, std::string_view message) {
   ByteReader reader(message);
   if (reader.ReadFixed<uint8_t>() != kPacketVersion) reader.Fail();
   const DiskVersion disk_version = ReadDiskVersion(reader);
-  if (reader.ok()) rollback_detector.RecordDiskVersion(sender, disk_version);
+  if (reader.ok()) evidence_exchange_.HandleDiskVersion(sender, disk_version);
   while (!reader.empty()) {
-    const Message decoded = ReadMessage(reader);
+    Message decoded = ReadMessage(reader);
     if (!reader.ok()) break;
     if (decoded.type == MessageType::kMemoryReport) {
       memory_reports_.HandleReport(sender, decoded);
-    } else {
+    } else if (!evidence_exchange_.ConsumeEvidence(sender, disk_version, decoded)) {
       directory_.HandleMessage(sender, disk_version, decoded);
     }
   }
@@ -169,13 +171,6 @@ size_t HostImpl::CountGroupsLedWith(NodeId peer) const {
   });
 }
 
-void HostImpl::ReportRollback() {
-  if (!rollback_detector.RecordOwnRollback()) return;
-  RIDGEWAY_COVER("raft.rollback_detected");
-  spdlog::warn("event=old_disk_detected node={} action=[recovering every replica]", node);
-  for (auto& [id, replica] : directory_.GetReplicas()) replica.UpdateConsensus().RestartRecovery();
-}
-
 void HostImpl::Fail(const Status& error) {
   if (std::exchange(has_failed_, true)) return;
   tick_timer_.Cancel();
@@ -183,6 +178,7 @@ void HostImpl::Fail(const Status& error) {
 }
 
 void HostImpl::OnLogDurable(GroupId group, LogSequence sequence) {
+  rollback_detector.HandleDurable(group, sequence);
   HostedReplica* replica = directory_.FindReplica(group);
   if (replica != nullptr) replica->UpdateConsensus().HandleDurable(sequence);
 }
@@ -258,7 +254,7 @@ void HostImpl::Tick() {
     replica.Tick(std::ranges::binary_search(pinning_groups, id));
   }
   snapshot_scheduler_.Tick(pinning_groups);
-  rollback_detector.SaveIfDue();
+  rollback_detector.SaveIfDue(is_stopping);
   if (++tick_count_ % kTicksPerDiskVersion == 0) SendDiskVersions();
   if (is_stopping) AdvanceHandover();
 }
@@ -326,7 +322,7 @@ Result<std::unique_ptr<Host>> Host::Open(EventLoop& loop, FileSystem& file_syste
     return Status(ErrorCode::kInvalidArgument, "HostOptions::node must not be kNoNode");
   }
   // First, because a partial snapshot may have filled the disk.
-  RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system));
+  RIDGEWAY_RETURN_IF_ERROR(RemoveTemporaryFiles(file_system, IsNodeFileName));
   RecoveredLog recovered;
   SharedLogOptions log_options = options.log;
   log_options.omitted_entry_type = static_cast<uint8_t>(EntryType::kCommand);

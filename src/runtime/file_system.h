@@ -14,10 +14,10 @@
 // disk is no_space, a missing file not_found, and any other failure io_error.
 namespace ridgeway {
 
-// Differs between a file and any copy of it.
+// Differs between a file and any copy of it. See also File::MarkAsOriginal.
 struct FileIdentity {
   uint64_t inode = 0;
-  int64_t birth_time_ns = 0;
+  int64_t birth_time_ns = 0;  // Plus a value that stands for the mark.
 
   bool operator==(const FileIdentity&) const = default;
 };
@@ -37,6 +37,9 @@ class File {
   // (journal/file-io.md). Off by default, because every read then goes to the disk. A new file is
   // also overwritten in place on btrfs.
   virtual void PreferDirectIo() {}
+
+  // May change the identity, once, so that it changes again if a copy is written over this file.
+  virtual void MarkAsOriginal() {}
 
   // Extends the file to `size_bytes` with zeros that occupy disk space.
   virtual Status Allocate(uint64_t size_bytes) = 0;

@@ -107,11 +107,15 @@ Status PublishFile(FileSystem& file_system, File& file, const std::string& name)
   return file_system.SyncDirectory();
 }
 
-Status RemoveTemporaryFiles(FileSystem& file_system) {
+Status RemoveTemporaryFiles(FileSystem& file_system,
+                            absl::FunctionRef<bool(std::string_view)> is_own_name) {
   const auto names = file_system.ListFiles();
   if (!names.ok()) return names.status();
   for (const std::string& name : *names) {
-    if (name.ends_with(kTemporaryFileSuffix)) RIDGEWAY_RETURN_IF_ERROR(file_system.Remove(name));
+    std::string_view final_name = name;
+    if (!final_name.ends_with(kTemporaryFileSuffix)) continue;
+    final_name.remove_suffix(std::string_view(kTemporaryFileSuffix).size());
+    if (is_own_name(final_name)) RIDGEWAY_RETURN_IF_ERROR(file_system.Remove(name));
   }
   return {};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -31,8 +33,10 @@ Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& n
 // Syncs `file`, renames it from `name` + ".tmp" to `name`, and syncs the directory.
 Status PublishFile(FileSystem& file_system, File& file, const std::string& name);
 
-// Removes the temporary files that a crash left behind. For start-up.
-Status RemoveTemporaryFiles(FileSystem& file_system);
+// Removes the temporary files that a crash left behind, if their final name `is_own_name`. For
+// start-up.
+Status RemoveTemporaryFiles(FileSystem& file_system,
+                            absl::FunctionRef<bool(std::string_view)> is_own_name);
 
 // Fails with version_mismatch, naming the file `name`, unless the versions are equal.
 Status CheckFormatVersion(const std::string& name, uint32_t stored_version,

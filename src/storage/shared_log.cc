@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "storage/log/bulk_load_limiter.h"
+#include "storage/log/checkpoint_search.h"
 #include "storage/log/commit_statistics.h"
 #include "storage/log/commit_writer.h"
 #include "storage/log/reader.h"
@@ -280,13 +281,16 @@ Result<std::unique_ptr<SharedLog>> SharedLog::Open(EventLoop& loop, FileSystem& 
       file_system, wal::SpacePolicy(options.reserve_bytes).GetFullReserveFileBytes());
   const wal::Manifest new_manifest{loop.GenerateRandom(),
                                    static_cast<uint32_t>(options.block_bytes)};
-  auto state = RecoverLog(file_system, options, new_manifest, recovered);
-  while (state.code() == ErrorCode::kNoSpace && reserve_file->ReleaseForRecovery()) {
-    state = RecoverLog(file_system, options, new_manifest, recovered);
-  }
+  auto state = RecoverLog(file_system, options, new_manifest, *reserve_file, recovered);
   if (!state.ok()) return state.status();
   return std::unique_ptr<SharedLog>(std::make_unique<SegmentedLog>(
       loop, file_system, options, std::move(*state), std::move(reserve_file)));
+}
+
+Result<std::string> SharedLog::ReadOwner(FileSystem& file_system) {
+  Result<wal::Checkpoint> checkpoint = wal::FindAnyCheckpoint(file_system);
+  if (!checkpoint.ok()) return checkpoint.status();
+  return std::move(checkpoint->owner);
 }
 
 }  // namespace ridgeway

@@ -78,6 +78,8 @@ struct SharedLogOptions {
   // Open leaves out the data of the entries of this type up to each group's commit index, so that a
   // long log takes little memory. ReadEntries returns that data.
   std::optional<uint8_t> omitted_entry_type;
+
+  std::string owner;  // At most 32 bytes that name the node. See SharedLog::ReadOwner.
 };
 
 // The write-ahead log of one node, shared by all its Raft groups.
@@ -118,6 +120,10 @@ class SharedLog {
   static Result<std::unique_ptr<SharedLog>> Open(EventLoop& loop, FileSystem& file_system,
                                                  const SharedLogOptions& options,
                                                  RecoveredLog& recovered);
+
+  // Returns the SharedLogOptions::owner of an earlier Open, which is empty in the log of an earlier
+  // release. Blocks, and changes nothing. Fails with not_found if no segment has a checkpoint.
+  static Result<std::string> ReadOwner(FileSystem& file_system);
 
   virtual ~SharedLog() = default;
 

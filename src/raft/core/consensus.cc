@@ -36,13 +36,20 @@ void Consensus::Reform(uint64_t incarnation, std::string_view first_command) {
   state_.SaveHardState();
   recovery_.reset();
   state_.is_recovering = false;
+  state_.metadata.divergence = Divergence::kNone;
   state_.metadata.trusted_epoch = state_.environment.GetDiskEpoch();
   state_.SaveMetadata();
   election_.ScheduleCampaign({});
 }
 
 void Consensus::HandleMessage(NodeId sender, const Message& message) {
+  if (state_.HasDiverged()) return;
   switch (message.type) {
+    case MessageType::kRollbackNotice:
+      if (leader_) break;
+      state_.metadata.divergence = Divergence::kSuspected;
+      state_.SaveMetadata();
+      break;
     case MessageType::kPreVote:
     case MessageType::kVote:
       state_.last_contact = sender;
@@ -70,11 +77,7 @@ void Consensus::HandleMessage(NodeId sender, const Message& message) {
     case MessageType::kReadReply:
     case MessageType::kConfirmRequest:
     case MessageType::kConfirmReply:
-      if (message.term > state_.term) {
-        state_.BecomeFollower(message.term);
-        election_.RestartTimeout();
-        UpdateLeader();
-      }
+      AdoptTerm(message.term);
       if (message.term == state_.term) {
         HandleCurrentTermMessage(sender, message);
       } else if (message.type == MessageType::kAppend ||
@@ -196,18 +199,35 @@ void Consensus::AdoptSnapshot(LogPosition position, const MembershipRecord& memb
   state_.AdvanceCommitIndex(position.index);
 }
 
+void Consensus::AdoptTerm(uint64_t term) {
+  if (term <= state_.term) return;
+  state_.BecomeFollower(term);
+  election_.RestartTimeout();
+  UpdateLeader();
+}
+
+void Consensus::LearnCommittedPosition(LogPosition position) {
+  if (state_.log.Contains(position)) state_.AdvanceCommitIndex(position.index);
+}
+
 void Consensus::StepDown() {
   state_.BecomeFollower(state_.term);
   UpdateLeader();
 }
 
 void Consensus::RestartRecovery() {
-  if (recovery_ && state_.is_recovering) return;
   StepDown();
   recovery_.emplace(state_);
 }
 
+bool Consensus::PrepareToDiscardEntries() {
+  const bool is_allowed = state_.PrepareToDiscardEntries();
+  UpdateLeader();
+  return is_allowed;
+}
+
 void Consensus::AdvanceRecovery() {
+  if (state_.HasDiverged()) recovery_.reset();
   if (!recovery_) return;
   recovery_->Advance();
   if (state_.is_recovering) return;
@@ -234,6 +254,7 @@ void Consensus::UpdateLeader() {
   if (state_.role != Role::kLeader) {
     leader_.reset();
   } else if (!leader_) {
+    state_.ClearSuspectedDivergence();
     leader_.emplace(state_, reads_);
   }
 }

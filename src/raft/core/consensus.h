@@ -62,11 +62,24 @@ class Consensus {
   // `position`. `membership` is in effect there.
   void AdoptSnapshot(LogPosition position, const MembershipRecord& membership);
 
+  // Becomes a follower of `term`, if that is later than the current one.
+  void AdoptTerm(uint64_t term);
+
+  // Commits up to `position` if the log has it. Requires that a replica has committed it in the
+  // current term or before.
+  void LearnCommittedPosition(LogPosition position);
+
   // Becomes a follower of the current term that knows no leader.
   void StepDown();
 
-  // Starts recovery anew, unless it is running, after the disk epoch has changed.
+  // Starts recovery anew after the disk epoch has changed.
   void RestartRecovery();
+
+  // See ReplicaState for these two.
+  bool PrepareToDiscardEntries();
+  void SendWhenEntriesDurable(NodeId peer, const Message& message) {
+    state_.SendWhenEntriesDurable(peer, message);
+  }
 
  private:
   static constexpr uint64_t kCacheIdleTickCount = 25;

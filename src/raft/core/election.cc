@@ -65,13 +65,14 @@ void Election::HandleVoteRequest(NodeId sender, const Message& request) {
   const bool is_pre_vote = request.type == MessageType::kPreVote;
   if (sender == state_.leader && request.term >= state_.term) HandleLeaderLoss();
   bool is_granted = false;
-  if (!HasLiveLeader() || request.HasFlag(kTransfer)) {
+  if ((!HasLiveLeader() || request.HasFlag(kTransfer)) &&
+      !state_.ConflictsWith(request.GetCommittedPosition())) {
     is_granted = is_pre_vote ? DecidePreVote(sender, request) : DecideVote(sender, request);
   }
-  state_.SendWhenDurable(
-      sender, {.type = is_pre_vote ? MessageType::kPreVoteReply : MessageType::kVoteReply,
-               .flags = GetFlagIf(!is_granted, kRejected),
-               .nonce = request.nonce});
+  SendVoteMessage(sender,
+                  {.type = is_pre_vote ? MessageType::kPreVoteReply : MessageType::kVoteReply,
+                   .flags = GetFlagIf(!is_granted, kRejected),
+                   .nonce = request.nonce});
 }
 
 bool Election::DecidePreVote(NodeId candidate, const Message& request) {
@@ -122,7 +123,7 @@ void Election::HandleVoteReply(NodeId sender, const Message& reply) {
   if (reply.HasFlag(kRejected) && reply.term > state_.term) {
     state_.BecomeFollower(reply.term);
     ScheduleCampaign(GenerateRetryDelay());
-  } else if (reply.HasFlag(kRejected)) {
+  } else if (reply.HasFlag(kRejected) || state_.ConflictsWith(reply.GetCommittedPosition())) {
     deadline_ = std::min(deadline_, state_.environment.Now() + GenerateRetryDelay());
   } else {
     InsertNode(supporters_, sender);
@@ -167,12 +168,18 @@ void Election::RequestVotes(MessageType type) {
   supporters_ = {state_.self};
   for (const NodeId voter : state_.GetVoters()) {
     if (voter == state_.self) continue;
-    state_.SendWhenDurable(voter, {.type = type,
-                                   .flags = GetFlagIf(is_transfer_, kTransfer),
-                                   .position = state_.log.GetLast(),
-                                   .sequence = type == MessageType::kVote ? 0 : GetCampaignTerm(),
-                                   .nonce = campaign_nonce_});
+    SendVoteMessage(voter, {.type = type,
+                            .flags = GetFlagIf(is_transfer_, kTransfer),
+                            .position = state_.log.GetLast(),
+                            .sequence = type == MessageType::kVote ? 0 : GetCampaignTerm(),
+                            .nonce = campaign_nonce_});
   }
+}
+
+// Of two diverged replicas, perhaps only the one with the higher commit index can detect it.
+void Election::SendVoteMessage(NodeId peer, Message message) {
+  message.SetCommittedPosition(state_.GetCommittedPosition());
+  state_.SendWhenDurable(peer, message);
 }
 
 void Election::CountVotes() {

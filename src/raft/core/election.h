@@ -38,6 +38,7 @@ class Election {
   void StartPreVote(bool is_transfer);
   void StartVote();
   void RequestVotes(MessageType type);
+  void SendVoteMessage(NodeId peer, Message message);
   void CountVotes();
   void QueryMembership();
   bool DecideVote(NodeId candidate, const Message& request);

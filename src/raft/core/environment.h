@@ -37,9 +37,6 @@ class Environment {
 
   // Changes whenever the disk is found to be a copy or an old version.
   virtual uint64_t GetDiskEpoch() const = 0;
-
-  // A peer has seen a later state of this node's disk. Changes the disk epoch, once for each boot.
-  virtual void ReportRollback() = 0;
 };
 
 }  // namespace ridgeway::raft

@@ -19,6 +19,8 @@ void Follower::HandleAppend(const Message& append) {
 
 void Follower::ProcessAppend(const Message& append) {
   Session& session = GetSession();
+  if (state_.ConflictsWith(append.position)) state_.MarkDiverged();
+  if (state_.HasDiverged()) return;
   // Committed entries match those of the leader, and may be compacted already.
   if (append.position.index > state_.commit_index && !state_.log.Contains(append.position)) {
     return Reject(append);
@@ -76,15 +78,20 @@ void Follower::AppendEntries(const Message& append) {
   LogIndex index = append.position.index;
   for (ByteReader reader(append.payload); !reader.empty();) {
     const EntryView entry = ReadEntry(reader);
-    if (++index <= state_.commit_index) continue;
+    if (++index <= state_.commit_index) {
+      if (state_.ConflictsWith({entry.term, index})) return state_.MarkDiverged();
+      continue;
+    }
     if (index <= state_.log.GetLastIndex()) {
       if (state_.log.Contains({entry.term, index})) continue;
+      if (!state_.PrepareToDiscardEntries()) return;
       RIDGEWAY_COVER("raft.log_truncated");
       state_.log.TruncateFrom(index);
     }
     state_.AppendEntry(entry);
   }
   session_.matched_index = std::max(session_.matched_index, index);
+  if (index == state_.log.GetLastIndex()) state_.ClearSuspectedDivergence();
 }
 
 void Follower::Reject(const Message& append) {
@@ -111,6 +118,7 @@ LogIndex Follower::GetAcknowledgeableIndex() {
 uint16_t Follower::GetReplyFlags() const {
   return GetFlagIf(state_.is_recovering, kRecovering) |
          GetFlagIf(state_.conditions.needs_snapshot, kNeedsSnapshot) |
+         GetFlagIf(state_.conditions.is_append_buffer_full, kAppendBufferFull) |
          GetFlagIf(state_.CanCampaign() && !state_.IsBehindInApply() &&
                        !state_.conditions.declines_transfers,
                    kCanLead);

@@ -25,6 +25,7 @@ std::string EncodeGroupMetadata(const GroupMetadata& metadata) {
   AppendVarint(metadata.abstention_term, bytes);
   AppendFixed(metadata.trusted_epoch, bytes);
   AppendFixed(metadata.creator, bytes);
+  if (metadata.divergence != Divergence::kNone) AppendFixed(metadata.divergence, bytes);
   return bytes;
 }
 
@@ -38,7 +39,10 @@ std::optional<GroupMetadata> DecodeGroupMetadata(std::string_view bytes) {
                          .abstention_term = reader.ReadVarint(),
                          .trusted_epoch = reader.ReadFixed<uint64_t>(),
                          .creator = reader.ReadFixed<NodeId>()};
-  if (!reader.ok() || !reader.empty()) return std::nullopt;
+  if (!reader.empty()) metadata.divergence = reader.ReadFixed<Divergence>();
+  if (!reader.ok() || !reader.empty() || metadata.divergence > Divergence::kDiverged) {
+    return std::nullopt;
+  }
   return metadata;
 }
 

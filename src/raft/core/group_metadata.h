@@ -17,6 +17,17 @@ struct KnownPosition {
   void Merge(const KnownPosition& other);
 };
 
+// A voter that was rolled back while no witness could be reached may have helped the group to
+// commit other entries than this replica has. The values are stored.
+enum class Divergence : uint8_t {
+  kNone = 0,
+  // Such a voter has reported itself. The replica diverges instead of discarding an entry, until a
+  // leader has its whole log.
+  kSuspected = 1,
+  // The replica keeps its data for the operator, and takes no part in this incarnation.
+  kDiverged = 2,
+};
+
 // The durable state of a replica besides its hard state and its entries.
 struct GroupMetadata {
   // The replica has left its group, and this record is its tombstone.
@@ -37,6 +48,8 @@ struct GroupMetadata {
 
   // The peer whose message created the replica: its only contact until it learns a membership.
   NodeId creator = kNoNode;
+
+  Divergence divergence = Divergence::kNone;
 };
 
 std::string EncodeGroupMetadata(const GroupMetadata& metadata);

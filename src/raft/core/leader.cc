@@ -101,11 +101,26 @@ LogIndex Leader::GetIndexOnAllVoters() const {
   return index;
 }
 
+std::vector<NodeId> Leader::ListLaggingVoters() const {
+  std::vector<NodeId> voters;
+  for (const Progress& follower : replicator_.GetFollowers()) {
+    if (ContainsNode(state_.GetVoters(), follower.node) &&
+        !follower.HasCaughtUpTo(lag_threshold_index_)) {
+      voters.push_back(follower.node);
+    }
+  }
+  return voters;
+}
+
 bool Leader::Tick() {
   const TimePoint now = state_.environment.Now();
   const bool may_suspect = now >= state_.conditions.suspicion_time;
   const TimePoint unresponsive_since = now - state_.options.election_timeout;
   current_threshold_index_ = std::exchange(tick_commit_index_, state_.commit_index);
+  if (period_start_time_ <= unresponsive_since && state_.commit_index >= term_start_.index) {
+    period_start_time_ = now;
+    lag_threshold_index_ = std::exchange(period_commit_index_, state_.commit_index);
+  }
   for (Progress& follower : replicator_.GetFollowers()) {
     follower.is_reply_needed = true;
     if (may_suspect && follower.reply_time < unresponsive_since)
@@ -132,10 +147,9 @@ void Leader::Flush() {
 bool Leader::IsCurrent(NodeId node) {
   if (node == state_.self) return true;
   const Progress* follower = replicator_.FindFollower(node);
-  return follower != nullptr && follower->is_active && !follower->HasFlag(kRecovering) &&
-         !follower->HasFlag(kNeedsSnapshot) &&
-         follower->quorum_index >=
-             std::max(current_threshold_index_, state_.log.GetLatestMembership().position.index);
+  return follower != nullptr &&
+         follower->HasCaughtUpTo(
+             std::max(current_threshold_index_, state_.log.GetLatestMembership().position.index));
 }
 
 bool Leader::IsTransferTarget(const Progress& follower) const {

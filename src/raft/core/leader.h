@@ -27,6 +27,10 @@ class Leader {
 
   LogIndex GetIndexOnAllVoters() const;
 
+  // The voters that are silent or recovering, or lack entries that committed an election timeout
+  // ago.
+  std::vector<NodeId> ListLaggingVoters() const;
+
   // These three have the contracts of Group.
   void Propose(std::string_view command);
   void StepTowardVoters(const std::vector<NodeId>& voters);
@@ -56,6 +60,11 @@ class Leader {
   // The commit index at the last two ticks. A follower that has the older one is current.
   LogIndex tick_commit_index_ = 0;
   LogIndex current_threshold_index_ = 0;
+
+  // The same for two ticks that are an election timeout apart, which tolerates a slow sync.
+  LogIndex period_commit_index_ = term_start_.index;
+  LogIndex lag_threshold_index_ = term_start_.index;
+  TimePoint period_start_time_;
 
   NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
 

@@ -20,6 +20,7 @@ enum class MessageType : uint8_t {
   // the rejected index and `position` a possible match.
   kAppendReply = 1,
   // `position` is the sender's last; `sequence` is the campaign's term; `nonce` names the campaign.
+  // These four also have the sender's committed position.
   kPreVote = 2,
   kPreVoteReply = 3,  // Echoes `nonce`.
   kVote = 4,          // `position`; `nonce`.
@@ -29,8 +30,11 @@ enum class MessageType : uint8_t {
   kReadRequest = 7,
   // Echoes both. `index` is the read index; `position` is the leader's last; `commit_index`.
   kReadReply = 8,
-  kRecoveryQuery = 9,  // `nonce` names the recovery.
+  // `nonce` names the recovery. With kRecovering, the sender may have forgotten entries. This and
+  // the reply have the sender's committed position.
+  kRecoveryQuery = 9,
   // Echoes `nonce`. `position` and the nodes in `payload` are the sender's newest KnownPosition.
+  // Between hosts, the payload of a kDiskEvidence precedes the nodes, with a length prefix.
   kRecoveryReply = 10,
   kMembershipQuery = 11,
   kRemoval = 12,  // `payload` is a committed MembershipRecord without the receiver.
@@ -54,6 +58,12 @@ enum class MessageType : uint8_t {
   // For the node. `index`, `sequence` and `commit_index` are `growth_bytes`, `rename_bytes` and
   // `eventual_growth_bytes - growth_bytes` of a MemoryBudget.
   kMemoryReport = 19,
+  kDiskEvidence = 20,       // For the node. `payload` is from RollbackDetector::EncodeEvidence.
+  kDiskEvidenceReply = 21,  // Echoes `payload`, once the result of its check is durable.
+  // The sender's disk was rolled back, and its replica had resumed without asking the receiver.
+  kRollbackNotice = 22,
+  // The sender has a damaged snapshot and no leader. `position` is the base of its log.
+  kSnapshotRequest = 23,
 };
 
 enum MessageFlag : uint16_t {
@@ -63,12 +73,14 @@ enum MessageFlag : uint16_t {
   kNeedsSnapshot = 1 << 3,   // kAppendReply: the sender's snapshot is damaged.
   kCanLead = 1 << 4,         // kAppendReply: the sender accepts a leader transfer.
   kTransfer = 1 << 5,        // kPreVote, kVote: the leader asked for this campaign.
-  kRollbackSeen = 1 << 6,    // kRecoveryReply: the sender saw a later state of the receiver's disk.
+  kDiverged = 1 << 6,        // kRecoveryReply: the two replicas have committed different entries.
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
   kDatagram = 1 << 8,        // A datagram, if it fits. So is the reply to a message for reads.
   kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
+  kHasLeader = 1 << 12,      // kRecoveryReply: the sender knows the leader of its term.
+  kAppendBufferFull = 1 << 13,  // kAppendReply: the sender drops entries until its disk syncs.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }
@@ -87,6 +99,14 @@ struct Message {
 
   bool HasFlag(MessageFlag flag) const { return (flags & flag) != 0; }
   uint16_t GetDatagramFlag() const { return flags & kDatagram; }
+
+  // The last committed entry of the sender, in the types that have it.
+  LogPosition GetCommittedPosition() const { return {.term = index, .index = commit_index}; }
+  void SetCommittedPosition(LogPosition committed) {
+    index = committed.term;
+    commit_index = committed.index;
+  }
+
   bool operator==(const Message&) const = default;
 };
 

@@ -43,6 +43,11 @@ struct Progress {
 
   bool HasFlag(MessageFlag flag) const { return (reply_flags & flag) != 0; }
 
+  // True if the follower replies, needs no snapshot, and counts toward a quorum up to `index`.
+  bool HasCaughtUpTo(LogIndex index) const {
+    return is_active && !HasFlag(kRecovering) && !HasFlag(kNeedsSnapshot) && quorum_index >= index;
+  }
+
   NodeId node = kNoNode;
   LogIndex next_index = 0;
   LogIndex resend_index = 0;  // Entries up to here may have been lost, and avoid datagrams.

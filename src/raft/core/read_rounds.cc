@@ -27,7 +27,8 @@ void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
                         request.sequence,
                         std::max(state_.commit_index, term_start_index_),
                         started_round_ + 1,
-                        request.GetDatagramFlag()};
+                        request.GetDatagramFlag(),
+                        request.HasFlag(kRecovering)};
   if (IsConfirmedOnArrival(sender, request)) return SendReply(pending);
   if (requests_.size() < kMaxRequestCount) requests_.push_back(pending);
 }
@@ -105,13 +106,17 @@ void ReadRounds::SendReply(const Request& request) {
   if (request.sender == state_.self) {
     return local_reads_.HandleReadIndex(request.ticket, request.read_index);
   }
-  state_.Send(request.sender, {.type = MessageType::kReadReply,
-                               .flags = request.datagram_flag,
-                               .position = state_.log.GetLast(),
-                               .index = request.read_index,
-                               .commit_index = state_.commit_index,
-                               .sequence = request.ticket,
-                               .nonce = request.nonce});
+  const Message reply{.type = MessageType::kReadReply,
+                      .flags = request.datagram_flag,
+                      .group = state_.group,
+                      .term = state_.term,
+                      .position = state_.log.GetLast(),
+                      .index = request.read_index,
+                      .commit_index = state_.commit_index,
+                      .sequence = request.ticket,
+                      .nonce = request.nonce};
+  if (request.is_recovering) return state_.SendWhenEntriesDurable(request.sender, reply);
+  state_.Send(request.sender, reply);
 }
 
 }  // namespace ridgeway::raft

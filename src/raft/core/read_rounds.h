@@ -40,6 +40,7 @@ class ReadRounds {
     LogIndex read_index = 0;
     uint64_t round = 0;
     uint16_t datagram_flag = 0;
+    bool is_recovering = false;
   };
 
   bool IsConfirmedOnArrival(NodeId sender, const Message& request) const;

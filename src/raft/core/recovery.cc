@@ -10,6 +10,8 @@ namespace {
 // listens for this many election timeouts, in which any newer member would contact it.
 constexpr int kSoleVoterTimeoutCount = 4;
 
+constexpr uint64_t kMaxSkippedTermCount = 1 << 16;
+
 }  // namespace
 
 Recovery::Recovery(ReplicaState& state)
@@ -29,8 +31,7 @@ void Recovery::Advance() {
   });
   if (IsTrusted()) {
     if (is_complete || (!responders_.empty() && now >= first_reply_time_ + timeout / 2)) {
-      state_.is_recovering = false;
-      return;
+      return TrustDisk(peers);
     }
   } else if (is_complete &&
              (!responders_.empty() || now >= start_time_ + kSoleVoterTimeoutCount * timeout)) {
@@ -44,10 +45,12 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   ByteReader reader(reply.payload);
   std::vector<NodeId> voters = ReadNodes(reader);
   if (!reader.ok()) return;
-  if (reply.HasFlag(kRollbackSeen)) state_.environment.ReportRollback();
   if (responders_.empty()) first_reply_time_ = state_.environment.Now();
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
+  has_reported_leader_ |= reply.HasFlag(kHasLeader);
+  // A vote floor from another history would rule out every candidate of this one.
+  if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition())) return;
   const std::vector<NodeId> previous_peers = ListRequiredPeers();
   newest_report_.Merge({reply.position, std::move(voters)});
   if (ListRequiredPeers() != previous_peers) next_query_time_ = {};
@@ -75,9 +78,12 @@ void Recovery::SendQueries() {
   next_query_time_ = now + state_.options.tick_interval;
   std::vector<NodeId> peers = ListRequiredPeers();
   if (state_.last_contact != kNoNode) InsertNode(peers, state_.last_contact);
+  Message query{.type = MessageType::kRecoveryQuery,
+                .flags = GetFlagIf(!IsTrusted(), kRecovering),
+                .nonce = nonce_};
+  query.SetCommittedPosition(state_.GetCommittedPosition());
   for (const NodeId peer : peers) {
-    if (peer == state_.self || ContainsNode(responders_, peer)) continue;
-    state_.Send(peer, {.type = MessageType::kRecoveryQuery, .nonce = nonce_});
+    if (peer != state_.self && !ContainsNode(responders_, peer)) state_.Send(peer, query);
   }
   // The leader's confirmation costs a term of abstention, so the other voters get time to reply.
   if (!IsTrusted() && state_.leader != kNoNode &&
@@ -85,6 +91,24 @@ void Recovery::SendQueries() {
     state_.Send(state_.leader,
                 {.type = MessageType::kReadRequest, .flags = kRecovering, .nonce = nonce_});
   }
+}
+
+// An absent voter may be the only witness of a rollback, and have entries of terms that this
+// replica has forgotten. If the next leader reused such a term, different entries would pass for
+// equal.
+void Recovery::TrustDisk(const std::vector<NodeId>& peers) {
+  state_.is_recovering = false;
+  for (const NodeId peer : peers) {
+    if (peer != state_.self && !ContainsNode(responders_, peer)) {
+      InsertNode(state_.absent_voters, peer);
+    }
+  }
+  if (state_.absent_voters.empty() || !state_.IsVoter() || has_reported_leader_ ||
+      state_.leader != kNoNode) {
+    return;
+  }
+  RIDGEWAY_COVER("raft.terms_skipped");
+  state_.BecomeFollower(state_.term + state_.environment.GenerateRandom() % kMaxSkippedTermCount);
 }
 
 void Recovery::Finish(uint64_t abstention_term, const KnownPosition& vote_floor) {

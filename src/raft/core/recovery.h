@@ -10,7 +10,7 @@ namespace ridgeway::raft {
 // holds:
 //
 // 1. Its disk epoch is unchanged, and no peer that it reaches (at least one) saw a later state.
-//    It has then forgotten nothing.
+//    It is then taken to have forgotten nothing; see Divergence for the case that it has.
 // 2. Every other voter has reported its term and its last position. Their maxima bound what this
 //    replica may have voted for and acknowledged.
 // 3. A quorum without this replica has confirmed a leader, whose term and log give the same bounds.
@@ -34,6 +34,7 @@ class Recovery {
   bool IsTrusted() const;
   std::vector<NodeId> ListRequiredPeers() const;
   void SendQueries();
+  void TrustDisk(const std::vector<NodeId>& peers);
   void Finish(uint64_t abstention_term, const KnownPosition& vote_floor);
 
   ReplicaState& state_;
@@ -42,6 +43,7 @@ class Recovery {
   TimePoint next_query_time_;
   TimePoint first_reply_time_;
   std::vector<NodeId> responders_;
+  bool has_reported_leader_ = false;
   uint64_t max_term_ = 0;
   KnownPosition newest_report_;
 };

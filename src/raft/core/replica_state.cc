@@ -1,6 +1,7 @@
 #include "raft/core/replica_state.h"
 
 #include "base/check.h"
+#include "base/coverage.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -43,6 +44,32 @@ size_t ReplicaState::GetApplyBacklogBytes() const {
   return cache.GetBytesAfter(conditions.applied_index) - cache.GetBytesAfter(commit_index);
 }
 
+bool ReplicaState::ConflictsWith(LogPosition position) const {
+  if (position.index > commit_index) return position.term < GetCommittedPosition().term;
+  if (position.index < log.GetBase().index) return position.term > log.GetBase().term;
+  return !log.Contains(position);
+}
+
+void ReplicaState::MarkDiverged() {
+  if (HasDiverged()) return;
+  RIDGEWAY_COVER("raft.replica_diverged");
+  BecomeFollower(term);
+  is_recovering = true;
+  metadata.divergence = Divergence::kDiverged;
+  SaveMetadata();
+}
+
+bool ReplicaState::PrepareToDiscardEntries() {
+  if (metadata.divergence == Divergence::kSuspected) MarkDiverged();
+  return !HasDiverged();
+}
+
+void ReplicaState::ClearSuspectedDivergence() {
+  if (metadata.divergence != Divergence::kSuspected) return;
+  metadata.divergence = Divergence::kNone;
+  SaveMetadata();
+}
+
 MembershipRecord ReplicaState::GetCommittedMembership() const {
   MembershipRecord record = log.GetMembershipAt(commit_index);
   record.position = std::max(record.position, log.GetPosition(commit_index));
@@ -63,12 +90,19 @@ void ReplicaState::Send(NodeId peer, Message message) {
 }
 
 void ReplicaState::SendWhenDurable(NodeId peer, Message message) {
-  RIDGEWAY_CHECK(message.payload.empty());
-  if (IsHardStateDurable()) return Send(peer, message);
   message.group = group;
   message.term = term;
+  SendAfterWrite(required_sequence_, peer, message);
+}
+
+void ReplicaState::SendWhenEntriesDurable(NodeId peer, const Message& message) {
+  SendAfterWrite(entry_sequence_, peer, message);
+}
+
+void ReplicaState::SendAfterWrite(LogSequence sequence, NodeId peer, const Message& message) {
+  if (durable_sequence_ >= sequence) return environment.Send(peer, message);
   if (held_messages_.size() < kMaxHeldMessageCount) {
-    held_messages_.push_back({required_sequence_, peer, message});
+    held_messages_.push_back({sequence, peer, message, std::string(message.payload)});
   }
 }
 
@@ -89,7 +123,8 @@ void ReplicaState::BecomeFollower(uint64_t new_term) {
 }
 
 void ReplicaState::AppendEntry(const EntryView& entry) {
-  log.Append(entry, environment.WriteEntry(log.GetLastIndex() + 1, entry));
+  entry_sequence_ = environment.WriteEntry(log.GetLastIndex() + 1, entry);
+  log.Append(entry, entry_sequence_);
 }
 
 void ReplicaState::AdvanceCommitIndex(LogIndex index) {
@@ -115,7 +150,9 @@ void ReplicaState::HandleDurable(LogSequence sequence) {
   durable_sequence_ = std::max(durable_sequence_, sequence);
   log.MarkDurable(sequence);
   while (!held_messages_.empty() && held_messages_.front().sequence <= sequence) {
-    environment.Send(held_messages_.front().peer, held_messages_.front().message);
+    HeldMessage& held = held_messages_.front();
+    held.message.payload = held.payload;
+    environment.Send(held.peer, held.message);
     held_messages_.pop_front();
   }
 }

@@ -25,10 +25,11 @@ struct Conditions {
   bool can_lead = true;  // The state machine is loaded, and the node is not stopping.
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
-  bool avoids_leadership = false;     // Clients cannot reach this node.
-  bool declines_transfers = false;    // Also if a full or slow disk would delay the election.
-  bool is_read_batch_open = false;    // More reads may join, so only retries are sent.
-  bool is_append_batch_open = false;  // More proposals may join, so small appends wait.
+  bool is_append_buffer_full = false;  // The owner drops appends until the stalled disk syncs.
+  bool avoids_leadership = false;      // Clients cannot reach this node.
+  bool declines_transfers = false;     // Also if a full or slow disk would delay the election.
+  bool is_read_batch_open = false;     // More reads may join, so only retries are sent.
+  bool is_append_batch_open = false;   // More proposals may join, so small appends wait.
   // Until this time no peer counts as unresponsive, since the local event loop itself was delayed.
   TimePoint suspicion_time;
   Duration round_trip{};  // Of the node's last read rounds. 0 if it has confirmed no read.
@@ -53,6 +54,23 @@ class ReplicaState {
     return GetApplyBacklogBytes() > options.max_candidate_backlog_bytes;
   }
 
+  LogPosition GetCommittedPosition() const { return log.GetPosition(commit_index); }
+
+  // True if a log that has the entry at `position` contradicts this replica's committed entries.
+  bool ConflictsWith(LogPosition position) const;
+
+  bool HasDiverged() const { return metadata.divergence == Divergence::kDiverged; }
+
+  // Makes this replica a follower that counts toward no quorum. See Divergence.
+  void MarkDiverged();
+
+  // Required before discarding entries that no leader is known to have. If that is not allowed,
+  // marks the replica as diverged and returns false.
+  bool PrepareToDiscardEntries();
+
+  // A leader has all entries of this replica.
+  void ClearSuspectedDivergence();
+
   // The membership at the commit index, with the newest position at which it is known to hold.
   MembershipRecord GetCommittedMembership() const;
 
@@ -64,6 +82,10 @@ class ReplicaState {
   // are durable, and drops the message if too many wait.
   void Send(NodeId peer, Message message);
   void SendWhenDurable(NodeId peer, Message message);
+
+  // For a position that may become a vote floor, which no power loss may take out of every log.
+  // Waits until the present entries are durable. `message` must have its group and term.
+  void SendWhenEntriesDurable(NodeId peer, const Message& message);
 
   // Sends `message` as a datagram. A retry also goes over the connection, since datagrams may be
   // blocked.
@@ -96,7 +118,8 @@ class ReplicaState {
   Conditions conditions;
 
   bool is_recovering = true;
-  NodeId last_contact;  // The last leader or candidate that addressed this replica.
+  std::vector<NodeId> absent_voters;  // Those without whose reply the disk was trusted.
+  NodeId last_contact;                // The last leader or candidate that addressed this replica.
   uint64_t election_count = 0;
   uint64_t read_round_count = 0;
 
@@ -105,9 +128,13 @@ class ReplicaState {
     LogSequence sequence = 0;
     NodeId peer = kNoNode;
     Message message;
+    std::string payload;  // Replaces that of `message`.
   };
 
+  void SendAfterWrite(LogSequence sequence, NodeId peer, const Message& message);
+
   LogSequence required_sequence_ = 0;
+  LogSequence entry_sequence_ = 0;
   LogSequence durable_sequence_ = 0;
   LogIndex saved_commit_index_ = 0;
   std::deque<HeldMessage> held_messages_;

@@ -55,7 +55,7 @@ void Replicator::Replicate(Progress& follower) {
 
 bool Replicator::ShouldSendEntries(const Progress& follower) const {
   if (follower.next_index > state_.log.GetLastIndex() || follower.is_probing ||
-      follower.is_loading_entries ||
+      follower.is_loading_entries || follower.HasFlag(kAppendBufferFull) ||
       follower.inflights.GetBytes() >= state_.options.max_inflight_bytes) {
     return false;
   }

@@ -36,9 +36,6 @@ class HostContext {
   // The sum of ReplicaSnapshots::GetReservedBytes.
   virtual uint64_t GetReservedStateBytes() const = 0;
 
-  // See Environment::ReportRollback.
-  virtual void ReportRollback() = 0;
-
   // Stops the host for good, and tells the handler.
   virtual void Fail(const Status& error) = 0;
 

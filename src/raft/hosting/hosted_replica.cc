@@ -18,6 +18,7 @@ HostedReplica::HostedReplica(HostContext& host, GroupId id, const PersistentStat
 
 GroupStatus HostedReplica::GetStatus() const {
   const ReplicaState& state = GetState();
+  const Leader* leader = consensus_.GetLeader();
   return {.group = state.group,
           .role = state.role,
           .term = state.term,
@@ -32,6 +33,11 @@ GroupStatus HostedReplica::GetStatus() const {
           .is_loading = snapshots_.IsLoading(),
           .latest_membership = state.GetMembership(),
           .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
+          .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
+          .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
+          .has_diverged = state.HasDiverged(),
+          .has_resumed_from_old_disk =
+              GetHost().rollback_detector.HasBootedFromOldDisk() && !state.absent_voters.empty(),
           .election_count = state.election_count,
           .snapshot_count = snapshots_.GetSnapshotCount(),
           .read_round_count = state.read_round_count};
@@ -48,12 +54,13 @@ void HostedReplica::HandleMessage(NodeId sender, const Message& message) {
     if (message.type == MessageType::kConfirmReply) ReportReads();
     return;
   }
-  if (message.type == MessageType::kSnapshotBlock || message.type == MessageType::kSnapshotReply) {
+  if (message.type == MessageType::kSnapshotBlock || message.type == MessageType::kSnapshotReply ||
+      message.type == MessageType::kSnapshotRequest) {
     return snapshots_.HandleMessage(sender, message);
   }
   // The leader's window opens again after each disconnection. Heartbeats have no payload.
   if ((message.type == MessageType::kAppend || message.type == MessageType::kPositionReply) &&
-      !message.payload.empty() && GetStalledBytes() >= GetHost().options.max_inflight_bytes) {
+      !message.payload.empty() && IsAppendBufferFull()) {
     RIDGEWAY_COVER("raft.append_dropped_on_stalled_disk");
     return;
   }
@@ -86,6 +93,7 @@ TimePoint HostedReplica::Flush() {
   snapshots_.CancelObsoleteTransfers();
   ReportReads();
   ReportGroupChange();
+  ReportDivergence();
   return consensus_.GetDeadline();
 }
 
@@ -188,10 +196,15 @@ size_t HostedReplica::GetStalledBytes() const {
   return GetHost().is_disk_stalled ? GetHost().log->GetUnsyncedBytes(GetState().group) : 0;
 }
 
+bool HostedReplica::IsAppendBufferFull() const {
+  return GetStalledBytes() >= GetHost().options.max_inflight_bytes;
+}
+
 void HostedReplica::UpdateConditions() {
   Conditions& conditions = consensus_.GetConditions();
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
+  conditions.is_append_buffer_full = IsAppendBufferFull();
   conditions.avoids_leadership = GetHost().avoids_leadership;
   conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
                                   GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
@@ -249,6 +262,16 @@ void HostedReplica::ReportReads() {
     }
   }
   if (const auto ticket = reads.TakeFailed(can_serve_reads)) state_machine_.OnReadsFailed(*ticket);
+}
+
+void HostedReplica::ReportDivergence() {
+  const ReplicaState& state = GetState();
+  if (!state.HasDiverged() || std::exchange(is_divergence_reported_, true)) return;
+  spdlog::error(
+      "event=replica_diverged node={} group={} commit_index={} message=[after the rollback of "
+      "another node's disk, the group may lack writes that this replica has] action=[keeping its "
+      "data, and serving nothing from it]",
+      state.self, state.group, state.commit_index);
 }
 
 void HostedReplica::ReportGroupChange() {

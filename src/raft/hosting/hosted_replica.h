@@ -60,12 +60,14 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Leader* FindStartedLeader();
   bool AffectsOnlyReads(NodeId sender, const Message& message) const;
   size_t GetStalledBytes() const;
+  bool IsAppendBufferFull() const;
   void UpdateConditions();
   bool CanApply() const;
   bool ApplySlice();
   void ReportLeadership();
   std::vector<std::string_view> ListUnappliedCommands() const;
   void ReportReads();
+  void ReportDivergence();
   void ReportGroupChange();
 
   Consensus consensus_;
@@ -73,6 +75,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   uint64_t leading_term_ = 0;
   NodeId reported_leader_ = kNoNode;
   bool is_flush_scheduled_ = false;
+  bool is_divergence_reported_ = false;
 
   StateMachine& state_machine_;
   ReplicaSnapshots snapshots_;

@@ -3,8 +3,7 @@
 namespace ridgeway::raft {
 namespace {
 
-// The version, the boot nonce and four varints.
-constexpr size_t kHeaderReserveBytes = 1 + 8 + 4 * kMaxVarintBytes;
+constexpr size_t kHeaderReserveBytes = sizeof(kPacketVersion) + kMaxDiskVersionBytes;
 
 // A packet is sent early at this size, which also bounds the buffer that a peer keeps.
 constexpr size_t kFullPacketBytes = 64 << 10;

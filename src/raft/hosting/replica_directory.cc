@@ -135,15 +135,18 @@ bool ReplicaDirectory::ShouldCreateReplica(const Message& message) const {
 
 void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& disk_version,
                                            const Message& query) {
-  Message reply{.type = MessageType::kRecoveryReply,
-                .flags = GetFlagIf(host_.rollback_detector.HasRolledBack(sender, disk_version),
-                                   kRollbackSeen),
-                .group = query.group,
-                .nonce = query.nonce};
+  Message reply{.type = MessageType::kRecoveryReply, .group = query.group, .nonce = query.nonce};
   KnownPosition newest;
-  if (const HostedReplica* replica = FindReplica(query.group)) {
-    reply.term = replica->GetTerm();
-    newest = replica->GetState().GetNewestKnownPosition();
+  HostedReplica* replica = FindReplica(query.group);
+  if (replica != nullptr) {
+    const ReplicaState& state = replica->GetState();
+    reply.flags =
+        GetFlagIf(state.leader != kNoNode && state.leader != sender, kHasLeader) |
+        GetFlagIf(state.HasDiverged() || state.ConflictsWith(query.GetCommittedPosition()),
+                  kDiverged);
+    reply.term = state.term;
+    reply.SetCommittedPosition(state.GetCommittedPosition());
+    newest = state.GetNewestKnownPosition();
   } else if (const auto tombstone = tombstones_.find(query.group); tombstone != tombstones_.end()) {
     reply.term = tombstone->second.hard_state.term;
     newest = tombstone->second.metadata.vote_floor;
@@ -151,9 +154,11 @@ void ReplicaDirectory::AnswerRecoveryQuery(NodeId sender, const DiskVersion& dis
   reply.term = std::max(reply.term, newest.position.term);
   reply.position = newest.position;
   std::string payload;
+  AppendBytes(host_.rollback_detector.EncodeEvidence(sender, disk_version), payload);
   AppendNodes(newest.voters, payload);
   reply.payload = payload;
-  host_.outbox.Add(sender, reply);
+  if (replica == nullptr || !query.HasFlag(kRecovering)) return host_.outbox.Add(sender, reply);
+  replica->UpdateConsensus().SendWhenEntriesDurable(sender, reply);
 }
 
 void ReplicaDirectory::NotifyIfRemoved(NodeId sender, GroupId id) {
@@ -176,7 +181,8 @@ void ReplicaDirectory::HandleRemoval(HostedReplica& replica, const Message& remo
   const ReplicaState& state = replica.GetState();
   // A newer membership in the local log means that this node may have been added since.
   if (!reader.ok() || IsMember(record.membership, host_.node) ||
-      state.log.GetLatestMembership().position > record.position) {
+      state.log.GetLatestMembership().position > record.position ||
+      !replica.UpdateConsensus().PrepareToDiscardEntries()) {
     return;
   }
   RIDGEWAY_COVER("raft.replica_removed");
@@ -188,6 +194,7 @@ void ReplicaDirectory::RemoveReplica(HostedReplica& replica, MembershipRecord re
   const GroupId id = state.group;
   GroupMetadata metadata = state.metadata;
   metadata.is_removed = true;
+  metadata.divergence = Divergence::kNone;
   // If the node is added again, its empty log must not elect a candidate from before the removal.
   metadata.vote_floor.Merge({record.position, record.membership.voters});
   metadata.membership = std::move(record);

@@ -38,7 +38,6 @@ class ReplicaEnvironment : public Environment {
   void SyncWritesNow() final { host_.log->CommitNow(); }
 
   uint64_t GetDiskEpoch() const final { return host_.rollback_detector.GetEpoch(); }
-  void ReportRollback() final { host_.ReportRollback(); }
 
  protected:
   HostContext& GetHost() const { return host_; }

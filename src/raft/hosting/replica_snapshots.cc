@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -20,6 +21,18 @@ constexpr int kOfferTimeoutCount = 8;
 
 // A snapshot on an idle disk delays nothing, and shortens the next restart.
 constexpr double kIdleRatioDivisor = 8;
+
+// Fails with corruption unless the log of `state` can continue from a snapshot file at `position`.
+Status CheckLoadedPosition(const ReplicaState& state, LogPosition position) {
+  if (position.index < state.log.GetBase().index) {
+    return Status(ErrorCode::kCorruption, "the snapshot is older than the base of the log");
+  }
+  const uint64_t term = std::max(state.term, state.metadata.vote_floor.position.term);
+  if (GetIncarnation(position.term) < GetIncarnation(term) && !state.log.Contains(position)) {
+    return Status(ErrorCode::kCorruption, "the snapshot is of an earlier incarnation of the group");
+  }
+  return Status();
+}
 
 }  // namespace
 
@@ -79,6 +92,7 @@ void ReplicaSnapshots::StartWrite() {
 
 void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
+  RequestSnapshotIfDue();
   if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
   pending_base_.reset();
@@ -99,7 +113,7 @@ bool ReplicaSnapshots::ShouldDelayCompaction(bool is_pinning) {
 void ReplicaSnapshots::SendTo(NodeId peer) {
   RIDGEWAY_CHECK(HasState());
   CancelObsoleteTransfers();
-  sending_term_ = state_.term;
+  sending_term_ = consensus_.GetLeader() == nullptr ? 0 : state_.term;
   senders_.erase(peer);
   spdlog::info("event=sending_snapshot group={} index={} peer={}", state_.group,
                state_.conditions.applied_index, peer);
@@ -120,6 +134,7 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
 
 void ReplicaSnapshots::CancelObsoleteTransfers() {
   std::erase_if(senders_, [&](const auto& sender) {
+    if (sending_term_ == 0) return state_.leader != kNoNode;
     Leader* leader = consensus_.GetLeader();
     if (leader == nullptr || state_.term != sending_term_) return true;
     const Progress* follower = leader->GetReplicator().FindFollower(sender.first);
@@ -129,12 +144,40 @@ void ReplicaSnapshots::CancelObsoleteTransfers() {
   });
 }
 
+// A replica without its state cannot lead, and its log may be too long for any other candidate.
+void ReplicaSnapshots::RequestSnapshotIfDue() {
+  if (!state_.conditions.needs_snapshot || state_.HasDiverged()) return;
+  const TimePoint now = host_.loop.Now();
+  if (state_.leader != kNoNode || !store_.IsIdle()) request_time_ = now;
+  if (now < request_time_ + host_.options.election_timeout) return;
+  request_time_ = now;
+  // One member at a time, since each transfer cancels the one before.
+  std::vector<NodeId> peers = ListMembers(state_.GetMembership());
+  std::erase(peers, state_.self);
+  if (peers.empty()) return;
+  SendBulk(peers[request_count_++ % peers.size()],
+           {.type = MessageType::kSnapshotRequest, .position = state_.log.GetBase()});
+}
+
+void ReplicaSnapshots::HandleRequest(NodeId sender, const Message& request) {
+  if (state_.leader != kNoNode || state_.HasDiverged() || senders_.contains(sender)) return;
+  consensus_.AdoptTerm(request.term);
+  consensus_.LearnCommittedPosition(request.position);
+  on_changed_();
+  if (!HasState() || state_.conditions.applied_index < request.position.index) return;
+  RIDGEWAY_COVER("raft.snapshot_sent_without_leader");
+  SendTo(sender);
+}
+
 // A snapshot holds only committed state, so its installation is safe whoever sent it.
 void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
   if (message.type == MessageType::kSnapshotReply) {
     const auto transfer = senders_.find(sender);
     if (transfer != senders_.end()) transfer->second.HandleReply(message);
-  } else if (message.term >= state_.term) {
+  } else if (message.type == MessageType::kSnapshotRequest) {
+    HandleRequest(sender, message);
+  } else if (message.term >= state_.term && consensus_.PrepareToDiscardEntries()) {
+    consensus_.AdoptTerm(message.term);  // A leader of an earlier term may contradict the snapshot.
     const LogIndex min_index =
         std::max(state_.conditions.applied_index + 1, state_.log.GetBase().index);
     const bool is_refused = message.sequence == 0 && !HasMemoryForState(message.commit_index);
@@ -169,10 +212,7 @@ bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
 }
 
 void ReplicaSnapshots::OnSnapshotLoaded(const Status& status, SnapshotImage& image) {
-  Status outcome = status;
-  if (outcome.ok() && image.GetHeader().position.index < state_.log.GetBase().index) {
-    outcome = Status(ErrorCode::kCorruption, "the snapshot is older than the base of the log");
-  }
+  Status outcome = status.ok() ? CheckLoadedPosition(state_, image.GetHeader().position) : status;
   if (outcome.ok()) outcome = Install(image);
   if (!outcome.ok()) HandleLoadFailure(outcome);
   on_changed_();
@@ -216,9 +256,10 @@ void ReplicaSnapshots::HandleLoadFailure(const Status& error) {
   }
   RIDGEWAY_COVER("raft.snapshot_damaged");
   spdlog::error("event=snapshot_damaged error=[{}] action=[rebuilding it from {}]", description,
-                has_whole_log ? "the log" : "the leader");
+                has_whole_log ? "the log" : "another replica");
   // The log is intact, so the replica keeps voting and acknowledging.
   consensus_.GetConditions().needs_snapshot = !has_whole_log;
+  request_time_ = host_.loop.Now();
   replay_job_.Wake();
 }
 

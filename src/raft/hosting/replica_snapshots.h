@@ -64,10 +64,10 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   void SendTo(NodeId peer);
 
   // Cancels the transfers of an ended leadership, and those to nodes that have left the group or
-  // stopped replying.
+  // stopped replying. A requested transfer ends once there is a leader.
   void CancelObsoleteTransfers();
 
-  // Accepts kSnapshotBlock and kSnapshotReply.
+  // Accepts kSnapshotRequest, kSnapshotBlock and kSnapshotReply.
   void HandleMessage(NodeId sender, const Message& message);
 
  private:
@@ -84,6 +84,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   }
   bool ReplaySlice();
   void OnEntriesRead(const Status& status, LogIndex first_index);
+
+  void RequestSnapshotIfDue();
+  void HandleRequest(NodeId sender, const Message& request);
 
   bool HasMemoryForState(uint64_t state_bytes) const;
   bool ShouldDelayCompaction(bool is_pinning);
@@ -104,9 +107,11 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   LogReplayer replayer_;
   Job replay_job_;
   std::map<NodeId, SnapshotSender> senders_;
-  uint64_t sending_term_ = 0;
   uint64_t refused_state_bytes_ = 0;
   TimePoint last_offer_time_;
+  uint64_t sending_term_ = 0;  // 0 if `senders_` answer requests.
+  TimePoint request_time_;     // When a snapshot was last requested, or was expected without that.
+  size_t request_count_ = 0;
 
   uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
   uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.

@@ -8,103 +8,115 @@
 namespace ridgeway::raft {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxBootCount = 4;
-constexpr size_t kMaxPeerCount = 4096;  // Keeps the metadata below kMaxLogMetadataBytes.
-constexpr Duration kSaveInterval = 1s;
+constexpr uint8_t kFirstFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
-// Saving advances this node's own position, so idle peers must not save for each other's saves.
-constexpr uint64_t kMaxUnsavedCommitCount = 8;
+// These three keep the metadata below kMaxLogMetadataBytes. Evidence of a boot that has left the
+// history counts as a rollback.
+constexpr size_t kMaxHistoryBootCount = 1024;
+constexpr size_t kMaxPeerBootCount = 8;
+constexpr size_t kMaxPeerCount = 4096;
+
+// In a log that is not idle, a save shares the commit of other writes.
+constexpr Duration kBusySaveInterval = 100ms;
+constexpr Duration kIdleSaveInterval = 1s;
+constexpr Duration kEvidenceSendInterval = 100ms;
+
+constexpr uint64_t kNoncesPerMillisecond = 1 << 22;
+
+NodeId ReadNodeId(ByteReader& reader) {
+  return reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
+}
 
 }  // namespace
 
 void AppendDiskVersion(const DiskVersion& disk_version, std::string& output) {
   AppendFixed(disk_version.boot_nonce, output);
-  for (const uint64_t field : {disk_version.boot_count, disk_version.rollback_count,
-                               disk_version.boot_position, disk_version.position}) {
-    AppendVarint(field, output);
-  }
+  AppendVarint(disk_version.position, output);
+  AppendVarint(disk_version.data_position, output);
 }
 
 DiskVersion ReadDiskVersion(ByteReader& reader) {
-  return {reader.ReadFixed<uint64_t>(), reader.ReadVarint(), reader.ReadVarint(),
-          reader.ReadVarint(), reader.ReadVarint()};
+  return {reader.ReadFixed<uint64_t>(), reader.ReadVarint(), reader.ReadVarint()};
+}
+
+void RollbackDetector::AppendBoot(const Boot& boot, std::string& output) {
+  AppendFixed(boot.nonce, output);
+  AppendVarint(boot.position, output);
+}
+
+RollbackDetector::Boot RollbackDetector::ReadBoot(ByteReader& reader) {
+  return {reader.ReadFixed<uint64_t>(), reader.ReadVarint()};
+}
+
+// Malformed `bytes` give no boots.
+std::vector<RollbackDetector::Boot> RollbackDetector::DecodeBoots(std::string_view bytes) {
+  std::vector<Boot> boots;
+  ByteReader reader(bytes);
+  while (!reader.empty()) boots.push_back(ReadBoot(reader));
+  if (!reader.ok()) boots.clear();
+  return boots;
 }
 
 Status RollbackDetector::Restore(const RecoveredLog& recovered) {
   const FileIdentity identity = log_.GetIdentity();
   identity_hash_ = XXH64(&identity.inode, sizeof(identity.inode), identity.birth_time_ns);
-  boot_disk_version_ = {.boot_nonce = loop_.GenerateRandom(),
-                        .boot_count = recovered.boot_count,
-                        .boot_position = recovered.synced_position};
+  const auto wall_time_ms = static_cast<uint64_t>(loop_.GetWallTimeNs() / 1'000'000);
+  boot_nonce_ =
+      wall_time_ms * kNoncesPerMillisecond + loop_.GenerateRandom() % kNoncesPerMillisecond;
+  boot_count_ = recovered.boot_count;
+  const bool is_copy = !recovered.is_new && !recovered.has_same_files;
+  if (is_copy) epoch_boot_nonce_ = boot_nonce_;
   if (recovered.node_metadata.empty()) {
-    is_save_urgent_ = true;
     // A copy of a log that never got its metadata must not pass for the original.
-    first_epoch_ = recovered.is_new || recovered.has_same_files ? GetEpoch() : 0;
+    first_epoch_ = is_copy ? 0 : GetEpoch();
     return Status();
   }
   ByteReader reader(recovered.node_metadata);
-  if (reader.ReadFixed<uint8_t>() != kFormatVersion) {
-    return Status(ErrorCode::kVersionMismatch, "the Raft node metadata has an unknown version");
-  }
+  const auto version = reader.ReadFixed<uint8_t>();
   first_epoch_ = reader.ReadFixed<uint64_t>();
-  boot_disk_version_.rollback_count = rollback_count_ = reader.ReadVarint();
-  while (!reader.empty()) {
-    const NodeId peer = reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
-    peers_[peer].boots.push_back(ReadDiskVersion(reader));
+  rollback_count_ = reader.ReadVarint();
+  if (version == kFormatVersion) {
+    RestoreBoots(reader, recovered);
+  } else if (version == kFirstFormatVersion) {
+    RestoreFirstFormat(reader, recovered);
+  } else {
+    return Status(ErrorCode::kVersionMismatch, "the Raft node metadata has an unknown version");
   }
   if (!reader.ok()) return Status(ErrorCode::kCorruption, "the Raft node metadata is malformed");
   return Status();
 }
 
-DiskVersion RollbackDetector::GetOwnDiskVersion() const {
-  DiskVersion disk_version = boot_disk_version_;
-  disk_version.position = log_.GetSyncedPosition();
-  return disk_version;
-}
-
-uint64_t RollbackDetector::GetEpoch() const { return identity_hash_ + rollback_count_; }
-
-bool RollbackDetector::RecordOwnRollback() {
-  if (rollback_count_ != boot_disk_version_.rollback_count) return false;
-  ++rollback_count_;
-  Save();
-  return true;
-}
-
-void RollbackDetector::RecordDiskVersion(NodeId peer, const DiskVersion& disk_version) {
-  if (peers_.size() >= kMaxPeerCount && !peers_.contains(peer)) peers_.erase(peers_.begin());
-  Peer& record = peers_[peer];
-  const auto boot =
-      std::ranges::find(record.boots, disk_version.boot_nonce, &DiskVersion::boot_nonce);
-  if (boot == record.boots.end()) {
-    if (record.boots.size() >= kMaxBootCount) record.boots.erase(record.boots.begin());
-    record.boots.push_back(disk_version);
-    is_save_urgent_ = true;
-  } else if (disk_version.position > boot->position) {
-    record.unsaved_commit_count += disk_version.position - boot->position;
-    has_unsaved_positions_ |= record.unsaved_commit_count > kMaxUnsavedCommitCount;
-    boot->position = disk_version.position;
+// That format has no history, so all its boots count as one with the nonce 0, on every node.
+void RollbackDetector::RestoreFirstFormat(ByteReader& reader, const RecoveredLog& recovered) {
+  AddToHistory({.position = recovered.synced_position});
+  while (!reader.empty()) {
+    const NodeId peer = ReadNodeId(reader);
+    reader.ReadFixed<uint64_t>();
+    for (int field = 0; field < 3; ++field) reader.ReadVarint();
+    peers_[peer].boots = {{.position = reader.ReadVarint()}};  // A peer's newest boot is its last.
   }
 }
 
-bool RollbackDetector::HasRolledBack(NodeId peer, const DiskVersion& disk_version) const {
-  const auto record = peers_.find(peer);
-  if (record == peers_.end()) return false;
-  // Evidence from before a rollback that the peer has already recorded is spent.
-  return std::ranges::any_of(record->second.boots, [&](const DiskVersion& boot) {
-    return boot.boot_nonce != disk_version.boot_nonce &&
-           boot.rollback_count >= disk_version.rollback_count &&
-           (boot.boot_count >= disk_version.boot_count ||
-            boot.position > disk_version.boot_position);
-  });
+void RollbackDetector::RestoreBoots(ByteReader& reader, const RecoveredLog& recovered) {
+  epoch_boot_nonce_ = std::max(epoch_boot_nonce_, reader.ReadFixed<uint64_t>());
+  history_ = DecodeBoots(reader.ReadBytes());
+  const auto last_nonce = reader.ReadFixed<uint64_t>();
+  if (const uint64_t last_boot_count = reader.ReadVarint(); last_boot_count != 0) {
+    // Each later boot has ended before its first commit, and so has written only its boot batch.
+    const uint64_t later_boot_count = recovered.boot_count - 1 - last_boot_count;
+    AddToHistory({last_nonce, recovered.synced_position - later_boot_count});
+  }
+  while (!reader.empty()) {
+    const NodeId peer = ReadNodeId(reader);
+    peers_[peer].boots.push_back(ReadBoot(reader));
+  }
 }
 
-void RollbackDetector::SaveIfDue() {
-  const bool is_periodic_save_due = has_unsaved_positions_ &&
-                                    loop_.Now() >= save_time_ + kSaveInterval &&
-                                    log_.GetUnsyncedBytes(kNodeService) == 0;
-  if (is_save_urgent_ || is_periodic_save_due) Save();
+void RollbackDetector::AddToHistory(const Boot& boot) {
+  std::erase_if(history_, [&](const Boot& known) { return known.nonce == boot.nonce; });
+  if (history_.size() >= kMaxHistoryBootCount) history_.erase(history_.begin());
+  history_.push_back(boot);
 }
 
 void RollbackDetector::Save() {
@@ -112,16 +124,111 @@ void RollbackDetector::Save() {
   AppendFixed(kFormatVersion, bytes);
   AppendFixed(first_epoch_, bytes);
   AppendVarint(rollback_count_, bytes);
-  for (auto& [peer, record] : peers_) {
-    record.unsaved_commit_count = 0;
-    for (const DiskVersion& boot : record.boots) {
+  AppendFixed(has_detected_rollback_ ? boot_nonce_ : epoch_boot_nonce_, bytes);
+  std::string history;
+  for (const Boot& boot : history_) AppendBoot(boot, history);
+  AppendBytes(history, bytes);
+  AppendFixed(boot_nonce_, bytes);
+  AppendVarint(is_boot_recorded_ ? boot_count_ : 0, bytes);
+  for (const auto& [peer, record] : peers_) {
+    for (const Boot& boot : record.boots) {
       AppendVarint(peer, bytes);
-      AppendDiskVersion(boot, bytes);
+      AppendBoot(boot, bytes);
     }
   }
-  log_.SetNodeMetadata(bytes);
-  is_save_urgent_ = has_unsaved_positions_ = false;
+  save_sequence_ = log_.SetNodeMetadata(bytes);
+  has_unsaved_boots_ = has_unsaved_positions_ = false;
   save_time_ = loop_.Now();
+}
+
+void RollbackDetector::SaveIfDue(bool is_stopping) {
+  const Duration interval = log_.IsIdle() ? kIdleSaveInterval : kBusySaveInterval;
+  const bool is_periodic_save_due = has_unsaved_positions_ && durable_sequence_ >= save_sequence_ &&
+                                    (is_stopping || loop_.Now() >= save_time_ + interval);
+  if (has_unsaved_boots_ || is_periodic_save_due) Save();
+}
+
+void RollbackDetector::HandleDurable(GroupId group, LogSequence sequence) {
+  if (group == kNodeService) {
+    durable_sequence_ = sequence;
+  } else {
+    data_position_ = log_.GetSyncedPosition();
+  }
+}
+
+DiskVersion RollbackDetector::GetOwnDiskVersion() const {
+  // Evidence of a boot that a crash has kept out of the history would look like a rollback.
+  if (!is_boot_recorded_ || durable_sequence_ < boot_sequence_) return {boot_nonce_};
+  return {boot_nonce_, log_.GetSyncedPosition(), data_position_};
+}
+
+void RollbackDetector::RecordDiskVersion(NodeId peer, const DiskVersion& disk_version) {
+  if (!std::exchange(is_boot_recorded_, true)) {
+    Save();
+    boot_sequence_ = history_sequence_ = save_sequence_;
+  }
+  if (disk_version.position == 0) return;
+  if (peers_.size() >= kMaxPeerCount && !peers_.contains(peer)) peers_.erase(peers_.begin());
+  std::vector<Boot>& boots = peers_[peer].boots;
+  const auto boot = std::ranges::find(boots, disk_version.boot_nonce, &Boot::nonce);
+  if (boot == boots.end()) {
+    // The first is the last boot that lasted long enough to check its predecessors.
+    if (boots.size() >= kMaxPeerBootCount) boots.erase(boots.begin() + 1);
+    boots.push_back({disk_version.boot_nonce, disk_version.position});
+    has_unsaved_boots_ = true;
+  } else if (disk_version.position > boot->position) {
+    // A save advances this node's own position, so idle peers must not save for each other's saves.
+    has_unsaved_positions_ |= disk_version.data_position > boot->position;
+    boot->position = disk_version.position;
+  }
+}
+
+std::string RollbackDetector::EncodeEvidence(NodeId peer, const DiskVersion& disk_version) const {
+  std::string evidence;
+  if (const auto record = peers_.find(peer); record != peers_.end()) {
+    for (const Boot& boot : record->second.boots) {
+      if (boot.nonce != disk_version.boot_nonce) AppendBoot(boot, evidence);
+    }
+  }
+  return evidence;
+}
+
+std::string RollbackDetector::TakeDueEvidence(NodeId peer, const DiskVersion& disk_version) {
+  std::string evidence = EncodeEvidence(peer, disk_version);
+  if (evidence.empty() || loop_.Now() < peers_[peer].next_send_time) return {};
+  peers_[peer].next_send_time = loop_.Now() + kEvidenceSendInterval;
+  return evidence;
+}
+
+bool RollbackDetector::CheckEvidence(std::string_view evidence) {
+  bool shows_rollback = false;
+  for (const Boot& witnessed : DecodeBoots(evidence)) {
+    const auto known = std::ranges::find(history_, witnessed.nonce, &Boot::nonce);
+    if (witnessed.nonce == boot_nonce_ ||
+        (known != history_.end() && known->position >= witnessed.position)) {
+      continue;
+    }
+    shows_rollback = true;
+    has_booted_from_old_disk_ |= witnessed.nonce >= epoch_boot_nonce_;
+    // The recoveries of the new epoch cover all that the boot did.
+    AddToHistory({witnessed.nonce, std::numeric_limits<uint64_t>::max()});
+  }
+  if (!shows_rollback) return false;
+  const bool is_new = !std::exchange(has_detected_rollback_, true);
+  if (is_new) ++rollback_count_;
+  Save();
+  history_sequence_ = save_sequence_;
+  return is_new;
+}
+
+void RollbackDetector::DropEvidence(NodeId peer, const DiskVersion& disk_version,
+                                    std::string_view evidence) {
+  const auto record = peers_.find(peer);
+  if (record == peers_.end()) return;
+  for (const Boot& checked : DecodeBoots(evidence)) {
+    if (checked.nonce == disk_version.boot_nonce) continue;
+    has_unsaved_positions_ |= std::erase(record->second.boots, checked) > 0;
+  }
 }
 
 }  // namespace ridgeway::raft

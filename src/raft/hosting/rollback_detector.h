@@ -11,20 +11,22 @@
 namespace ridgeway::raft {
 
 // How far a node's disk has advanced. Every packet starts with its sender's version, so a peer that
-// has received a vote or an acknowledgement has also witnessed the sync behind it.
+// has received a vote or an acknowledgement has also witnessed the sync behind it. Both positions
+// are 0 until the disk has a record of the boot.
 struct DiskVersion {
-  uint64_t boot_nonce = 0;
-  uint64_t boot_count = 0;
-  uint64_t rollback_count = 0;  // The rollbacks that the node knew of when it booted.
-  uint64_t boot_position = 0;   // SharedLog::GetSyncedPosition at the boot, and now.
-  uint64_t position = 0;
+  uint64_t boot_nonce = 0;     // The wall time of the boot, and then random bits.
+  uint64_t position = 0;       // SharedLog::GetSyncedPosition.
+  uint64_t data_position = 0;  // The position of the last commit with a write of a group.
 };
+
+inline constexpr size_t kMaxDiskVersionBytes = sizeof(uint64_t) + 2 * kMaxVarintBytes;
 
 void AppendDiskVersion(const DiskVersion& disk_version, std::string& output);
 DiskVersion ReadDiskVersion(ByteReader& reader);
 
-// Keeps the evidence that a disk has gone back in time: for this node, and for its
-// peers. The evidence is the node metadata of the shared log.
+// Detects that a disk has gone back in time. A witness keeps *evidence*: the position that each
+// boot of a peer has reached. The peer compares that with the *history* on its own disk: the
+// position at which each of its boots ended. Both are the node metadata of the shared log.
 class RollbackDetector {
  public:
   RollbackDetector(EventLoop& loop, SharedLog& log) : loop_(loop), log_(log) {}
@@ -32,46 +34,94 @@ class RollbackDetector {
   // Required first. Does not write.
   Status Restore(const RecoveredLog& recovered);
 
+  // Writes the metadata. Required before any other write of a boot.
+  void Save();
+
+  // Writes new evidence: that of a new boot at once, and other within a second.
+  void SaveIfDue(bool is_stopping);
+
+  // Requires each call of SharedLog::Handler::OnLogDurable.
+  void HandleDurable(GroupId group, LogSequence sequence);
+
   DiskVersion GetOwnDiskVersion() const;
 
   // Changes when the log's files are copied, and when a rollback is recorded.
-  uint64_t GetEpoch() const;
+  uint64_t GetEpoch() const { return identity_hash_ + rollback_count_; }
 
   // The epoch in which the log was created. Only in that one is the absence of a group proof that
   // this node has never hosted it.
   uint64_t GetFirstEpoch() const { return first_epoch_; }
 
-  // Changes the epoch and returns true, once for each boot.
-  bool RecordOwnRollback();
-
   void RecordDiskVersion(NodeId peer, const DiskVersion& disk_version);
 
-  // True if `peer` booted from a state earlier than one that it has reported.
-  bool HasRolledBack(NodeId peer, const DiskVersion& disk_version) const;
+  // Encodes the boots of `peer` other than the one of `disk_version`. Empty if there are none.
+  std::string EncodeEvidence(NodeId peer, const DiskVersion& disk_version) const;
 
-  // Writes new boots at once, and new positions about once a second.
-  void SaveIfDue();
+  // As EncodeEvidence, but also empty if the last result that was not empty is recent.
+  std::string TakeDueEvidence(NodeId peer, const DiskVersion& disk_version);
+
+  // Compares a peer's `evidence` with the history. If it shows a rollback, changes the epoch and
+  // returns true, once for each boot. The same evidence then shows none until the next rollback.
+  bool CheckEvidence(std::string_view evidence);
+
+  // True if evidence has shown a rollback that followed the last change of the epoch before this
+  // boot. This compares wall times, so only reports may depend on it.
+  bool HasBootedFromOldDisk() const { return has_booted_from_old_disk_; }
+
+  // True if the record of this boot and all effects of CheckEvidence are durable.
+  bool IsHistoryDurable() const {
+    return is_boot_recorded_ && durable_sequence_ >= history_sequence_;
+  }
+
+  // Drops `evidence`, which `peer` has checked durably in the boot of `disk_version`.
+  void DropEvidence(NodeId peer, const DiskVersion& disk_version, std::string_view evidence);
 
  private:
-  struct Peer {
-    // The newest version of each of the last few boots, whose packets may arrive interleaved.
-    std::vector<DiskVersion> boots;
-    uint64_t unsaved_commit_count = 0;
+  struct Boot {
+    uint64_t nonce = 0;
+    uint64_t position = 0;
+
+    bool operator==(const Boot&) const = default;
   };
 
-  void Save();
+  struct Peer {
+    std::vector<Boot> boots;  // The newest, and those that the peer has not checked.
+    TimePoint next_send_time;
+  };
+
+  static void AppendBoot(const Boot& boot, std::string& output);
+  static Boot ReadBoot(ByteReader& reader);
+  static std::vector<Boot> DecodeBoots(std::string_view bytes);
+
+  void RestoreFirstFormat(ByteReader& reader, const RecoveredLog& recovered);
+  void RestoreBoots(ByteReader& reader, const RecoveredLog& recovered);
+  void AddToHistory(const Boot& boot);
 
   EventLoop& loop_;
   SharedLog& log_;
-  DiskVersion boot_disk_version_;
   uint64_t rollback_count_ = 0;
   uint64_t identity_hash_ = 0;
   uint64_t first_epoch_ = 0;
+  uint64_t epoch_boot_nonce_ = 0;  // Of the boot that began the epoch in which this one started.
+  bool has_detected_rollback_ = false;
+  bool has_booted_from_old_disk_ = false;
+
+  uint64_t boot_nonce_ = 0;
+  uint64_t boot_count_ = 0;
+  uint64_t data_position_ = 0;
+  // Set by the first packet from a peer, so that restarts in isolation do not fill the history.
+  bool is_boot_recorded_ = false;
+  std::vector<Boot> history_;  // Oldest first, without this boot.
 
   absl::btree_map<NodeId, Peer> peers_;
-  bool is_save_urgent_ = false;
+  bool has_unsaved_boots_ = false;
   bool has_unsaved_positions_ = false;
   TimePoint save_time_;
+
+  LogSequence save_sequence_ = 0;     // Of the last Save.
+  LogSequence boot_sequence_ = 0;     // Of the first one with `is_boot_recorded_`.
+  LogSequence history_sequence_ = 0;  // Of that one, or of the last one by CheckEvidence.
+  LogSequence durable_sequence_ = 0;
 };
 
 }  // namespace ridgeway::raft

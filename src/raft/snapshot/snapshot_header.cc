@@ -1,5 +1,7 @@
 #include "raft/snapshot/snapshot_header.h"
 
+#include "storage/node_file_names.h"
+
 namespace ridgeway::raft {
 namespace {
 
@@ -7,7 +9,9 @@ constexpr uint8_t kFormatVersion = 1;
 
 }  // namespace
 
-std::string GetSnapshotFileName(GroupId group) { return "snapshot-" + std::to_string(group); }
+std::string GetSnapshotFileName(GroupId group) {
+  return std::string(kSnapshotFilePrefix) + std::to_string(group);
+}
 
 std::string EncodeSnapshotHeader(const SnapshotHeader& header) {
   std::string bytes;

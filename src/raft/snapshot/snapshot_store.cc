@@ -73,7 +73,7 @@ void SnapshotStore::Tick() {
   }
 }
 
-// A file that a crash brings back is harmless: it holds committed state of the same group.
+// A crash may bring back the file. It holds committed state, but perhaps of an earlier incarnation.
 void SnapshotStore::RemoveFile() {
   CancelJob();
   loop_.RunInBackground(

@@ -64,7 +64,7 @@ std::optional<BatchLocation> ParseSegmentName(std::string_view name) {
 }
 
 bool IsValidBlockSize(size_t block_bytes) {
-  return std::has_single_bit(block_bytes) && block_bytes >= 128 && block_bytes <= 65536;
+  return std::has_single_bit(block_bytes) && block_bytes >= kMinBlockBytes && block_bytes <= 65536;
 }
 
 Status WriteManifest(FileSystem& file_system, const Manifest& manifest) {
@@ -109,14 +109,20 @@ void FinishBatch(const Manifest& manifest, BatchLocation location, BatchHeader h
 
 std::optional<BatchHeader> DecodeBatchHeader(const Manifest& manifest, BatchLocation location,
                                              std::string_view bytes) {
+  const std::optional<BatchHeader> header = DecodeUnverifiedBatchHeader(location.offset, bytes);
+  const auto checksum = ByteReader(bytes).ReadFixed<uint64_t>();
+  if (!header || checksum != ComputeHeaderChecksum(manifest, location, *header))
+    return std::nullopt;
+  return header;
+}
+
+std::optional<BatchHeader> DecodeUnverifiedBatchHeader(uint64_t offset, std::string_view bytes) {
   ByteReader reader(bytes);
-  const auto checksum = reader.ReadFixed<uint64_t>();
-  if (reader.ReadFixed<uint64_t>() != location.offset) return std::nullopt;
+  reader.ReadFixed<uint64_t>();
+  if (reader.ReadFixed<uint64_t>() != offset) return std::nullopt;
   const BatchHeader header{reader.ReadFixed<uint64_t>(), reader.ReadFixed<Generation>(),
                            reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint32_t>()};
-  if (!reader.ok() || checksum != ComputeHeaderChecksum(manifest, location, header)) {
-    return std::nullopt;
-  }
+  if (!reader.ok()) return std::nullopt;
   return header;
 }
 
@@ -185,6 +191,9 @@ void AppendCheckpoint(const Checkpoint& checkpoint, std::string& payload) {
   AppendIdentity(checkpoint.log_identity, data);
   AppendIdentity(checkpoint.segment_identity, data);
   AppendVarint(checkpoint.prewritten_bytes, data);
+  AppendFixed(checkpoint.salt, data);
+  AppendVarint(checkpoint.block_bytes, data);
+  AppendBytes(checkpoint.owner, data);
   AppendRecord({.kind = RecordKind::kCheckpoint, .data = data}, payload);
 }
 
@@ -192,6 +201,11 @@ bool DecodeCheckpoint(std::string_view data, Checkpoint& checkpoint) {
   ByteReader reader(data);
   checkpoint = {reader.ReadVarint(), ReadIdentity(reader), ReadIdentity(reader),
                 reader.ReadVarint()};
+  if (!reader.empty()) {
+    checkpoint.salt = reader.ReadFixed<uint64_t>();
+    checkpoint.block_bytes = reader.ReadBoundedVarint(std::numeric_limits<uint32_t>::max());
+    checkpoint.owner = reader.ReadBytes();
+  }
   return reader.ok();
 }
 

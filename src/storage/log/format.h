@@ -18,6 +18,7 @@ inline constexpr Generation kFirstGeneration = 1;
 
 inline constexpr const char* kManifestName = "log.manifest";
 inline constexpr size_t kBatchHeaderBytes = 44;
+inline constexpr size_t kMinBlockBytes = 128;
 
 // From this size on, the fixed costs of a commit no longer dominate.
 inline constexpr size_t kLargeBatchBytes = 64 << 10;
@@ -67,6 +68,9 @@ std::optional<BatchHeader> DecodeBatchHeader(const Manifest& manifest, BatchLoca
                                              std::string_view bytes);
 std::optional<std::string_view> GetBatchPayload(const BatchHeader& header, std::string_view bytes);
 
+// Checks only that the header is for `offset`, since its checksum needs the manifest.
+std::optional<BatchHeader> DecodeUnverifiedBatchHeader(uint64_t offset, std::string_view bytes);
+
 // The payload of a batch in a packed segment, which has the records of `commit_count` commits.
 struct PackedPayload {
   uint64_t commit_count = 0;
@@ -108,6 +112,11 @@ struct Checkpoint {
   FileIdentity log_identity;
   FileIdentity segment_identity;
   uint64_t prewritten_bytes = 0;  // The segment file is never shorter.
+
+  // Copies from Manifest and SharedLogOptions. A checkpoint of an earlier release has none.
+  uint64_t salt = 0;
+  uint32_t block_bytes = 0;
+  std::string owner;
 };
 
 void AppendCheckpoint(const Checkpoint& checkpoint, std::string& payload);

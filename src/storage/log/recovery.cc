@@ -1,10 +1,13 @@
 #include "storage/log/recovery.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
+#include "storage/log/checkpoint_search.h"
 #include "storage/log/entry_collector.h"
 #include "storage/log/reader.h"
 
@@ -13,16 +16,19 @@ namespace {
 
 class Recovery {
  public:
-  Recovery(FileSystem& file_system, const SharedLogOptions& options, RecoveredLog& recovered)
-      : file_system_(file_system), recovered_(recovered), entries_(options.omitted_entry_type) {}
+  Recovery(FileSystem& file_system, const SharedLogOptions& options, const Manifest& new_manifest,
+           ReserveFile& reserve_file, RecoveredLog& recovered)
+      : file_system_(file_system),
+        options_(options),
+        new_manifest_(new_manifest),
+        reserve_file_(reserve_file),
+        recovered_(recovered),
+        entries_(options.omitted_entry_type) {}
 
-  Result<LogState> Run(const Manifest& new_manifest) {
+  Result<LogState> Run() {
     recovered_ = {};
     RIDGEWAY_RETURN_IF_ERROR(OpenSegments());
-    const auto manifest = ReadManifest(file_system_);
-    if (!manifest.ok() && manifest.code() != ErrorCode::kNotFound) return manifest.status();
-    state_.manifest = manifest.ok() ? *manifest : new_manifest;
-    RIDGEWAY_RETURN_IF_ERROR(manifest.ok() ? Reopen() : Create());
+    RIDGEWAY_RETURN_IF_ERROR(ReopenOrCreate());
     const Segment& current = segments_.back();
     for (Segment& segment : segments_) {
       if (&segment != &current) segment.file.reset();
@@ -48,14 +54,21 @@ class Recovery {
     return {};
   }
 
-  // The manifest comes last, so an interrupted creation leaves at most the one-block boot batch.
+  Status ReopenOrCreate() {
+    const Result<Manifest> manifest = ReadManifest(file_system_);
+    if (manifest.ok()) return Reopen(*manifest);
+    const bool is_missing = manifest.code() == ErrorCode::kNotFound;
+    if (!is_missing && manifest.code() != ErrorCode::kCorruption) return manifest.status();
+    // The manifest comes last, so an interrupted creation leaves at most the one-block boot batch.
+    const bool has_commits = std::ranges::any_of(segments_, [&](const Segment& segment) {
+      return segment.generation != kFirstGeneration ||
+             segment.size_bytes > new_manifest_.block_bytes;
+    });
+    return is_missing && !has_commits ? Create() : ReopenWithoutManifest(manifest.status());
+  }
+
   Status Create() {
-    for (const Segment& segment : segments_) {
-      if (segment.generation != kFirstGeneration ||
-          segment.size_bytes > state_.manifest.block_bytes) {
-        return Status(ErrorCode::kCorruption, fmt::format("{} is missing", kManifestName));
-      }
-    }
+    state_.manifest = new_manifest_;
     auto segment =
         OpenSegment(file_system_, {kFirstGeneration}, FileSystem::OpenMode::kCreateOrTruncate);
     if (!segment.ok()) return segment.status();
@@ -66,17 +79,61 @@ class Recovery {
     return WriteManifest(file_system_, state_.manifest);
   }
 
-  Status Reopen() {
+  Status Reopen(const Manifest& manifest) {
+    state_.manifest = manifest;
+    RIDGEWAY_RETURN_IF_ERROR(ReplayLog());
+    return WriteBootBatch();
+  }
+
+  Status ReopenWithoutManifest(const Status& read_status) {
+    const Result<Checkpoint> checkpoint = FindAnyCheckpoint(file_system_);
+    if (!checkpoint.ok() && checkpoint.code() != ErrorCode::kNotFound) return checkpoint.status();
+    if (!checkpoint.ok() || !IsValidBlockSize(checkpoint->block_bytes)) {
+      return Status(ErrorCode::kCorruption, fmt::format("no copy of {} is usable: {}",
+                                                        kManifestName, read_status.message()));
+    }
+    state_.manifest = {checkpoint->salt, checkpoint->block_bytes};
+    RIDGEWAY_RETURN_IF_ERROR(ReplayLog());
+    recovered_.has_same_files = false;  // The newest segments may be lost too.
+    RIDGEWAY_RETURN_IF_ERROR(WriteBootBatch());
+    state_.manifest.started_generation = segments_.back().generation;
+    RIDGEWAY_RETURN_IF_ERROR(WriteManifest(file_system_, state_.manifest));
+    spdlog::warn("event=file_repaired file={} cause=[{}]", kManifestName, read_status.ToString());
+    return {};
+  }
+
+  // Afterwards, all that it has read is durable.
+  Status ReplayLog() {
     SeparatePackedSources();
     RIDGEWAY_RETURN_IF_ERROR(SeparateSpares());
     RIDGEWAY_RETURN_IF_ERROR(SeparateObsoleteSegments());
     for (Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
     RIDGEWAY_RETURN_IF_ERROR(LoadGroups());
+    RIDGEWAY_RETURN_IF_ERROR(RewriteLastBatch());
     // After a process crash, what was just read may exist only in the page cache.
     RIDGEWAY_RETURN_IF_ERROR(segments_.back().file->Sync());
-    for (const Segment& spare : state_.files.spares) RIDGEWAY_RETURN_IF_ERROR(spare.file->Sync());
-    RIDGEWAY_RETURN_IF_ERROR(file_system_.SyncDirectory());
-    return WriteBootBatch();
+    for (Segment& spare : state_.files.spares) {
+      RIDGEWAY_RETURN_IF_ERROR(spare.file->Sync());
+      RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(spare));
+    }
+    return file_system_.SyncDirectory();
+  }
+
+  // A failed sync leaves its pages readable and clean, so no later sync would write them.
+  Status RewriteLastBatch() {
+    if (last_location_.generation != segments_.back().generation) return {};
+    FinishBatch(state_.manifest, last_location_, last_header_, last_batch_);
+    return WriteToCurrentSegment(last_location_.offset, last_batch_);
+  }
+
+  // Repeats the write at once, before another program can take the released space.
+  Status WriteToCurrentSegment(uint64_t offset, std::string_view batch) {
+    File& file = *segments_.back().file;
+    Status status = file.Write(offset, batch);
+    while (status.code() == ErrorCode::kNoSpace && reserve_file_.ReleaseForRecovery()) {
+      status = file.Write(offset, batch);
+    }
+    return status;
   }
 
   void MarkObsolete(size_t segment_index) {
@@ -157,6 +214,11 @@ class Recovery {
       return MakeCorruptionError(batch.location, "malformed record");
     }
     entries_.AddBatch(batch.records, state_.index);
+    if (batch.location.generation == segments_.back().generation) {
+      last_location_ = batch.location;
+      last_header_ = batch.header;
+      last_batch_.assign(kBatchHeaderBytes, '\0').append(batch.records);
+    }
     return {};
   }
 
@@ -209,11 +271,19 @@ class Recovery {
     recovered_.boot_count = previous.boot_count + 1;
     recovered_.synced_position = state_.position;
 
-    Checkpoint checkpoint{recovered_.boot_count, segment.identity, segment.identity,
-                          segment.size_bytes};
+    RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(segment));
+    Checkpoint checkpoint{.boot_count = recovered_.boot_count,
+                          .log_identity = segment.identity,
+                          .segment_identity = segment.identity,
+                          .prewritten_bytes = segment.size_bytes,
+                          .salt = state_.manifest.salt,
+                          .block_bytes = state_.manifest.block_bytes,
+                          .owner = options_.owner};
     if (recovered_.has_same_files) {
       checkpoint.log_identity = previous.log_identity;
     } else if (!recovered_.is_new) {
+      // A copy that was written over the original has its inode, and is a new log all the same.
+      checkpoint.log_identity.inode ^= new_manifest_.salt;
       // The first commit adopts the copy, together with the caller's record of it.
       checkpoint.segment_identity = {};
     }
@@ -223,7 +293,7 @@ class Recovery {
     std::string batch = std::string(kBatchHeaderBytes, '\0') + payload;
     FinishBatch(state_.manifest, location, {++state_.position, segments_.front().generation},
                 batch);
-    RIDGEWAY_RETURN_IF_ERROR(segment.file->Write(location.offset, batch));
+    RIDGEWAY_RETURN_IF_ERROR(WriteToCurrentSegment(location.offset, batch));
     RIDGEWAY_RETURN_IF_ERROR(segment.file->Sync());
     RIDGEWAY_CHECK(state_.index.ApplyBatch(location, payload));
     segment.end_offset += batch.size();
@@ -232,17 +302,26 @@ class Recovery {
   }
 
   FileSystem& file_system_;
+  const SharedLogOptions& options_;
+  const Manifest new_manifest_;
+  ReserveFile& reserve_file_;
   RecoveredLog& recovered_;
   LogState state_;
   EntryCollector entries_;
   std::deque<Segment>& segments_ = state_.files.in_use;
+
+  // The last batch of the newest segment, as FinishBatch takes it.
+  BatchLocation last_location_;
+  BatchHeader last_header_;
+  std::string last_batch_;
 };
 
 }  // namespace
 
 Result<LogState> RecoverLog(FileSystem& file_system, const SharedLogOptions& options,
-                            const Manifest& new_manifest, RecoveredLog& recovered) {
-  return Recovery(file_system, options, recovered).Run(new_manifest);
+                            const Manifest& new_manifest, ReserveFile& reserve_file,
+                            RecoveredLog& recovered) {
+  return Recovery(file_system, options, new_manifest, reserve_file, recovered).Run();
 }
 
 }  // namespace ridgeway::wal

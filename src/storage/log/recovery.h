@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/log/index.h"
+#include "storage/log/reserve_file.h"
 #include "storage/log/segment_pool.h"
 
 namespace ridgeway::wal {
@@ -15,6 +16,7 @@ struct LogState {
 
 // Implements the blocking part of SharedLog::Open. `new_manifest` is for a directory with no log.
 Result<LogState> RecoverLog(FileSystem& file_system, const SharedLogOptions& options,
-                            const Manifest& new_manifest, RecoveredLog& recovered);
+                            const Manifest& new_manifest, ReserveFile& reserve_file,
+                            RecoveredLog& recovered);
 
 }  // namespace ridgeway::wal

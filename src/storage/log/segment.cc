@@ -17,4 +17,11 @@ Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
   return segment;
 }
 
+Status MarkSegmentAsOriginal(Segment& segment) {
+  segment.file->MarkAsOriginal();
+  RIDGEWAY_ASSIGN_OR_RETURN(identity, segment.file->GetIdentity());
+  segment.identity = identity;
+  return {};
+}
+
 }  // namespace ridgeway::wal

@@ -25,4 +25,7 @@ struct Segment {
 Result<Segment> OpenSegment(FileSystem& file_system, BatchLocation location,
                             FileSystem::OpenMode mode = FileSystem::OpenMode::kExisting);
 
+// Required before a checkpoint records the identity of `segment`, which this updates. Blocks.
+Status MarkSegmentAsOriginal(Segment& segment);
+
 }  // namespace ridgeway::wal

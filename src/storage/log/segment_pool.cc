@@ -50,6 +50,7 @@ Result<Segment> CreateSpare(FileSystem& file_system, Generation generation, uint
     std::ignore = file_system.Remove(GetSegmentName(generation));
     return status;
   }
+  RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(*segment));
   RIDGEWAY_RETURN_IF_ERROR(file_system.SyncDirectory());
   segment->size_bytes = size_bytes;
   return segment;
@@ -60,7 +61,9 @@ Result<Segment> Recycle(FileSystem& file_system, Generation old_generation, Gene
       file_system.Rename(GetSegmentName(old_generation), GetSegmentName(generation)));
   RIDGEWAY_RETURN_IF_ERROR(file_system.SyncDirectory());
   RIDGEWAY_COVER("log.segment_recycled");
-  return OpenSegment(file_system, {generation});
+  auto segment = OpenSegment(file_system, {generation});
+  if (segment.ok()) RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(*segment));
+  return segment;
 }
 
 }  // namespace

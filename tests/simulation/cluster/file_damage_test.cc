@@ -55,11 +55,23 @@ TEST_P(FileDamageTest, IoErrorEndsTheNodeAndQuarantinesNothing) {
   ExpectStartFailures(3 * cluster_->GetNodeCount(), ErrorCode::kIoError);
 }
 
-TEST_P(FileDamageTest, OnlyNodeKeepsItsLogWithoutAnIdentity) {
+TEST_P(FileDamageTest, DamageToBothCopiesOnEveryNodeLosesNothing) {
+  StartCluster({});
+  FillAllShards("/a");
+  for (const std::string name : {"identity", "log.manifest"}) {
+    RestartWithDamage([&](Disk& disk) {
+      ASSERT_TRUE(disk.Remove(name).ok() && disk.Remove(name + ".copy").ok());
+    });
+    RestartWithDamage([&](Disk& disk) {
+      for (const std::string& copy_name : {name, name + ".copy"}) disk.FlipBit(copy_name, 17);
+    });
+    ExpectFilledDirectory("/a");
+  }
+}
+
+TEST_P(FileDamageTest, OnlyNodeKeepsACorruptLog) {
   StartCluster({.node_count = 1});
-  RestartWithDamage([](Disk& disk) {
-    ASSERT_TRUE(disk.Remove("identity").ok() && disk.Remove("identity.copy").ok());
-  });
+  RestartWithDamage([](Disk& disk) { disk.FlipBit("log-0000000000000001", 50); });
   ExpectStartFailures(1, ErrorCode::kCorruption);
 }
 

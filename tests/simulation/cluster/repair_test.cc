@@ -87,13 +87,14 @@ TEST_P(RepairTest, EmptiedDisksAreReplacedAtOnce) {
   ExpectFilledDirectory("/a");
 }
 
-TEST_P(RepairTest, NodeWithBothCopiesOfAFileCorruptJoinsUnderANewId) {
+TEST_P(RepairTest, NodeWithACorruptLogJoinsUnderANewId) {
   StartCluster({});
   FillAllShards("/a");
   for (const std::string file : {"identity", "log.manifest"}) {
     ASSERT_FALSE(HasFatalFailure());
     const NodeId old_id = GetId(1);
     cluster_->GetMachine(1).Kill();
+    cluster_->GetMachine(1).GetDisk().FlipBit("log-0000000000000001", 20);
     cluster_->GetMachine(1).GetDisk().FlipBit(file, 20);
     cluster_->GetMachine(1).GetDisk().FlipBit(file + kSecondCopySuffix, 20);
     cluster_->StartNode(1);

@@ -31,6 +31,8 @@ class Disk::OpenFile final : public File {
   }
 
   Result<std::string> Read(uint64_t offset, size_t byte_count) override {
+    DiskConditions& conditions = disk_.conditions_;
+    if (conditions.fills_during_reads) conditions.capacity_bytes = disk_.GetUsedBytes();
     const std::string& contents = GetInode().GetContents();
     return contents.substr(std::min<uint64_t>(offset, contents.size()), byte_count);
   }
@@ -43,7 +45,10 @@ class Disk::OpenFile final : public File {
   }
 
   Status Sync() override {
-    if (disk_.conditions_.fails_syncs) return MakeSyncError();
+    if (disk_.conditions_.fails_syncs) {
+      GetInode().FailSync();
+      return MakeSyncError();
+    }
     disk_.CountMutation();
     GetInode().Sync();
     return {};

@@ -20,6 +20,7 @@ struct DiskConditions {
   Duration max_latency = 1ms;
   bool is_stalled = false;  // No such task completes.
   bool fails_syncs = false;
+  bool fills_during_reads = false;  // Another program takes all free space during each read.
   // As on btrfs: Truncate keeps the whole range of an Allocate call if it keeps a part of it.
   bool frees_only_whole_extents = false;
   bool is_device_locked = false;           // By another node. See FileSystem::TryLockDevice.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace ridgeway::simulation {
 namespace {
@@ -45,6 +46,11 @@ void Inode::Sync() {
   unsynced_changes_.clear();
 }
 
+void Inode::FailSync() {
+  std::erase_if(unsynced_changes_, [](const Change& change) { return !change.is_truncation; });
+  has_failed_sync_ = true;
+}
+
 void Inode::FlipBit(uint64_t offset, int bit_index) {
   for (std::string* contents : {&contents_, &synced_contents_}) {
     if (offset >= contents->size()) continue;
@@ -53,7 +59,7 @@ void Inode::FlipBit(uint64_t offset, int bit_index) {
 }
 
 void Inode::LosePower(Random& random, size_t block_bytes) {
-  if (unsynced_changes_.empty()) return;
+  if (!std::exchange(has_failed_sync_, false) && unsynced_changes_.empty()) return;
   constexpr double kTearProbability = 0.05;
   const double survival_probability = GenerateSurvivalProbability(random);
   for (const Change& change : unsynced_changes_) {

@@ -20,6 +20,9 @@ class Inode {
   void Truncate(uint64_t size_bytes);
   void Sync();
 
+  // As a failed sync on Linux: the unsynced writes stay readable, and no later Sync stores them.
+  void FailSync();
+
   // Flips one bit on stable storage and in the cache.
   void FlipBit(uint64_t offset, int bit_index);
 
@@ -36,6 +39,7 @@ class Inode {
   std::string contents_;
   std::string synced_contents_;
   std::vector<Change> unsynced_changes_;
+  bool has_failed_sync_ = false;
 };
 
 // The whole state of a disk, as a value.

@@ -8,9 +8,12 @@
 #include "base/feature_version.h"
 #include "simulation/environment/disk.h"
 #include "storage/atomic_file.h"
+#include "storage/node_file_names.h"
 
 namespace ridgeway {
 namespace {
+
+constexpr const char* kSegmentName = "log-0000000000000001";
 
 class QuarantineTest : public testing::Test {
  protected:
@@ -44,18 +47,46 @@ TEST_F(QuarantineTest, RepeatedAndInterruptedQuarantinesKeepEveryFile) {
   CreateFile("discarded-identity");  // The name that release 0.1.0 used.
   for (uint64_t crash_point = 0; crash_point <= 12; ++crash_point) {
     for (const char* name :
-         {"identity", "identity.copy", "cluster-map", "log.manifest", "log-1", "snapshot-1"}) {
+         {"identity", "identity.copy", "cluster-map", "log.manifest", kSegmentName, "snapshot-1"}) {
       CreateFile(name);
     }
     disk_.SetCrashPoint(crash_point);
     ASSERT_TRUE(QuarantineNodeFiles(disk_).ok());
     disk_.LosePower();
-    EXPECT_TRUE(HasFile("log-1") || (!HasFile("identity") && !HasFile("identity.copy")));
+    EXPECT_TRUE(HasFile(kSegmentName) || (!HasFile("identity") && !HasFile("identity.copy")));
 
-    ASSERT_TRUE(QuarantineNodeFiles(disk_).ok() && RemoveTemporaryFiles(disk_).ok());
+    ASSERT_TRUE(QuarantineNodeFiles(disk_).ok() &&
+                RemoveTemporaryFiles(disk_, IsNodeFileName).ok());
     EXPECT_FALSE(*HasNodeFiles(disk_));
     EXPECT_EQ(ReadAllContents(), expected_contents_);
   }
+}
+
+TEST_F(QuarantineTest, RevokedIdentityOutlastsTheLog) {
+  pb::NodeIdentity identity;
+  identity.set_is_revoked(true);
+  for (uint64_t crash_point = 0; crash_point <= 6; ++crash_point) {
+    ASSERT_TRUE(SaveIdentity(disk_, identity).ok());
+    CreateFile(kSegmentName);
+    disk_.SetCrashPoint(crash_point);
+    ASSERT_TRUE(QuarantineNodeFiles(disk_).ok());
+    disk_.LosePower();
+    EXPECT_TRUE(!HasFile(kSegmentName) || HasFile("identity"));
+  }
+}
+
+TEST_F(QuarantineTest, FilesOfOtherProgramsAreIgnored) {
+  const std::vector<std::string> foreign_names = {
+      "notes.tmp",        ".tmp",      "log.txt",        "log.tmp",           "log-20260101",
+      "log-20260101.tmp", "snapshot-", "snapshot-notes", "snapshot-20260101", "identity.copy.old"};
+  for (const std::string& name : foreign_names) CreateFile(name);
+  for (const char* name : {"snapshot-0.tmp", "identity.copy.tmp", "log.manifest.tmp",
+                           "log-0000000000000001.packed-1.tmp"}) {
+    CreateFile(name);
+  }
+  EXPECT_FALSE(*HasNodeFiles(disk_));
+  ASSERT_TRUE(QuarantineNodeFiles(disk_).ok() && RemoveTemporaryFiles(disk_, IsNodeFileName).ok());
+  EXPECT_THAT(*disk_.ListFiles(), testing::UnorderedElementsAreArray(foreign_names));
 }
 
 TEST(IdentityFileTest, EarlierFormatOpensAndIsThenRefusedByItsRelease) {

@@ -55,7 +55,6 @@ class CoreGroup::Node final : public Environment {
     ADD_FAILURE();
   }
   void SendSnapshot(NodeId /*peer*/) override { ADD_FAILURE(); }
-  void ReportRollback() override { ADD_FAILURE(); }
   uint64_t GetDiskEpoch() const override { return disk_epoch; }
 
   PersistentState disk;

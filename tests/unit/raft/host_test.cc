@@ -1,69 +1,9 @@
 // Scenarios of whole hosts in the simulator. All durations are virtual time.
 
-#include <gmock/gmock.h>
-
-#include "unit/raft/simulated_cluster.h"
+#include "unit/raft/host_fixture.h"
 
 namespace ridgeway::raft {
 namespace {
-
-constexpr GroupId kGroup = 1;
-
-Options MakeSmallLogOptions() {
-  Options options;
-  options.min_snapshot_log_bytes = 32 << 10;
-  options.max_cached_bytes = 1 << 10;
-  return options;
-}
-
-// Four nodes, and one group on the first three that node 1 leads.
-class HostTest : public testing::Test {
- protected:
-  explicit HostTest(const Options& options = MakeSmallLogOptions()) : cluster(1, 4, options) {}
-
-  void SetUp() override {
-    cluster.Bootstrap(kGroup, {1, 2, 3});
-    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
-    RunFor(100ms);
-    cluster.FindGroup(cluster.FindLeader(kGroup), kGroup)->TransferLeadership(1);
-    RunFor(100ms);
-    ASSERT_EQ(cluster.FindLeader(kGroup), 1);
-  }
-
-  void RunFor(Duration duration) { cluster.GetSimulator().RunFor(duration); }
-  simulation::Disk& GetDisk(NodeId node) { return cluster.GetMachine(node).GetDisk(); }
-  void StartNode(NodeId node) { ASSERT_TRUE(cluster.StartNode(node).ok()); }
-  void Isolate(NodeId node) { cluster.GetNetwork().Isolate(cluster.GetAddress(node)); }
-
-  void WriteUntilCompacted() {
-    ASSERT_TRUE(cluster.CommitCommands(kGroup, 1000));
-    RunFor(500ms);
-    ASSERT_GT(cluster.GetStatus(1, kGroup).snapshot_index, 0);
-  }
-
-  // Commits entries on nodes 1 and 2 only, then takes both down. Returns an earlier disk of node 2.
-  simulation::DiskImage CommitWithoutThirdNode() {
-    simulation::DiskImage old_disk = GetDisk(2).CopyImage();
-    cluster.GetNetwork().BlockOneWay(cluster.GetAddress(1), cluster.GetAddress(3));
-    EXPECT_TRUE(cluster.CommitCommands(kGroup, 5));
-    RunFor(220ms);  // Node 3 witnesses the new position of node 2.
-    cluster.GetMachine(1).LosePower();
-    cluster.GetMachine(2).LosePower();
-    cluster.GetNetwork().Heal();
-    return old_disk;
-  }
-
-  void ExpectNoProgressUntilFirstNodeReturns() {
-    StartNode(2);
-    EXPECT_FALSE(cluster.CommitCommands(kGroup, 1));
-    EXPECT_FALSE(cluster.ConfirmRead(2, kGroup, 1s));
-    StartNode(1);
-    EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
-    EXPECT_TRUE(cluster.ConfirmRead(2, kGroup));
-  }
-
-  SimulatedCluster cluster;
-};
 
 TEST_F(HostTest, FirstVoterLeadsANewGroupWithoutWaitingForTheTimeout) {
   cluster.Bootstrap(2, {4, 2, 3});
@@ -151,6 +91,31 @@ TEST(HostLimitTest, FollowerWithStalledDiskBuffersBoundedBytes) {
   nodes.GetSimulator().RunFor(2s);
   EXPECT_EQ(nodes.GetStatus(follower, kGroup).applied_index,
             nodes.GetStatus(leader, kGroup).applied_index);
+}
+
+TEST(HostLimitTest, LeaderSendsNoEntriesThatAStalledFollowerDrops) {
+  Options options;
+  options.max_inflight_bytes = options.max_append_bytes = 4 << 10;
+  SimulatedCluster nodes(1, 3, options);
+  nodes.Bootstrap(kGroup, {1, 2, 3});
+  ASSERT_TRUE(nodes.CommitCommands(kGroup, 1));
+  const NodeId leader = nodes.FindLeader(kGroup);
+  const NodeId follower = leader % 3 + 1;
+  simulation::DiskConditions& disk = nodes.GetMachine(follower).GetDisk().GetConditions();
+  disk.is_stalled = true;
+  ASSERT_TRUE(nodes.CommitCommands(kGroup, 1000));
+  nodes.GetSimulator().RunFor(1s);
+  nodes.FindHost(leader)->HandlePeerDisconnected(follower);
+  size_t sent_bytes = 0;
+  nodes.GetNetwork().SetFilter([&](const simulation::Message& message) {
+    if (message.destination == nodes.GetAddress(follower)) sent_bytes += message.bytes.size();
+    return true;
+  });
+  nodes.GetSimulator().RunFor(1s);
+  nodes.GetNetwork().SetFilter(nullptr);
+  EXPECT_LT(sent_bytes, options.max_inflight_bytes);
+  disk.is_stalled = false;
+  EXPECT_TRUE(nodes.ConfirmRead(follower, kGroup));
 }
 
 // Nodes that share a machine are descheduled together.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "runtime/linux/files/device_lease.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "unit/runtime/io_support.h"
@@ -29,6 +31,24 @@ TEST_F(LinuxFileSystemTest, WritesReadsRenamesAndRemoves) {
   EXPECT_TRUE(files->Remove("a").ok());
   EXPECT_EQ(files->Remove("a").code(), ErrorCode::kNotFound);
   EXPECT_GT(*files->GetFreeBytes(), 0U);
+}
+
+TEST_F(LinuxFileSystemTest, IdentityOfAMarkedFileChangesWhenACopyOverwritesIt) {
+  const auto files = *OpenLinuxFileSystem(directory);
+  const auto file = *files->Open("log", kCreateOrTruncate);
+  file->MarkAsOriginal();
+  const FileIdentity identity = *file->GetIdentity();
+  ASSERT_TRUE(file->Write(0, std::string(1 << 20, 'a')).ok() && file->Sync().ok());
+  file->MarkAsOriginal();
+  EXPECT_EQ(*file->GetIdentity(), identity);
+  EXPECT_EQ(*file->GetSize(), 1 << 20);
+
+  const std::string path = directory + "/log";
+  std::filesystem::copy_file(path, path + ".old");
+  std::filesystem::copy_file(path + ".old", path,
+                             std::filesystem::copy_options::overwrite_existing);
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - 1h);
+  EXPECT_NE(*file->GetIdentity(), identity);
 }
 
 TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {

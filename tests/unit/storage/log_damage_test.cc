@@ -138,18 +138,44 @@ TEST_F(LogDamageTest, OneMissingOrDamagedManifestIsRepaired) {
   ExpectEntryCount(1);
 }
 
-TEST_F(LogDamageTest, TwoMissingManifestsAreCorruption) {
+TEST_F(LogDamageTest, TwoMissingManifestsAreRestoredFromTheLog) {
+  const wal::Generation newest_generation = FillSegments();
+  const FileIdentity identity = log->GetIdentity();
+  const std::string name = wal::kManifestName;
+  ASSERT_TRUE(disk.Remove(name).ok() && disk.Remove(name + kSecondCopySuffix).ok());
+  ExpectEntryCount(70);
+  EXPECT_EQ(wal::ReadManifest(disk)->started_generation, newest_generation);
+  // Nothing shows that the log is complete, so it counts as a copy.
+  EXPECT_FALSE(recovered.has_same_files);
+  EXPECT_NE(log->GetIdentity(), identity);
+}
+
+TEST_F(LogDamageTest, TwoDamagedManifestsAreRestoredFromTheLog) {
   CommitEntries(1, 1, 1);
+  const std::string name = wal::kManifestName;
+  disk.FlipBit(name, 20);
+  ASSERT_TRUE(disk.FlipRandomBit(name + kSecondCopySuffix));
+  ExpectEntryCount(1);
+}
+
+TEST_F(LogDamageTest, TwoMissingManifestsWithoutACheckpointAreCorruption) {
+  CommitEntries(1, 1, 1);
+  ZeroBlock(1, 0);
   const std::string name = wal::kManifestName;
   ASSERT_TRUE(disk.Remove(name).ok() && disk.Remove(name + kSecondCopySuffix).ok());
   ExpectCorruption();
 }
 
-TEST_F(LogDamageTest, TwoDamagedManifestsAreCorruption) {
-  const std::string name = wal::kManifestName;
-  disk.FlipBit(name, 20);
-  ASSERT_TRUE(disk.FlipRandomBit(name + kSecondCopySuffix));
-  ExpectCorruption();
+TEST_F(LogDamageTest, BatchOfAFailedSyncIsWrittenAgainAtTheNextStart) {
+  CommitEntries(1, 1, 1);
+  disk.GetConditions().fails_syncs = true;
+  ASSERT_FALSE(WaitUntilDurable(1, log->Append(1, 2, 1, 0, std::string(400, 'x'))));
+  ASSERT_EQ(Restart().code(), ErrorCode::kIoError);
+  disk.GetConditions().fails_syncs = false;
+  ExpectEntryCount(2);
+  CommitEntries(1, 3, 3);
+  machine.LosePower();
+  ExpectEntryCount(3);
 }
 
 TEST_F(LogDamageTest, BatchesOfEarlierGenerationAreIgnored) {

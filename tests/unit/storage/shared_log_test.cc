@@ -155,6 +155,13 @@ TEST_F(SharedLogTest, CommitOnFullDiskResumesWhenSpaceReturns) {
   EXPECT_TRUE(WaitUntilDurable(1, sequence));
 }
 
+TEST(LogRecoveryTest, StartsOnAFullDiskWhileAnotherProgramWrites) {
+  LogHarness harness;
+  ASSERT_TRUE(harness.Restart().ok());
+  harness.disk.GetConditions().fills_during_reads = true;
+  EXPECT_EQ(harness.Restart().ToString(), Status().ToString());
+}
+
 TEST(LogRecoveryTest, OmitsOnlyTheDataOfCommittedEntriesOfTheGivenType) {
   LogHarness harness;
   harness.options.omitted_entry_type = 0;

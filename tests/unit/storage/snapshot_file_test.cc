@@ -77,7 +77,7 @@ TEST_F(DurableFileTest, PowerLossLeavesOldOrNewFiles) {
     disk.LosePower();
     EXPECT_THAT(*ReadSnapshot(), testing::AnyOf(old_parts, new_parts));
     EXPECT_THAT(*ReadAtomicFile(disk, "small", 1), testing::AnyOf("old", "new"));
-    ASSERT_TRUE(RemoveTemporaryFiles(disk).ok());
+    ASSERT_TRUE(RemoveTemporaryFiles(disk, [](std::string_view) { return true; }).ok());
     EXPECT_THAT(*disk.ListFiles(), ElementsAre("file", "small", "small.copy"));
   }
 }

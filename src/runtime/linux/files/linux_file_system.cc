@@ -19,6 +19,7 @@
 #include "base/path.h"
 #include "runtime/linux/files/async_file_writer.h"
 #include "runtime/linux/files/device_lease.h"
+#include "runtime/linux/files/original_mark.h"
 #include "runtime/linux/loop/background_thread.h"
 
 namespace ridgeway {
@@ -117,6 +118,8 @@ class LinuxFile final : public File {
                  fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
   }
 
+  void MarkAsOriginal() override { SetOriginalMark(descriptor_.get()); }
+
   Status Allocate(uint64_t size_bytes) override {
     errno = posix_fallocate(descriptor_.get(), 0, size_bytes);
     return CheckResult(errno, "allocate");
@@ -146,6 +149,7 @@ class LinuxFile final : public File {
       identity.birth_time_ns =
           attributes.stx_btime.tv_sec * 1'000'000'000 + attributes.stx_btime.tv_nsec;
     }
+    identity.birth_time_ns += ReadOriginalMark(descriptor_.get());
     return identity;
   }
 

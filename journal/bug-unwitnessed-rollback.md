@@ -1,0 +1,29 @@
+# A rollback whose only witness was away
+
+**Found by** the tester of the documented caveats, a model. **Partly fixed.**
+
+**Symptom.** Nodes 1 and 2 acknowledge writes. Node 1 is rolled back, and starts with node 3, so the writes are lost. When node 2 returned,
+nothing reported it, the replicas differed silently, and in 3 of 9 runs two nodes aborted at the check of the map version.
+
+**Why the loss cannot be prevented.** Take run A as above. In run B all nodes stop when the image is taken, node 2 is destroyed, and nodes 1
+and 3 start. Their disks and their messages are the same in both runs. In B they are a majority with its disks, which must resume. So they
+resume in A too. Only a counter outside the disk, or waiting for all voters, would separate the runs.
+
+**Cause of the rest.** Both histories elected a leader in the same term, so different entries had the same term and index. A follower also
+skipped the comparison of its committed entries.
+
+**Fix.** A replica that resumes without a leader and without all voters skips up to 65,535 terms at random. Appends, votes and recovery
+replies are compared with the committed entries. A contradicted follower is durably *diverged*: it keeps its data and stays out. A snapshot or a
+removal has no entry to compare, so the rolled-back node also tells the witness that it had resumed. `status`, `/health`, a metric and an
+alert report it, and `recover-shard` can continue from the witness.
+
+**Failed attempts.** On paper, freezing the witness at the notice alone deadlocks: the rolled-back node takes the witness's log as its vote
+floor, and then only the frozen replica could lead. In the first version, 1 of 800 random runs froze a healthy replica, because a witness
+delivered its evidence of a restored copy long after the recovery. The notice now needs evidence from after the last change of the epoch.
+
+**Still open.** The loss itself. No term is skipped if a paused leader of the old term resumes with the rolled-back node. If the rolled-back
+node is down, the witness gets no notice, and may accept a snapshot or its removal.
+
+**Tests.** `UnwitnessedRollbackTest`, whose last case is the expected failure, and `tests/cluster/test_old_disks.py`.
+
+**Cost.** Larger terms. After a rollback that was detected late, a witness that merely lags can be reported as diverged.

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "raft/hosting/replica_directory.h"
+
+namespace ridgeway::raft {
+
+// Sends each peer the evidence about its disk until the peer has checked it, and acts on the
+// evidence about the local disk. See RollbackDetector.
+class EvidenceExchange {
+ public:
+  EvidenceExchange(HostContext& host, ReplicaDirectory& directory)
+      : host_(host), directory_(directory) {}
+
+  // Required for each packet, before its messages.
+  void HandleDiskVersion(NodeId sender, const DiskVersion& disk_version);
+
+  // Handles the evidence in `message`, if there is any, and removes it. Returns true if nothing
+  // remains for a replica.
+  bool ConsumeEvidence(NodeId sender, const DiskVersion& disk_version, Message& message);
+
+ private:
+  void CheckEvidence(NodeId witness, std::string_view evidence);
+
+  HostContext& host_;
+  ReplicaDirectory& directory_;
+};
+
+}  // namespace ridgeway::raft

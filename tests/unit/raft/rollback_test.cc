@@ -1,0 +1,251 @@
+// Disks that return to an earlier state and keep the identity of their files.
+
+#include <gtest/gtest-spi.h>
+
+#include "raft/incarnation.h"
+#include "unit/raft/host_fixture.h"
+
+namespace ridgeway::raft {
+namespace {
+
+// The disk of node 2 is rolled back, and node 3 is the witness.
+class RollbackTest : public HostTest {
+ protected:
+  // Returns an image of node 2 after which node 3 has witnessed `command_count` commands.
+  simulation::DiskImage CopyWitnessedImage(size_t command_count) {
+    RunFor(3s);
+    simulation::DiskImage image = GetDisk(2).CopyImage();
+    for (size_t count = 0; count < command_count; ++count) {
+      EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+      RunFor(50ms);
+    }
+    RunFor(3s);
+    return image;
+  }
+
+  void CommitWithoutWitnessAndStopAll() {
+    cluster.GetMachine(3).LosePower();
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+    for (const NodeId node : {1, 2}) cluster.GetMachine(node).LosePower();
+  }
+
+  void RestartRepeatedly(NodeId node, int restart_count, Duration uptime) {
+    for (int count = 0; count < restart_count; ++count) {
+      StartNode(node);
+      RunFor(uptime);
+      cluster.GetMachine(node).LosePower();
+    }
+  }
+};
+
+TEST_F(RollbackTest, EachOfSeveralRollbacksIsDetected) {
+  for (int count = 0; count < 3; ++count) {
+    const simulation::DiskImage image = CopyWitnessedImage(20);
+    CommitWithoutWitnessAndStopAll();
+    GetDisk(2).RollBack(image);
+    StartNode(3);
+    ExpectNoProgressUntilFirstNodeReturns();
+    ASSERT_FALSE(HasFailure());
+  }
+}
+
+TEST_F(RollbackTest, WitnessSavesTheEvidenceOfOneCommand) {
+  for (const NodeId node : {2, 3}) {
+    cluster.GetMachine(node).Kill();
+    StartNode(node);
+    RunFor(3s);
+  }
+  const simulation::DiskImage image = CopyWitnessedImage(1);
+  CommitWithoutWitnessAndStopAll();
+  GetDisk(2).RollBack(image);
+  StartNode(3);
+  ExpectNoProgressUntilFirstNodeReturns();
+}
+
+TEST_F(RollbackTest, RestartsDoNotHideARollback) {
+  const simulation::DiskImage image = CopyWitnessedImage(10);
+  CommitWithoutWitnessAndStopAll();
+  GetDisk(2).RollBack(image);
+  for (const Duration uptime : {0ms, 300ms}) RestartRepeatedly(2, 60, uptime);
+  StartNode(3);
+  ExpectNoProgressUntilFirstNodeReturns();
+}
+
+TEST_F(RollbackTest, WitnessKeepsTheEvidenceUntilTheRollbackIsStored) {
+  const simulation::DiskImage image = CopyWitnessedImage(20);
+  CommitWithoutWitnessAndStopAll();
+  GetDisk(2).RollBack(image);
+  StartNode(3);
+  GetDisk(2).GetConditions().is_stalled = true;
+  cluster.GetNetwork().BlockOneWay(cluster.GetAddress(3), cluster.GetAddress(2));
+  RestartRepeatedly(2, 10, 100ms);
+  cluster.GetNetwork().Heal();
+  RestartRepeatedly(2, 10, 100ms);
+  GetDisk(2).GetConditions().is_stalled = false;
+  ExpectNoProgressUntilFirstNodeReturns();
+}
+
+TEST_F(RollbackTest, RestartsWithAnIntactDiskAreNoRollback) {
+  RunFor(3s);
+  CommitWithoutWitnessAndStopAll();
+  RestartRepeatedly(2, 1100, 5ms);
+  StartNode(3);
+  for (const Duration uptime : {0us, 300us, 1000us, 5000us}) RestartRepeatedly(2, 20, uptime);
+  StartNode(2);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
+TEST_F(RollbackTest, CompletedRecoverySpendsTheEvidence) {
+  const simulation::DiskImage image = CopyWitnessedImage(20);
+  cluster.GetMachine(2).LosePower();
+  GetDisk(2).RollBack(image);
+  StartNode(2);
+  ASSERT_TRUE(cluster.ConfirmRead(2, kGroup));
+  RunFor(20ms);
+  for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).LosePower();
+  for (const NodeId node : {2, 3}) StartNode(node);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
+// A power loss undoes the removal of the file.
+TEST_F(RollbackTest, SnapshotOfAnEarlierIncarnationIsNotLoaded) {
+  GroupHistory& history = cluster.GetHistory(kGroup);
+  const GroupHistory surviving_history = history;
+  cluster.GetMachine(3).Kill();
+  WriteUntilCompacted();
+  for (const NodeId node : {1, 2}) cluster.GetMachine(node).Kill();
+  const auto open_snapshot = [&](FileSystem::OpenMode mode) {
+    return *GetDisk(2).Open("snapshot-1", mode);
+  };
+  const std::string snapshot = *open_snapshot(FileSystem::OpenMode::kExisting)->Read(0, 1 << 20);
+  history = surviving_history;
+  StartNode(3);
+  RunFor(100ms);
+  ASSERT_TRUE(cluster.FindHost(3)->ReformGroup(kGroup, 1, "first").ok());
+  StartNode(2);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3}));
+  ASSERT_EQ(GetIncarnation(cluster.GetStatus(2, kGroup).last_term), 1);
+
+  cluster.GetMachine(2).Kill();
+  ASSERT_TRUE(open_snapshot(FileSystem::OpenMode::kCreateOrTruncate)->Write(0, snapshot).ok());
+  StartNode(2);
+  RunFor(1s);
+  EXPECT_EQ(cluster.GetStatus(2, kGroup).applied_index, cluster.GetStatus(3, kGroup).applied_index);
+}
+
+// Node 2 recovers while the last entry of the leader is in no log on disk.
+TEST_F(RollbackTest, VoteFloorExcludesEntriesThatAPowerLossDrops) {
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {1, 2}));
+  RunFor(3s);
+  const simulation::DiskImage synced_image = GetDisk(1).CopyImage();
+  GetDisk(1).GetConditions().is_stalled = true;
+  cluster.GetMachine(2).Kill();
+  ASSERT_TRUE(cluster.FindStateMachine(1, kGroup)->Propose(cluster.MakeCommand()));
+  RunFor(1s);
+  GetDisk(2).RestoreCopy(GetDisk(2).CopyImage());
+  StartNode(2);
+  RunFor(1s);
+  cluster.GetMachine(1).LosePower();
+  GetDisk(1).RollBack(synced_image);
+  GetDisk(1).GetConditions().is_stalled = false;
+  StartNode(1);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
+// Only node 1 has witnessed the commands that the rollback of node 2 loses, and nodes 2 and 3 run
+// without it. Each of the two histories starts with an election.
+class UnwitnessedRollbackTest : public HostTest {
+ protected:
+  void ForkHistory(size_t lost_command_count, size_t later_command_count) {
+    RunFor(3s);
+    for (const NodeId node : {1, 2, 3}) cluster.GetMachine(node).LosePower();
+    const simulation::DiskImage image = GetDisk(2).CopyImage();
+    const GroupHistory common_history = cluster.GetHistory(kGroup);
+    for (const NodeId node : {1, 2}) StartNode(node);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, lost_command_count));
+    RunFor(3s);
+    witness_status_ = cluster.GetStatus(1, kGroup);
+    for (const NodeId node : {1, 2}) cluster.GetMachine(node).LosePower();
+    GetDisk(2).RollBack(image);
+    cluster.GetHistory(kGroup) = common_history;
+    for (const NodeId node : {2, 3}) StartNode(node);
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, later_command_count));
+    RunFor(1s);
+  }
+
+  // The witness replays its own history, which the checker must not compare with the new one.
+  void RestartWitness() {
+    cluster.GetMachine(1).Kill();
+    ASSERT_THAT(cluster.GetHistory(kGroup).violations, testing::IsEmpty());
+    const GroupHistory history = cluster.GetHistory(kGroup);
+    Isolate(1);
+    StartNode(1);
+    RunFor(100ms);
+    cluster.GetHistory(kGroup) = history;
+    cluster.GetNetwork().Heal();
+    RunFor(3s);
+  }
+
+  void ExpectWitnessToKeepItsLog() {
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      RestartWitness();
+      EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+      EXPECT_TRUE(cluster.GetStatus(2, kGroup).has_resumed_from_old_disk);
+      const GroupStatus status = cluster.GetStatus(1, kGroup);
+      EXPECT_TRUE(status.has_diverged);
+      EXPECT_EQ(status.last_term, witness_status_.last_term);
+      EXPECT_EQ(status.last_index, witness_status_.last_index);
+      EXPECT_FALSE(cluster.ConfirmRead(1, kGroup, 1s));
+    }
+  }
+
+  GroupStatus witness_status_;
+};
+
+TEST_F(UnwitnessedRollbackTest, WitnessKeepsALongerLog) {
+  ForkHistory(50, 5);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessKeepsAShorterLog) {
+  ForkHistory(5, 50);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessKeepsACompactedLog) {
+  ForkHistory(2000, 5);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesASnapshot) {
+  ForkHistory(5, 2000);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemoval) {
+  ForkHistory(5, 5);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  RunFor(1s);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, GroupCanBeReformedFromTheWitness) {
+  ForkHistory(50, 5);
+  RestartWitness();
+  for (const NodeId node : {2, 3}) cluster.GetMachine(node).Kill();
+  cluster.GetHistory(kGroup) = {};
+  ASSERT_TRUE(cluster.FindHost(1)->ReformGroup(kGroup, 1, "first").ok());
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 2));
+  EXPECT_GT(cluster.GetStatus(1, kGroup).applied_index, witness_status_.last_index);
+}
+
+// A known issue: nodes 2 and 3 cannot tell this from a restart in which node 1 is lost for good.
+TEST_F(UnwitnessedRollbackTest, KnownIssueGroupResumesWithoutCommittedCommands) {
+  ForkHistory(50, 1);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GE(cluster.GetStatus(2, kGroup).commit_index, witness_status_.commit_index),
+      "commit_index");
+}
+
+}  // namespace
+}  // namespace ridgeway::raft

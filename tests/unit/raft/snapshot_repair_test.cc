@@ -1,0 +1,35 @@
+// The repair of a damaged snapshot in a group that has no leader.
+
+#include "unit/raft/host_fixture.h"
+
+namespace ridgeway::raft {
+namespace {
+
+class SnapshotRepairTest : public HostTest {
+ protected:
+  // Stops all nodes. Node 3 then has the shortest log, and the only intact snapshot.
+  void SetUp() override {
+    HostTest::SetUp();
+    WriteUntilCompacted();
+    cluster.GetMachine(3).Kill();
+    ASSERT_TRUE(cluster.CommitCommands(kGroup, 5));
+    for (const NodeId node : {1, 2}) {
+      cluster.GetMachine(node).Kill();
+      ASSERT_TRUE(GetDisk(node).FlipRandomBit("snapshot-"));
+    }
+  }
+};
+
+TEST_F(SnapshotRepairTest, ReplicaWithTheLongestLogFetchesASnapshotFromAFollower) {
+  for (const NodeId node : {2, 3}) StartNode(node);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+  EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
+}
+
+TEST_F(SnapshotRepairTest, OneIntactSnapshotRepairsBothOthers) {
+  for (const NodeId node : {1, 2, 3}) StartNode(node);
+  for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup));
+}
+
+}  // namespace
+}  // namespace ridgeway::raft
