@@ -23,6 +23,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node answers scrapes, so the whole cluster may be down."
+      - alert: RidgewayReplicaDiverged
+        expr: ridgeway_raft_has_diverged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may have the only copy of writes to shard {{ $labels.shard }}. Save its data directory."
       - alert: RidgewayControllerUnreachable
         expr: max(ridgeway_controller_reachable) == 0
         for: 2m

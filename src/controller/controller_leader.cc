@@ -35,6 +35,8 @@ pb::NodeReport CopyWithoutShardLoads(const pb::NodeReport& report) {
   *copy.mutable_process() = report.process();
   *copy.mutable_load() = report.load();
   *copy.mutable_groups() = report.groups();
+  if (report.has_replica_problems()) *copy.mutable_replica_problems() = report.replica_problems();
+  copy.set_map_version(report.map_version());
   copy.set_replica_count(report.replica_count());
   return copy;
 }
@@ -242,6 +244,9 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
   switch (request.kind_case()) {
     case pb::ControlRequest::kDrainNode:
       return tracker_.SetDraining(request.drain_node().node(), !request.drain_node().cancel());
+    case pb::ControlRequest::kGetNodeMembership:
+      *reply.mutable_node_membership() = tracker_.GetMembership(request.get_node_membership());
+      return {};
     case pb::ControlRequest::kRemoveNode:
       return tracker_.RemoveNode(request.remove_node().node());
     case pb::ControlRequest::kRevokeNodes:

@@ -135,6 +135,7 @@ bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& 
                                has_known_process;
   if (is_same_process) return UpdateSpace(known, report.load());
   const bool is_new = known.lifecycle() == pb::NodeRecord::JOINING;
+  if (is_new && HasRunningPredecessor(report)) return false;
   pb::NodeRecord node = known;
   if (is_new) node.set_lifecycle(pb::NodeRecord::ACTIVE);
   node.set_up(true);
@@ -162,6 +163,14 @@ bool NodeTracker::UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& l
                   load.memory_limit_bytes() >> 20, load.free_disk_bytes() >> 20));
   editor_.PutNode(std::move(node));
   return true;
+}
+
+// The address may be a mistake in the new node's configuration.
+bool NodeTracker::HasRunningPredecessor(const pb::NodeReport& report) const {
+  return absl::c_any_of(editor_.map().nodes(), [&](const auto& item) {
+    const auto& [id, node] = item;
+    return id < report.node() && node.up() && node.address() == report.address();
+  });
 }
 
 // This waits for the successor's first report, which proves that it has stored its identity. A join
@@ -215,6 +224,17 @@ std::vector<NodeId> NodeTracker::DetectUnresponsiveNodes() {
     }
   }
   return unresponsive_nodes;
+}
+
+pb::NodeMembership NodeTracker::GetMembership(NodeId node) const {
+  pb::NodeMembership membership;
+  const Result<pb::NodeRecord> record = GetMember(node);
+  membership.set_is_member(record.ok());
+  membership.set_is_draining(record.ok() && record->lifecycle() == pb::NodeRecord::DRAINING);
+  membership.set_replica_count(absl::c_count_if(editor_.map().groups(), [node](const auto& group) {
+    return absl::c_linear_search(GetReplicaNodes(group.second), node);
+  }));
+  return membership;
 }
 
 Status NodeTracker::SetDraining(NodeId node, bool draining) {

@@ -40,6 +40,7 @@ class NodeTracker {
   // See pb::NodeRecord::is_removal_pending. Call it about once a report interval.
   void CompletePendingRemovals();
 
+  pb::NodeMembership GetMembership(NodeId node) const;
   Status SetDraining(NodeId node, bool draining);
   Status RemoveNode(NodeId node);
   Status RevokeNodes(const pb::RevokeNodesRequest& request);
@@ -55,6 +56,7 @@ class NodeTracker {
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);
   bool UpdateGroup(const pb::GroupReport& report);
+  bool HasRunningPredecessor(const pb::NodeReport& report) const;
   void RetirePredecessors(const pb::NodeRecord& successor);
   void RetireNode(pb::NodeRecord node, std::string reason);
   void MarkDown(pb::NodeRecord node, std::string reason);

@@ -45,6 +45,28 @@ size_t GetDesiredVoterCount(const PlacementModel& model, const PlacementInput& i
   return has_extra_voters ? kLargeControllerVoterCount : input.replica_count;
 }
 
+// Returns the best substitute for `removed` among the present voters outside the target, or
+// kNoNode. The leader deletes the replicas of those voters, so the target must not shrink while any
+// is left.
+NodeId FindLeavingVoter(const PlacementModel& model, const Group& group, NodeId removed) {
+  NodeId best = kNoNode;
+  std::pair<bool, size_t> best_rank;
+  for (const NodeId voter : group.voters) {
+    const Node& node = model.GetNode(voter);
+    if (node.condition == NodeCondition::kRemoved ||
+        absl::c_linear_search(group.target_voters, voter)) {
+      continue;
+    }
+    const std::pair rank(node.condition == NodeCondition::kFailed,
+                         model.CountDomainConflicts(group, node, removed));
+    if (best == kNoNode || rank < best_rank) {
+      best = voter;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
 // Replaces one voter of `group` that has to leave. Returns false if there is none.
 bool EvacuateVoter(PlacementModel& model, Group& group) {
   for (const NodeId voter : std::vector(group.target_voters)) {
@@ -60,7 +82,8 @@ bool EvacuateVoter(PlacementModel& model, Group& group) {
       return true;
     }
     if (source.condition == NodeCondition::kRemoved && group.target_voters.size() > 1) {
-      model.MoveReplica(group, voter, kNoNode, reason + ", and no node can replace it");
+      model.MoveReplica(group, voter, FindLeavingVoter(model, group, voter),
+                        reason + ", and no node can replace it");
       return true;
     }
   }

@@ -129,13 +129,28 @@ uint32_t CountAllReplicas(const pb::StatusReply& status, NodeId node) {
   return std::ranges::count_if(status.shards(), has_node) + has_node(status.controller());
 }
 
+Result<pb::NodeMembership> FetchMembership(Session& session, NodeId node) {
+  pb::ControlRequest request;
+  request.set_get_node_membership(node);
+  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+  return reply.node_membership();
+}
+
 Status WaitUntilDrained(Session& session, NodeId node_id) {
   const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kDrainTimeout);
   uint32_t reported_count = 0;
   std::set<std::string> reported_warnings;
   while (std::chrono::steady_clock::now() < deadline) {
     RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
-    const uint32_t replica_count = CountAllReplicas(status, node_id);
+    RIDGEWAY_ASSIGN_OR_RETURN(membership, FetchMembership(session, node_id));
+    if (membership.is_member() && !membership.is_draining()) {
+      return Status(ErrorCode::kUnavailable,
+                    fmt::format("the drain of node {} was cancelled", node_id));
+    }
+    // The status may be that of a cut-off node, but it may also have newer reports of the leaders.
+    const uint32_t replica_count =
+        std::max(membership.replica_count(),
+                 status.controller_available() ? CountAllReplicas(status, node_id) : 0);
     if (replica_count == 0) return Status();
     if (std::exchange(reported_count, replica_count) != replica_count) {
       PrintMessage(fmt::format("node {} has {} replicas left", node_id, reported_count));
@@ -153,9 +168,9 @@ Status WaitUntilDrained(Session& session, NodeId node_id) {
 
 // Runs before the first change, so that a command with one wrong id changes nothing.
 Status CheckNodesExist(Session& session, const std::vector<NodeId>& nodes) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
   for (const NodeId node : nodes) {
-    if (std::ranges::count(status.nodes(), node, &pb::NodeStatus::id) > 0) continue;
+    RIDGEWAY_ASSIGN_OR_RETURN(membership, FetchMembership(session, node));
+    if (membership.is_member()) continue;
     return Status(ErrorCode::kNotFound,
                   fmt::format("the cluster has no node {}: it never joined, or was removed", node));
   }

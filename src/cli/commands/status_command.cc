@@ -3,8 +3,10 @@
 #include <ctime>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/check.h"
+#include "base/ids.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/wait.h"
@@ -69,7 +71,8 @@ Json ConvertGroup(const pb::GroupStatus& group) {
   return {{"id", group.id()},
           {"leader", group.leader() == 0 ? Json() : Json(group.leader())},
           {"replicas", group.replicas()},
-          {"learners", group.learners()}};
+          {"learners", group.learners()},
+          {"lagging_replicas", group.lagging_replicas()}};
 }
 
 Json ConvertShard(const pb::GroupStatus& shard) {
@@ -198,6 +201,15 @@ Status AddCredentialsWarning(Session& session, pb::StatusReply& status) {
   return Status();
 }
 
+std::set<NodeId> FindLaggingNodes(const pb::StatusReply& status) {
+  const auto& controller_nodes = status.controller().lagging_replicas();
+  std::set<NodeId> nodes(controller_nodes.begin(), controller_nodes.end());
+  for (const pb::GroupStatus& shard : status.shards()) {
+    nodes.insert(shard.lagging_replicas().begin(), shard.lagging_replicas().end());
+  }
+  return nodes;
+}
+
 std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
   constexpr size_t kMaxListedNodeCount = 10;
   if (!status.ok()) return status.status().message();
@@ -215,8 +227,12 @@ std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
     causes.emplace_back("start each, or pass it to `ridgeway admin remove` if it will not return");
   } else {
     for (const std::string& warning : status->warnings()) causes.push_back(QuoteIfNeeded(warning));
-    if (status->serving())
+    if (const std::set<NodeId> nodes = FindLaggingNodes(*status); !nodes.empty()) {
+      causes.push_back(
+          fmt::format("replicas on these nodes have not caught up: {}", fmt::join(nodes, ", ")));
+    } else if (status->serving()) {
       causes.emplace_back("replicas or leaders are not yet on their final nodes");
+    }
   }
   return fmt::to_string(fmt::join(causes, "; "));
 }

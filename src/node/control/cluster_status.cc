@@ -1,5 +1,6 @@
 #include "node/control/cluster_status.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -63,7 +64,8 @@ class StatusBuilder {
     status_.set_serving(map_.GetRouteVersion(kFirstShard) > 0 && leaderless_shards_.empty() &&
                         offline_shards_.empty());
     status_.set_settled(status_.serving() && status_.controller_available() && !is_moving_ &&
-                        down_nodes_.empty() && map_.GetShardCount() >= active_node_count_ &&
+                        !has_lagging_replica_ && HasControllerMap() && down_nodes_.empty() &&
+                        map_.GetShardCount() >= active_node_count_ &&
                         min_voter_count_ >=
                             std::min<size_t>(map_.settings().replica_count(), active_node_count_));
     AddWarnings();
@@ -102,6 +104,7 @@ class StatusBuilder {
       is_moving_ |= node->lifecycle() != pb::NodeRecord::ACTIVE;
     }
     FindColocatedContainers(group);
+    if (has_leader) FindLaggingReplicas(*report->second, group);
     if (!is_shard) return;
     is_moving_ |= group.leader() != GetDesiredLeader(record);
     if (!has_leader) return leaderless_shards_.push_back(record.id());
@@ -109,6 +112,23 @@ class StatusBuilder {
     *group.mutable_summary() = report->second->summary();
     if (group.summary().is_offline()) offline_shards_.push_back(record.id());
     AddCounters(group.summary().counters(), *status_.mutable_counters());
+  }
+
+  void FindLaggingReplicas(const pb::GroupReport& leader_report, pb::GroupStatus& group) {
+    for (const NodeId id : group.replicas()) {
+      const pb::NodeReport* report = FindReport(node_reports_, id);
+      if (report != nullptr &&
+          (absl::c_linear_search(leader_report.lagging_voters(), id) ||
+           absl::c_linear_search(report->replica_problems().unready_groups(), group.id()))) {
+        group.add_lagging_replicas(id);
+        has_lagging_replica_ = true;
+      }
+    }
+  }
+
+  bool HasControllerMap() const {
+    const pb::NodeReport* report = FindReport(node_reports_, status_.controller().leader());
+    return report != nullptr && map_.version() >= report->map_version();
   }
 
   // Nodes with one host name and different failure domains were configured so on purpose, as in a
@@ -175,6 +195,7 @@ class StatusBuilder {
         "nodes in containers that share a machine with another replica of their group "
         "(set failure_domain to the machine's name)",
         {colocated_nodes_.begin(), colocated_nodes_.end()});
+    AddRollbackWarnings();
     AddListWarning("shards without a leader", leaderless_shards_);
     AddListWarning("shards that are offline until `ridgeway admin recover-shard` completes",
                    offline_shards_);
@@ -196,6 +217,21 @@ class StatusBuilder {
     AddAwaitedDomainWarnings();
     AddOverloadWarnings();
     AddGarbageWarnings();
+  }
+
+  void AddRollbackWarnings() {
+    std::vector<NodeId> resumed_nodes;
+    for (const auto& [id, report] : node_reports_) {
+      const pb::ReplicaProblems& problems = report->replica_problems();
+      if (!problems.groups_resumed_from_old_disk().empty()) resumed_nodes.push_back(id);
+      AddListWarning(fmt::format("node {} has diverged replicas, which may have the only copy of "
+                                 "acknowledged writes; save its data directory. They serve "
+                                 "nothing, and belong to these shards (0 is the controller)",
+                                 id),
+                     {problems.diverged_groups().begin(), problems.diverged_groups().end()});
+    }
+    AddListWarning("nodes that served from a rolled-back disk, so acknowledged writes may be lost",
+                   resumed_nodes);
   }
 
   void AddGarbageWarnings() {
@@ -279,6 +315,7 @@ class StatusBuilder {
   size_t active_node_count_ = 0;
   size_t min_voter_count_ = SIZE_MAX;
   bool is_moving_ = false;
+  bool has_lagging_replica_ = false;
   bool has_shared_domain_ = false;
   pb::StatusReply status_;
 };

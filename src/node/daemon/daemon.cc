@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/host_resources.h"
+#include "node/daemon/address_check.h"
 #include "node/daemon/handshake_sleep_policy.h"
 #include "node/daemon/metrics_text.h"
 #include "node/daemon/snapshot_sleep_policy.h"
@@ -195,6 +196,10 @@ class Daemon {
       return AddKeyName("advertise_address",
                         Status(ErrorCode::kInvalidArgument,
                                "a specific address is required when listening on a wildcard"));
+    }
+    if (options.advertised_address && *options.advertised_address != options.listen_address) {
+      const Status status = CheckAddressIsUnused(*options.advertised_address, credentials_);
+      if (!status.ok()) return AddKeyName("advertise_address", status);
     }
     return TakeValue("listen_address", NodeEndpoint::Open(*loop_, options), endpoint_);
   }

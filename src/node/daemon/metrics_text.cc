@@ -130,6 +130,8 @@ void AddRaftMetrics(const raft::GroupStatus& raft, MetricList& list) {
   list.Add("raft_is_leader", raft.role == raft::Role::kLeader, "1 if this replica leads.");
   list.Add("raft_has_leader", raft.leader != kNoNode, "1 if this replica knows a leader.");
   list.Add("raft_is_recovering", raft.is_recovering, "1 while this replica may not vote.");
+  list.Add("raft_has_diverged", raft.has_diverged,
+           "1 if this replica keeps writes that its group may have lost.");
   list.Add("raft_term", raft.term, "The current term.");
   list.Add("raft_commit_index", raft.commit_index, "The highest committed log index.");
   list.Add("raft_applied_index", raft.applied_index, "The highest applied log index.");

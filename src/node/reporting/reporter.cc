@@ -38,10 +38,26 @@ std::string SerializeStableContent(pb::NodeReport report) {
   report.mutable_load()->clear_resident_bytes();
   report.mutable_load()->clear_clock_skew_ms();
   report.mutable_load()->clear_free_disk_bytes();
+  report.clear_map_version();
   for (pb::GroupReport& group : *report.mutable_groups()) {
     group.mutable_observation()->clear_applied_index();
   }
   return report.SerializeAsString();
+}
+
+void AddReplicaProblems(const raft::GroupStatus& status, pb::NodeReport& report) {
+  if (status.is_recovering || status.is_behind_in_apply) {
+    report.mutable_replica_problems()->add_unready_groups(status.group);
+  }
+  if (status.has_diverged) report.mutable_replica_problems()->add_diverged_groups(status.group);
+  if (status.has_resumed_from_old_disk) {
+    report.mutable_replica_problems()->add_groups_resumed_from_old_disk(status.group);
+  }
+  for (pb::GroupReport& group : *report.mutable_groups()) {
+    if (group.group() != status.group) continue;
+    group.mutable_lagging_voters()->Assign(status.lagging_voters.begin(),
+                                           status.lagging_voters.end());
+  }
 }
 
 pb::RouteDelta CreateRouteDelta(const ClusterMap& map, const Replica& replica) {
@@ -108,6 +124,10 @@ pb::NodeReport Reporter::CreateReport() const {
     observation.mutable_learners()->Assign(membership.learners.begin(), membership.learners.end());
     if (member->replica != nullptr) *group_report.mutable_summary() = member->replica->GetSummary();
   }
+  for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {
+    AddReplicaProblems(status, report);
+  }
+  report.set_map_version(dependencies_.map.version());
   return report;
 }
 

@@ -89,6 +89,19 @@ TEST_F(NodeTrackerTest, DelayedMessagesOfADeadProcessDoNotRetireItsSuccessor) {
   EXPECT_EQ(GetCondition(predecessor), NodeCondition::kRemoved);
 }
 
+TEST_F(NodeTrackerTest, NewNodeReplacesThePredecessorAtItsAddressOnlyOnceThatIsDown) {
+  const NodeId predecessor = Join(7);
+  Report(predecessor);
+  const NodeId successor = Join(8);
+  Report(successor);
+  EXPECT_EQ(GetCondition(predecessor), NodeCondition::kAvailable);
+  EXPECT_FALSE(tracker_.GetMembership(successor).is_member());
+  RunFor(2s);
+  Report(successor);
+  EXPECT_EQ(GetCondition(predecessor), NodeCondition::kRemoved);
+  EXPECT_EQ(GetCondition(successor), NodeCondition::kAvailable);
+}
+
 TEST_F(NodeTrackerTest, SilentNodeIsSuspectAndThenFailed) {
   Report(1);
   RunFor(750ms);

@@ -107,6 +107,23 @@ TEST_F(PlacementTest, WaitsForTheInitialNodes) {
   EXPECT_THAT(input_.groups, SizeIs(6));
 }
 
+TEST_F(PlacementTest, DrainingVotersStayIfTheirReplacementsAreRemoved) {
+  AddNodes(3);
+  RunUntilQuiet();
+  AddNodes(2);
+  for (const NodeId node : {2, 3}) GetNode(node).condition = NodeCondition::kDraining;
+  for (const NodeId node : {4, 5}) GetNode(node).condition = NodeCondition::kRemoved;
+  for (PlacementGroup& group : input_.groups) group.target_voters = {1, 4, 5};
+  for (int round = 0; round < 5; ++round) {
+    for (const PlacementAction& action : PlanPlacement(input_)) {
+      input_.groups.at(action.group).target_voters = action.voters;
+    }
+  }
+  for (const PlacementGroup& group : input_.groups) {
+    EXPECT_THAT(group.target_voters, testing::ElementsAre(1, 2, 3));
+  }
+}
+
 TEST_F(PlacementTest, ShardsOfALeaderShareAFollowerAsTheNamespaceGrows) {
   const PlacementInput empty_input = input_;
   size_t leader_count = 0;
