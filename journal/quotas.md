@@ -37,7 +37,7 @@ A sum with an estimate or a wrong checksum changes the decision only after 700 m
 below its limit.
 
 A restriction is logged, so it survives failovers and migrations. It expires after 15 s without a poll: a lost shard should not block the writes of
-healthy ones for good.
+healthy ones for good. (That was a bug; see [bug-quota-stale-restrictions.md](bug-quota-stale-restrictions.md).)
 
 ## Measurements
 

@@ -10,11 +10,6 @@
 namespace ridgeway {
 namespace {
 
-bool RefusesGrowth(const pb::QuotaRestriction& restriction, const Usage& growth) {
-  return (restriction.refuses_entries() && growth.entry_count > 0) ||
-         (restriction.refuses_bytes() && growth.size_bytes > 0);
-}
-
 pb::QuotaRestriction ComputeOwnRestriction(const pb::QuotaState& state) {
   return ComputeRestriction(state.limits(), Usage::FromProto(state.usage()));
 }
@@ -116,32 +111,45 @@ void SetRestriction(pb::QuotaState& state, std::string_view path,
   added.set_path_bytes(path.size());
 }
 
-bool ExceedsQuota(const Partition& partition, const Usage& growth, std::string_view source_path) {
-  if (!partition.quota) return false;
+bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
+                     const pb::QuotaRestriction& restriction) {
+  bool is_equal = true;
+  partitions.VisitBelow(path, [&](const Partition& partition) {
+    is_equal &=
+        partition.quota && HaveSameEffect(GetRestriction(*partition.quota, path), restriction);
+  });
+  return is_equal;
+}
+
+ErrorCode CheckQuota(const Partition& partition, const Usage& growth,
+                     std::string_view source_path) {
+  if (!partition.quota) return ErrorCode::kOk;
   const std::string_view prefix = partition.prefix;
   const auto refuses = [&](const pb::QuotaRestriction& restriction, std::string_view path) {
     return RefusesGrowth(restriction, growth) && !HasPathPrefix(source_path, path);
   };
   if (partition.quota->has_limits() && refuses(ComputeOwnRestriction(*partition.quota), prefix)) {
     RIDGEWAY_COVER("quota.refused_by_own_usage");
-    return true;
+    return ErrorCode::kQuotaExceeded;
   }
+  ErrorCode error = ErrorCode::kOk;
   for (const pb::QuotaRestriction& restriction : partition.quota->restrictions()) {
     const bool is_obsolete =
         restriction.path_bytes() == prefix.size() && HoldsWholeSubtree(partition);
     if (!is_obsolete && refuses(restriction, prefix.substr(0, restriction.path_bytes()))) {
       RIDGEWAY_COVER("quota.refused_by_restriction");
-      return true;
+      if (!restriction.is_unconfirmed()) return ErrorCode::kQuotaExceeded;
+      error = ErrorCode::kUnavailable;
     }
   }
-  return false;
+  return error;
 }
 
-bool RenameExceedsQuota(std::string_view source_path, const Entry& moved,
-                        const EntrySlot& destination) {
-  const Usage growth =
-      moved.is_directory() ? Usage{1, 1} : Usage::FromEntry(moved) - GetUsage(destination);
-  return ExceedsQuota(*destination.parent.partition, growth, source_path);
+ErrorCode CheckRenameQuota(std::string_view source_path, const Entry& moved,
+                           const EntrySlot& destination, bool is_before_version_5) {
+  if (IsTrashPath(source_path) && !is_before_version_5) source_path = {};
+  return CheckQuota(*destination.parent.partition, GetRenameGrowth(moved, destination),
+                    source_path);
 }
 
 uint64_t ComputeTilingChecksum(const Partition& partition) {

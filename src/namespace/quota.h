@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/path.h"
 #include "namespace/namespace.h"
 #include "protocol/quota_messages.h"
 
@@ -47,13 +48,19 @@ void RenameRestrictions(Partition& partition, std::string_view old_prefix,
 
 pb::QuotaRestriction ComputeRestriction(const pb::QuotaLimits& limits, const Usage& usage);
 
+inline bool RefusesGrowth(const pb::QuotaRestriction& restriction, const Usage& growth) {
+  return (restriction.refuses_entries() && growth.entry_count > 0) ||
+         (restriction.refuses_bytes() && growth.size_bytes > 0);
+}
+
 inline bool IsRestrictive(const pb::QuotaRestriction& restriction) {
   return restriction.refuses_entries() || restriction.refuses_bytes();
 }
 
 inline bool HaveSameEffect(const pb::QuotaRestriction& left, const pb::QuotaRestriction& right) {
   return left.refuses_entries() == right.refuses_entries() &&
-         left.refuses_bytes() == right.refuses_bytes();
+         left.refuses_bytes() == right.refuses_bytes() &&
+         left.is_unconfirmed() == right.is_unconfirmed();
 }
 
 // These two concern the quota of `path`, which is the partition's prefix or an ancestor of it.
@@ -66,14 +73,28 @@ inline bool HoldsWholeSubtree(const Partition& partition) {
   return partition.range.IsFull() && partition.boundaries.empty();
 }
 
-// Returns true if a quota refuses `growth` in `partition`. For a rename, the quotas above
-// `source_path` do not apply.
-bool ExceedsQuota(const Partition& partition, const Usage& growth,
-                  std::string_view source_path = {});
+// Returns true if each partition at or below `path` has `restriction` for the quota of `path`.
+bool HaveRestriction(const PartitionTable& partitions, std::string_view path,
+                     const pb::QuotaRestriction& restriction);
+
+// The trash is outside every quota, although its paths start with "/".
+inline bool IsWithinQuota(std::string_view path, std::string_view quota_path) {
+  return HasPathPrefix(path, quota_path) && !IsTrashPath(path);
+}
+
+// Returns the error with which a quota refuses `growth` in `partition`, or kOk. For a rename, the
+// quotas above `source_path` do not apply.
+ErrorCode CheckQuota(const Partition& partition, const Usage& growth,
+                     std::string_view source_path = {});
 
 // The size of a directory's contents is unknown, so only a quota that is full refuses it.
-bool RenameExceedsQuota(std::string_view source_path, const Entry& moved,
-                        const EntrySlot& destination);
+inline Usage GetRenameGrowth(const Entry& moved, const EntrySlot& destination) {
+  return moved.is_directory() ? Usage{1, 1} : Usage::FromEntry(moved) - GetUsage(destination);
+}
+
+// Before feature version 5, a restore from the trash counted as a rename within "/".
+ErrorCode CheckRenameQuota(std::string_view source_path, const Entry& moved,
+                           const EntrySlot& destination, bool is_before_version_5);
 
 // The checksums of partitions add up to that of their topmost directory only if they hold each of
 // the subtree's keys once. Each adds its share of its directory, and subtracts its boundaries.

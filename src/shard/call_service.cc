@@ -186,6 +186,15 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
   if (!name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), path)).owned()) {
     return respond(MakeRedirect(name_space, *request));
   }
+  if (const Duration delay = quotas_.reporter().GetTransferDelay(command.prepare().destination());
+      delay > 0ns) {
+    context_.loop.StartTimer(
+        delay, guard_.Wrap([this, needs_admission, request = std::move(request),
+                            respond = std::move(respond)]() mutable {
+          RouteCommand(std::move(request), needs_admission, std::move(respond));
+        }));
+    return;
+  }
   if (needs_admission) {
     const size_t bytes = request->ByteSizeLong();
     auto resume = [this, request = std::move(request),
@@ -206,6 +215,7 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
         FindAwaitedHandover(context_.state, request->command().prepare())) {
       return RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
     }
+    quotas_.reporter().RecordTransfer(request->command().prepare().destination());
     respond(reply);
   };
   commands_.Run(command, std::move(on_applied));

@@ -14,7 +14,9 @@ WriteOutcome WriteExecutor::Create(const Request& request, const WriteEnvironmen
   Partition& partition = *source_.parent.partition;
   const uint64_t size = is_mkdir ? 0 : request.size.value_or(0);
   const Usage growth = Usage{1, size} - GetUsage(source_);
-  if (ExceedsQuota(partition, growth)) return Finish(ErrorCode::kQuotaExceeded);
+  if (const ErrorCode error = CheckQuota(partition, growth); error != ErrorCode::kOk) {
+    return Finish(error);
+  }
   if (environment.space_exhausted) return Finish(ErrorCode::kNoSpace);
 
   AddUsage(partition, growth);

@@ -45,9 +45,9 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     const Partition* from = source_.parent.partition;
     const Partition* to = destination_.parent.partition;
     if (to->outgoing.held) return {.kind = WriteOutcome::Kind::kHeld, .partition = to};
-    if (RenameExceedsQuota(request.path, source_.entry.attributes, destination_)) {
-      return Finish(ErrorCode::kQuotaExceeded);
-    }
+    const ErrorCode quota_error = CheckRenameQuota(request.path, source_.entry.attributes,
+                                                   destination_, environment.is_before_version_5);
+    if (quota_error != ErrorCode::kOk) return Finish(quota_error);
     // An export forwards only effects, which do not show that children changed their partition.
     const bool children_can_follow =
         !has_local_children ||

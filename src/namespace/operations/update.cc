@@ -10,7 +10,11 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
   Entry& attributes = source_.entry.attributes;
   Partition& partition = *source_.parent.partition;
   const Usage growth = Usage{1, request.size.value_or(attributes.size)} - GetUsage(source_);
-  if (ExceedsQuota(partition, growth)) return Finish(ErrorCode::kQuotaExceeded);
+  // Nothing updates the restrictions of a partition in the trash.
+  if (const ErrorCode error = CheckQuota(partition, growth);
+      error != ErrorCode::kOk && (environment.is_before_version_5 || !IsTrashPath(request.path))) {
+    return Finish(error);
+  }
   EntryStore& store = name_space_.store();
   if (environment.space_exhausted) {
     // A released location keeps its space in the garbage queue.

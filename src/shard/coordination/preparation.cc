@@ -1,6 +1,7 @@
 #include "shard/coordination/preparation.h"
 
 #include "namespace/moved_entries.h"
+#include "namespace/quota.h"
 
 namespace ridgeway {
 
@@ -22,6 +23,16 @@ void DescribeRename(const Namespace& name_space, const Request& request, const E
 void DescribeSource(const Namespace& name_space, const EntrySlot& source,
                     pb::DestinationIntent& intent) {
   if (source.exists) intent.set_entries(PackMovedEntries(name_space, source));
+  Usage usage = GetUsage(source);
+  if (source.is_directory()) {
+    // Contents of unknown size may fill any quota.
+    constexpr Usage kUnknownUsage{int64_t{1} << 40, UINT64_MAX};
+    usage += source.is_delegated() ? kUnknownUsage
+                                   : CountUsage(name_space.tree(), {source.entry.children_key},
+                                                kMaxInlineCountedEntries)
+                                         .value_or(kUnknownUsage);
+  }
+  usage.CopyTo(*intent.mutable_usage());
   if (source.is_directory()) intent.set_version_clock(name_space.version_clock());
 }
 

@@ -9,6 +9,14 @@ namespace {
 constexpr Duration kMinSearchInterval = 100ms;
 constexpr Duration kMaxSearchInterval = 8s;
 
+pb::QuotaRestriction IntersectRestrictions(const pb::QuotaRestriction& left,
+                                           const pb::QuotaRestriction& right) {
+  pb::QuotaRestriction restriction;
+  restriction.set_refuses_entries(left.refuses_entries() && right.refuses_entries());
+  restriction.set_refuses_bytes(left.refuses_bytes() && right.refuses_bytes());
+  return restriction;
+}
+
 }  // namespace
 
 QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaLimits limits,
@@ -16,15 +24,35 @@ QuotaAggregator::QuotaAggregator(EntryId directory_id, ShardId shard, pb::QuotaL
     : directory_id_(directory_id),
       shard_(shard),
       limits_(std::move(limits)),
-      restriction_(std::move(restriction)) {}
+      restriction_(HasLimit(limits_) ? std::move(restriction) : pb::QuotaRestriction()) {
+  restriction_.clear_is_unconfirmed();
+}
+
+QuotaAggregator::ShardUsageList QuotaAggregator::SaveUsages() const {
+  ShardUsageList usages;
+  for (const auto& [shard, member] : members_) {
+    if (member.reply.partition_count() == 0) continue;
+    pb::ShardUsage& usage = *usages.Add();
+    usage.set_shard(shard);
+    usage.mutable_reply()->set_partition_count(member.reply.partition_count());
+    usage.mutable_reply()->set_tiling_checksum(member.reply.tiling_checksum());
+    *usage.mutable_reply()->mutable_usage() = member.reply.usage();
+  }
+  return usages;
+}
+
+void QuotaAggregator::RestoreUsages(const ShardUsageList& usages) {
+  for (const pb::ShardUsage& usage : usages) {
+    members_[usage.shard()].reply = usage.reply();
+    usage_ += Usage::FromProto(usage.reply().usage());
+  }
+  latest_usage_ = usage_;
+}
 
 // An operator must be able to end a restriction while a shard is down.
 void QuotaAggregator::SetLimits(const pb::QuotaLimits& limits) {
   limits_ = limits;
-  pb::QuotaRestriction remaining = ComputeRestriction(limits_, usage_);
-  remaining.set_refuses_entries(remaining.refuses_entries() && restriction_.refuses_entries());
-  remaining.set_refuses_bytes(remaining.refuses_bytes() && restriction_.refuses_bytes());
-  ReplaceRestriction(remaining);
+  ReplaceRestriction(IntersectRestrictions(ComputeRestriction(limits_, usage_), restriction_));
 }
 
 std::vector<ShardId> QuotaAggregator::StartRound(ShardId shard_count, TimePoint now) {
@@ -52,49 +80,74 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
   const uint64_t round = std::exchange(member.pending_round, 0);
   --pending_poll_count_;
   if (reply == nullptr) return;
-  member = {*reply, round};
+  member = {.reply = *reply,
+            .replied_round = round,
+            .has_transfers = reply->transfer_version() != member.reply.transfer_version()};
   if (reply->partition_count() == 0) members_.erase(shard);
 }
 
 bool QuotaAggregator::SumReplies(TimePoint now) {
   const uint64_t previous_checksum =
       std::exchange(missing_checksum_, ComputeTilingChecksum(directory_id_));
-  usage_ = {};
-  is_exact_ = true;
-  oldest_replied_round_ = round_;
+  latest_usage_ = transferred_usage_ = {};
+  has_transfers_ = false;
+  bool is_complete = true;
   for (const auto& [shard, member] : members_) {
-    if (member.replied_round == 0) continue;
-    usage_ += Usage::FromProto(member.reply.usage());
-    is_exact_ &= member.reply.is_exact();
+    if (member.reply.partition_count() == 0) continue;
+    latest_usage_ += Usage::FromProto(member.reply.usage());
+    transferred_usage_ += Usage::FromProto(member.reply.transferred_usage());
+    is_complete &= member.reply.is_exact() && member.replied_round == round_;
+    has_transfers_ |= member.has_transfers && member.replied_round == round_;
     missing_checksum_ -= member.reply.tiling_checksum();
-    oldest_replied_round_ = std::min(oldest_replied_round_, member.replied_round);
   }
-  is_exact_ &= missing_checksum_ == 0;
+  VerifySum(is_complete && !has_transfers_ && missing_checksum_ == 0);
   const bool has_new_gap = missing_checksum_ != 0 && missing_checksum_ != previous_checksum;
   if (has_new_gap) search_interval_ = kMinSearchInterval;
   // One more round tells whether a partition only moved between two replies.
   if (previous_checksum == 0) first_search_round_ = round_ + 2;
   if (missing_checksum_ == 0) {
     std::erase_if(members_, [](const auto& member) {
-      return member.second.replied_round == 0 && member.second.pending_round == 0;
+      return member.second.reply.partition_count() == 0 && member.second.pending_round == 0;
     });
   }
   return UpdateRestriction(now) || (missing_checksum_ != 0 && round_ < first_search_round_);
 }
 
+void QuotaAggregator::VerifySum(bool is_consistent) {
+  if (is_consistent && unverified_sum_ && unverified_sum_->round == round_) return;
+  const RoundSum latest{latest_usage_, round_};
+  is_exact_ = is_consistent && unverified_sum_.has_value();
+  const RoundSum verified = is_exact_ ? unverified_sum_.value_or(latest) : latest;
+  usage_ = verified.usage;
+  exact_round_ = usage_ == latest_usage_ ? round_ : verified.round;
+  unverified_sum_ = is_consistent ? std::optional(latest) : std::nullopt;
+}
+
+// Returns true if the next round should start at once.
 bool QuotaAggregator::UpdateRestriction(TimePoint now) {
-  pb::QuotaRestriction restriction = ComputeRestriction(limits_, usage_);
-  if (missing_checksum_ != 0) {
-    restriction.set_refuses_entries(restriction.refuses_entries() ||
-                                    restriction_.refuses_entries());
-    restriction.set_refuses_bytes(restriction.refuses_bytes() || restriction_.refuses_bytes());
+  // A transfer that no reply shows yet can only have lowered the latest sum.
+  pb::QuotaRestriction restriction = ComputeRestriction(limits_, latest_usage_);
+  const bool may_be_incomplete = missing_checksum_ != 0 || (unverified_sum_ && !is_exact_);
+  const pb::QuotaRestriction upper_bound =
+      may_be_incomplete ? restriction_ : ComputeRestriction(limits_, usage_ + transferred_usage_);
+  restriction.MergeFrom(IntersectRestrictions(upper_bound, restriction_));
+  const auto changes_restriction = [this](const Usage& usage) {
+    return !HaveSameEffect(ComputeRestriction(limits_, usage), restriction_);
+  };
+  if (is_exact_) {
+    doubt_end_time_ = {};
+  } else if ((has_transfers_ || unverified_sum_) &&
+             (changes_restriction(latest_usage_) ||
+              changes_restriction(latest_usage_ + transferred_usage_))) {
+    doubt_end_time_ = now + kConfirmationDelay;
   }
-  if (!is_exact_ && !HaveSameEffect(restriction, restriction_)) {
+  needs_exact_sum_ = now < doubt_end_time_;
+  if (!unverified_sum_ && !HaveSameEffect(restriction, restriction_)) {
     if (!unconfirmed_since_) unconfirmed_since_ = now;
-    if (now - *unconfirmed_since_ < kConfirmationDelay) return false;
+    if (now - *unconfirmed_since_ < kConfirmationDelay) return needs_exact_sum_;
     RIDGEWAY_COVER("quota.decides_by_estimate");
   }
-  return ReplaceRestriction(restriction);
+  return ReplaceRestriction(restriction) || needs_exact_sum_;
 }
 
 // Returns true after a change.
@@ -107,7 +160,7 @@ bool QuotaAggregator::ReplaceRestriction(const pb::QuotaRestriction& restriction
 }
 
 bool QuotaAggregator::IsSettledSince(uint64_t first_round) const {
-  return is_exact_ && oldest_replied_round_ >= std::max(first_round, restriction_round_);
+  return is_exact_ && exact_round_ >= std::max(first_round, restriction_round_);
 }
 
 }  // namespace ridgeway

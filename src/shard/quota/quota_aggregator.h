@@ -12,6 +12,9 @@ namespace ridgeway {
 
 // Sums the usage of one quota from the last replies of its shards, and decides its restriction and
 // the shards to poll. Does no I/O.
+//
+// The sum of a round is exact only if no transfer (see UsageReporter) was in progress from the
+// round before it to the round after it.
 class QuotaAggregator {
  public:
   // An estimate, or a sum that lacks or repeats a partition, must persist for this long before it
@@ -28,6 +31,16 @@ class QuotaAggregator {
   const pb::QuotaRestriction& restriction() const { return restriction_; }
   uint64_t round() const { return round_; }
   size_t pending_poll_count() const { return pending_poll_count_; }
+
+  // The last replies, for the next leader of the quota's shard.
+  using ShardUsageList = google::protobuf::RepeatedPtrField<pb::ShardUsage>;
+  ShardUsageList SaveUsages() const;
+  void RestoreUsages(const ShardUsageList& usages);
+
+  // Returns true if transfers prevent an exact sum that a reader or the restriction needs.
+  bool NeedsTransferPause(bool has_reader) const {
+    return has_transfers_ && (has_reader || needs_exact_sum_);
+  }
 
   void SetLimits(const pb::QuotaLimits& limits);
 
@@ -50,8 +63,15 @@ class QuotaAggregator {
     pb::QuotaPollReply reply;
     uint64_t replied_round = 0;
     uint64_t pending_round = 0;  // 0 without a pending poll.
+    bool has_transfers = false;  // Since its previous reply.
   };
 
+  struct RoundSum {
+    Usage usage;
+    uint64_t round = 0;
+  };
+
+  void VerifySum(bool is_consistent);
   bool UpdateRestriction(TimePoint now);
   bool ReplaceRestriction(const pb::QuotaRestriction& restriction);
 
@@ -61,16 +81,22 @@ class QuotaAggregator {
   pb::QuotaRestriction restriction_;
   uint64_t restriction_round_ = 1;  // The first one that has `restriction_`.
   std::optional<TimePoint> unconfirmed_since_;
+  TimePoint doubt_end_time_;  // Until then, an exact sum may change the restriction.
+  bool needs_exact_sum_ = false;
 
   std::map<ShardId, Member> members_;
   uint64_t round_ = 0;
   size_t pending_poll_count_ = 0;
 
   // The results of SumReplies.
-  Usage usage_;
+  Usage usage_;  // Exact if `is_exact_`, and otherwise `latest_usage_`.
+  Usage latest_usage_;
+  Usage transferred_usage_;
   bool is_exact_ = false;
-  uint64_t missing_checksum_ = 0;  // 0 if the replies cover each partition once.
-  uint64_t oldest_replied_round_ = 0;
+  bool has_transfers_ = false;
+  uint64_t missing_checksum_ = 0;           // 0 if the replies cover each partition once.
+  uint64_t exact_round_ = 0;                // Of `usage_`.
+  std::optional<RoundSum> unverified_sum_;  // The latest, if only a later round must confirm it.
 
   uint64_t first_search_round_ = 0;
   TimePoint search_time_;

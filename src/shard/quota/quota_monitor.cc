@@ -37,7 +37,8 @@ const QuotaMonitor::QuotaPointer& QuotaMonitor::TrackQuota(const Partition& part
     quota = std::make_shared<PolledQuota>(
         PolledQuota{partition.directory_id,
                     {partition.directory_id, context_.state.shard(), state.limits(),
-                     GetRestriction(state, partition.prefix)}});
+                     ridgeway::GetRestriction(state, partition.prefix)}});
+    quota->aggregator.RestoreUsages(state.shard_usages());
   } else if (quota->aggregator.limits().SerializeAsString() != state.limits().SerializeAsString()) {
     quota->aggregator.SetLimits(state.limits());
   }
@@ -47,7 +48,7 @@ const QuotaMonitor::QuotaPointer& QuotaMonitor::TrackQuota(const Partition& part
 void QuotaMonitor::StartRounds() {
   const auto needs_polls = [](const Partition& partition) {
     return !HoldsWholeSubtree(partition) || !HasLimit(partition.quota->limits()) ||
-           IsRestrictive(GetRestriction(*partition.quota, partition.prefix));
+           IsRestrictive(ridgeway::GetRestriction(*partition.quota, partition.prefix));
   };
   std::erase_if(quotas_, [&](const auto& item) {
     const Partition* partition = FindPartition(item.first);
@@ -58,8 +59,25 @@ void QuotaMonitor::StartRounds() {
     return true;
   });
   context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
-    if (partition.HasQuotaLimits() && needs_polls(partition)) RequestRound(TrackQuota(partition));
+    if (!partition.HasQuotaLimits() || !needs_polls(partition)) return;
+    const QuotaPointer& quota = TrackQuota(partition);
+    LogUsages(quota, *partition.quota);
+    RequestRound(quota);
   });
+}
+
+void QuotaMonitor::LogUsages(const QuotaPointer& quota, const pb::QuotaState& state) {
+  pb::ShardCommand command;
+  pb::ShardUsages& usages = *command.mutable_quota()->mutable_shard_usages();
+  usages.set_directory_id(quota->directory_id);
+  *usages.mutable_usages() = quota->aggregator.SaveUsages();
+  const auto serialize = [](const pb::ShardUsage& usage) { return usage.SerializeAsString(); };
+  if (std::ranges::equal(usages.usages(), state.shard_usages(), {}, serialize, serialize) ||
+      context_.node.space_level > SpaceLevel::kRemovalsOnly ||
+      std::exchange(quota->is_logging_usages, true)) {
+    return;
+  }
+  commands_.Run(command, [quota](const pb::ShardReply&) { quota->is_logging_usages = false; });
 }
 
 void QuotaMonitor::ReadQuota(const Partition& partition, ShardReplyCallback respond) {
@@ -77,7 +95,8 @@ pb::Quota QuotaMonitor::DescribeQuota(const Partition& partition) const {
     quota.set_is_exact(polled->second->aggregator.is_exact());
   } else {
     *quota.mutable_usage() = partition.quota->usage();
-    quota.set_is_exact(partition.quota->is_exact() && HoldsWholeSubtree(partition));
+    quota.set_is_exact(partition.quota->is_exact() && HoldsWholeSubtree(partition) &&
+                       !FindLockConflict(context_.state, partition.prefix, LockScope::kSubtree));
   }
   return quota;
 }
@@ -127,6 +146,8 @@ void QuotaMonitor::SendPoll(const QuotaPointer& quota, const Partition& partitio
   pb::ShardRequest request;
   request.mutable_quota_poll()->set_path(partition.prefix);
   *request.mutable_quota_poll()->mutable_restriction() = quota->aggregator.restriction();
+  request.mutable_quota_poll()->set_pauses_transfers(
+      quota->aggregator.NeedsTransferPause(/*has_reader=*/!quota->readers.empty()));
   ++pending_poll_count_;
   ++context_.metrics.quota_poll_count;
   caller_.Call(shard, request, kPollTimeout,
@@ -153,7 +174,8 @@ void QuotaMonitor::EvaluateReplies(PolledQuota& quota) {
     }
     pb::ShardReply reply;
     *reply.mutable_quota() = DescribeQuota(*partition);
-    if (!is_settled) reply.mutable_quota()->set_is_exact(false);
+    reply.mutable_quota()->set_is_exact(is_settled);
+    if (is_settled) quota.aggregator.usage().CopyTo(*reply.mutable_quota()->mutable_usage());
     reader.respond(reply);
   }
   if (needs_early_round || !quota.readers.empty()) RequestEarlyRound(quota.directory_id);

@@ -24,6 +24,11 @@ class QuotaMonitor {
   // has limits.
   void ReadQuota(const Partition& partition, ShardReplyCallback respond);
 
+  // `partition` has limits.
+  pb::QuotaRestriction GetRestriction(const Partition& partition) {
+    return TrackQuota(partition)->aggregator.restriction();
+  }
+
   // With the usage of the last round.
   pb::Quota DescribeQuota(const Partition& partition) const;
 
@@ -41,6 +46,7 @@ class QuotaMonitor {
     std::vector<ShardId> unsent_polls;
     bool needs_round = false;
     bool is_queued = false;
+    bool is_logging_usages = false;
   };
   using QuotaPointer = std::shared_ptr<PolledQuota>;
 
@@ -51,6 +57,7 @@ class QuotaMonitor {
   bool RunSlice();
   void SendPoll(const QuotaPointer& quota, const Partition& partition, ShardId shard);
   void EvaluateReplies(PolledQuota& quota);
+  void LogUsages(const QuotaPointer& quota, const pb::QuotaState& state);
 
   const ShardContext& context_;
   CommandRunner& commands_;

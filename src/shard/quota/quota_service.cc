@@ -17,8 +17,9 @@ void CountQuotas(const Namespace& name_space, pb::ShardSummary& summary) {
   name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
     if (!partition.quota || !HasLimit(partition.quota->limits())) return;
     summary.set_quota_count(summary.quota_count() + 1);
-    if (ExceedsQuota(partition, {1, 1},
-                     IsRootPath(partition.prefix) ? "" : GetParentPath(partition.prefix))) {
+    if (CheckQuota(partition, {1, 1},
+                   IsRootPath(partition.prefix) ? "" : GetParentPath(partition.prefix)) !=
+        ErrorCode::kOk) {
       summary.set_full_quota_count(summary.full_quota_count() + 1);
     }
   });
@@ -32,6 +33,7 @@ QuotaService::QuotaService(const ShardContext& context, ReadBarrier& read_barrie
       caller_(context),
       counter_(context, commands),
       reporter_(context, commands, counter_),
+      restrictions_(context, commands),
       monitor_(context, commands),
       timer_(context.loop) {
   ScheduleTick();
@@ -43,6 +45,7 @@ void QuotaService::ScheduleTick() {
 }
 
 void QuotaService::Tick() {
+  restrictions_.QuerySilentQuotas();
   reporter_.RemoveExpiredStates();
   counter_.StartCount();
   monitor_.StartRounds();
@@ -53,13 +56,13 @@ void QuotaService::Tick() {
 
 void QuotaService::HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond) {
   if (request.has_quota()) return ForwardRequest(request.quota(), std::move(respond));
-  if (request.has_quota_poll())
-    return reporter_.HandlePoll(request.quota_poll(), std::move(respond));
-  if (request.has_routed_quota()) {
+  if (request.has_routed_quota() || request.has_quota_poll()) {
     return read_barrier_.Wait(
         guard_.Wrap([this, request, respond = std::move(respond)](bool is_confirmed) mutable {
           // Without a reply, the caller looks for the leader again.
-          if (is_confirmed) ServeRequest(request, std::move(respond));
+          if (!is_confirmed) return;
+          request.has_quota_poll() ? ServePoll(request.quota_poll(), std::move(respond))
+                                   : ServeRequest(request, std::move(respond));
         }));
   }
   pb::ShardReply reply;
@@ -78,6 +81,20 @@ void QuotaService::ForwardRequest(const pb::QuotaRequest& request, ShardReplyCal
       [respond = std::move(respond)](ShardId, const auto& reply) mutable { respond(reply); });
 }
 
+void QuotaService::ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond) {
+  bool has_partition = false;
+  context_.state.name_space.partitions().VisitBelow(
+      poll.path(), [&](const Partition&) { has_partition = true; });
+  if (!has_partition) {
+    pb::ShardReply reply;
+    reply.mutable_quota_poll();
+    return respond(reply);
+  }
+  restrictions_.HandlePoll(poll, [this, poll, respond = std::move(respond)]() mutable {
+    reporter_.HandlePoll(poll, std::move(respond));
+  });
+}
+
 void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond) {
   const pb::QuotaRequest& quota = request.routed_quota();
   const Namespace& name_space = context_.state.name_space;
@@ -94,6 +111,13 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallb
   }
   if (!directory.found()) {
     return respond(CommandResult::FromError(directory.error, "not an existing directory").reply);
+  }
+  if (quota.reads_restriction()) {
+    pb::ShardReply reply;
+    if (const Partition* partition = FindQuotaPartition(quota.path())) {
+      *reply.mutable_quota()->mutable_restriction() = monitor_.GetRestriction(*partition);
+    }
+    return respond(reply);
   }
   if (!quota.has_set() && (!quota.has_clears() || FindQuotaPartition(quota.path()) == nullptr)) {
     return ReadQuota(quota.path(), std::move(respond));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/quota/quota_monitor.h"
+#include "shard/quota/restriction_updater.h"
 #include "shard/quota/usage_reporter.h"
 #include "shard/read_barrier.h"
 
@@ -24,9 +25,12 @@ class QuotaService {
   // Requires IsQuotaCall.
   void HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond);
 
+  UsageReporter& reporter() { return reporter_; }
+
  private:
   void Tick();
   void ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond);
+  void ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond);
   void ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond);
   void ReadQuota(const std::string& path, ShardReplyCallback respond);
   const Partition* FindQuotaPartition(std::string_view path) const;
@@ -37,6 +41,7 @@ class QuotaService {
   ShardCaller caller_;
   UsageCounter counter_;
   UsageReporter reporter_;
+  RestrictionUpdater restrictions_;
   QuotaMonitor monitor_;
   Timer timer_;
   CallbackGuard guard_;

@@ -1,86 +1,140 @@
 #include "shard/quota/usage_reporter.h"
 
-#include <set>
-
 #include "base/coverage.h"
 #include "base/path.h"
 #include "namespace/quota.h"
+#include "shard/coordination/preparation.h"
 
 namespace ridgeway {
+namespace {
 
-void UsageReporter::HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond) {
-  bool is_current = true;
-  context_.state.name_space.partitions().VisitBelow(poll.path(), [&](const Partition& partition) {
-    is_current &= partition.quota &&
-                  HaveSameEffect(GetRestriction(*partition.quota, poll.path()), poll.restriction());
-  });
-  if (is_current) return respond(SumPartitions(poll.path()));
-  pb::ShardCommand command;
-  *command.mutable_quota()->mutable_poll() = poll;
-  commands_.Run(command, [this, path = poll.path(),
-                          respond = std::move(respond)](const pb::ShardReply&) mutable {
-    counter_.StartCount();
-    respond(SumPartitions(path));
-  });
+constexpr Duration kIntentCheckInterval = 5ms;
+// Three rounds of polls fit into a pause, after the commits of the transfers in progress.
+constexpr Duration kMinTransferPause = 80ms;
+
+}  // namespace
+
+UsageReporter::PolledPath& UsageReporter::TrackPath(std::string_view path) {
+  const auto found = paths_.find(path);
+  if (found != paths_.end()) return found->second;
+  // The random version differs from that of the previous leader.
+  return paths_[std::string(path)] = {context_.loop.Now(), context_.loop.GenerateRandom()};
 }
 
-pb::ShardReply UsageReporter::SumPartitions(const std::string& path) {
+void UsageReporter::HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond) {
+  const TimePoint now = context_.loop.Now();
+  const Duration pause =
+      std::min(kMinTransferPause + 8 * commands_.commit_latency(), kMaxPrepareTimeout);
+  PolledPath& polled = TrackPath(poll.path());
+  polled.poll_time = now;
+  if (poll.pauses_transfers() && now >= polled.next_pause_time) {
+    RIDGEWAY_COVER("quota.pauses_transfers");
+    polled.pause_end_time = now + pause;
+    polled.next_pause_time = now + 4 * pause;
+  }
+  WaitForIntents(poll, context_.state.last_intent_id, now + pause, std::move(respond));
+}
+
+void UsageReporter::WaitForIntents(const pb::QuotaPoll& poll, uint64_t last_intent_id,
+                                   TimePoint deadline, ShardReplyCallback respond) {
+  bool has_old_intent = false;
+  context_.state.intents.VisitLocks(
+      poll.path(), LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
+        // A source intent ends with its transaction's decision.
+        has_old_intent |= intent.id() <= last_intent_id && !intent.has_source();
+      });
+  if (has_old_intent && context_.loop.Now() < deadline) {
+    context_.loop.StartTimer(kIntentCheckInterval,
+                             guard_.Wrap([=, this, respond = std::move(respond)]() mutable {
+                               WaitForIntents(poll, last_intent_id, deadline, std::move(respond));
+                             }));
+    return;
+  }
+  pb::ShardReply reply = SumPartitions(poll);
+  if (!reply.quota_poll().is_exact()) counter_.StartCount();
+  if (has_old_intent) reply.mutable_quota_poll()->set_is_exact(false);
+  respond(reply);
+}
+
+pb::ShardReply UsageReporter::SumPartitions(const pb::QuotaPoll& poll) {
+  const std::string& path = poll.path();
+  const PartitionTable& partitions = context_.state.name_space.partitions();
   pb::ShardReply reply;
   pb::QuotaPollReply& sum = *reply.mutable_quota_poll();
-  sum.set_is_exact(true);
+  sum.set_is_exact(HaveRestriction(partitions, path, poll.restriction()));
   Usage usage;
-  context_.state.name_space.partitions().VisitBelow(path, [&](const Partition& partition) {
+  partitions.VisitBelow(path, [&](const Partition& partition) {
     if (partition.quota) usage += Usage::FromProto(partition.quota->usage());
     sum.set_partition_count(sum.partition_count() + 1);
-    sum.set_is_exact(sum.is_exact() && partition.quota && partition.quota->is_exact());
+    // The destination of a held partition may have received an earlier restriction.
+    sum.set_is_exact(sum.is_exact() && partition.quota && partition.quota->is_exact() &&
+                     !partition.outgoing.held);
     sum.set_tiling_checksum(sum.tiling_checksum() + ComputeTilingChecksum(partition));
   });
   usage.CopyTo(*sum.mutable_usage());
-  if (sum.partition_count() > 0) poll_times_[path] = context_.loop.Now();
+  context_.state.intents.VisitLocks(
+      path, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
+        const pb::DestinationIntent& destination = intent.destination();
+        if (!intent.has_destination() || !IsWithinQuota(destination.source_path(), path)) return;
+        (Usage::FromProto(sum.transferred_usage()) + Usage::FromProto(destination.usage()))
+            .CopyTo(*sum.mutable_transferred_usage());
+      });
+  // With a transfer in progress, the version differs from the previous and the next reply's.
+  uint64_t& version = TrackPath(path).transfer_version;
+  version += sum.has_transferred_usage() ? 2 : 0;
+  sum.set_transfer_version(sum.has_transferred_usage() ? version - 1 : version);
   return reply;
 }
 
-bool UsageReporter::HasExpired(std::string_view path) {
-  const auto poll = poll_times_.try_emplace(std::string(path), expiry_check_time_).first;
-  return expiry_check_time_ - poll->second >= kPollExpiry;
+void UsageReporter::VisitTransferQuotas(const pb::DestinationIntent& destination,
+                                        absl::FunctionRef<void(PolledPath&)> visit) {
+  if (paths_.empty() || destination.path().empty()) return;
+  for (std::string_view path = destination.path(); !IsRootPath(path);) {
+    path = GetParentPath(path);
+    const auto polled = paths_.find(path);
+    if (polled != paths_.end() && IsWithinQuota(destination.source_path(), path)) {
+      visit(polled->second);
+    }
+  }
+}
+
+Duration UsageReporter::GetTransferDelay(const pb::DestinationIntent& destination) {
+  Duration delay{};
+  VisitTransferQuotas(destination, [&](const PolledPath& polled) {
+    delay = std::max(delay, polled.pause_end_time - context_.loop.Now());
+  });
+  return delay;
+}
+
+void UsageReporter::RecordTransfer(const pb::DestinationIntent& destination) {
+  VisitTransferQuotas(destination, [](PolledPath& polled) { ++polled.transfer_version; });
 }
 
 bool UsageReporter::HasPolledAncestor(const Partition& partition) {
   for (std::string_view path = partition.prefix; !IsRootPath(path);) {
     path = GetParentPath(path);
-    if (poll_times_.contains(path)) return true;
+    if (paths_.contains(path)) return true;
   }
-  return !HasExpired(partition.prefix);
+  return expiry_check_time_ - TrackPath(partition.prefix).poll_time < kPollExpiry;
 }
 
 void UsageReporter::RemoveExpiredStates() {
   if (context_.loop.Now() < expiry_check_time_ + kPollExpiry / 8) return;
   expiry_check_time_ = context_.loop.Now();
-  std::set<std::string> expired_paths;
   pb::ShardCommand removal;
   context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
-    if (!partition.quota) return;
-    for (const pb::QuotaRestriction& restriction : partition.quota->restrictions()) {
-      std::string path = partition.prefix.substr(0, restriction.path_bytes());
-      if (HasExpired(path)) expired_paths.insert(std::move(path));
-    }
-    if (partition.HasQuotaLimits() || !partition.quota->is_exact() ||
-        HasPolledAncestor(partition)) {
+    if (!partition.quota || partition.HasQuotaLimits() || !partition.quota->is_exact() ||
+        !partition.quota->restrictions().empty() || HasPolledAncestor(partition)) {
       return;
     }
     pb::UsageCorrection& correction = *removal.mutable_quota()->add_corrections();
     correction.set_directory_id(partition.directory_id);
     correction.set_first_hash(partition.range.first);
   });
-  for (const std::string& path : expired_paths) {
-    RIDGEWAY_COVER("quota.restriction_expired");
-    pb::ShardCommand command;
-    command.mutable_quota()->mutable_poll()->set_path(path);
-    commands_.Run(command, nullptr);
-  }
   if (removal.has_quota()) commands_.Run(removal, nullptr);
-  std::erase_if(poll_times_,
-                [&](const auto& poll) { return expiry_check_time_ - poll.second >= kPollExpiry; });
+  std::erase_if(paths_, [&](const auto& polled) {
+    return expiry_check_time_ - polled.second.poll_time >= kPollExpiry;
+  });
 }
 
 }  // namespace ridgeway

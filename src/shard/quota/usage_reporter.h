@@ -7,33 +7,53 @@
 
 namespace ridgeway {
 
-// Answers the polls of the quotas above this shard's partitions, and logs their restrictions.
+// Answers the polls of the quotas above this shard's partitions.
+//
+// A transfer is a rename by a transaction whose source and destination are both below one quota.
+// Two shards answer at different instants, so its entries may be in both replies or in neither.
+// Each transfer has an intent on its destination until it is complete, so that shard reports it.
 class UsageReporter {
  public:
-  // A quota that has not polled for this long was removed with its directory, or its shard has no
-  // leader. It then restricts nothing.
+  // A partition stops tracking its usage if no quota has polled it for this long.
   static constexpr Duration kPollExpiry = 15s;
 
   UsageReporter(const ShardContext& context, CommandRunner& commands, UsageCounter& counter)
       : context_(context), commands_(commands), counter_(counter) {}
 
-  // Replies once each partition at or below the path has the poll's restriction.
+  // First waits briefly for the present intents, whose transactions may have been acknowledged.
   void HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond);
 
-  // Removes the restrictions and the quota states that only expired quotas need.
+  // Returns how long the prepare of `destination` must wait, so that a quota gets an exact sum.
+  Duration GetTransferDelay(const pb::DestinationIntent& destination);
+
+  // Call this when `destination` is prepared.
+  void RecordTransfer(const pb::DestinationIntent& destination);
+
+  // Removes the quota states that no quota needs.
   void RemoveExpiredStates();
 
  private:
-  pb::ShardReply SumPartitions(const std::string& path);
-  bool HasExpired(std::string_view path);
+  struct PolledPath {
+    TimePoint poll_time;  // Or when this leader first found a state that needs a poll.
+    uint64_t transfer_version = 0;
+    TimePoint pause_end_time;
+    TimePoint next_pause_time;
+  };
+
+  PolledPath& TrackPath(std::string_view path);
+  void VisitTransferQuotas(const pb::DestinationIntent& destination,
+                           absl::FunctionRef<void(PolledPath&)> visit);
+  void WaitForIntents(const pb::QuotaPoll& poll, uint64_t last_intent_id, TimePoint deadline,
+                      ShardReplyCallback respond);
+  pb::ShardReply SumPartitions(const pb::QuotaPoll& poll);
   bool HasPolledAncestor(const Partition& partition);
 
   const ShardContext& context_;
   CommandRunner& commands_;
   UsageCounter& counter_;
-  // By path: the time of the last poll, or when this leader first found a state that needs one.
-  std::map<std::string, TimePoint, std::less<>> poll_times_;
+  std::map<std::string, PolledPath, std::less<>> paths_;
   TimePoint expiry_check_time_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "namespace/quota.h"
 #include "namespace/trash.h"
 #include "shard/state/apply_command.h"
 
@@ -22,6 +23,29 @@ std::optional<Conflict> CheckLocks(const ShardState& state, const Request& reque
     default:
       return FindLockConflict(state, request.path, LockScope::kPath);
   }
+}
+
+std::optional<Conflict> CheckPendingUsage(const ShardState& state, const Request& request) {
+  using enum Operation;
+  const Namespace& name_space = state.name_space;
+  const Operation operation = request.operation;
+  const std::string_view path = operation == kRename ? request.destination : request.path;
+  if (!state.intents.has_locks() || !name_space.may_have_quota_states() || IsRootPath(path) ||
+      operation == kDelete || operation == kRmdir || operation == kRemoveTree) {
+    return std::nullopt;
+  }
+  EntrySlot slot;
+  name_space.FindEntry(path, slot);
+  if (!slot.parent.found()) return std::nullopt;
+  if (operation != kRename) {
+    const Usage usage{1, operation == kMkdir ? 0 : request.size.value_or(0)};
+    return FindQuotaConflict(state, *slot.parent.partition, usage - GetUsage(slot), {});
+  }
+  EntrySlot source;
+  if (!IsRootPath(request.path)) name_space.FindEntry(request.path, source);
+  if (!source.exists) return std::nullopt;
+  return FindQuotaConflict(state, *slot.parent.partition,
+                           GetRenameGrowth(source.entry.attributes, slot), request.path);
 }
 
 std::optional<Conflict> CheckOutcome(const ShardState& state, const Request& request,
@@ -111,6 +135,7 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
 
   WriteOutcome outcome;
   std::optional<Conflict> conflict = CheckLocks(state, request);
+  if (!conflict) conflict = CheckPendingUsage(state, request);
   if (!conflict) {
     outcome = state.executor.Execute(request, header.environment, resolved);
     conflict = CheckOutcome(state, request, outcome);

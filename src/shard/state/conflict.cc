@@ -1,5 +1,7 @@
 #include "shard/state/conflict.h"
 
+#include "namespace/quota.h"
+
 namespace ridgeway {
 
 std::optional<Conflict> FindLockConflict(const ShardState& state, std::string_view path,
@@ -17,6 +19,28 @@ std::optional<Conflict> FindLockConflict(const ShardState& state, std::string_vi
 std::optional<Conflict> FindHoldConflict(const Partition& partition) {
   if (!partition.outgoing.held) return std::nullopt;
   return HoldConflict{partition.outgoing.transaction};
+}
+
+std::optional<Conflict> FindQuotaConflict(const ShardState& state, const Partition& partition,
+                                          const Usage& growth, std::string_view source_path) {
+  if (!partition.quota || !partition.HasQuotaLimits() || !HoldsWholeSubtree(partition) ||
+      IsWithinQuota(source_path, partition.prefix)) {
+    return std::nullopt;
+  }
+  const pb::QuotaLimits& limits = partition.quota->limits();
+  Usage usage = Usage::FromProto(partition.quota->usage());
+  if (RefusesGrowth(ComputeRestriction(limits, usage), growth)) return std::nullopt;
+  uint64_t oldest_intent_id = UINT64_MAX;
+  state.intents.VisitLocks(
+      partition.prefix, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
+        const pb::DestinationIntent& destination = intent.destination();
+        if (!destination.has_usage() || IsWithinQuota(destination.source_path(), partition.prefix))
+          return;
+        usage += Usage::FromProto(destination.usage());
+        oldest_intent_id = std::min(oldest_intent_id, intent.id());
+      });
+  if (!RefusesGrowth(ComputeRestriction(limits, usage), growth)) return std::nullopt;
+  return ImportConflict{oldest_intent_id};
 }
 
 bool HasEnded(const ShardState& state, const Conflict& conflict) {

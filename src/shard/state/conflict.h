@@ -5,6 +5,7 @@
 #include <string_view>
 #include <variant>
 
+#include "protocol/quota_messages.h"
 #include "shard/state/shard_state.h"
 
 namespace ridgeway {
@@ -21,6 +22,7 @@ struct HoldConflict {
   uint64_t migration = 0;  // A transaction number.
 };
 
+// Entries are about to arrive, by a migration or a rename.
 struct ImportConflict {
   uint64_t intent_id = 0;
 };
@@ -34,6 +36,11 @@ std::optional<Conflict> FindLockConflict(
     absl::Span<const ShardId> ignored_coordinators = {});
 
 std::optional<Conflict> FindHoldConflict(const Partition& partition);
+
+// A quota that `partition` enforces by itself cannot decide on `growth` while prepared renames from
+// outside may fill it. `source_path` is as for CheckQuota.
+std::optional<Conflict> FindQuotaConflict(const ShardState& state, const Partition& partition,
+                                          const Usage& growth, std::string_view source_path);
 
 bool HasEnded(const ShardState& state, const Conflict& conflict);
 

@@ -19,7 +19,8 @@ struct WriteBatchHeader {
     kHasDestinations = 2,
     kIsNotLegacy = 4,
     kHasRetryLimit = 8,
-    kFirstUnknownFlag = 16
+    kIsVersion5 = 16,
+    kFirstUnknownFlag = 32
   };
 
   WriteEnvironment environment;
@@ -34,7 +35,8 @@ struct WriteBatchHeader {
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
     AppendVarint(
         (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0) |
-            (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0),
+            (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0) |
+            (environment.is_before_version_5 ? 0 : kIsVersion5),
         entry);
     AppendVarint(queue_delay_ms, entry);
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
@@ -45,6 +47,7 @@ struct WriteBatchHeader {
     WriteEnvironment environment{reader.ReadFixed<int64_t>(), reader.ReadVarint() != 0};
     const uint64_t flags = reader.ReadBoundedVarint(kFirstUnknownFlag - 1);
     environment.is_legacy = (flags & kIsNotLegacy) == 0;
+    environment.is_before_version_5 = (flags & kIsVersion5) == 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,
             (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX};

@@ -76,10 +76,17 @@ CommandResult CheckDestination(const ShardState& state, const pb::Intent& intent
       CheckRename(state.name_space, destination.source_path(), source_type, slot,
                   destination.replace(), destination.requires_directory());
   if (error != ErrorCode::kOk) return CommandResult::FromError(error);
-  if (is_new && slot.parent.partition->quota &&
-      RenameExceedsQuota(destination.source_path(), GetMovedEntry(destination.entries()).attributes,
-                         slot)) {
-    return CommandResult::FromError(ErrorCode::kQuotaExceeded);
+  if (is_new && slot.parent.partition->quota) {
+    const Entry moved = GetMovedEntry(destination.entries()).attributes;
+    const ErrorCode quota_error =
+        CheckRenameQuota(destination.source_path(), moved, slot,
+                         /*is_before_version_5=*/!destination.has_usage());
+    if (quota_error != ErrorCode::kOk) return CommandResult::FromError(quota_error);
+    if (auto conflict =
+            FindQuotaConflict(state, *slot.parent.partition, GetRenameGrowth(moved, slot),
+                              destination.source_path())) {
+      return CommandResult::FromConflict(std::move(*conflict));
+    }
   }
   if (is_new && destination.has_stream() && !CanAcceptStream(state, destination.stream())) {
     return CommandResult::FromError(ErrorCode::kUnavailable);

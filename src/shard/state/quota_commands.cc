@@ -37,10 +37,26 @@ CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
 }
 
 void ApplyPoll(Namespace& name_space, const pb::QuotaPoll& poll) {
-  name_space.partitions().VisitBelow(poll.path(), [&](Partition& partition) {
+  const auto update_partition = [&](Partition& partition) {
     if (!partition.quota) name_space.AddQuotaState(partition);
-    SetRestriction(*partition.quota, poll.path(), poll.restriction());
-  });
+    pb::QuotaRestriction restriction = poll.restriction();
+    if (restriction.is_unconfirmed())
+      restriction.MergeFrom(GetRestriction(*partition.quota, poll.path()));
+    SetRestriction(*partition.quota, poll.path(), restriction);
+  };
+  if (poll.partitions().empty()) name_space.partitions().VisitBelow(poll.path(), update_partition);
+  for (const pb::Route& route : poll.partitions()) {
+    Partition* const partition =
+        name_space.partitions().FindByDirectory(route.directory_id(), route.first_hash());
+    if (partition != nullptr && partition->version == route.version()) update_partition(*partition);
+  }
+}
+
+void ApplyShardUsages(const PartitionTable& partitions, const pb::ShardUsages& usages) {
+  Partition* const partition = partitions.FindByDirectory(usages.directory_id(), 0);
+  if (partition != nullptr && partition->quota && partition->HasQuotaLimits()) {
+    *partition->quota->mutable_shard_usages() = usages.usages();
+  }
 }
 
 void ApplyCorrection(const PartitionTable& partitions, const pb::UsageCorrection& correction) {
@@ -71,9 +87,11 @@ CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& comma
   for (const pb::UsageCorrection& correction : command.corrections()) {
     ApplyCorrection(partitions, correction);
   }
+  if (command.has_shard_usages()) ApplyShardUsages(partitions, command.shard_usages());
   Partition* const cleared = partitions.FindByDirectory(command.cleared_directory_id(), 0);
   if (cleared != nullptr && cleared->quota && !HasLimit(cleared->quota->limits())) {
     cleared->quota->clear_limits();
+    cleared->quota->clear_shard_usages();
   }
   return {};
 }

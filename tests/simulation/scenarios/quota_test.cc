@@ -13,6 +13,14 @@ using enum ErrorCode;
 
 constexpr Duration kEnforcementDelay = 2s;
 
+void RenameBackAndForth(AsyncClient& client, const std::string& path, const std::string& other_path,
+                        const bool& is_stopped, const std::function<void(ErrorCode)>& done) {
+  client.Rename(path, other_path, {}, [=, &client, &is_stopped](const auto& replaced) {
+    if (!replaced.ok() || is_stopped) return done(replaced.code());
+    RenameBackAndForth(client, /*path=*/other_path, /*other_path=*/path, is_stopped, done);
+  });
+}
+
 class QuotaTest : public testing::Test {
  protected:
   // /team has 4 entries, on the shards 1 to 3.
@@ -262,16 +270,122 @@ TEST_F(QuotaTest, SilentShardCountsWithItsLastUsage) {
   test_.UnblockCalls();
 }
 
-TEST_F(QuotaTest, RestrictionExpiresWithoutPolls) {
+TEST_F(QuotaTest, ShardThatGetsNoPollsAsksTheOwner) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
   test_.BlockCallsTo(2);
-  test_.simulator().RunFor(UsageReporter::kPollExpiry - 1s);
+  test_.simulator().RunFor(2 * UsageReporter::kPollExpiry);
   ExpectRefusals();
-  test_.simulator().RunFor(5s);
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  WaitForEnforcement();
   EXPECT_EQ(Create("/team/a/g"), kOk);
+  test_.UnblockCalls();
+}
+
+TEST_F(QuotaTest, GrowthIsRefusedAsRetryableWhileTheOwnerOfAFullQuotaIsSilent) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  test_.BlockCallsTo({1, 2});
+  test_.simulator().RunFor(2 * UsageReporter::kPollExpiry);
+  EXPECT_EQ(Create("/team/a/g"), kUnavailable);
   test_.UnblockCalls();
   WaitForEnforcement();
   ExpectRefusals();
+}
+
+TEST_F(QuotaTest, DeposedLeaderDoesNotReviveAClearedRestriction) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  Machine& leader = test_.GetLeaderMachine(1);
+  leader.Pause();
+  test_.simulator().RunFor(2s);
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  test_.simulator().RunFor(1s);
+  leader.Resume();
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(Create(fmt::format("/team/{}/{}", index % 2 == 0 ? "a" : "b/c", index)), kOk);
+    test_.simulator().RunFor(5ms);
+  }
+}
+
+TEST_F(QuotaTest, QuotaThatIsClearedDuringAMigrationRestrictsNothing) {
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+    const Future cleared = test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+      client.ClearQuota("/team", [done](const Status& status) { done(status.code()); });
+    });
+    test_.simulator().RunFor(round * 500us);
+    const Future migration = test_.StartMigrate("/team/a", 5 + round % 2);
+    ASSERT_EQ(test_.Wait(cleared), kOk);
+    ASSERT_EQ(Create(fmt::format("/team/a/{}", round)), kOk) << round;
+    ASSERT_EQ(test_.Wait(migration), kOk);
+  }
+}
+
+// A file is renamed optimistically, a small directory is carried, and a larger one is streamed.
+TEST_F(QuotaTest, RenamesWithinTheQuotaNeitherChangeItsUsageNorLiftItsLimit) {
+  for (const size_t file_count : {20, 600}) {
+    test_.Mkdir(fmt::format("/team/a/{}", file_count));
+    test_.CreateFiles(fmt::format("/team/a/{}", file_count), file_count);
+  }
+  constexpr uint64_t kEntryCount = 626;
+  bool is_stopped = false;
+  std::vector<Future> renamers;
+  for (const std::string name : {"f", "20", "600"}) {
+    renamers.push_back(test_.StartOnLoop([&, name](AsyncClient& client, const auto& done) {
+      RenameBackAndForth(client, "/team/a/" + name, "/team/b/c/" + name, is_stopped, done);
+    }));
+  }
+  EXPECT_EQ(SetQuota("/team", {.entry_count = kEntryCount + 1}), kOk);
+  EXPECT_EQ(Create("/team/last"), kOk);
+  WaitForEnforcement();
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    ExpectRefusals();
+    test_.simulator().RunFor(70ms);
+    if (round > 80) {
+      EXPECT_EQ(GetExactEntryCount("/team"), kEntryCount + 1);
+    }
+  }
+  EXPECT_EQ(test_.Wait(test_.StartDelete("/team/last")), kOk);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/new"), kOk);
+  is_stopped = true;
+  for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
+}
+
+TEST_F(QuotaTest, ConcurrentRenamesAndCreatesStopAtTheLimitOfOnePartition) {
+  for (int index = 0; index < 100; ++index) test_.Create(fmt::format("/other/{}", index));
+  ASSERT_EQ(SetQuota("/team/b/c", {.entry_count = 10}), kOk);
+  std::vector<Future> writes;
+  for (int index = 0; index < 100; ++index) {
+    writes.push_back(
+        test_.StartRename(fmt::format("/other/{}", index), fmt::format("/team/b/c/{}", index)));
+    if (index % 20 == 0)
+      writes.push_back(test_.StartCreate(fmt::format("/team/b/c/new-{}", index)));
+  }
+  std::map<ErrorCode, int> counts;
+  for (const Future& write : writes) ++counts[test_.Wait(write)];
+  EXPECT_EQ(counts, (std::map<ErrorCode, int>{{kOk, 10}, {kQuotaExceeded, 95}}));
+}
+
+TEST_F(QuotaTest, UsageOfASilentShardSurvivesAFailoverOfTheOwner) {
+  test_.CreateFiles("/team/b/c", 50);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
+  test_.simulator().RunFor(500ms);
+  test_.BlockCallsTo(3);
+  const size_t leader_index = test_.GetLeaderIndex(1);
+  test_.cluster().GetMachine(leader_index).Kill();
+  test_.CreateFiles("/team/a", 46);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/a/new"), kQuotaExceeded);
+  test_.UnblockCalls();
+  test_.cluster().StartNode(leader_index);
+}
+
+TEST_F(QuotaTest, FullQuotaOfTheRootRefusesARestore) {
+  test_.Mkdir("/other/d");
+  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/other/d")), kOk);
+  ASSERT_EQ(SetQuota("/", {.entry_count = 1}), kOk);
+  const std::string id = test_.ListTrash().at(0).id;
+  EXPECT_EQ(test_.Wait(test_.StartRestore(id)), kQuotaExceeded);
+  EXPECT_EQ(test_.Wait(test_.StartRestore(id, {"/team/a/d"})), kQuotaExceeded);
 }
 
 TEST_F(QuotaTest, ClearedQuotaLeavesNoStateAndNoPolls) {

@@ -230,15 +230,15 @@ void Scenario::WaitForState(ShardId shard, absl::FunctionRef<bool(const ShardSta
   EXPECT_TRUE(simulator_.RunUntil(is_reached, 30s)) << "shard " << shard;
 }
 
-void Scenario::BlockCallsTo(ShardId shard) {
-  simulator_.GetNetwork().SetFilter([shard](const Message& message) {
+void Scenario::BlockCallsTo(const std::set<ShardId>& shards) {
+  simulator_.GetNetwork().SetFilter([shards](const Message& message) {
     if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer) {
       return true;
     }
     std::string_view body = message.bytes;
     const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
     return !envelope || envelope->channel != PeerChannel::kCallRequest ||
-           ByteReader(body).ReadFixed<CallRequestHeader>().group != shard;
+           !shards.contains(ByteReader(body).ReadFixed<CallRequestHeader>().group);
   });
 }
 

@@ -73,7 +73,8 @@ class Scenario {
   void WaitForState(ShardId shard, absl::FunctionRef<bool(const ShardState&)> condition);
 
   // Drops every call to `shard`, while its replicas go on.
-  void BlockCallsTo(ShardId shard);
+  void BlockCallsTo(ShardId shard) { BlockCallsTo(std::set{shard}); }
+  void BlockCallsTo(const std::set<ShardId>& shards);
   void UnblockCalls() { simulator_.GetNetwork().SetFilter(nullptr); }
 
   void WaitUntilQuiescent();
