@@ -7,7 +7,7 @@
 #include "client/client_core.h"
 #include "client/client_factory.h"
 #include "runtime/linux/client/file_host_cache.h"
-#include "runtime/linux/net/resolver.h"
+#include "runtime/linux/net/seed_resolver.h"
 
 namespace ridgeway::bench {
 namespace {
@@ -53,6 +53,10 @@ class ClientPool::FilteredTransport : public ClientTransport, private ClientTran
   void OnAuthenticationFailure(const Address& node, const Status& error) override {
     handler_->OnAuthenticationFailure(node, error);
   }
+  void OnClusterChosen(const Result<ClusterChoice>& choice) override {
+    handler_->OnClusterChosen(choice);
+  }
+  std::vector<Address> GetKnownNodes() const override { return handler_->GetKnownNodes(); }
 
   std::unique_ptr<ClientTransport> transport_;
   const bool& is_connected_;
@@ -68,11 +72,13 @@ Result<std::unique_ptr<ClientPool>> ClientPool::Create(LinuxEventLoop& loop,
                                                        const ClientConfig& config, size_t count,
                                                        bool has_outages) {
   std::unique_ptr<ClientPool> pool(new ClientPool(loop, config));
-  RIDGEWAY_ASSIGN_OR_RETURN(seeds, ResolveSeeds(config.seeds));
+  RIDGEWAY_ASSIGN_OR_RETURN(seeds, SeedResolver::Create(config.seeds));
+  RIDGEWAY_RETURN_IF_ERROR(seeds->WaitForAddresses(config.timeout));
   pool->has_outages_ = has_outages;
-  pool->seeds_ = std::move(seeds);
+  pool->seeds_ = FlattenSeeds(seeds->GetAddresses());
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
   pool->network_options_ = {.credentials = credentials,
+                            .seeds = seeds,
                             .force_tcp = config.force_tcp,
                             .tickets_per_handshake = config.tickets_per_handshake};
   RIDGEWAY_RETURN_IF_ERROR(pool->AddClients(count));

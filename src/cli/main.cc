@@ -1,7 +1,9 @@
 #include "cli/commands/commands.h"
+#include "runtime/linux/client/cluster_binding.h"
 
 int main(int argument_count, char** arguments) {
   using namespace ridgeway;
+  BindProcessToOneCluster();
   return RunCommandLine(
       {"ridgeway",
        "Ridgeway: a replicated metadata service.",

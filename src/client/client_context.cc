@@ -6,7 +6,7 @@
 #include "client/context_impl.h"
 #include "runtime/linux/client/file_host_cache.h"
 #include "runtime/linux/client/shared_ticket.h"
-#include "runtime/linux/net/resolver.h"
+#include "runtime/linux/net/seed_resolver.h"
 
 namespace ridgeway {
 namespace {
@@ -14,15 +14,19 @@ namespace {
 // The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
 thread_local const ClientContext* started_context = nullptr;
 
-Result<Seeds> CreateSeeds(const std::vector<std::string>& names) {
-  RIDGEWAY_ASSIGN_OR_RETURN(addresses, ResolveSeeds(names));
-  Seeds seeds{std::move(addresses)};
+// The destructor of a context waits for Seeds::resolve. A later call returns a later result.
+constexpr Duration kRefreshTimeout = 400ms;
+
+Seeds CreateSeeds(const std::vector<std::string>& names,
+                  const std::shared_ptr<SeedResolver>& resolver) {
+  Seeds seeds{FlattenSeeds(resolver->GetAddresses())};
   if (std::ranges::all_of(names, [](const auto& name) { return Address::Parse(name).ok(); })) {
     return seeds;
   }
-  seeds.resolve = [names] {
-    Result<std::vector<Address>> resolved = ResolveSeeds(names);
-    return resolved.ok() ? *std::move(resolved) : std::vector<Address>();
+  seeds.resolve = [resolver] {
+    resolver->Refresh(0s);
+    return resolver->WaitForAddresses(kRefreshTimeout).ok() ? FlattenSeeds(resolver->GetAddresses())
+                                                            : std::vector<Address>();
   };
   return seeds;
 }
@@ -30,8 +34,8 @@ Result<Seeds> CreateSeeds(const std::vector<std::string>& names) {
 }  // namespace
 
 Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config) {
-  Result<Seeds> seeds = CreateSeeds(config.seeds);
-  if (!seeds.ok()) return seeds.status();
+  RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(config.seeds));
+  RIDGEWAY_RETURN_IF_ERROR(resolver->WaitForAddresses(config.timeout));
   Result<Credentials> credentials = LoadCredentials(config.credential_path);
   if (!credentials.ok()) return credentials.status();
   const std::string cache_directory = GetHostCacheParentDirectory();
@@ -41,11 +45,12 @@ Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const Clie
   }
   Result<std::unique_ptr<ClientNetwork>> network =
       ClientNetwork::Create(*loop_, {.credentials = *std::move(credentials),
+                                     .seeds = resolver,
                                      .defers_tls = host_cache && HasSharedTicket(*host_cache),
                                      .force_tcp = config.force_tcp,
                                      .tickets_per_handshake = config.tickets_per_handshake});
   if (!network.ok()) return network.status();
-  return Cluster{*std::move(seeds), *std::move(network), std::move(host_cache)};
+  return Cluster{CreateSeeds(config.seeds, resolver), *std::move(network), std::move(host_cache)};
 }
 
 Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const ClientConfig& config) {

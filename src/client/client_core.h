@@ -19,7 +19,10 @@ class ClientCore {
 
   EventLoop& loop() { return scheduler_->loop(); }
   Dispatcher& dispatcher() { return dispatcher_; }
-  LookupCache& lookup_cache() { return lookup_cache_; }
+  LookupCache& lookup_cache() {
+    lookup_cache_.SetClusterNumber(dispatcher_.cluster_change_count());
+    return lookup_cache_;
+  }
   ClientStatistics& statistics() { return statistics_; }
 
   // Starts to load the members that every call uses. A training process evicts the client from the

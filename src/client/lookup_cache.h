@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "ridgeway/entry.h"
 #include "runtime/event_loop.h"
@@ -38,10 +39,16 @@ class LookupCache {
   // Removes `path` and everything below it.
   void InvalidateTree(const std::string& path);
 
+  // Removes all leases if `number` differs from the previous one.
+  void SetClusterNumber(uint32_t number) {
+    if (std::exchange(cluster_number_, number) != number) leases_.clear();
+  }
+
  private:
   EventLoop& loop_;
   size_t max_entry_count_;
   uint64_t generation_ = 0;
+  uint32_t cluster_number_ = 0;
   absl::btree_map<std::string, Lease> leases_;
 };
 

@@ -258,6 +258,13 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       return {};
     case pb::ControlRequest::kRestoreSecurityState:
       return RestoreSecurityState(request.restore_security_state());
+    case pb::ControlRequest::kCompleteRestore: {
+      pb::ClusterSettings settings = editor_.map().settings();
+      settings.set_restored_cluster_id(request.complete_restore());
+      if (request.complete_restore() != context_.cluster.id())
+        editor_.PutSettings(std::move(settings));
+      return {};
+    }
     case pb::ControlRequest::kSetBalancer:
       SetBalancerEnabled(request.set_balancer().enabled());
       return {};

@@ -125,6 +125,7 @@ Status ClusterMember::Start(const ClusterMap& stored_map) {
     replicas_.host().BootstrapGroup(kControllerGroup, {id()}, {});
   }
   runtime_.client_port.OpenQueue(kNodeService);
+  PublishLabel();
   clock_.Start();
   monitor_.Start();
   datagram_monitor_.Start();
@@ -264,7 +265,19 @@ void ClusterMember::RelayJoinRequest(const Address& joiner, const pb::JoinReques
                  });
 }
 
+void ClusterMember::PublishLabel() const {
+  if (!options_.on_label_changed) return;
+  ClusterLabel label{.cluster_id = identity_.cluster().id(),
+                     .restored_cluster_id = copy_.map().settings().restored_cluster_id()};
+  for (const auto& [id, node] : copy_.map().nodes()) label.incarnation += node.is_revoked() ? 1 : 0;
+  options_.on_label_changed(label);
+}
+
 void ClusterMember::AdoptRecords(const pb::MapDelta& change) {
+  const auto affects_label = [](const pb::MapChange& record) {
+    return record.has_settings() || record.node().is_revoked();
+  };
+  if (std::ranges::any_of(change.changes(), affects_label)) PublishLabel();
   for (const pb::MapChange& record : change.changes()) {
     const Status status =
         options_.feature_versions.CheckClusterVersion(record.settings().feature_version());

@@ -62,6 +62,7 @@ class ClusterMember final : private PeerMessenger::Handler {
 
   ControllerContext CreateControllerContext();
   LocalReplicas::Dependencies CreateReplicaDependencies();
+  void PublishLabel() const;
   void AdoptRecords(const pb::MapDelta& change);
   void ExitAsRevoked();
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);

@@ -87,6 +87,7 @@ Status Node::StartMember(pb::NodeIdentity identity, const ClusterMap& stored_map
 }
 
 void Node::StartJoining() {
+  if (options_.on_label_changed) options_.on_label_changed({});  // A failed start may have set one.
   joiner_ = std::make_unique<Joiner>(
       runtime_, options_, *seeds_, [this](pb::NodeIdentity identity, const Address& contact) {
         joiner_.reset();

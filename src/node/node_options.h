@@ -11,6 +11,7 @@
 #include "protocol/cluster_map.pb.h"
 #include "raft/host.h"
 #include "runtime/client_port.h"
+#include "runtime/cluster_label.h"
 #include "runtime/cluster_time.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_system.h"
@@ -64,6 +65,9 @@ struct NodeOptions {
 
   // Optional. Installs the ticket keys and the revocation list.
   std::function<void(const pb::ClusterSettings&)> on_settings_changed;
+
+  // Optional. Called when the node becomes a member, and when its label may have changed.
+  std::function<void(const ClusterLabel&)> on_label_changed;
 
   // Optional. Called after each estimate of the time, at least once a second.
   std::function<void(const ClusterTime&)> on_time_estimated;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,9 +12,23 @@ namespace ridgeway {
 
 class HostCache;
 
+// The result of a transport's search for its cluster.
+struct ClusterChoice {
+  enum class Change : uint8_t {
+    kNone,
+    kCorrection,  // No node of the previous cluster has answered, but the host's cache has.
+    kSuccessor,   // The previous cluster is gone, and this one has restored its backup.
+  };
+
+  Change change = Change::kNone;
+  std::vector<Address> seeds;
+  std::vector<Address> responsive_seeds;
+};
+
 // One client's endpoint: its datagram socket, its ticket, and TCP connections on demand. It obtains
 // and renews the ticket by itself, and holds a bounded number of frames until it has one. Frames
 // may be lost, duplicated and reordered. A held frame for kNodeService may go to another node.
+// All frames go to one cluster: a node of any other is unreachable.
 class ClientTransport {
  public:
   enum class Delivery : uint8_t {
@@ -34,6 +49,13 @@ class ClientTransport {
     // `node` rejected the client's credentials, or the client those of `node`. Other nodes may
     // still work.
     virtual void OnAuthenticationFailure(const Address& node, const Status& error) = 0;
+
+    // The transport has dropped the frames for kNodeService that waited for `choice`, and after a
+    // change or an error all frames. After an error, the next frame starts another search.
+    virtual void OnClusterChosen(const Result<ClusterChoice>& /*choice*/) {}
+
+    // Returns the addresses at which the client has known nodes of its cluster.
+    virtual std::vector<Address> GetKnownNodes() const { return {}; }
   };
 
   virtual ~ClientTransport() = default;
@@ -47,6 +69,9 @@ class ClientTransport {
   // `node` has not answered for some time, whatever other nodes do. If only its datagrams are
   // blocked, later frames to it use TCP.
   virtual void ReportUnresponsive(const Address& /*node*/) {}
+
+  // Names a node that was recently refused for its cluster or incarnation, if there is one.
+  virtual std::string DescribeRefusedNode() const { return {}; }
 
   // Returns null if the client shares nothing with the other clients of its host.
   virtual HostCache* GetHostCache() { return nullptr; }

@@ -64,6 +64,13 @@ Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& 
   return metadata;
 }
 
+Status CompleteRestore(Session& session, const pb::BackupMetadata& metadata) {
+  pb::ControlRequest request;
+  request.set_complete_restore(metadata.cluster_id());
+  return AddContext("cannot record the end of the restore; run it again with --merge",
+                    session.SendRequest(request).status());
+}
+
 Status RestoreClusterMetadata(Session& session, const pb::BackupMetadata& metadata) {
   pb::ControlRequest request;
   *request.mutable_restore_security_state() = metadata.security();

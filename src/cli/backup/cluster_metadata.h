@@ -13,4 +13,8 @@ Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& 
 // cluster that was backed up. Idempotent. Call it before creating the backup's entries.
 Status RestoreClusterMetadata(Session& session, const pb::BackupMetadata& metadata);
 
+// The last step of a whole restore. The running clients of the backup's cluster may then change to
+// this one.
+Status CompleteRestore(Session& session, const pb::BackupMetadata& metadata);
+
 }  // namespace ridgeway

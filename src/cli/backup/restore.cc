@@ -179,6 +179,9 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
   RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
       scope.path, [&](const Location& location) { return locations.IsRestored(location); },
       restore_entries, [&](const Location& location) { return locations.IsCreated(location); }));
+  if (is_whole_backup && !is_same_cluster) {
+    RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
+  }
   return counts;
 }
 

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <map>
-#include <span>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -15,8 +14,7 @@
 #include "cli/deployment/port_probe.h"
 #include "cli/output.h"
 #include "cli/wait.h"
-#include "client/control.h"
-#include "ridgeway/client.h"
+#include "runtime/linux/client/seed_survey.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
@@ -88,14 +86,33 @@ Status ConfigureNewNodes(const NodeSet& nodes, const HostOptions& options, uint3
   return Status();
 }
 
-// Only a node of a cluster that has shards answers a route query.
-bool IsClusterMember(const std::string& seed, const std::string& credentials_file) {
-  constexpr Duration kTimeout = 1s;
-  const Result<std::unique_ptr<Client>> client =
-      Client::Open({.seeds = {seed}, .credential_path = credentials_file, .force_tcp = true});
-  pb::ControlRequest request;
-  request.mutable_route_query()->set_directory("/");
-  return client.ok() && SendControlRequest(**client, request, kTimeout).ok();
+// A seed that does not resolve or accepts no connection passes, since hosts start in any order.
+Status CheckSeedsHaveNoCluster(const std::vector<std::string>& seeds,
+                               const std::string& credentials_file) {
+  RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(seeds));
+  resolver->WaitForAllNames(/*timeout=*/30s);
+  if (credentials_file.empty() || FlattenSeeds(resolver->GetAddresses()).empty()) return Status();
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(credentials_file));
+  RIDGEWAY_ASSIGN_OR_RETURN(context, TlsContext::Create(credentials));
+  RIDGEWAY_ASSIGN_OR_RETURN(loop, LinuxEventLoop::Create());
+  TicketFetcher fetcher(*loop, context, /*tickets_per_handshake=*/1);
+  std::optional<SurveyResult> result;
+  SeedSurvey survey(*loop, fetcher, resolver->GetAddresses(), {}, SeedSurvey::Mode::kAllAnswers,
+                    [&result](const SurveyResult& answers) { result = answers; });
+  while (!result) loop->RunOnce(1s);
+  for (const auto& [seed, label] : result->labels) {
+    if (label.cluster_id == ClusterLabel::kNoCluster) continue;
+    return Status(
+        ErrorCode::kExists,
+        fmt::format("the seed {} already belongs to a cluster; omit --bootstrap to join it",
+                    seed.ToString()));
+  }
+  if (result->unidentified_nodes.empty()) return Status();
+  return Status(ErrorCode::kUnavailable,
+                fmt::format("the seed {} may belong to a cluster: it accepts connections, but does "
+                            "not answer, or refuses this release or these credentials; stop it, or "
+                            "omit --bootstrap",
+                            result->unidentified_nodes.front().ToString()));
 }
 
 // Keeps a command that is run on every host, or again on a reinstalled one, from starting a second
@@ -108,14 +125,9 @@ Status CheckBootstrapIsFirst(const HostOptions& options, uint32_t node_count) {
         "--bootstrap is only for the host of the first --seed, and {} is not a node of this host",
         QuoteText(options.seeds[0]));
   }
-  for (const std::string& seed : std::span(options.seeds).subspan(1)) {
-    if (!IsClusterMember(seed, options.credentials_file)) continue;
-    return Status(
-        ErrorCode::kExists,
-        fmt::format("the seed {} already belongs to a cluster; omit --bootstrap to join it",
-                    QuoteText(seed)));
-  }
-  return Status();
+  if (options.seeds.size() == 1) return Status();
+  return CheckSeedsHaveNoCluster({options.seeds.begin() + 1, options.seeds.end()},
+                                 options.credentials_file);
 }
 
 Status CheckListening(const NodeSet& nodes) {

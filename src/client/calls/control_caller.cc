@@ -18,6 +18,7 @@ constexpr size_t kTicketSourceCount = 3;
 constexpr size_t kFinalRejectionCount = 16;
 
 constexpr Duration kPreferenceLifetime = 10ms;
+constexpr uint32_t kSilentSeedRetryPeriod = 3;  // In attempts.
 
 // After this many failed attempts, all known nodes may have been replaced.
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
@@ -47,13 +48,48 @@ ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
 }
 
 void ControlCaller::AddNode(const Address& node) {
+  silent_seeds_.erase(node);
   if (nodes_.size() < kMaxNodeCount && known_nodes_.insert(node).second) nodes_.push_back(node);
+}
+
+void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
+  if (choice.change != ClusterChoice::Change::kNone) {
+    nodes_.clear();
+    known_nodes_.clear();
+    untried_seed_indexes_.clear();
+    preference_expiry_ = {};
+  }
+  for (const Address& seed : choice.seeds) AddNode(seed);
+  silent_seeds_.clear();
+  has_responsive_seed_ = !choice.responsive_seeds.empty();
+  if (has_responsive_seed_) silent_seeds_.insert(choice.seeds.begin(), choice.seeds.end());
+  for (const Address& seed : choice.responsive_seeds) silent_seeds_.erase(seed);
+  for (auto& [request_id, request] : requests_) {
+    request.node_index = ChooseNodeIndex({});
+    request.rejecting_indexes.clear();
+    request.attempt_count = 0;
+    request.is_in_flight = false;
+    if (choice.change == ClusterChoice::Change::kSuccessor &&
+        request.kind != pb::ControlRequest::kRouteQuery) {
+      request.timer.Start(0s, [this, id = request_id] {
+        CompleteRequest(id, Status(ErrorCode::kUnavailable, kClusterReplacedMessage));
+      });
+    } else if (loop_.Now() < request.deadline) {
+      SendAttempt(request_id);
+    }
+  }
+}
+
+std::string ControlCaller::AddRefusedNode(const std::string& cause) const {
+  const std::string refusal = transport_.DescribeRefusedNode();
+  return refusal.empty() ? cause : fmt::format("{}; {}", cause, refusal);
 }
 
 size_t ControlCaller::ChooseNodeIndex(std::span<const Address> avoided_nodes) {
   size_t index = loop_.GenerateRandom() % nodes_.size();
   for (size_t step = 0; step < nodes_.size(); ++step, index = (index + 1) % nodes_.size()) {
     if (std::ranges::count(avoided_nodes, nodes_[index]) == 0 &&
+        !silent_seeds_.contains(nodes_[index]) &&
         !breakers_.IsSuspected(nodes_[index], loop_.Now())) {
       break;
     }
@@ -86,7 +122,14 @@ void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
-  request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+  for (size_t step = 0; step < nodes_.size(); ++step) {
+    request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
+    if (!silent_seeds_.contains(nodes_[request.node_index])) break;
+  }
+  // A silent seed may have returned.
+  if (!silent_seeds_.empty() && request.attempt_count % kSilentSeedRetryPeriod == 0) {
+    request.node_index = loop_.GenerateRandom() % nodes_.size();
+  }
   if (!untried_seed_indexes_.empty()) {
     request.node_index = untried_seed_indexes_.back();
     untried_seed_indexes_.pop_back();
@@ -136,7 +179,7 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   if (is_route_query && request.attempt_count == 0 && preference_expiry_ == TimePoint()) {
     // At random: the replicas of a shard, which may all be paused, lie at a fixed stride.
     std::vector<Address> sources{nodes_[request.node_index]};
-    while (sources.size() < std::min(kTicketSourceCount, nodes_.size())) {
+    while (!has_responsive_seed_ && sources.size() < std::min(kTicketSourceCount, nodes_.size())) {
       const Address& node = nodes_[loop_.GenerateRandom() % nodes_.size()];
       if (std::ranges::count(sources, node) == 0) sources.push_back(node);
     }
@@ -176,7 +219,8 @@ void ControlCaller::ScheduleAttempt(uint64_t request_id, Duration delay) {
       last_failure_ = fmt::format("node {} did not reply", nodes_[request.node_index].ToString());
     }
     if (loop_.Now() < request.deadline) return RetryAtNextNode(request_id);
-    CompleteRequest(request_id, Status(ErrorCode::kUnavailable, "timed out: " + last_failure_));
+    CompleteRequest(request_id,
+                    Status(ErrorCode::kUnavailable, AddRefusedNode("timed out: " + last_failure_)));
   });
 }
 

@@ -18,6 +18,9 @@
 
 namespace ridgeway {
 
+inline constexpr char kClusterReplacedMessage[] =
+    "the client's cluster was replaced by one that has restored its backup";
+
 // Sends control requests, which any node can answer, and retries them at other nodes.
 class ControlCaller {
  public:
@@ -28,6 +31,11 @@ class ControlCaller {
 
   void AddNode(const Address& node);
   size_t GetNodeCount() const { return nodes_.size(); }
+  const std::vector<Address>& nodes() const { return nodes_; }
+
+  // Resends each request, to a responsive seed if there is one. After a change of the cluster,
+  // first forgets all nodes. Only route queries go to a successor; other requests fail.
+  void OnClusterChosen(const ClusterChoice& choice);
 
   // `done` never runs inside this call. After `timeout` it gets unavailable.
   void SendRequest(const pb::ControlRequest& request, Duration timeout, Callback done,
@@ -38,6 +46,9 @@ class ControlCaller {
 
   // Describes the last failed attempt. Empty after an answer.
   const std::string& GetLastFailure() const { return last_failure_; }
+
+  // Returns `cause`, with ClientTransport::DescribeRefusedNode if that is not empty.
+  std::string AddRefusedNode(const std::string& cause) const;
 
   void OnReply(const Address& node, const Reply& reply);
   void OnUnreachable(const Address& node);
@@ -80,6 +91,9 @@ class ControlCaller {
   ClientStatistics& statistics_;
   std::vector<Address> nodes_;
   absl::flat_hash_set<Address> known_nodes_;
+  // The seeds that did not answer the transport's survey, and that the cluster has not named since.
+  absl::flat_hash_set<Address> silent_seeds_;
+  bool has_responsive_seed_ = false;
   size_t preferred_index_ = 0;  // Of the node that answered last, or that AvoidNodes chose.
   TimePoint preference_expiry_;
   uint64_t next_request_id_;

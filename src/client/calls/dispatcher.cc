@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "base/path.h"
 
 namespace ridgeway {
 namespace {
@@ -21,6 +22,11 @@ constexpr size_t kMaxUnmovedCallCount = 32;
 
 bool IsFinal(Disposition disposition) {
   return disposition != Disposition::kNotLeader && disposition != Disposition::kOverloaded;
+}
+
+// A cursor, a trash id or a version means something else in another cluster.
+bool NamesStateOfOneCluster(const Call& call) {
+  return call.IsNextPage() || IsTrashPath(call.path) || call.request.if_version.has_value();
 }
 
 }  // namespace
@@ -383,6 +389,38 @@ void Dispatcher::OnAuthenticationFailure(const Address& node, const Status& erro
   }
   // Later writes wait for a query, and so fail without being in doubt.
   router_.InvalidateClock();
+  FailAllCalls(error);
+}
+
+void Dispatcher::OnClusterChosen(const Result<ClusterChoice>& choice) {
+  if (!choice.ok()) return FailAllCalls(choice.status());
+  control_.OnClusterChosen(*choice);
+  if (choice->change == ClusterChoice::Change::kNone) return;
+  const bool is_successor = choice->change == ClusterChoice::Change::kSuccessor;
+  if (is_successor) ++cluster_change_count_;
+
+  CallQueue restarted_calls;
+  std::vector<std::pair<Call*, ErrorCode>> failed_calls;
+  for (Call& call : calls_) {
+    if (call.progress.state == State::kIdle || call.progress.state == State::kStarted) continue;
+    const bool is_in_doubt = call.IsInDoubt();
+    UnbindCall(call);
+    if (is_in_doubt || (is_successor && NamesStateOfOneCluster(call))) {
+      failed_calls.emplace_back(&call,
+                                is_in_doubt ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable);
+    } else {
+      scheduler_.timer().ScheduleCall(call, GetDeadline(call));
+      call.progress = {.started_at = call.progress.started_at, .wake_at = call.progress.wake_at};
+      restarted_calls.push_back(call);
+    }
+  }
+  router_.ForgetCluster();
+  policy_.ForgetCluster();
+  DispatchCalls(restarted_calls);
+  for (const auto& [call, code] : failed_calls) FailCall(*call, code, kClusterReplacedMessage);
+}
+
+void Dispatcher::FailAllCalls(const Status& error) {
   std::vector<Call*> failed_calls;  // Callbacks may start new calls.
   for (Call& call : calls_) {
     if (call.progress.state != State::kIdle) failed_calls.push_back(&call);
@@ -408,7 +446,7 @@ void Dispatcher::ExpireCall(Call& call) {
     if (!addresses.empty())
       cause += fmt::format(" (not answering: {})", fmt::join(addresses, ", "));
   }
-  FailCall(call, ErrorCode::kUnavailable, cause);
+  FailCall(call, ErrorCode::kUnavailable, control_.AddRefusedNode(cause));
 }
 
 void Dispatcher::FailCall(Call& call, ErrorCode code, std::string_view cause) {

@@ -50,6 +50,9 @@ class Dispatcher : private ClientTransport::Handler {
   ControlCaller& control() { return control_; }
   HotShards& hot_shards() { return policy_.hot_shards(); }
 
+  // The number of times that the client has followed its cluster to a restored one.
+  uint32_t cluster_change_count() const { return cluster_change_count_; }
+
   // While a call's completion runs, `*shard` is the shard of its last attempt. It is 0 at other
   // times, and for a call without a route. `shard` must outlive the dispatcher.
   void SetCompletionShardOutput(ShardId* shard) { completion_shard_ = shard; }
@@ -64,6 +67,8 @@ class Dispatcher : private ClientTransport::Handler {
   void OnFrame(const Address& node, std::string_view frame) override;
   void OnUnreachable(const Address& node) override;
   void OnAuthenticationFailure(const Address& node, const Status& error) override;
+  void OnClusterChosen(const Result<ClusterChoice>& choice) override;
+  std::vector<Address> GetKnownNodes() const override { return control_.nodes(); }
 
   bool CanCreateCall() { return call_count_ < kMaxCallCount && !scheduler_.pool().IsFull(); }
   void DispatchCall(Call& call);
@@ -86,6 +91,7 @@ class Dispatcher : private ClientTransport::Handler {
   static void SuspendCall(Call& call);
   void UnbindCall(Call& call);
   void ExpireCall(Call& call);
+  void FailAllCalls(const Status& error);
   void FailCall(Call& call, ErrorCode code, std::string_view cause);
   void CompleteCall(Call& call, const Reply& reply);
   TimePoint GetDeadline(const Call& call) const { return call.progress.started_at + timeout_; }
@@ -104,6 +110,7 @@ class Dispatcher : private ClientTransport::Handler {
   Router router_;
   FrameSender sender_;
   ControlCaller control_;  // This and the later members are not prefetched.
+  uint32_t cluster_change_count_ = 0;
   CallQueue unrouted_calls_;
   std::map<ShardId, CallQueue> unconfirmed_writes_;  // See ConfirmRoute.
 };

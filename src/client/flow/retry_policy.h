@@ -86,6 +86,12 @@ class RetryPolicy {
     hedge_budget_.Drain(now);
   }
 
+  void ForgetCluster() {
+    breakers_ = {};
+    slow_nodes_ = {};
+    hot_shards_ = {};
+  }
+
   Duration GenerateBackoff(Duration failure_duration);
 
  private:

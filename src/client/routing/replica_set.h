@@ -16,6 +16,7 @@ class ReplicaSet {
   using Mask = uint32_t;  // A set of indexes in addresses().
 
   const Addresses& addresses() const { return addresses_; }
+  void Clear() { addresses_.clear(); }
 
   // Takes the members from `location`, and its leader unless a working one is known already. With
   // `is_redirect` it always takes the leader. Returns true if it took the leader.

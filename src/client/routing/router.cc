@@ -50,6 +50,21 @@ Router::Router(EventLoop& loop, ControlCaller& control, HostCache* host_cache,
       query_pause_(loop),
       reload_threshold_(kMinReloadThreshold) {}
 
+void Router::ForgetCluster() {
+  has_hash_seed_ = is_hash_seed_confirmed_ = false;
+  feed_position_ = 0;
+  write_holds_ = {};
+  cache_.Clear();
+  clock_.Invalidate();
+  rejected_routes_.clear();
+  // The channels stay, because timers refer to them.
+  for (const std::unique_ptr<ShardChannel>& channel : channels_) {
+    if (channel != nullptr) channel->replicas.Clear();
+  }
+  // The pause may be that of QueryHostCache, whose scope must not be applied.
+  if (query_pause_.IsRunning()) query_pause_.Start(0s, [this] { EndQuery(true); });
+}
+
 ShardChannel* Router::FindChannel(ShardId shard) {
   ShardChannel* const channel = shard < channels_.size() ? channels_[shard].get() : nullptr;
   return channel == nullptr || channel->replicas.addresses().empty() ? nullptr : channel;

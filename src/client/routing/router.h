@@ -25,6 +25,9 @@ class Router {
   uint64_t feed_position() const { return feed_position_; }
   void InvalidateClock() { clock_.Invalidate(); }
 
+  // Drops all that it has learned. Requires that no call is bound to a channel.
+  void ForgetCluster();
+
   // Sets the call's route.
   void ChooseRoute(Call& call) const;
 

@@ -151,6 +151,11 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   }
 
   Status HandleReply(ScanRange range, const Call& call, const Reply& reply) {
+    const uint32_t change_count = core_.dispatcher().cluster_change_count();
+    if (std::exchange(cluster_change_count_, change_count) != change_count && received_bytes_ > 0) {
+      return MakeCallError(call,
+                           {.error = ErrorCode::kUnavailable, .payload = kClusterReplacedMessage});
+    }
     if (reply.error == ErrorCode::kOk && std::exchange(range.needs_root_check, false)) {
       if (++range.miss_count < kMaxMissCount) {
         frontier_.PushRange(std::move(range));
@@ -230,6 +235,7 @@ class TreeScan : public std::enable_shared_from_this<TreeScan> {
   ScanFrontier frontier_;
   size_t call_count_ = 0;
   size_t received_bytes_ = 0;
+  uint32_t cluster_change_count_ = 0;  // At the last reply.
   size_t datagram_page_count_ = kInitialPageCount;
   std::list<EntryPage> pages_;
   uint64_t entry_count_ = 0;

@@ -240,6 +240,7 @@ class Daemon {
         .on_fatal_error = &ExitWithError,
         .measure_usage = &MeasureProcessUsage,
         .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this),
+        .on_label_changed = std::bind_front(&NodeEndpoint::SetClusterLabel, endpoint_.get()),
         .on_time_estimated = std::bind_front(&Daemon::InstallClusterTime, this)};
     options.raft.max_state_bytes = options.memory_limit_bytes / 10 * 9;
     options.raft.max_apply_backlog_bytes =

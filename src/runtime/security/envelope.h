@@ -10,6 +10,7 @@
 #include "base/feature_version.h"
 #include "base/ids.h"
 #include "protocol/frame.h"
+#include "runtime/cluster_label.h"
 #include "runtime/security/aead.h"
 
 // A datagram is a clear header, the encrypted payload and the tag. The tag covers the header. The
@@ -44,6 +45,8 @@ struct IssuedTicket {
   SecretKey session_key{};
   uint32_t lifetime_ms = 0;        // Relative, so that the client's wall clock does not matter.
   AddressToken address_token = 0;  // Of the connection's source address.
+  uint32_t padding = 0;
+  ClusterLabel cluster;  // Only nodes with this id and incarnation accept the ticket.
 };
 
 enum class DatagramType : uint8_t {

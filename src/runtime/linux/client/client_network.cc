@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "runtime/linux/client/client_streams.h"
+#include "runtime/linux/client/cluster_binding.h"
 #include "runtime/linux/client/connectivity_probe.h"
 #include "runtime/linux/client/shared_ticket.h"
 #include "runtime/linux/net/stream_message.h"
@@ -33,6 +34,13 @@ constexpr uint32_t kMaxDatagramsPerTicket = 1 << 24;
 // One lost datagram of an otherwise idle client does not make a node unresponsive.
 constexpr uint32_t kMinUnansweredDatagramCount = 3;
 
+// A node drops the datagrams of a ticket whose key it does not know. So a ticket from the host's
+// cache is replaced if its first datagram has had no reply for this long.
+constexpr Duration kSharedTicketTimeout = 100ms;
+
+// An error message names a node that was refused at most this long ago.
+constexpr Duration kMaxRefusalAge = 30s;
+
 struct SharedState {
   SharedState(LinuxEventLoop& event_loop, TlsContext tls_context,
               const ClientNetworkOptions& options)
@@ -43,7 +51,8 @@ struct SharedState {
         unresponsive_timeout(options.unresponsive_timeout),
         resources(loop),
         fetcher(loop, context, options.tickets_per_handshake),
-        probe(resources, fetcher, options) {}
+        probe(resources, fetcher, options),
+        survey(loop, fetcher, options.seeds) {}
 
   // Changes when all earlier tickets must be replaced. A revoked node can derive their session
   // keys.
@@ -59,47 +68,56 @@ struct SharedState {
   DatagramChannel::Resources resources;
   TicketFetcher fetcher;
   ConnectivityProbe probe;
+  SharedSurvey survey;
 };
 
 class LinuxClientTransport final : public ClientTransport,
                                    private DatagramChannel::Handler,
-                                   private ClientStreams::Handler {
+                                   private ClientStreams::Handler,
+                                   private ClusterBinding::Handler {
  public:
   LinuxClientTransport(SharedState& shared, std::shared_ptr<HostCache> host_cache)
       : shared_(shared),
         channel_(shared.resources, *this),
-        streams_(shared.loop, shared.context, *this),
+        binding_(shared.survey, host_cache.get(), *this),
+        streams_(shared.loop, shared.context, binding_.label(), *this),
         host_cache_(std::move(host_cache)) {}
 
-  HostCache* GetHostCache() override { return host_cache_.get(); }
+  HostCache* GetHostCache() override { return binding_.GetClusterCache(); }
 
   void SetHandler(ClientTransport::Handler* handler) override { handler_ = handler; }
 
   void SetTicketSources(const std::vector<Address>& nodes) override { ticket_sources_ = nodes; }
 
   void ReportUnresponsive(const Address& node) override {
-    if (ticket_count_ > 0) shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
+    if (ticket_expiry_ != TimePoint()) shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
+  }
+
+  std::string DescribeRefusedNode() const override {
+    return shared_.loop.Now() < refusal_time_ + kMaxRefusalAge ? refusal_ : std::string();
   }
 
   void PrefetchState() const override {
-    const auto* const end = reinterpret_cast<const char*>(&streams_);
+    const auto* const end = reinterpret_cast<const char*>(&binding_.label());
     PrefetchBytes(this, end - reinterpret_cast<const char*>(this));
   }
 
   void Send(const Address& node, GroupId destination, std::string_view frame,
             Delivery delivery) override {
-    if (delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
-        shared_.force_tcp || shared_.probe.CheckUdpBlocked(node)) {
-      LoadRevokedNodesOnce();
+    if (!binding_.CheckChosen()) return HoldFrame(node, destination, frame, delivery);
+    if (UsesStream(node, frame, delivery)) {
+      LoadSharedStateOnce();
       return streams_.SendFrame(node, destination, frame);
     }
     const TimePoint now = shared_.loop.Now();
-    if (!HasTicket(now) || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket) {
+    if (!HasTicket(now) || now >= renewal_time_ || datagram_count_ >= kMaxDatagramsPerTicket ||
+        IsSharedTicketSuspect(now)) {
       FetchTicket(node, now);
     }
-    if (HasTicket(now)) return SendDatagram(node, destination, frame, now);
-    if (held_frames_.size() == kMaxHeldFrameCount) held_frames_.erase(held_frames_.begin());
-    held_frames_.push_back({node, destination, std::string(frame), now});
+    if (HasTicket(now)) SendDatagram(node, destination, frame, now);
+    if (!HasTicket(now) || IsSharedTicketSuspect(now)) {
+      HoldFrame(node, destination, frame, delivery);
+    }
   }
 
  private:
@@ -107,8 +125,84 @@ class LinuxClientTransport final : public ClientTransport,
     Address node;
     GroupId destination;
     std::string frame;
+    Delivery delivery;
     TimePoint time;
   };
+
+  void HoldFrame(const Address& node, GroupId destination, std::string_view frame,
+                 Delivery delivery) {
+    if (held_frames_.size() == kMaxHeldFrameCount) held_frames_.erase(held_frames_.begin());
+    held_frames_.push_back({node, destination, std::string(frame), delivery, shared_.loop.Now()});
+  }
+
+  void OnClusterChosen(const Result<ClusterChoice>& choice) override {
+    const std::vector<HeldFrame> frames = std::exchange(held_frames_, {});
+    if (!binding_.label().Accepts(channel_.GetTicket().cluster)) DiscardTicket();
+    has_loaded_shared_state_ = false;
+    if (choice.ok() && choice->change != ClusterChoice::Change::kNone) {
+      streams_.CloseConnections();
+      shared_.probe.Reset();
+      refusal_.clear();
+    } else if (choice.ok()) {
+      for (const HeldFrame& held : frames) {
+        if (held.destination != kNodeService && shared_.loop.Now() - held.time < kMaxHoldTime) {
+          Send(held.node, held.destination, held.frame, held.delivery);
+        }
+      }
+    }
+    if (handler_ != nullptr) handler_->OnClusterChosen(choice);
+  }
+
+  std::vector<Address> GetKnownNodes() const override {
+    return handler_ != nullptr ? handler_->GetKnownNodes() : std::vector<Address>();
+  }
+
+  void OnNodeLabel(const ClusterLabel& label) override {
+    AdoptLabel(label);
+    binding_.OnReply();
+  }
+
+  void AdoptLabel(const ClusterLabel& label) {
+    if (binding_.AdoptLabel(label) && ticket_expiry_ != TimePoint()) DiscardTicket();
+  }
+
+  // Replies under the ticket are no longer accepted either.
+  void DiscardTicket() {
+    channel_.DiscardSessionKey();
+    ticket_expiry_ = {};
+    EndFetches();
+  }
+
+  void EndFetches() {
+    ++ticket_count_;
+    if (std::exchange(fetch_count_, 0) > 0) shared_.fetcher.CancelRequests(this);
+    fetch_interval_ = kMinFetchInterval;
+    next_fetch_time_ = {};
+    fetch_lock_.reset();
+    poll_timer_.Cancel();
+    waiting_since_ = TimePoint::max();
+  }
+
+  void RecordOtherCluster(const Address& node, const ConnectionError& error) {
+    if (error.kind != ConnectionError::Kind::kOtherCluster ||
+        binding_.label().Accepts(error.node_label)) {
+      return;
+    }
+    binding_.OnOtherCluster(error.node_label);
+    if (binding_.label().cluster_id == ClusterLabel::kNoCluster) return;
+    refusal_ = "node " + node.ToString() + " " + error.message;
+    refusal_time_ = shared_.loop.Now();
+  }
+
+  bool IsSharedTicketSuspect(TimePoint now) const {
+    return is_ticket_untested_ && unanswered_count_ > 0 &&
+           now - unresponsive_since_ >= kSharedTicketTimeout;
+  }
+
+  bool UsesStream(const Address& node, std::string_view frame, Delivery delivery) {
+    return delivery == Delivery::kStream || frame.size() > kMaxDatagramFrameBytes ||
+           shared_.force_tcp || shared_.probe.CheckUdpBlocked(node);
+  }
 
   bool HasTicket(TimePoint now) const {
     return now < ticket_expiry_ && ticket_generation_ == shared_.GetTicketGeneration();
@@ -122,6 +216,8 @@ class LinuxClientTransport final : public ClientTransport,
     if (unanswered_count_ >= kMinUnansweredDatagramCount &&
         now - unresponsive_since_ >= shared_.unresponsive_timeout) {
       shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
+      // A node of another cluster drops the datagrams, so only the probe's handshake reveals it.
+      RecordOtherCluster(shared_.fetcher.rejecting_node(), shared_.fetcher.last_rejection());
     }
   }
 
@@ -132,17 +228,21 @@ class LinuxClientTransport final : public ClientTransport,
     next_fetch_time_ = now + fetch_interval_ + shared_.loop.GenerateDuration(fetch_interval_);
     fetch_interval_ = std::min(2 * fetch_interval_, kMaxFetchInterval);
     shared_.fetcher.RequestTicket(
-        node, std::exchange(ticket_sources_, {}), this,
+        node, std::exchange(ticket_sources_, {}), binding_.label(), this,
         guard_.Wrap([this, replaced_count = ticket_count_](const Address& issuer,
                                                            const IssuedTicket* ticket,
                                                            const ConnectionError& error) {
           if (replaced_count != ticket_count_) return;  // A concurrent fetch was faster.
           --fetch_count_;
           if (ticket == nullptr) return OnFetchFailed(issuer, error);
+          if (!binding_.label().Accepts(ticket->cluster)) {
+            return OnFetchFailed(issuer, MakeOtherClusterError(binding_.label(), ticket->cluster));
+          }
           if (host_cache_) {
             StoreSharedTicket(*ticket, shared_.context.verifier(), *host_cache_);
           }
           InstallTicket(*ticket);
+          binding_.OnReply();
           SendHeldFrames(issuer);
         }));
   }
@@ -161,17 +261,23 @@ class LinuxClientTransport final : public ClientTransport,
   }
 
   // With the host's routes, the first connection may go to any node, before a ticket is needed.
-  void LoadRevokedNodesOnce() {
-    if (host_cache_ && !std::exchange(has_loaded_revoked_nodes_, true)) {
-      LoadSharedTicket(*host_cache_, shared_.context.verifier());
+  // The revoked nodes and the incarnation are stored with the ticket.
+  void LoadSharedStateOnce() {
+    if (!host_cache_ || std::exchange(has_loaded_shared_state_, true)) return;
+    if (const auto ticket = LoadSharedTicket(*host_cache_, shared_.context.verifier())) {
+      AdoptLabel(ticket->cluster);
     }
   }
 
   bool AdoptSharedTicket() {
     const std::optional<IssuedTicket> ticket =
         LoadSharedTicket(*host_cache_, shared_.context.verifier());
-    if (!ticket || ticket->session_key == channel_.GetTicket().session_key) return false;
+    if (!ticket || ticket->session_key == channel_.GetTicket().session_key ||
+        !binding_.label().Accepts(ticket->cluster)) {
+      return false;
+    }
     InstallTicket(*ticket);
+    is_ticket_untested_ = true;
     SendHeldFrames(std::nullopt);
     return true;
   }
@@ -179,30 +285,29 @@ class LinuxClientTransport final : public ClientTransport,
   void InstallTicket(const IssuedTicket& ticket) {
     const TimePoint now = shared_.loop.Now();
     const Duration lifetime = ticket.lifetime_ms * 1ms;
+    AdoptLabel(ticket.cluster);
     if (ticket_generation_ != shared_.GetTicketGeneration()) channel_.DiscardSessionKey();
     channel_.SetTicket(ticket);
-    ++ticket_count_;
-    if (std::exchange(fetch_count_, 0) > 0) shared_.fetcher.CancelRequests(this);
+    EndFetches();
     ticket_generation_ = shared_.GetTicketGeneration();
     ticket_expiry_ = now + lifetime;
     renewal_time_ = now + lifetime / 2 + shared_.loop.GenerateDuration(lifetime / 4);
     datagram_count_ = unanswered_count_ = 0;
-    fetch_interval_ = kMinFetchInterval;
-    next_fetch_time_ = now;
-    fetch_lock_.reset();
-    poll_timer_.Cancel();
-    waiting_since_ = TimePoint::max();
+    is_ticket_untested_ = false;
   }
 
   // The held frames for the node service are attempts of one query, which any node can answer. Only
   // the last is sent, to the node that has just proved responsive, if there is one.
   void SendHeldFrames(const std::optional<Address>& responsive_node) {
+    if (!binding_.CheckChosen()) return;
     const TimePoint now = shared_.loop.Now();
     const std::vector<HeldFrame> frames = std::exchange(held_frames_, {});
     const HeldFrame* query = nullptr;
     for (const HeldFrame& held : frames) {
       if (now - held.time >= kMaxHoldTime) continue;
-      if (held.destination == kNodeService) {
+      if (UsesStream(held.node, held.frame, held.delivery)) {
+        streams_.SendFrame(held.node, held.destination, held.frame);
+      } else if (held.destination == kNodeService) {
         query = &held;
       } else {
         SendDatagram(held.node, held.destination, held.frame, now);
@@ -226,6 +331,8 @@ class LinuxClientTransport final : public ClientTransport,
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override {
     unanswered_count_ = 0;
+    is_ticket_untested_ = false;
+    if (type != DatagramType::kTicketRejected) binding_.OnReply();
     shared_.probe.ReportReply(node, channel_.GetTicket());
     if (type == DatagramType::kReplyFrame) {
       OnStreamFrame(node, payload);
@@ -255,7 +362,11 @@ class LinuxClientTransport final : public ClientTransport,
   }
 
   void OnConnectionError(const Address& node, const ConnectionError& error) override {
-    if (error.kind == ConnectionError::Kind::kReset) return OnRefused(node);
+    RecordOtherCluster(node, error);
+    if (error.kind == ConnectionError::Kind::kReset ||
+        error.kind == ConnectionError::Kind::kOtherCluster) {
+      return OnRefused(node);
+    }
     if (error.kind == ConnectionError::Kind::kAuthentication && handler_ != nullptr) {
       handler_->OnAuthenticationFailure(node, MakeAuthenticationStatus(node, error));
     }
@@ -271,14 +382,18 @@ class LinuxClientTransport final : public ClientTransport,
   uint32_t fetch_count_ = 0;     // Unanswered.
   uint32_t datagram_count_ = 0;  // Sent with the current ticket.
   uint32_t unanswered_count_ = 0;
+  bool is_ticket_untested_ = false;  // It is from the host's cache, and has had no reply.
   DatagramChannel channel_;
+  ClusterBinding binding_;
   ClientStreams streams_;
   TimePoint next_fetch_time_;
   Duration fetch_interval_ = kMinFetchInterval;
   std::vector<HeldFrame> held_frames_;
   std::vector<Address> ticket_sources_;
   const std::shared_ptr<HostCache> host_cache_;
-  bool has_loaded_revoked_nodes_ = false;
+  bool has_loaded_shared_state_ = false;
+  std::string refusal_;
+  TimePoint refusal_time_;
   std::unique_ptr<HostCache::Lock> fetch_lock_;
   TimePoint waiting_since_ = TimePoint::max();  // For the fetch of another client of the host.
   Timer poll_timer_{shared_.loop};

@@ -5,12 +5,16 @@
 #include "ridgeway/status.h"
 #include "runtime/client_transport.h"
 #include "runtime/linux/loop/linux_event_loop.h"
+#include "runtime/linux/net/seed_resolver.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
 
 struct ClientNetworkOptions {
   Credentials credentials;
+
+  // They decide which cluster each transport belongs to; see ClusterBinding. May be null.
+  std::shared_ptr<SeedResolver> seeds;
 
   // True if `credentials` have worked before, so that TLS can be set up when it is first needed.
   bool defers_tls = false;

@@ -29,7 +29,11 @@ TlsConnection& ClientStreams::Connect(const Address& node) {
 }
 
 void ClientStreams::SendFrame(const Address& node, GroupId destination, std::string_view frame) {
-  SendStreamMessage(Connect(node), {StreamHeader::Type::kFrame, destination}, frame);
+  TlsConnection& tls = Connect(node);
+  if (std::exchange(streams_.front().sent_label, expected_) != expected_) {
+    SendClusterLabel(tls, expected_);
+  }
+  SendStreamMessage(tls, {StreamHeader::Type::kFrame, destination}, frame);
   streams_.front().awaits_reply = true;
 }
 
@@ -58,7 +62,13 @@ void ClientStreams::Stream::OnMessage(TlsConnection& connection, std::string_vie
   }
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
-  if (type == StreamHeader::Type::kFrame) {
+  if (type == StreamHeader::Type::kCluster) node_label = reader.ReadFixed<ClusterLabel>();
+  if (!owner.expected_.Accepts(node_label)) {
+    return OnClosed(connection, MakeOtherClusterError(owner.expected_, node_label));
+  }
+  if (type == StreamHeader::Type::kCluster) {
+    owner.handler_.OnNodeLabel(node_label);
+  } else if (type == StreamHeader::Type::kFrame) {
     awaits_reply = false;
     owner.handler_.OnStreamFrame(Address(node), reader.remaining());
   } else if (type == StreamHeader::Type::kRevokedNodes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "base/ids.h"
 #include "runtime/linux/net/tls_connection.h"
@@ -17,15 +18,23 @@ class ClientStreams {
     virtual ~Handler() = default;
     virtual void OnStreamFrame(const Address& node, std::string_view frame) = 0;
     virtual void OnConnectionError(const Address& node, const ConnectionError& error) = 0;
+
+    // A node has stated `label`, which is accepted. Must not destroy the streams.
+    virtual void OnNodeLabel(const ClusterLabel& label) = 0;
   };
 
-  ClientStreams(LinuxEventLoop& loop, const TlsContext& context, Handler& handler)
-      : loop_(loop), context_(context), handler_(handler), idle_timer_(loop) {}
+  // `expected` outlives the streams, and may change. A connection to a node that it does not accept
+  // fails.
+  ClientStreams(LinuxEventLoop& loop, const TlsContext& context, const ClusterLabel& expected,
+                Handler& handler)
+      : loop_(loop), context_(context), expected_(expected), handler_(handler), idle_timer_(loop) {}
 
   // Returns the connection to `node`, which may still be connecting.
   TlsConnection& Connect(const Address& node);
 
   void SendFrame(const Address& node, GroupId destination, std::string_view frame);
+
+  void CloseConnections() { streams_.clear(); }
 
  private:
   struct Stream final : TlsConnection::Handler {
@@ -37,6 +46,8 @@ class ClientStreams {
     ClientStreams& owner;
     const Address node;
     TlsConnection tls;
+    std::optional<ClusterLabel> sent_label;
+    ClusterLabel node_label;  // It is the first message.
     uint32_t checked_revoked_count = 0;
     bool awaits_reply = false;  // No frame has arrived since the last was sent.
   };
@@ -45,6 +56,7 @@ class ClientStreams {
 
   LinuxEventLoop& loop_;
   const TlsContext& context_;
+  const ClusterLabel& expected_;
   Handler& handler_;
   std::list<Stream> streams_;  // The most recently used first.
   Timer idle_timer_;

@@ -81,7 +81,7 @@ void ConnectivityProbe::FetchTicket() {
   step_ = Step::kFetch;
   channel_.reset();
   fetcher_.RequestTicket(
-      node_, {}, this,
+      node_, {}, old_ticket_.cluster, this,
       guard_.Wrap([this](const Address&, const IssuedTicket* ticket, const ConnectionError& error) {
         if (ticket != nullptr) return StartPings(Step::kPingWithNewTicket, *ticket);
         // Each transport then fetches for itself, and reports the rejection to its handler.
@@ -108,6 +108,12 @@ void ConnectivityProbe::RecordResult(bool is_blocked) {
     blocked_nodes_[node_] = test_at;
     if (!has_other_reply_) all_blocked_until_ = test_at;
   }
+  Finish();
+}
+
+void ConnectivityProbe::Reset() {
+  all_blocked_until_.reset();
+  blocked_nodes_.clear();
   Finish();
 }
 

@@ -37,6 +37,9 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   // While UDP to `node` is blocked, occasionally tests it again.
   bool CheckUdpBlocked(const Address& node);
 
+  // Forgets what it has found out about the nodes of a previous cluster.
+  void Reset();
+
   // Changes when all earlier tickets must be replaced.
   uint32_t GetTicketGeneration() const { return ticket_generation_; }
 

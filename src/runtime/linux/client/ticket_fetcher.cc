@@ -25,8 +25,10 @@ TicketFetcher::TicketFetcher(LinuxEventLoop& loop, const TlsContext& context,
       tickets_per_handshake_(std::clamp<size_t>(tickets_per_handshake, 1, kMaxTicketsPerRequest)) {}
 
 void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> alternatives,
-                                  const void* requester, Callback callback) {
-  if (node == rejecting_node_ && loop_.Now() < rejection_expiry_) {
+                                  const ClusterLabel& expected, const void* requester,
+                                  Callback callback) {
+  if (node == rejecting_node_ && loop_.Now() < rejection_expiry_ &&
+      last_rejection_.kind == ConnectionError::Kind::kAuthentication) {
     return loop_.Yield([node, callback = std::move(callback), error = last_rejection_]() mutable {
       callback(node, nullptr, error);
     });
@@ -36,7 +38,7 @@ void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> 
     for (auto fetch = fetches->rbegin(); fetch != fetches->rend() && count < kMaxSearchedFetchCount;
          ++fetch, ++count) {
       // A fetch without candidates may be waiting for a paused node.
-      if (fetch->node == node && !fetch->is_request_sent &&
+      if (fetch->node == node && fetch->expected == expected && !fetch->is_request_sent &&
           (alternatives.empty() || !fetch->candidates.empty()) &&
           fetch->requests.size() < tickets_per_handshake_) {
         return fetch->requests.push_back({requester, std::move(callback)});
@@ -44,6 +46,7 @@ void TicketFetcher::RequestTicket(const Address& node, std::span<const Address> 
     }
   }
   Fetch& fetch = waiting_fetches_.emplace_back(*this, node);
+  fetch.expected = expected;
   fetch.requests.push_back({requester, std::move(callback)});
   if (!alternatives.empty()) fetch.candidates.push_back(node);
   std::ranges::remove_copy(alternatives, std::back_inserter(fetch.candidates), node);
@@ -79,7 +82,8 @@ void TicketFetcher::StartWaitingFetches() {
 
 void TicketFetcher::FinishFetch(Fetch& fetch, std::string_view tickets,
                                 const ConnectionError& error) {
-  if (error.kind == ConnectionError::Kind::kAuthentication) {
+  if (error.kind == ConnectionError::Kind::kAuthentication ||
+      error.kind == ConnectionError::Kind::kOtherCluster) {
     last_rejection_ = error;
     rejecting_node_ = fetch.issuer;
     rejection_expiry_ = loop_.Now() + kRejectionLifetime;
@@ -104,6 +108,7 @@ void TicketFetcher::Fetch::Connect(const Address& address) {
 
 void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
   is_request_sent = true;
+  SendClusterLabel(connection, expected);
   SendStreamMessage(connection,
                     {StreamHeader::Type::kTicketRequest, static_cast<uint32_t>(requests.size())});
 }
@@ -111,6 +116,11 @@ void TicketFetcher::Fetch::OnEstablished(TlsConnection& connection) {
 void TicketFetcher::Fetch::OnMessage(TlsConnection& connection, std::string_view message) {
   ByteReader reader(message);
   const StreamHeader::Type type = reader.ReadFixed<StreamHeader>().type;
+  if (type == StreamHeader::Type::kCluster) {
+    const auto label = reader.ReadFixed<ClusterLabel>();
+    if (!expected.Accepts(label)) OnClosed(connection, MakeOtherClusterError(expected, label));
+    return;
+  }
   if (type == StreamHeader::Type::kRevokedNodes) {
     return AddRevokedNodes(reader, fetcher.context_.verifier());
   }

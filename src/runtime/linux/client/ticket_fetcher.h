@@ -23,13 +23,17 @@ class TicketFetcher {
 
   // Asks `node` if `alternatives` is empty. Otherwise a NodeSelector starts with all of them.
   void RequestTicket(const Address& node, std::span<const Address> alternatives,
-                     const void* requester, Callback callback);
+                     const ClusterLabel& expected, const void* requester, Callback callback);
 
   // Drops the callbacks of `requester`, and abandons the handshakes that nobody else needs.
   void CancelRequests(const void* requester);
 
   // True if a new request would wait for other handshakes of this process.
   bool IsSaturated() const { return !waiting_fetches_.empty(); }
+
+  // Returns the last failure of kind kAuthentication or kOtherCluster, and its node.
+  const ConnectionError& last_rejection() const { return last_rejection_; }
+  const Address& rejecting_node() const { return rejecting_node_; }
 
  private:
   struct Request {
@@ -48,6 +52,7 @@ class TicketFetcher {
     TicketFetcher& fetcher;
     const Address node;
     Address issuer;
+    ClusterLabel expected;
     std::vector<Address> candidates;  // Empty, or starts with `node`.
     std::optional<NodeSelector> selector;
     std::vector<Request> requests;

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/descriptor.h"
+#include "runtime/cluster_label.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 
 namespace ridgeway {
@@ -15,6 +16,7 @@ struct ConnectionError {
     kGracefulClose,
     kReset,           // Refused, reset, or closed without notice: the process is probably gone.
     kAuthentication,  // One end rejected the other's credentials or feature version.
+    kOtherCluster,    // The client's ClusterLabel does not accept the node's.
     kOther,           // A timeout, an unreachable network or a protocol violation.
   };
 
@@ -23,6 +25,7 @@ struct ConnectionError {
   Kind kind = Kind::kOther;
   std::string message;
   ErrorCode rejection_code = ErrorCode::kPermissionDenied;  // For kAuthentication.
+  ClusterLabel node_label;                                  // For kOtherCluster.
 };
 
 struct DialOptions {

@@ -13,10 +13,7 @@
 
 namespace ridgeway {
 
-Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
-  if (const Result<Address> address = Address::Parse(host_and_port); address.ok()) {
-    return std::vector{*address};
-  }
+Result<std::pair<std::string, uint16_t>> SplitHostAndPort(std::string_view host_and_port) {
   const size_t colon = host_and_port.find(':');
   uint32_t port = 0;
   if (colon == 0 || colon == std::string_view::npos ||
@@ -24,7 +21,16 @@ Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
     return Status(ErrorCode::kInvalidArgument,
                   fmt::format("address {} is not of the form HOST:PORT", QuoteText(host_and_port)));
   }
-  const std::string host(host_and_port.substr(0, colon));
+  return std::pair(std::string(host_and_port.substr(0, colon)), static_cast<uint16_t>(port));
+}
+
+Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
+  if (const Result<Address> address = Address::Parse(host_and_port); address.ok()) {
+    return std::vector{*address};
+  }
+  const auto parts = SplitHostAndPort(host_and_port);
+  if (!parts.ok()) return parts.status();
+  const auto& [host, port] = *parts;
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
@@ -39,25 +45,6 @@ Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port) {
   }
   freeaddrinfo(results);
   std::stable_partition(addresses.begin(), addresses.end(), std::mem_fn(&Address::IsIpv4));
-  return addresses;
-}
-
-Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds) {
-  std::vector<Address> addresses;
-  Status error(ErrorCode::kInvalidArgument, "the list is empty");
-  for (const std::string& seed : seeds) {
-    const Result<std::vector<Address>> resolved = ResolveAddress(seed);
-    if (resolved.ok()) {
-      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
-      continue;
-    }
-    error = resolved.status();
-    if (error.code() == ErrorCode::kInvalidArgument) {
-      addresses.clear();
-      break;
-    }
-  }
-  if (addresses.empty()) return Status(error.code(), "seeds: " + error.message());
   return addresses;
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
@@ -13,8 +14,8 @@ namespace ridgeway {
 // first. May block on DNS. Fails with invalid_argument (syntax) or unavailable (resolution).
 Result<std::vector<Address>> ResolveAddress(std::string_view host_and_port);
 
-// Returns the addresses of all `seeds` that resolve. Fails if none does, or if one is malformed.
-Result<std::vector<Address>> ResolveSeeds(const std::vector<std::string>& seeds);
+// Splits "HOST:PORT", where HOST is no IPv6 address.
+Result<std::pair<std::string, uint16_t>> SplitHostAndPort(std::string_view host_and_port);
 
 std::string GetHostName();
 

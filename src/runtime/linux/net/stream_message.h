@@ -23,6 +23,10 @@ struct StreamHeader {
     kTickets = 3,        // The body is an array of IssuedTicket.
     kRejected = 4,       // The client's certificate has expired or is revoked. The body says which.
     kRevokedNodes = 5,   // Unrequested. The body is an array of SerialNumber.
+    // The body is a ClusterLabel. A client sends its own before any other message, and whenever
+    // that changes. The node answers with its own, sends each change, and ignores all other
+    // messages while the client's label does not accept its own.
+    kCluster = 6,
   };
 
   Type type{};
@@ -42,6 +46,23 @@ inline void AddRevokedNodes(ByteReader body, CertificateVerifier& verifier) {
   std::vector<SerialNumber> serials(body.remaining().size() / sizeof(SerialNumber));
   for (SerialNumber& serial : serials) serial = body.ReadFixed<SerialNumber>();
   verifier.AddRevokedSerials(serials);
+}
+
+inline void SendClusterLabel(TlsConnection& connection, const ClusterLabel& label) {
+  const StreamHeader header{StreamHeader::Type::kCluster};
+  connection.SendMessage(ViewBytes(header), ViewBytes(label));
+}
+
+// `expected` does not accept `node`.
+inline ConnectionError MakeOtherClusterError(const ClusterLabel& expected,
+                                             const ClusterLabel& node) {
+  const char* message = "belongs to another cluster than this client";
+  if (node.cluster_id == ClusterLabel::kNoCluster) {
+    message = "has not joined a cluster yet";
+  } else if (node.cluster_id == expected.cluster_id) {
+    message = "has an earlier incarnation: it has missed an 'admin recover-shard'";
+  }
+  return {.kind = ConnectionError::Kind::kOtherCluster, .message = message, .node_label = node};
 }
 
 // For ClientTransport::Handler::OnAuthenticationFailure.

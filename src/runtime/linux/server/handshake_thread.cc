@@ -87,6 +87,21 @@ void HandshakeThread::SendReferral(const Descriptor& socket) {
   send(socket.get(), &referral, sizeof(referral), MSG_NOSIGNAL | MSG_MORE);
 }
 
+void HandshakeThread::SetClusterLabel(const ClusterLabel& label) {
+  loop_->Post([this, label] { label_ = label; });
+}
+
+bool HandshakeThread::TryAnswerLabelQuery(const Descriptor& socket) {
+  static_assert(std::has_unique_object_representations_v<LabelReply>);
+  LabelReply reply{.query = {}, .label = label_};
+  recv(socket.get(), reply.query.data(), reply.query.size(), MSG_PEEK);
+  if (reply.query != kLabelQuery) return false;
+  // Closing a socket with unread data would reset the connection.
+  recv(socket.get(), reply.query.data(), reply.query.size(), 0);
+  send(socket.get(), &reply, sizeof(reply), MSG_NOSIGNAL | MSG_MORE);
+  return true;
+}
+
 void HandshakeThread::OnReady(uint32_t /*events*/) {
   for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
     if (accepted_count_ >= max_handshake_count_) return PauseAccepting();
@@ -95,6 +110,7 @@ void HandshakeThread::OnReady(uint32_t /*events*/) {
       if (errno != EAGAIN && errno != ECONNABORTED) PauseAccepting();  // Such as EMFILE.
       return;
     }
+    if (TryAnswerLabelQuery(socket)) continue;
     if (IsHalfClosed(socket)) {
       SendReferral(socket);
       continue;

@@ -33,6 +33,9 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   // Sets the nodes from which each Referral is drawn.
   void SetMemberAddresses(std::vector<Address> addresses);
 
+  // Sets the answer to kLabelQuery.
+  void SetClusterLabel(const ClusterLabel& label);
+
   CertificateVerifier& GetVerifier() const { return context_.verifier(); }
   Duration GetCpuTime();  // Requires Start.
   uint64_t GetSuccessCount() const { return success_count_; }
@@ -49,6 +52,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
   TlsConnection& AddHandshake(OpenSslPointer<SSL> session, Callback callback);
   void SendReferral(const Descriptor& socket);
+  bool TryAnswerLabelQuery(const Descriptor& socket);
   void PauseAccepting();
   void ResumeAccepting();
 
@@ -62,6 +66,7 @@ class HandshakeThread final : private TlsConnection::Handler, private LinuxEvent
   Callback on_accepted_;
   absl::flat_hash_map<TlsConnection*, Handshake> handshakes_;
   std::vector<Address> member_addresses_;
+  ClusterLabel label_;
   Timer resume_timer_;
   std::atomic<uint64_t> success_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -50,6 +51,7 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
         serial_(options.credentials.identity.serial),
         on_revoked_(options.on_revoked),
         loop_(loop),
+        ticket_keys_{ticket_key},
         access_control_(ticket_key),
         handshakes_(std::move(handshakes)),
         datagrams_(loop, access_control_, *this, statistics_),
@@ -76,7 +78,15 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   ClientPort& GetClientPort() override { return *this; }
 
   void SetTicketKeys(const std::vector<TicketKey>& keys) override {
-    access_control_.SetTicketKeys(keys);
+    if (!keys.empty()) ticket_keys_ = keys;
+    InstallTicketKeys();
+  }
+
+  void SetClusterLabel(const ClusterLabel& label) override {
+    if (std::exchange(label_, label) == label) return;
+    InstallTicketKeys();
+    streams_.SetClusterLabel(label);
+    handshakes_[kClientThreadIndex]->SetClusterLabel(label);
   }
 
   void SetIssuingTickets(bool is_issuing) override { streams_.SetIssuingTickets(is_issuing); }
@@ -141,6 +151,17 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
     if (handler_ != nullptr) handler_->OnClientFrame(destination, origin, frame, arrival);
   }
 
+  // Clusters with the same credentials have the same initial key, and the nodes that a recovery
+  // has revoked have all keys.
+  void InstallTicketKeys() {
+    std::vector<TicketKey> keys = ticket_keys_;
+    if (label_.cluster_id != ClusterLabel::kNoCluster) {
+      const auto scope = std::bit_cast<KeyLabel>(std::array{label_.cluster_id, label_.incarnation});
+      for (TicketKey& key : keys) key = DeriveKey(key, scope);
+    }
+    access_control_.SetTicketKeys(keys);
+  }
+
   void AdoptConnection(std::unique_ptr<TlsConnection> connection) {
     const RemoteParty& party = connection->GetRemoteParty();
     if (party.protocol == StreamProtocol::kPeer) {
@@ -165,6 +186,8 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   LinuxEventLoop& loop_;
   ClientPort::Handler* handler_ = nullptr;
   NodeEndpointStatistics statistics_;
+  ClusterLabel label_;
+  std::vector<TicketKey> ticket_keys_;
   AccessControl access_control_;
   const HandshakeThreads handshakes_;
   DatagramServer datagrams_;

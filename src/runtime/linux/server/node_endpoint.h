@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "ridgeway/status.h"
 #include "runtime/client_port.h"
+#include "runtime/cluster_label.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/peer_network.h"
 #include "runtime/security/credentials.h"
@@ -70,6 +71,10 @@ class NodeEndpoint {
   // non-empty list, the only key is Credentials::ticket_key. To rotate without a refused datagram,
   // give every node {old, new}, then {new, old}, and {new} one ticket lifetime later.
   virtual void SetTicketKeys(const std::vector<TicketKey>& keys) = 0;
+
+  // Sets the label that clients check. The id and the incarnation are a part of each ticket key, so
+  // a change of either makes all clients fetch new tickets.
+  virtual void SetClusterLabel(const ClusterLabel& label) = 0;
 
   // A node that is out of contact must issue no tickets: the others may have retired its key.
   virtual void SetIssuingTickets(bool is_issuing) = 0;

@@ -46,7 +46,6 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
   connection.tls = std::move(tls);
   connection.tls->SetBackpressureLimit(kBackpressureBytes);
   connection.tls->Attach(loop_, connection);
-  SendRevokedNodes(connection);
 }
 
 bool StreamServer::ReadSlice() {
@@ -61,6 +60,13 @@ bool StreamServer::ReadSlice() {
   return !readable_connection_ids_.empty();
 }
 
+void StreamServer::SetClusterLabel(const ClusterLabel& label) {
+  label_ = label;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.client_label) SendClusterLabel(*connection.tls, label_);
+  }
+}
+
 void StreamServer::SetRevokedNodes(const std::vector<SerialNumber>& serials) {
   std::string body;
   for (const SerialNumber serial : serials) AppendFixed(serial, body);
@@ -69,7 +75,8 @@ void StreamServer::SetRevokedNodes(const std::vector<SerialNumber>& serials) {
 }
 
 void StreamServer::SendRevokedNodes(const Connection& connection) const {
-  if (revoked_nodes_body_.empty()) return;
+  // The label goes first, so that a client never takes the revocations of another cluster.
+  if (revoked_nodes_body_.empty() || !connection.client_label) return;
   SendStreamMessage(*connection.tls, {StreamHeader::Type::kRevokedNodes}, revoked_nodes_body_);
 }
 
@@ -123,6 +130,7 @@ void StreamServer::SendTickets(const Connection& connection, uint32_t ticket_cou
     IssuedTicket ticket =
         access_control_.IssueTicket(connection.credential, wall_time.count(), ticket_lifetime_);
     ticket.address_token = access_control_.ComputeAddressToken(connection.origin.address);
+    ticket.cluster = label_;
     AppendFixed(ticket, body);
   }
   statistics_.issued_ticket_count += ticket_count;
@@ -145,14 +153,21 @@ void StreamServer::Connection::OnBuffersChanged() {
 
 void StreamServer::Connection::OnMessage(TlsConnection& connection, std::string_view message) {
   last_use_time = server.loop_.Now();
+  ByteReader reader(message);
+  const auto header = reader.ReadFixed<StreamHeader>();
+  if (header.type == StreamHeader::Type::kCluster) {
+    SendClusterLabel(connection, server.label_);
+    if (!std::exchange(client_label, reader.ReadFixed<ClusterLabel>()))
+      server.SendRevokedNodes(*this);
+    return;
+  }
+  if (client_label && !client_label->Accepts(server.label_)) return;
   if (credential.is_revoked ||
       server.access_control_.GetWallTime(last_use_time) / 1s >= credential.identity.expires_at_s) {
     return SendStreamMessage(
         connection, {StreamHeader::Type::kRejected},
         credential.is_revoked ? kRevokedCredentialsMessage : kExpiredCredentialsMessage);
   }
-  ByteReader reader(message);
-  const auto header = reader.ReadFixed<StreamHeader>();
   if (header.type == StreamHeader::Type::kFrame) {
     server.loop_.CountArrivals(1);
     server.handler_.OnClientFrame(header.argument, origin, reader.remaining(), last_use_time);

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "runtime/client_port.h"
 #include "runtime/linux/net/tls_connection.h"
@@ -37,7 +38,8 @@ class StreamServer {
 
   void SetIssuingTickets(bool is_issuing) { is_issuing_tickets_ = is_issuing; }
 
-  // Tells the clients of all present and future connections.
+  // Each tells the clients of all present and future connections.
+  void SetClusterLabel(const ClusterLabel& label);
   void SetRevokedNodes(const std::vector<SerialNumber>& serials);
 
   size_t GetConnectionCount() const { return connections_.size(); }
@@ -57,6 +59,7 @@ class StreamServer {
     const AccessControl::KnownCredential& credential;
     std::unique_ptr<TlsConnection> tls;
     ClientOrigin origin;
+    std::optional<ClusterLabel> client_label;
     TimePoint last_use_time;
     size_t buffer_bytes = 0;  // Its part of `server.buffer_bytes_`.
   };
@@ -78,6 +81,7 @@ class StreamServer {
   bool is_issuing_tickets_;
   absl::node_hash_map<uint64_t, Connection> connections_;
   uint64_t next_connection_id_ = 1;
+  ClusterLabel label_;
   std::string revoked_nodes_body_;
   std::deque<uint64_t> readable_connection_ids_;  // No duplicates. May name closed connections.
   Job read_job_{loop_.GetScheduler(), WorkClass::kReceive, kNodeService,
