@@ -112,7 +112,19 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       periodic_timer_(context.loop),
       reconciliation_timer_(context.loop) {
   if (state.map().version() == 0) InitializeMap();
+  for (const pb::Event& event : state.events()) AddEventId(event.id());
   RunPeriodicWork();
+}
+
+bool ControllerLeader::AddEventId(uint64_t id) {
+  if (id == 0) return true;
+  if (!event_ids_.insert(id).second) return false;
+  event_id_order_.push_back(id);
+  if (event_id_order_.size() > kMaxEventCount) {
+    event_ids_.erase(event_id_order_.front());
+    event_id_order_.pop_front();
+  }
+  return true;
 }
 
 void ControllerLeader::InitializeMap() {
@@ -189,15 +201,21 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
       break;
     case pb::ControllerRequest::kControl:
       editor_.SetCredential(request.control().credential());
-      status = HandleControl(request.control(), *reply.mutable_control());
+      status = sequencer_.HandleRequest(request.control(), reply, [&] {
+        return HandleControl(request.control(), *reply.mutable_control());
+      });
       editor_.SetCredential({});
       ScheduleReconciliation();
       if (editor_.map().settings().are_ticket_keys_exposed()) {
         respond = DelayUntilKeysAreReplaced(std::move(respond));
       }
       break;
+    case pb::ControllerRequest::kCompleteCommand:
+      sequencer_.CompleteCommand(request.complete_command());
+      break;
     case pb::ControllerRequest::kRecordEvents:
       for (pb::Event event : request.record_events().events()) {
+        if (!AddEventId(event.id())) continue;
         if (!event.manual_path().empty()) balancer_.ObserveManualChange(event.manual_path());
         event.clear_manual_path();
         editor_.RecordEvent(std::move(event));

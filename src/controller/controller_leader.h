@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
+#include <deque>
+
 #include "controller/balancer/balancer.h"
+#include "controller/command_sequencer.h"
 #include "controller/controller_context.h"
 #include "controller/controller_state.h"
 #include "controller/key_rotator.h"
@@ -28,12 +32,14 @@ class ControllerLeader {
   // Drops `respond` if the term ends first.
   void HandleRequest(const pb::ControllerRequest& request, ReplyCallback respond);
 
-  void OnCommandApplied() { editor_.OnCommandApplied(); }
+  void OnCommandApplied() { editor_.OnCommandApplied(state_.map().version()); }
 
  private:
   void InitializeMap();
   void AnswerRequest(const pb::ControllerRequest& request, ReplyCallback respond);
   void AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const;
+  // Returns false if one of the latest events has `id`, unless that is 0.
+  bool AddEventId(uint64_t id);
   void RunPeriodicWork();
   void StoreIssueTime();
   void ScheduleReconciliation();
@@ -56,6 +62,9 @@ class ControllerLeader {
   Balancer balancer_;
   KeyRotator key_rotator_;
   SlowdownRecorder slowdowns_{editor_};
+  CommandSequencer sequencer_{state_, editor_};
+  absl::flat_hash_set<uint64_t> event_ids_;
+  std::deque<uint64_t> event_id_order_;  // `event_ids_`, oldest first.
   PacedQueue queries_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;

@@ -6,6 +6,7 @@
 
 #include "base/injected_bug.h"
 #include "controller/events.h"
+#include "protocol/change_history.h"
 
 namespace ridgeway {
 namespace {
@@ -49,17 +50,20 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
   map.ApplyDelta(revocations);
 }
 
-// Each block is a command with a part of the map's snapshot. The first also has the events.
+// Each block is a command with a part of the map's snapshot. The first also has the rest.
 class Source final : public raft::SnapshotSource {
  public:
-  Source(ClusterMap map, std::deque<pb::Event> events)
-      : map_(std::move(map)), events_(std::move(events)) {}
+  Source(ClusterMap map, std::deque<pb::Event> events, pb::ChangeHistory commands)
+      : map_(std::move(map)), events_(std::move(events)), commands_(std::move(commands)) {}
 
   Result<bool> ReadBlock(std::string& block) override {
     if (is_at_end_) return false;
     pb::ControllerCommand command;
     command.set_format_version(kControllerFormatVersion);
-    if (route_offset_ == 0) command.mutable_events()->Add(events_.begin(), events_.end());
+    if (route_offset_ == 0) {
+      command.mutable_events()->Add(events_.begin(), events_.end());
+      *command.mutable_commands() = commands_;
+    }
     route_offset_ =
         map_.CreateSnapshotPart(route_offset_, kSnapshotBlockBytes, *command.mutable_delta());
     is_at_end_ = route_offset_ == 0;
@@ -70,6 +74,7 @@ class Source final : public raft::SnapshotSource {
  private:
   const ClusterMap map_;
   const std::deque<pb::Event> events_;
+  const pb::ChangeHistory commands_;
   uint64_t route_offset_ = 0;
   bool is_at_end_ = false;
 };
@@ -107,6 +112,12 @@ class Loader final : public raft::SnapshotLoader {
 void ControllerState::Apply(const pb::ControllerCommand& command) {
   if (command.has_recovery()) ApplyRecovery(command.recovery(), map_);
   if (command.has_delta()) map_.ApplyDelta(command.delta());
+  // The lost log may have had any command.
+  const uint64_t lost_sequence =
+      command.has_recovery() ? GetMinCommandSequence(map_.version()) - 1 : 0;
+  commands_.set_forgotten_sequence(std::max(
+      {commands_.forgotten_sequence(), command.commands().forgotten_sequence(), lost_sequence}));
+  for (const pb::ChangeRecord& record : command.commands().records()) AddRecord(record, commands_);
   uint64_t skipped_count = command.recovery().incarnation() * kSkippedEventCount;
   for (const pb::Event& event : command.events()) {
     const uint64_t next_sequence =
@@ -128,7 +139,7 @@ void ControllerState::RemoveOldestEvent() {
 }
 
 std::unique_ptr<raft::SnapshotSource> ControllerState::PinSnapshot() const {
-  return std::make_unique<Source>(map_, events_);
+  return std::make_unique<Source>(map_, events_, commands_);
 }
 
 std::unique_ptr<raft::SnapshotLoader> ControllerState::CreateLoader() {

@@ -12,11 +12,15 @@ namespace ridgeway {
 inline constexpr uint32_t kControllerFormatVersion = 1;
 inline constexpr size_t kMaxEventCount = 4096;
 
-// What the controller's replicas agree on: the cluster map and the latest events.
+// The sequences of commands follow the map's versions, and so rise with them in a recovery.
+constexpr uint64_t GetMinCommandSequence(uint64_t map_version) { return (map_version << 16) + 1; }
+
+// What the controller's replicas agree on: the cluster map, and the latest events and commands.
 class ControllerState {
  public:
   const ClusterMap& map() const { return map_; }
   const std::deque<pb::Event>& events() const { return events_; }
+  const pb::ChangeHistory& commands() const { return commands_; }
 
   // Numbers the events that have no sequence yet.
   void Apply(const pb::ControllerCommand& command);
@@ -32,6 +36,7 @@ class ControllerState {
 
   ClusterMap map_;
   std::deque<pb::Event> events_;
+  pb::ChangeHistory commands_;
   size_t tree_event_count_ = 0;
 };
 

@@ -60,12 +60,33 @@ void MapEditor::RecordEvent(pb::Event event) {
   ScheduleFlush();
 }
 
+void MapEditor::RecordCommand(const pb::ChangeRecord& record) {
+  batch_bytes_ += record.ByteSizeLong();
+  *batch_.mutable_commands()->add_records() = record;
+  batch_.mutable_delta();  // The new version puts later action stamps above the record.
+  ScheduleFlush();
+}
+
+pb::ChangeStamp MapEditor::CreateActionStamp() const {
+  pb::ChangeStamp stamp;
+  stamp.set_sequence(GetMinCommandSequence(committed_version_));
+  return stamp;
+}
+
+void MapEditor::EditAtomically(absl::FunctionRef<void()> edit) {
+  is_editing_atomically_ = true;
+  edit();
+  is_editing_atomically_ = false;
+  ScheduleFlush();
+}
+
 void MapEditor::WaitForCommit(Task done) {
   batch_waiters_.push_back(std::move(done));
   ScheduleFlush();
 }
 
-void MapEditor::OnCommandApplied() {
+void MapEditor::OnCommandApplied(uint64_t map_version) {
+  committed_version_ = map_version;
   RIDGEWAY_CHECK(!proposed_waiters_.empty());
   std::vector<Task> waiters = std::move(proposed_waiters_.front());
   proposed_waiters_.pop_front();
@@ -93,7 +114,7 @@ bool MapEditor::AdmitEdit(size_t edit_bytes) {
 }
 
 void MapEditor::ScheduleFlush() {
-  if (batch_bytes_ >= kMaxBatchBytes) {
+  if (batch_bytes_ >= kMaxBatchBytes && !is_editing_atomically_) {
     Flush();
   } else if (!flush_timer_.IsRunning()) {
     const Duration interval =

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -34,11 +36,19 @@ class MapEditor {
   // The first form of RecordEvent attributes its events to this credential, until the next call.
   void SetCredential(std::string name) { credential_ = std::move(name); }
 
+  void RecordCommand(const pb::ChangeRecord& record);
+
+  // Returns a stamp for an action of the controller, which each later command supersedes.
+  pb::ChangeStamp CreateActionStamp() const;
+
+  // The edits that `edit` makes commit together.
+  void EditAtomically(absl::FunctionRef<void()> edit);
+
   // Runs `done` once every edit so far, and a command proposed after this call, have committed.
   void WaitForCommit(Task done);
 
   // Called after each command that is applied in this term.
-  void OnCommandApplied();
+  void OnCommandApplied(uint64_t map_version);
 
  private:
   pb::MapChange& AddChange();
@@ -52,6 +62,8 @@ class MapEditor {
   raft::Group& group_;
   ClusterMap map_;
   uint64_t proposed_version_ = map_.version();
+  uint64_t committed_version_ = map_.version();
+  bool is_editing_atomically_ = false;
   pb::ControllerCommand batch_;
   size_t batch_bytes_ = 0;
   std::vector<Task> batch_waiters_;

@@ -10,6 +10,7 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "controller/call_reply.h"
+#include "protocol/change_history.h"
 #include "protocol/route_range.h"
 #include "protocol/shard.pb.h"
 
@@ -28,15 +29,17 @@ constexpr Duration kMaxRouteWait = 2s;
 // are misplaced, and joins them. A retryable failure starts a new attempt from what the shards say.
 class PartitionExecutor::Change {
  public:
-  Change(PartitionExecutor& executor, std::string path, LayoutFunction get_layout, Duration timeout,
-         ChangeCallback done)
+  Change(PartitionExecutor& executor, std::string path, LayoutFunction get_layout,
+         pb::ChangeStamp stamp, Duration timeout, ChangeCallback done)
       : executor_(executor),
         loop_(executor.loop_),
         path_(std::move(path)),
         get_layout_(std::move(get_layout)),
+        stamp_(std::move(stamp)),
         deadline_(loop_.Now() + timeout),
         done_(std::move(done)),
         timer_(loop_) {
+    stamp_.set_subject(GetLayoutSubject(path_));
     timer_.Start({}, [this] { StartAttempt(); });
   }
 
@@ -178,7 +181,8 @@ class PartitionExecutor::Change {
     Finish(std::move(result_));
   }
 
-  void RunStep(ShardId shard, const pb::ShardAdminRequest& request, Step next) {
+  void RunStep(ShardId shard, pb::ShardAdminRequest request, Step next) {
+    *request.mutable_stamp() = stamp_;
     executor_.CallShard(
         shard, request, deadline_ - loop_.Now(),
         guard_.Wrap([this, next = std::move(next)](Result<pb::ShardAdminReply> reply) mutable {
@@ -210,6 +214,7 @@ class PartitionExecutor::Change {
   EventLoop& loop_;
   const std::string path_;
   const LayoutFunction get_layout_;
+  pb::ChangeStamp stamp_;
   const TimePoint deadline_;
   ChangeCallback done_;
   DirectoryLayout layout_;
@@ -241,19 +246,20 @@ void PartitionExecutor::CallShard(ShardId shard, const pb::ShardAdminRequest& re
                });
 }
 
-void PartitionExecutor::ApplyLayout(std::string path, LayoutFunction get_layout, Duration timeout,
+void PartitionExecutor::ApplyLayout(std::string path, LayoutFunction get_layout,
+                                    const pb::ChangeStamp& stamp, Duration timeout,
                                     ChangeCallback done) {
   const uint64_t id = next_change_id_++;
   changes_[id] = std::make_unique<Change>(
-      *this, std::move(path), std::move(get_layout), timeout,
+      *this, std::move(path), std::move(get_layout), stamp, timeout,
       [this, id, done = std::move(done)](Result<pb::PartitionChangeReply> result) mutable {
         changes_.erase(id);
         done(std::move(result));
       });
 }
 
-void PartitionExecutor::Migrate(std::string path, ShardId destination, Duration timeout,
-                                ChangeCallback done) {
+void PartitionExecutor::Migrate(std::string path, ShardId destination, const pb::ChangeStamp& stamp,
+                                Duration timeout, ChangeCallback done) {
   const auto get_layout = [this, destination]() -> Result<DirectoryLayout> {
     if (destination < kFirstShard || destination > map_.GetShardCount()) {
       return Status(ErrorCode::kInvalidArgument,
@@ -262,11 +268,11 @@ void PartitionExecutor::Migrate(std::string path, ShardId destination, Duration 
     }
     return DirectoryLayout{.targets = {{.shard = destination, .join = false}}};
   };
-  ApplyLayout(std::move(path), get_layout, timeout, std::move(done));
+  ApplyLayout(std::move(path), get_layout, stamp, timeout, std::move(done));
 }
 
-void PartitionExecutor::Split(const std::string& path, uint32_t fragment_count, Duration timeout,
-                              ChangeCallback done) {
+void PartitionExecutor::Split(const std::string& path, uint32_t fragment_count,
+                              const pb::ChangeStamp& stamp, Duration timeout, ChangeCallback done) {
   const auto get_layout = [this, path, fragment_count]() -> Result<DirectoryLayout> {
     if (fragment_count < 1 || fragment_count > kMaxFragmentsPerDirectory) {
       return Status(ErrorCode::kInvalidArgument,
@@ -285,10 +291,11 @@ void PartitionExecutor::Split(const std::string& path, uint32_t fragment_count, 
     }
     return layout;
   };
-  ApplyLayout(path, get_layout, timeout, std::move(done));
+  ApplyLayout(path, get_layout, stamp, timeout, std::move(done));
 }
 
-void PartitionExecutor::Merge(const std::string& path, Duration timeout, ChangeCallback done) {
+void PartitionExecutor::Merge(const std::string& path, const pb::ChangeStamp& stamp,
+                              Duration timeout, ChangeCallback done) {
   const auto get_layout = [this, path]() -> Result<DirectoryLayout> {
     const bool has_parent = !IsRootPath(path);
     const Result<ShardId> owner =
@@ -296,7 +303,7 @@ void PartitionExecutor::Merge(const std::string& path, Duration timeout, ChangeC
     if (!owner.ok()) return owner.status();
     return DirectoryLayout{.targets = {{.shard = *owner}}, .into_parent = has_parent};
   };
-  ApplyLayout(path, get_layout, timeout, std::move(done));
+  ApplyLayout(path, get_layout, stamp, timeout, std::move(done));
 }
 
 Result<ShardId> PartitionExecutor::FindOwner(const RouteKey& key) const {

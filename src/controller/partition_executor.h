@@ -50,13 +50,15 @@ class PartitionExecutor {
                  AdminCallback done);
 
   // Each takes a canonical `path`, retries on unavailable until `timeout`, and runs `done` once,
-  // never inside the call. The last three are described in control.proto.
-  void ApplyLayout(std::string path, LayoutFunction get_layout, Duration timeout,
-                   ChangeCallback done);
-  void Migrate(std::string path, ShardId destination, Duration timeout, ChangeCallback done);
-  void Split(const std::string& path, uint32_t fragment_count, Duration timeout,
+  // never inside the call. The last three are described in control.proto. Each step has `stamp`.
+  void ApplyLayout(std::string path, LayoutFunction get_layout, const pb::ChangeStamp& stamp,
+                   Duration timeout, ChangeCallback done);
+  void Migrate(std::string path, ShardId destination, const pb::ChangeStamp& stamp,
+               Duration timeout, ChangeCallback done);
+  void Split(const std::string& path, uint32_t fragment_count, const pb::ChangeStamp& stamp,
+             Duration timeout, ChangeCallback done);
+  void Merge(const std::string& path, const pb::ChangeStamp& stamp, Duration timeout,
              ChangeCallback done);
-  void Merge(const std::string& path, Duration timeout, ChangeCallback done);
 
  private:
   class Change;

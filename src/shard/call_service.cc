@@ -223,9 +223,10 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
 
 void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
                                      ShardReplyCallback respond) {
-  if (request.has_migrate()) return Migrate(request.migrate(), std::move(respond));
+  if (request.has_migrate()) return Migrate(request.migrate(), request.stamp(), std::move(respond));
   if (request.has_begin_cut()) return BeginCut(request.begin_cut(), std::move(respond));
   pb::ShardCommand command;
+  *command.mutable_stamp() = request.stamp();
   if (request.has_merge()) {
     *command.mutable_merge() = request.merge();
   } else if (request.has_repair()) {
@@ -245,12 +246,14 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
   });
 }
 
-void CallService::Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond) {
+void CallService::Migrate(const pb::MigrateRequest& request, const pb::ChangeStamp& stamp,
+                          ShardReplyCallback respond) {
   if (request.destination() < kFirstShard || request.destination() > kMaxShard) {
     return respond(MakeAdminError(ErrorCode::kInvalidArgument,
                                   fmt::format("{} is not a shard id", request.destination())));
   }
   pb::ShardCommand command;
+  *command.mutable_stamp() = stamp;
   *command.mutable_begin_export() = request;
   command.mutable_begin_export()->set_purpose(pb::MigrateRequest::PLACEMENT);
   commands_.Run(command, [this, respond = std::move(respond)](const pb::ShardReply& begun) mutable {

@@ -34,7 +34,8 @@ class CallService {
   void RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool needs_admission,
                     ShardReplyCallback respond);
   void HandleAdminCommand(const pb::ShardAdminRequest& request, ShardReplyCallback respond);
-  void Migrate(const pb::MigrateRequest& request, ShardReplyCallback respond);
+  void Migrate(const pb::MigrateRequest& request, const pb::ChangeStamp& stamp,
+               ShardReplyCallback respond);
   void BeginCut(const pb::BeginCutRequest& request, ShardReplyCallback respond);
 
   const ShardContext& context_;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "client/flow/backoff.h"
+#include "protocol/change_history.h"
 
 namespace ridgeway {
 namespace {
@@ -30,6 +31,12 @@ Duration GenerateInterval(EventLoop& loop, Duration initial, uint32_t exponent) 
   const Duration limit =
       std::min(initial * (1 << std::min(exponent, 10U)), kMaxOutageProbeInterval);
   return limit / 2 + loop.GenerateDuration(limit / 2);
+}
+
+std::string EncodeStamp(const pb::ChangeStamp& stamp) {
+  pb::ControlRequest request;
+  *request.mutable_stamp() = stamp;
+  return request.SerializeAsString();
 }
 
 }  // namespace
@@ -57,6 +64,7 @@ void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
     nodes_.clear();
     known_nodes_.clear();
     untried_seed_indexes_.clear();
+    preferred_index_ = 0;
     preference_expiry_ = {};
   }
   for (const Address& seed : choice.seeds) AddNode(seed);
@@ -108,6 +116,12 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   PendingRequest& pending = requests_.try_emplace(request_id, loop_).first->second;
   pending.payload = request.SerializeAsString();
   pending.kind = request.kind_case();
+  pending.awaits_stamp = GetChangeKind(request) != ChangeKind::kNone;
+  if (!request.has_route_query() && !pending.payload.empty()) {
+    pb::ChangeStamp stamp;  // The id also keeps a copy of any request from adding an event.
+    stamp.set_id(loop_.GenerateRandom() | 1);
+    pending.encoded_stamp = EncodeStamp(stamp);
+  }
   pending.deadline = loop_.Now() + timeout;
   pending.done = std::move(done);
   pending.abandonment = std::move(abandonment);
@@ -135,6 +149,18 @@ void ControlCaller::RetryAtNextNode(uint64_t request_id) {
     untried_seed_indexes_.pop_back();
   }
   SendAttempt(request_id);
+}
+
+// The new request id keeps a late reply to the previous stamp from replacing this one.
+void ControlCaller::ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& stamp) {
+  auto entry = requests_.extract(request_id);
+  entry.key() = next_request_id_ += 2;
+  PendingRequest& request = requests_.insert(std::move(entry)).position->second;
+  request.encoded_stamp = EncodeStamp(stamp);
+  request.awaits_stamp = stamp.sequence() == 0;
+  request.node_index = preferred_index_;
+  if (loop_.Now() >= request.deadline) return ScheduleAttempt(next_request_id_, 0s);
+  SendAttempt(next_request_id_);
 }
 
 void ControlCaller::RefreshSeeds() {
@@ -166,13 +192,14 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   }
   const auto remaining =
       std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
+  const std::string payload = request.payload + request.encoded_stamp;
   std::string frame;
   AppendRequest(
       {.operation = Operation::kControl,
        .request_id = request_id,
        .timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX)),
        .path = "/",
-       .payload = request.payload},
+       .payload = payload},
       frame);
   const bool is_route_query = request.kind == pb::ControlRequest::kRouteQuery;
   if (is_route_query) ++statistics_.route_query_count;
@@ -198,13 +225,11 @@ Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
   switch (request.kind) {
     case pb::ControlRequest::kRouteQuery:
       return GenerateInterval(loop_, 200ms, request.attempt_count);
-    case pb::ControlRequest::kRotateTicketKeys:  // Not idempotent.
-      return request.deadline - loop_.Now();
     case pb::ControlRequest::kRelay:
     case pb::ControlRequest::kMigrate:
     case pb::ControlRequest::kSplit:
     case pb::ControlRequest::kMerge:
-      return 10s;
+      return request.awaits_stamp ? 2s : 10s;
     default:
       return 2s;
   }
@@ -256,6 +281,7 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
                            Status(ErrorCode::kCorruption,
                                   fmt::format("node {} sent a malformed reply", node.ToString())));
   }
+  if (message.has_stamp()) return ResendWithStamp(reply.request_id, message.stamp());
   CompleteRequest(reply.request_id, std::move(message));
 }
 

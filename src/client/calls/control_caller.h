@@ -64,6 +64,8 @@ class ControlCaller {
     explicit PendingRequest(EventLoop& loop) : timer(loop) {}
 
     std::string payload;
+    std::string encoded_stamp;  // A pb::ControlRequest, which follows `payload`.
+    bool awaits_stamp = false;
     pb::ControlRequest::KindCase kind{};
     TimePoint deadline;
     uint32_t attempt_count = 0;
@@ -78,6 +80,7 @@ class ControlCaller {
   size_t ChooseNodeIndex(std::span<const Address> avoided_nodes);
   void SendAttempt(uint64_t request_id);
   void RetryAtNextNode(uint64_t request_id);
+  void ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& stamp);
   void RefreshSeeds();
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);

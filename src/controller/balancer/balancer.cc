@@ -107,6 +107,7 @@ void Balancer::StartAction(const ActionPointer& action) {
   } else if (const auto* migrate = std::get_if<MigrateAction>(&action->change)) {
     pb::ShardAdminRequest request;
     *request.mutable_migrate() = migrate->request;
+    *request.mutable_stamp() = editor_.CreateActionStamp();
     context_.executor.CallShard(migrate->source, request, kMigrationTimeout,
                                 guard_.Wrap([this, action](const auto& reply) {
                                   FinishAction(*action, GetStatus(reply));
@@ -114,8 +115,8 @@ void Balancer::StartAction(const ActionPointer& action) {
   } else if (const auto* merge = std::get_if<MergeAction>(&action->change)) {
     const DirectoryLayout layout{{{merge->range, merge->destination}}, merge->into_parent};
     context_.executor.ApplyLayout(
-        merge->path, [layout] { return Result<DirectoryLayout>(layout); }, kMergeTimeout,
-        guard_.Wrap([this, action](const auto& reply) {
+        merge->path, [layout] { return Result<DirectoryLayout>(layout); },
+        editor_.CreateActionStamp(), kMergeTimeout, guard_.Wrap([this, action](const auto& reply) {
           FinishAction(*action, reply.ok() ? Status() : reply.status());
         }));
   } else if (std::holds_alternative<ReportedSplit>(action->change)) {
@@ -134,6 +135,7 @@ void Balancer::SendSplitRequest(const ActionPointer& action, size_t request_inde
   if (request_index == split.requests.size()) return FinishAction(*action, {});
   pb::ShardAdminRequest request;
   *request.mutable_split() = split.requests[request_index];
+  *request.mutable_stamp() = editor_.CreateActionStamp();
   context_.executor.CallShard(split.shard, request, kSplitTimeout,
                               guard_.Wrap([this, action, request_index](const auto& reply) {
                                 const Status status = GetStatus(reply);

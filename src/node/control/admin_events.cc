@@ -93,7 +93,9 @@ std::optional<pb::Event> DescribeRequest(const pb::ControlRequest& request) {
 
 std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request) {
   std::optional<pb::Event> event = DescribeRequest(request);
-  if (event) event->set_credential(request.credential());
+  if (!event) return event;
+  event->set_credential(request.credential());
+  event->set_id(request.stamp().id());
   return event;
 }
 

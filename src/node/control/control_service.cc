@@ -11,10 +11,12 @@
 #include "node/control/cluster_status.h"
 #include "node/control/frame_replies.h"
 #include "node/control/garbage_gateway.h"
+#include "node/control/ordered_steps.h"
 #include "node/control/quota_gateway.h"
 #include "node/control/route_service.h"
 #include "node/reporting/top_report.h"
 #include "node/rpc/controller_call.h"
+#include "protocol/change_history.h"
 
 namespace ridgeway {
 namespace {
@@ -36,6 +38,13 @@ Duration GetTimeout(const Request& request) {
   if (request.timeout_ms == 0) return kDefaultTimeout;
   const Duration timeout = std::chrono::milliseconds(request.timeout_ms);
   return timeout - std::min<Duration>(timeout / 10, 200ms);
+}
+
+// Returns the canonical path of a migration, a split or a merge. Fails for any other request.
+Result<std::string> GetChangedPath(const pb::ControlRequest& request) {
+  return NormalizePath(request.has_migrate() ? request.migrate().path()
+                       : request.has_split() ? request.split().path()
+                                             : request.merge().path());
 }
 
 // Returns a callback that passes its result to `done` as the field `get_field` of a ControlReply.
@@ -100,16 +109,42 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
   }
   active_requests_.insert(key);
   Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
-    RunAdminRequest(request, timeout,
-                    [this, origin, key,
-                     event = MakeAdminEvent(request)](const Result<pb::ControlReply>& result) {
-                      if (event && result.ok() && result->relay().error() == 0)
-                        dependencies_.events.RecordEvent(*event);
-                      active_requests_.erase(key);
-                      Respond(origin, key.second, result);
-                    });
+    auto done = [this, origin, key,
+                 event = MakeAdminEvent(request)](const Result<pb::ControlReply>& result) {
+      if (event && result.ok() && !result->has_stamp() && result->relay().error() == 0)
+        dependencies_.events.RecordEvent(*event);
+      active_requests_.erase(key);
+      Respond(origin, key.second, result);
+    };
+    GetChangeKind(request) == ChangeKind::kShardSteps
+        ? OrderShardSteps(request, timeout, std::move(done))
+        : RunAdminRequest(request, timeout, std::move(done));
   };
   IsCostlyQuery(request) ? queries_.Submit(std::move(run)) : run();
+}
+
+void ControlService::OrderShardSteps(const pb::ControlRequest& request, Duration timeout,
+                                     DoneCallback done) {
+  auto run_steps = [this, request = pb::ControlRequest(request)](const pb::ChangeStamp& stamp,
+                                                                 Duration remaining,
+                                                                 DoneCallback finish) mutable {
+    *request.mutable_stamp() = stamp;
+    if (request.has_garbage()) *request.mutable_garbage()->mutable_stamp() = stamp;
+    RunAdminRequest(request, remaining, std::move(finish));
+  };
+  auto add_routes = [this, path = GetChangedPath(request),
+                     done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+    if (!path.ok() || !result.ok() || result->kind_case() != pb::ControlReply::KIND_NOT_SET) {
+      return done(result);
+    }
+    // Another copy has completed the change.
+    const std::vector<pb::Route> routes = dependencies_.copy.route_table().FindFragments(*path);
+    pb::ControlReply reply;
+    reply.mutable_partition_change()->mutable_routes()->Add(routes.begin(), routes.end());
+    done(reply);
+  };
+  RunOrderedSteps(loop_, dependencies_.caller, request, timeout, std::move(run_steps),
+                  std::move(add_routes));
 }
 
 void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration timeout,
@@ -126,7 +161,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
     case pb::ControlRequest::kGetSecurityState:
       return FetchSecurityState(timeout, std::move(done));
     case pb::ControlRequest::kRelay:
-      return RelayToShard(request.relay(), timeout, std::move(done));
+      return RelayToShard(request.relay(), request.stamp(), timeout, std::move(done));
     case pb::ControlRequest::kGarbage:
       return garbage.ForwardRequest(request.garbage(), std::move(done));
     case pb::ControlRequest::kReadGarbage:
@@ -135,7 +170,7 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
       return garbage.AcknowledgeBatch(request.acknowledge_garbage(), std::move(done));
     case pb::ControlRequest::kQuota:
       return QuotaGateway{loop_, dependencies_.caller, dependencies_.copy, dependencies_.executor}
-          .ServeRequest(request.quota(), timeout, std::move(done));
+          .ServeRequest(request, timeout, std::move(done));
     case pb::ControlRequest::kRecordRestore:
       return done(pb::ControlReply());
     case pb::ControlRequest::kCut:
@@ -186,12 +221,13 @@ void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
   ForwardToController(request, std::min(timeout, kSecurityStateTimeout), std::move(on_reply));
 }
 
-void ControlService::RelayToShard(const pb::RelayRequest& request, Duration timeout,
-                                  DoneCallback done) {
+void ControlService::RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp,
+                                  Duration timeout, DoneCallback done) {
   if (request.shard() < kFirstShard || request.shard() > dependencies_.copy.map().GetShardCount()) {
     return done(
         Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", request.shard())));
   }
+  *request.mutable_request()->mutable_stamp() = stamp;
   dependencies_.executor.CallShard(request.shard(), request.request(), timeout,
                                    WrapReply(&pb::ControlReply::mutable_relay, std::move(done)));
 }
@@ -207,19 +243,19 @@ void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
 
 void ControlService::ChangePartitions(const pb::ControlRequest& request, Duration timeout,
                                       DoneCallback done) {
-  const Result<std::string> path = NormalizePath(request.has_migrate() ? request.migrate().path()
-                                                 : request.has_split() ? request.split().path()
-                                                                       : request.merge().path());
+  const Result<std::string> path = GetChangedPath(request);
   if (!path.ok()) return done(path.status());
   if (IsTrashPath(*path)) return done(MakeArgumentError("the trash cannot be repartitioned"));
   auto finish = WrapReply(&pb::ControlReply::mutable_partition_change, std::move(done));
   PartitionExecutor& executor = dependencies_.executor;
   if (request.has_migrate()) {
-    executor.Migrate(*path, request.migrate().destination(), timeout, std::move(finish));
+    executor.Migrate(*path, request.migrate().destination(), request.stamp(), timeout,
+                     std::move(finish));
   } else if (request.has_split()) {
-    executor.Split(*path, request.split().fragment_count(), timeout, std::move(finish));
+    executor.Split(*path, request.split().fragment_count(), request.stamp(), timeout,
+                   std::move(finish));
   } else {
-    executor.Merge(*path, timeout, std::move(finish));
+    executor.Merge(*path, request.stamp(), timeout, std::move(finish));
   }
 }
 

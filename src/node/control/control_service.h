@@ -47,10 +47,13 @@ class ControlService {
   void StartAdminRequest(const ClientOrigin& origin, const Request& frame_request,
                          const pb::ControlRequest& request);
   void RunAdminRequest(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
+  // For ChangeKind::kShardSteps.
+  void OrderShardSteps(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void GetStatus(Duration timeout, DoneCallback done);
   void GetTop(Duration timeout, DoneCallback done);
   void FetchSecurityState(Duration timeout, DoneCallback done);
-  void RelayToShard(const pb::RelayRequest& request, Duration timeout, DoneCallback done);
+  void RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp, Duration timeout,
+                    DoneCallback done);
   void ReadCut(const pb::CutRequest& request, DoneCallback done);
   void ChangePartitions(const pb::ControlRequest& request, Duration timeout, DoneCallback done);
   void ForwardToController(const pb::ControlRequest& request, Duration timeout, DoneCallback done);

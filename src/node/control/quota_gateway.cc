@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "base/trash_path.h"
 #include "controller/call_reply.h"
+#include "protocol/change_history.h"
 #include "protocol/quota_messages.h"
 #include "protocol/shard.pb.h"
 
@@ -17,6 +18,7 @@ Status CheckQuotaRequest(const pb::QuotaRequest& request) {
   if (!IsCanonicalPath(path) || IsTrashPath(path)) {
     return MakeArgumentError("the path must be canonical and outside the trash");
   }
+  if (request.stamp().shard() > kMaxShard) return MakeArgumentError("the stamp is malformed");
   if (request.has_set() && !HasLimit(request.set())) {
     return MakeArgumentError("a quota needs a limit of entries or of bytes");
   }
@@ -33,7 +35,11 @@ Result<pb::ControlReply> ToControlReply(const Result<pb::ShardReply>& reply) {
                   reply->message().empty() ? "the directory is migrating" : reply->message());
   }
   pb::ControlReply result;
-  *result.mutable_quota() = reply->quota();
+  if (reply->has_stamp()) {
+    *result.mutable_stamp() = reply->stamp();
+  } else {
+    *result.mutable_quota() = reply->quota();
+  }
   return result;
 }
 
@@ -56,19 +62,25 @@ bool MayReadQuota(const Principal& principal, const pb::ControlRequest& request)
          CheckQuotaRequest(quota).ok() && principal.Permits(quota.path(), Access::kRead);
 }
 
-void QuotaGateway::ServeRequest(const pb::QuotaRequest& request, Duration timeout,
+void QuotaGateway::ServeRequest(const pb::ControlRequest& control, Duration timeout,
                                 Callback done) const {
+  pb::QuotaRequest request = control.quota();
+  request.clear_stamp();
+  if (GetChangeKind(control) == ChangeKind::kQuota && control.stamp().id() != 0) {
+    *request.mutable_stamp() = CompleteStamp(control);
+  }
   if (const Status status = CheckQuotaRequest(request); !status.ok()) return done(status);
   const TimePoint deadline = loop.Now() + timeout;
   auto on_reply = [*this, request, deadline,
                    done = std::move(done)](Result<pb::ControlReply> reply) mutable {
-    if (reply.code() != ErrorCode::kNoSpace) return done(std::move(reply));
+    if (reply.code() != ErrorCode::kNoSpace || request.stamp().sequence() != 0)
+      return done(std::move(reply));
     RIDGEWAY_COVER("quota.directory_migrated");
     auto retry = [*this, request, deadline, done = std::move(done)](const auto& migration) mutable {
       migration.ok() ? CallShard(request, deadline, std::move(done)) : done(migration.status());
     };
     executor.Migrate(request.path(),
-                     ChooseOtherShard(cluster, request.path(), loop.GenerateRandom()),
+                     ChooseOtherShard(cluster, request.path(), loop.GenerateRandom()), {},
                      deadline - loop.Now(), std::move(retry));
   };
   CallShard(request, deadline, std::move(on_reply));
@@ -77,9 +89,11 @@ void QuotaGateway::ServeRequest(const pb::QuotaRequest& request, Duration timeou
 void QuotaGateway::CallShard(const pb::QuotaRequest& request, TimePoint deadline,
                              Callback done) const {
   pb::ShardRequest call;
-  *call.mutable_quota() = request;
-  caller.Call(FindOwner(cluster, request.path()), call.SerializeAsString(), PeerPriority::kUrgent,
-              std::max(deadline - loop.Now(), Duration::zero()),
+  // Only the shard that issued a stamp knows whether a copy with it was executed.
+  const ShardId issuer = request.stamp().shard();
+  *(issuer != 0 ? call.mutable_routed_quota() : call.mutable_quota()) = request;
+  caller.Call(issuer != 0 ? issuer : FindOwner(cluster, request.path()), call.SerializeAsString(),
+              PeerPriority::kUrgent, std::max(deadline - loop.Now(), Duration::zero()),
               [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                 done(ToControlReply(ParseCallReply<pb::ShardReply>(bytes)));
               });

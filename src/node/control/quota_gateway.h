@@ -17,7 +17,7 @@ struct QuotaGateway {
   using Callback = absl::AnyInvocable<void(Result<pb::ControlReply>)>;
 
   // If the directory's shard has no room for another quota, first migrates it to a random shard.
-  void ServeRequest(const pb::QuotaRequest& request, Duration timeout, Callback done) const;
+  void ServeRequest(const pb::ControlRequest& control, Duration timeout, Callback done) const;
 
   // The shard that `cluster` names follows any redirects.
   void CallShard(const pb::QuotaRequest& request, TimePoint deadline, Callback done) const;

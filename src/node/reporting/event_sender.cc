@@ -29,6 +29,7 @@ void EventSender::RecordEvent(pb::Event event) {
 
 void EventSender::QueueEvent(pb::Event event) {
   event.set_wall_time_us(time_.GetWallTime(loop_.Now()) / 1us);
+  if (event.id() == 0) event.set_id(loop_.GenerateRandom());
   queued_bytes_ += event.ByteSizeLong();
   queue_.push_back(std::move(event));
 }

@@ -63,7 +63,7 @@ ShardId FindMaxKnownShard(const ShardContext& context) {
 }  // namespace
 
 void GarbageService::HandleRequest(const pb::GarbageRequest& request, raft::CallCallback respond) {
-  if (request.has_command()) return RunCommand(request.command(), std::move(respond));
+  if (request.has_command()) return RunCommand(request, std::move(respond));
   read_barrier_.Wait(
       guard_.Wrap([this, request, respond = std::move(respond)](bool confirmed) mutable {
         if (!confirmed) return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
@@ -71,13 +71,15 @@ void GarbageService::HandleRequest(const pb::GarbageRequest& request, raft::Call
       }));
 }
 
-void GarbageService::RunCommand(const pb::GarbageCommand& command, raft::CallCallback respond) {
+void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCallback respond) {
+  const pb::GarbageCommand& command = request.command();
   if (const Status status = CheckCommand(command); !status.ok()) {
     return SendReply(MakeErrorReply(static_cast<uint32_t>(status.code()), status.message()),
                      respond);
   }
   pb::ShardCommand entry;
   *entry.mutable_garbage() = command;
+  if (request.has_stamp()) *entry.mutable_stamp() = request.stamp();
   entry.mutable_garbage()->set_records_freed_locations(command.has_acknowledge());
   commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
                         respond = std::move(respond)](const pb::ShardReply& result) mutable {

@@ -31,7 +31,7 @@ class GarbageService {
 
   const GarbageQueue& queue() const { return context_.state.name_space.store().garbage_queue(); }
 
-  void RunCommand(const pb::GarbageCommand& command, raft::CallCallback respond);
+  void RunCommand(const pb::GarbageRequest& request, raft::CallCallback respond);
   void HandleConfirmedRead(const pb::GarbageRequest& request, raft::CallCallback respond);
   void StartProbe(raft::CallCallback respond);
   void AnswerProbes();

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "namespace/quota.h"
+#include "protocol/change_history.h"
 #include "shard/state/redirect.h"
 
 namespace ridgeway {
@@ -9,6 +10,21 @@ namespace {
 
 constexpr Duration kTickInterval = 250ms;
 constexpr Duration kForwardTimeout = 4s;
+
+// `partition` has the directory of `request`.
+pb::ShardReply IssueStamp(const ShardState& state, const pb::QuotaRequest& request,
+                          const Partition& partition) {
+  if (request.has_set() && !HasRoomForQuota(state.name_space, request.path())) {
+    return CommandResult::FromError(ErrorCode::kNoSpace, "the shard has too many partitions").reply;
+  }
+  pb::ShardReply reply;
+  pb::ChangeStamp& stamp = *reply.mutable_stamp() = request.stamp();
+  stamp.set_sequence(GetNextSequence(state.quota_changes));
+  stamp.set_shard(state.shard());
+  stamp.set_partition_directory_id(partition.directory_id);
+  stamp.set_partition_version(partition.version);
+  return reply;
+}
 
 }  // namespace
 
@@ -97,6 +113,7 @@ void QuotaService::ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respo
 
 void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond) {
   const pb::QuotaRequest& quota = request.routed_quota();
+  if (quota.stamp().sequence() != 0) return ChangeLimits(quota, std::move(respond));
   const Namespace& name_space = context_.state.name_space;
   const RouteKey key{quota.path(), 0};
   if (auto conflict = FindLockConflict(context_.state, quota.path(), LockScope::kPath)) {
@@ -119,14 +136,21 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallb
     }
     return respond(reply);
   }
+  if (quota.has_stamp()) return respond(IssueStamp(context_.state, quota, *directory.partition));
   if (!quota.has_set() && (!quota.has_clears() || FindQuotaPartition(quota.path()) == nullptr)) {
     return ReadQuota(quota.path(), std::move(respond));
   }
+  ChangeLimits(quota, std::move(respond));
+}
+
+void QuotaService::ChangeLimits(const pb::QuotaRequest& quota, ShardReplyCallback respond) {
   pb::ShardCommand command;
   *command.mutable_quota()->mutable_request() = quota;
   commands_.Run(command, [this, path = quota.path(),
                           respond = std::move(respond)](const pb::ShardReply& reply) mutable {
-    reply.outcome() == pb::ShardReply::OK ? ReadQuota(path, std::move(respond)) : respond(reply);
+    reply.outcome() == pb::ShardReply::OK && !reply.has_stamp()
+        ? ReadQuota(path, std::move(respond))
+        : respond(reply);
   });
 }
 

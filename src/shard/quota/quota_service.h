@@ -32,6 +32,7 @@ class QuotaService {
   void ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond);
   void ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond);
   void ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond);
+  void ChangeLimits(const pb::QuotaRequest& quota, ShardReplyCallback respond);
   void ReadQuota(const std::string& path, ShardReplyCallback respond);
   const Partition* FindQuotaPartition(std::string_view path) const;
 

@@ -1,6 +1,7 @@
 #include "shard/state/apply_command.h"
 
 #include "base/check.h"
+#include "protocol/change_history.h"
 
 namespace ridgeway {
 namespace {
@@ -10,6 +11,17 @@ CommandResult ApplyExportStep(ShardState& state, uint64_t number, bool hold) {
   if (partition == nullptr) return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   partition->outgoing.held = hold;
   return {};
+}
+
+// Returns false if the step is of a command that a later one has replaced.
+bool AdmitStep(const pb::ChangeStamp& stamp, pb::ChangeHistory& history) {
+  if (stamp.sequence() == 0) return true;
+  if (IsForgotten(history, stamp) || IsSuperseded(history, stamp)) return false;
+  const pb::ChangeRecord* const record = FindRecord(history, stamp.id());
+  if (stamp.id() != 0 && (record == nullptr || record->subject() != stamp.subject())) {
+    AddRecord(MakeRecord(stamp, stamp.sequence() - 1, std::nullopt), history);
+  }
+  return true;
 }
 
 }  // namespace
@@ -36,6 +48,9 @@ CommandResult CommandResult::FromConflict(Conflict conflict) {
 }
 
 CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
+  if (!AdmitStep(command.stamp(), state.command_steps)) {
+    return CommandResult::FromError(ErrorCode::kOutcomeUnknown, kSupersededMessage);
+  }
   switch (command.kind_case()) {
     case pb::ShardCommand::kPrepare:
       return ApplyPrepare(state, command.prepare());

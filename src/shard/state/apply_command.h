@@ -43,6 +43,8 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
 
 // quota_commands.cc
 CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& command);
+// Returns false if a quota of the directory `path` needs a boundary for which there is no room.
+bool HasRoomForQuota(const Namespace& name_space, std::string_view path);
 
 // repair.cc. ApplyRepair stops at the first repair that meets a conflict.
 void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin);

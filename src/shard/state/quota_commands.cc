@@ -1,6 +1,7 @@
 #include "base/coverage.h"
 #include "base/injected_bug.h"
 #include "namespace/quota.h"
+#include "protocol/change_history.h"
 #include "shard/state/apply_command.h"
 
 // A migration may already have sent the state of a held partition. Only a change of limits must
@@ -16,8 +17,7 @@ CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
   const PartitionTable& partitions = state.name_space.partitions();
   const Resolution directory = state.name_space.Resolve({request.path(), 0});
   if (!directory.owned()) return CommandResult::FromOutcome(pb::ShardReply::NOT_OWNER);
-  if (directory.found() && directory.partition->prefix != request.path() &&
-      partitions.size() >= kQuotaBoundaryLimit) {
+  if (!HasRoomForQuota(state.name_space, request.path())) {
     return CommandResult::FromError(ErrorCode::kNoSpace, "the shard has too many partitions");
   }
   pb::SplitRequest split;
@@ -34,6 +34,50 @@ CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
   pb::QuotaLimits& limits = *partition.quota->mutable_limits();
   request.has_set() ? limits.MergeFrom(request.set()) : limits.Clear();
   return {};
+}
+
+CommandResult ToCommandResult(const Status& status) {
+  return status.ok() ? CommandResult() : CommandResult::FromError(status.code(), status.message());
+}
+
+// Another shard may have changed the quota unless the directory is still in the stamp's partition.
+bool IsStampCurrent(const ShardState& state, const pb::QuotaRequest& request) {
+  const pb::ChangeStamp& stamp = request.stamp();
+  const Resolution directory = state.name_space.Resolve({request.path(), 0});
+  return directory.found() && directory.partition->directory_id == stamp.partition_directory_id() &&
+         directory.partition->version == stamp.partition_version() &&
+         (!request.has_set() || HasRoomForQuota(state.name_space, request.path()));
+}
+
+CommandResult ApplyStampedLimits(ShardState& state, const pb::QuotaRequest& request) {
+  pb::ChangeHistory& history = state.quota_changes;
+  const pb::ChangeStamp& stamp = request.stamp();
+  if (const pb::ChangeRecord* record = FindRecord(history, stamp.id())) {
+    return ToCommandResult(GetResult(*record));
+  }
+  if (IsForgotten(history, stamp)) {
+    return CommandResult::FromError(ErrorCode::kOutcomeUnknown, kForgottenMessage);
+  }
+  CommandResult result;
+  pb::ChangeRecord record = MakeRecord(stamp, GetNextSequence(history), Status());
+  const bool is_superseded = IsSuperseded(history, stamp);
+  if (is_superseded || !IsStampCurrent(state, request)) {
+    record.clear_id();  // It makes the refusal final, but lets the client use a new stamp.
+    if (!is_superseded) AddRecord(record, history);
+    result.reply.mutable_stamp()->set_id(stamp.id());
+    return result;
+  }
+  if (auto conflict = FindLockConflict(state, request.path(), LockScope::kPath)) {
+    return CommandResult::FromConflict(std::move(*conflict));
+  }
+  const Partition& partition = *state.name_space.Resolve({request.path(), 0}).partition;
+  if (request.has_set() || (partition.prefix == request.path() && partition.HasQuotaLimits())) {
+    result = ApplyLimits(state, request);
+  }
+  if (result.reply.outcome() == pb::ShardReply::CONFLICT) return result;
+  record.set_error(result.reply.error());
+  AddRecord(record, history);
+  return result;
 }
 
 void ApplyPoll(Namespace& name_space, const pb::QuotaPoll& poll) {
@@ -80,7 +124,14 @@ void ApplyCorrection(const PartitionTable& partitions, const pb::UsageCorrection
 
 }  // namespace
 
+bool HasRoomForQuota(const Namespace& name_space, std::string_view path) {
+  const Resolution directory = name_space.Resolve({path, 0});
+  return !directory.found() || directory.partition->prefix == path ||
+         name_space.partitions().size() < kQuotaBoundaryLimit;
+}
+
 CommandResult ApplyQuotaCommand(ShardState& state, const pb::QuotaCommand& command) {
+  if (command.request().has_stamp()) return ApplyStampedLimits(state, command.request());
   if (command.has_request()) return ApplyLimits(state, command.request());
   if (command.has_poll()) ApplyPoll(state.name_space, command.poll());
   const PartitionTable& partitions = state.name_space.partitions();

@@ -20,6 +20,8 @@ struct ShardImage {
     metadata.set_last_transaction_number(state.last_transaction_number);
     if (state.recovery.incarnation() > 0) *metadata.mutable_recovery() = state.recovery;
     *metadata.mutable_counters() = state.counters;
+    *metadata.mutable_command_steps() = state.command_steps;
+    *metadata.mutable_quota_changes() = state.quota_changes;
     metadata.set_is_boundary_merging_enabled(state.is_boundary_merging_enabled);
   }
 

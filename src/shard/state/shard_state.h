@@ -53,6 +53,8 @@ struct ShardState {
   uint64_t last_transaction_number = 0;
   pb::RecoveryState recovery;
   pb::ShardCounters counters;
+  pb::ChangeHistory command_steps;  // With the controller's sequences.
+  pb::ChangeHistory quota_changes;
   bool is_boundary_merging_enabled = false;  // See ApplyEnableBoundaryMerging.
 };
 

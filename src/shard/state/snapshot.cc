@@ -118,6 +118,8 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     state_.last_transaction_number = metadata.last_transaction_number();
     state_.recovery = metadata.recovery();
     state_.counters = metadata.counters();
+    state_.command_steps = metadata.command_steps();
+    state_.quota_changes = metadata.quota_changes();
     state_.is_boundary_merging_enabled = metadata.is_boundary_merging_enabled();
     on_installed_();
   }
