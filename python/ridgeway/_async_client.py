@@ -10,6 +10,7 @@ from typing import Any, List
 from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import AsyncBackend, Entry
+from ridgeway._scans import AsyncScanIterator
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
                              Quota, Statistics, TrashedTree)
 
@@ -40,10 +41,8 @@ class _Connection:
             if not self._futures:
                 loop.remove_reader(self.backend.fileno())
 
-    async def iterate_scan(self, scan: _native.Scan) -> AsyncIterator[Any]:
-        while page := await self.run_operation(scan.read_page):
-            for item in page:
-                yield item
+    def iterate_scan(self, scan: _native.Scan) -> AsyncIterator[Any]:
+        return AsyncScanIterator(lambda: self.run_operation(scan.read_page))
 
     def _resolve_futures(self) -> None:
         try:

@@ -8,13 +8,9 @@ from typing import Any, List
 from ridgeway import _native
 from ridgeway._base_client import BaseClient
 from ridgeway._native import Entry
+from ridgeway._scans import ScanIterator
 from ridgeway._types import (DiskUsage, FileUpdate, GarbageBatch, Locations, NewFile, Path,
                              Quota, Statistics, TrashedTree)
-
-
-def _iterate_scan(scan: _native.Scan) -> Iterator[Any]:
-    while page := scan.read_page():
-        yield from page
 
 
 class Client(BaseClient[_native.BlockingBackend]):
@@ -109,7 +105,7 @@ class Client(BaseClient[_native.BlockingBackend]):
 
     def list(self, path: Path, limit: int | None = None) -> Iterator[Entry]:
         """Lazily yields up to `limit` children, each with its `name`, in no particular order."""
-        return _iterate_scan(_native.start_list(self._get_connection(), path, limit))
+        return ScanIterator(_native.start_list(self._get_connection(), path, limit).read_page)
 
     def walk(self, path: Path, server: int | None = None) -> Iterator[tuple[Any, Entry]]:
         """Lazily yields (path, entry) for everything below `path`, in no particular order.
@@ -117,7 +113,7 @@ class Client(BaseClient[_native.BlockingBackend]):
         With `server`, yields only the files that have a location on that storage server. The paths
         are bytes if `path` is, and otherwise str.
         """
-        return _iterate_scan(_native.start_walk(self._get_connection(), path, server))
+        return ScanIterator(_native.start_walk(self._get_connection(), path, server).read_page)
 
     def get_disk_usage(self, path: Path) -> DiskUsage:
         """Counts everything below a directory, on the shards."""

@@ -126,10 +126,12 @@ class FileWriter(io.BufferedIOBase):
         self.close() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
-        is_unclosed = not self.closed
+        is_unfinished = not self._is_finished and not self._object.is_inherited()
+        omitted_step = "committed" if self.closed else "closed"
         self.discard()
-        if is_unclosed:
-            warnings.warn(f"{self.path!r} was not closed, so it was not written", RuntimeWarning)
+        if is_unfinished:
+            warnings.warn(f"{self.path!r} was not {omitted_step}, so it was not written",
+                          RuntimeWarning)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of a wrapper of the io module calls this, and then `close`."""

@@ -20,6 +20,7 @@ import fsspec
 from ridgeway import Client, Entry
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
+from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
 from ridgeway._writers import FileWriter, TextWriter
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
@@ -74,10 +75,14 @@ class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
     def __call__(cls, config: str | os.PathLike[str] | None = None, timeout: float | None = None,
                  object_store: ObjectStore | str | os.PathLike[str] | None = None,
                  **options: Any) -> Any:
+        defaults = fsspec.config.apply_config(cls, {})
         if config is None:
-            config = os.environ.get("RIDGEWAY_CONFIG")
+            config = defaults.get("config") or os.environ.get("RIDGEWAY_CONFIG")
+        if timeout is None and "timeout" in defaults:
+            timeout = float(defaults["timeout"])
         if object_store is None:
-            object_store = os.environ.get("RIDGEWAY_OBJECT_STORE") or None
+            object_store = (defaults.get("object_store") or os.environ.get("RIDGEWAY_OBJECT_STORE")
+                            or None)
         if isinstance(object_store, (str, os.PathLike)) and "://" not in os.fspath(object_store):
             object_store = os.path.abspath(os.path.expanduser(object_store))
         elif isinstance(object_store, str):
@@ -101,6 +106,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         """
         super().__init__(**options)
         self.client = Client(config, timeout)
+        self._transaction = Transaction(self)
         self.object_store = (FsspecObjectStore(object_store) if isinstance(object_store, str)
                              else object_store)
 
@@ -110,6 +116,13 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         if not isinstance(options["object_store"] or "", str):
             options = {**options, "skip_instance_cache": True}
         return create_instance, (file_system_type, arguments, options)
+
+    def start_transaction(self) -> Transaction:
+        self._transaction.start()
+        return self._transaction
+
+    def end_transaction(self) -> None:
+        self._transaction.complete()
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -354,9 +367,13 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         """The base class's wrappers for text and compression would hide a writer's errors."""
         if "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        compression = fsspec.core.get_compression(self._strip_protocol(path), compression)
+        path = self._strip_protocol(path)
+        compression = fsspec.core.get_compression(path, compression)
         text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
-        writer = super().open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
+        options.setdefault("autocommit", not self._transaction.is_open())
+        writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
+        if not writer.autocommit and self._transaction.is_open():
+            self._transaction.files.append(writer)
         try:
             if compression is not None:
                 writer.start_compression(fsspec.compression.compr[compression])

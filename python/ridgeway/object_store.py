@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import os
 import posixpath
 import secrets
@@ -10,9 +11,13 @@ from collections.abc import Sequence
 from typing import Any, Protocol
 
 import fsspec
+from fsspec.implementations.arrow import ArrowFSWrapper
+from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.local import LocalFileSystem
 
 from ridgeway import Location
+from ridgeway._native import get_fork_count
 
 
 class ObjectWriter(Protocol):
@@ -66,6 +71,14 @@ class _SyncingWriter:
                 os.close(descriptor)
 
 
+def _find_local_path(file_system: fsspec.AbstractFileSystem, path: str) -> str | None:
+    if isinstance(file_system, CachingFileSystem):
+        return _find_local_path(file_system.fs, path)
+    if isinstance(file_system, DirFileSystem):
+        return _find_local_path(file_system.fs, file_system._join(path))
+    return path if isinstance(file_system, LocalFileSystem) else None
+
+
 class FsspecObjectStore:
     """Keeps each object in one file of any fsspec file system."""
 
@@ -78,19 +91,34 @@ class FsspecObjectStore:
         if not servers:
             raise ValueError("servers must not be empty")
         self._servers = tuple(servers)
-        self._file_system, path = fsspec.core.url_to_fs(os.fspath(url), **storage_options)
+        # The program may have a transaction of its own on the cached instance.
+        storage_options["skip_instance_cache"] = True
+        self._opened_file_system, path = fsspec.core.url_to_fs(os.fspath(url), **storage_options)
+        self._fork_count = get_fork_count()
         if "{object" not in path:
             directory = path.replace("{", "{{").replace("}", "}}")
             path = posixpath.join(directory, "{server}/{group:03x}/{object}")
         self._path_format: str = path
         self._get_path(Location(0, 0))  # Raises for a malformed format string.
 
+    @property
+    def _file_system(self) -> fsspec.AbstractFileSystem:
+        """A forked child needs its own connections, and an asynchronous one its own thread."""
+        if self._fork_count != get_fork_count():
+            self._opened_file_system = copy.deepcopy(self._opened_file_system)
+            self._fork_count = get_fork_count()
+        return self._opened_file_system
+
     def _get_path(self, location: Location) -> str:
         server, object_id = location
         return self._path_format.format(server=server, object=object_id, group=object_id % 4096)
 
     def read_range(self, location: Location, start: int, end: int) -> bytes:
-        return self._file_system.cat_file(self._get_path(location), start=start, end=end)
+        path = self._get_path(location)
+        if start == 0 and isinstance(self._file_system, ArrowFSWrapper):  # Its cat_file would fail.
+            with self._file_system.open(path) as file:
+                return file.read(end)
+        return self._file_system.cat_file(path, start=start, end=end)
 
     def get_size(self, location: Location) -> int:
         return self._file_system.size(self._get_path(location))
@@ -102,10 +130,10 @@ class FsspecObjectStore:
             path = self._get_path(location)
             if not self._file_system.exists(path):
                 break
-        if isinstance(self._file_system, LocalFileSystem):
-            return location, _SyncingWriter(path)
+        if local_path := _find_local_path(self._file_system, path):
+            return location, _SyncingWriter(local_path)
         self._file_system.makedirs(posixpath.dirname(path), exist_ok=True)
-        return location, self._file_system.open(path, "wb")
+        return location, self._file_system.open(path, "wb", autocommit=True)
 
     def delete_object(self, location: Location) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -64,3 +64,21 @@ def test_unpickled_file_systems_release_their_descriptors(file_system):
         assert pickle.loads(pickle.dumps(file_system)).isdir("/")
     gc.collect()
     assert len(os.listdir("/proc/self/fd")) <= descriptor_count
+
+
+def test_store_on_an_arrow_file_system(cluster, directory, tmp_path):
+    arrow = pytest.importorskip("pyarrow.fs")
+    from fsspec.implementations.arrow import ArrowFSWrapper
+    with mock.patch("fsspec.core.url_to_fs",
+                    lambda url, **_: (ArrowFSWrapper(arrow.LocalFileSystem()), url)):
+        file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                        object_store=tmp_path)
+    file_system.pipe(f"{directory}/file", b"data")
+    assert file_system.cat_file(f"{directory}/file", 0, 3) == b"dat"
+
+
+def test_configuration_of_fsspec_names_the_store(cluster, directory, tmp_path, monkeypatch):
+    monkeypatch.setitem(fsspec.config.conf, "ridgeway", {"object_store": str(tmp_path)})
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path)
+    file_system.pipe(f"{directory}/file", b"data")
+    assert file_system.cat(f"{directory}/file") == b"data"

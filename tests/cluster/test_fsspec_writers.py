@@ -4,6 +4,7 @@ import contextlib
 import errno
 import gc
 import io
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -176,3 +177,66 @@ def test_relative_store_url_does_not_follow_the_working_directory(cluster, direc
     fsspec.filesystem("ridgeway", skip_instance_cache=True, **file_system.storage_options).pipe(
         f"{directory}/file", b"data")
     assert file_system.cat(f"{directory}/file") == b"data"
+
+
+def test_failed_commit_ends_the_transaction(file_system, directory, path, tmp_path):
+    with pytest.raises(IsADirectoryError), file_system.transaction:
+        file_system.pipe({directory: b"refused", path: b"uncommitted"})
+    assert count_objects(tmp_path) == 1
+    file_system.pipe(path, b"new")
+    assert file_system.cat(path) == b"new"
+
+
+def test_nested_transaction_keeps_the_files_of_the_outer_one(file_system, path):
+    with file_system.transaction:
+        file_system.pipe(path, b"new")
+        with pytest.raises(KeyError), file_system.transaction:
+            file_system.pipe(path, b"failed")
+            raise KeyError
+    assert file_system.cat(path) == b"new"
+
+
+def run_in_child(function, *arguments):
+    child = multiprocessing.get_context("fork").Process(target=function, args=arguments)
+    child.start()
+    child.join()
+    return child.exitcode
+
+
+def test_forked_child_is_outside_the_transaction(file_system, path):
+    with file_system.transaction:
+        assert run_in_child(file_system.pipe, path, b"new") == 0
+    assert file_system.cat(path) == b"new"
+
+
+def test_object_ignores_a_transaction_on_the_store(cluster, directory):
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                    object_store="memory://objects")
+    with pytest.raises(KeyError), fsspec.filesystem("memory").transaction:
+        file_system.pipe(f"{directory}/file", b"data")
+        raise KeyError
+    assert file_system.cat(f"{directory}/file") == b"data"
+
+
+def test_forked_child_opens_the_store_again(cluster, path, tmp_path):
+    class ForkUnsafeFileSystem(fsspec.implementations.local.LocalFileSystem):
+        def __init__(self, **options):
+            super().__init__(**options)
+            self.owner_pid = os.getpid()
+
+        def cat_file(self, *arguments, **options):
+            assert self.owner_pid == os.getpid()
+            return super().cat_file(*arguments, **options)
+
+    with mock.patch("fsspec.core.url_to_fs", lambda url, **_: (ForkUnsafeFileSystem(), url)):
+        file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                        object_store=tmp_path / "objects", skip_instance_cache=True)
+    assert run_in_child(file_system.cat_file, path) == 0
+
+
+def test_local_store_behind_a_wrapper_is_synced(cluster, directory, tmp_path):
+    file_system = fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                    object_store=f"simplecache::file://{tmp_path}/objects")
+    with mock.patch("os.fsync") as fsync:
+        file_system.pipe(f"{directory}/file", b"data")
+    assert fsync.called and file_system.cat(f"{directory}/file") == b"data"

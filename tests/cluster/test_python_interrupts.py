@@ -141,3 +141,20 @@ time.sleep(0.3)
 def test_entry_pickles_with_each_protocol(client, directory, protocol):
     entry = client.create(f"{directory}/file", 5, [(17, 2**64 - 1)])
     assert pickle.loads(pickle.dumps(entry, protocol)) == entry
+
+
+def test_failed_or_cancelled_scan_does_not_end_normally(cluster):
+    entries = ridgeway.Client(cluster.config_path, timeout=0.2).list("/")
+
+    async def read_after_cancellation():
+        entries = ridgeway.AsyncClient(cluster.config_path).walk("/")
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(entries.__anext__(), 0.1)
+        with pytest.raises(ValueError, match="interrupted"):
+            await entries.__anext__()
+
+    with pause_nodes(cluster):
+        for _ in range(2):
+            with pytest.raises(ridgeway.UnavailableError):
+                next(entries)
+        asyncio.run(read_after_cancellation())
