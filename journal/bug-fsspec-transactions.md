@@ -13,3 +13,6 @@ third case: a nested block drops the outer one's files.
 **Test.** `test_failed_commit_ends_the_transaction` and the two tests after it.
 
 **Cost.** None.
+
+**A wrong first version.** It had one list of files and a depth. A tester of the fix, a model, showed that a new transaction then committed
+the files of one that was never ended, and that two threads' transactions became one. Each thread now has its own.

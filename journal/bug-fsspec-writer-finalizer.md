@@ -19,3 +19,8 @@ file's `with` block, so that `close` is ignored instead.
 
 **Cost.** A program that never closes its file no longer writes it. The detection of a failed block reads the current opcode of
 the stack's frames.
+
+**A wrong first version.** It discarded at any `close` below a failed block. A tester of the fix, a model, showed that a program's own
+context manager then lost its log. Only a `close` from a wrapper in C, or from one of a few packages, now counts. A closed generator
+discards, with a warning: its finalizer raises the same `GeneratorExit`. A pyarrow stream's finalizer still publishes, since nothing
+distinguishes its call of `close`.

@@ -12,8 +12,10 @@ import sys
 import traceback
 import warnings
 from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any
 
+from fsspec.core import OpenFile
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
@@ -33,16 +35,29 @@ def _leak_object_writers() -> None:
 os.register_at_fork(after_in_child=_leak_object_writers)
 
 
-def _count_failed_blocks() -> int:
-    """Counts this thread's `with` statements that are calling __exit__ with an exception.
+# The context managers of these packages close their file however the block has ended.
+_WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
 
-    The __exit__ of fsspec.open, and of most other wrappers, calls only `close`. The handled
-    exception alone does not distinguish that from a deliberate `close` in an `except` clause.
-    """
+
+def _is_failed_block(frame: FrameType) -> bool:
+    """True if `frame` is passing an exception to the __exit__ of a context manager."""
+    if frame.f_code is OpenFile.__exit__.__code__:
+        return any(value is not None for value in frame.f_locals.get("args", ()))
+    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+
+
+def _count_failed_blocks() -> int:
     if sys.exc_info()[1] is None:
         return 0
-    return sum(frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
-               for frame, _ in traceback.walk_stack(sys._getframe()))
+    return sum(_is_failed_block(frame) for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _is_called_by_wrapper() -> bool:
+    """False if the program itself called `close`. A wrapper in C has no frame of its own."""
+    caller = next(frame for frame, _ in traceback.walk_stack(sys._getframe())
+                  if frame.f_globals is not globals())
+    package = caller.f_globals.get("__name__", "").partition(".")[0]
+    return package in _WRAPPER_PACKAGES or _is_failed_block(caller)
 
 
 class _NewObject(io.RawIOBase):
@@ -123,6 +138,9 @@ class FileWriter(io.BufferedIOBase):
         return super().closed or self._object.is_inherited()
 
     def __exit__(self, exception_type: object, *details: object) -> None:
+        if exception_type is GeneratorExit and not self.closed:  # The program sees no exception.
+            warnings.warn(f"{self.path!r} was not written, because its generator was closed",
+                          RuntimeWarning)
         self.close() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
@@ -171,8 +189,9 @@ class FileWriter(io.BufferedIOBase):
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        if not self.closed and _count_failed_blocks() > self._failed_block_count:
-            self.discard()
+        if (not self.closed and _count_failed_blocks() > self._failed_block_count
+                and _is_called_by_wrapper()):
+            self.__exit__(*sys.exc_info())
             raise  # The block's exception, because this call must not report success.
         self.commit() if self.autocommit else self._close_object()
 
@@ -246,7 +265,7 @@ class TextWriter(io.TextIOWrapper):
                          **options)
 
     def __exit__(self, exception_type: object, *details: object) -> None:
-        self.close() if exception_type is None else self._writer.discard()
+        self.close() if exception_type is None else self._writer.__exit__(exception_type)
 
     def __del__(self) -> None:
         """Unlike the base class's finalizer, leaves the FileWriter to its own."""

@@ -370,10 +370,11 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         path = self._strip_protocol(path)
         compression = fsspec.core.get_compression(path, compression)
         text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
-        options.setdefault("autocommit", not self._transaction.is_open())
+        pending_files = self._transaction.find_pending_files()
+        options.setdefault("autocommit", pending_files is None)
         writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
-        if not writer.autocommit and self._transaction.is_open():
-            self._transaction.files.append(writer)
+        if not writer.autocommit and pending_files is not None:
+            pending_files.append(writer)
         try:
             if compression is not None:
                 writer.start_compression(fsspec.compression.compr[compression])

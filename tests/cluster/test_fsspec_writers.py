@@ -1,5 +1,6 @@
 """An fsspec writer publishes only at a deliberate close, and reports every error."""
 
+import asyncio
 import contextlib
 import errno
 import gc
@@ -8,6 +9,7 @@ import multiprocessing
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import fsspec
@@ -240,3 +242,55 @@ def test_local_store_behind_a_wrapper_is_synced(cluster, directory, tmp_path):
     with mock.patch("os.fsync") as fsync:
         file_system.pipe(f"{directory}/file", b"data")
     assert fsync.called and file_system.cat(f"{directory}/file") == b"data"
+
+
+@pytest.mark.filterwarnings("ignore:.*was not committed")
+def test_transactions_do_not_merge(file_system, directory, path):
+    def write_in_transaction():
+        with file_system.transaction:
+            file_system.pipe(f"{directory}/other", b"new")
+
+    file_system.start_transaction()
+    file_system.pipe(path, b"never ended")
+    write_in_transaction()
+    file_system.rm(f"{directory}/other")
+    with pytest.raises(KeyError), file_system.transaction, ThreadPoolExecutor() as executor:
+        executor.submit(write_in_transaction).result()
+        executor.submit(file_system.pipe, path, b"failed").result()
+        raise KeyError
+    assert (file_system.cat(path), file_system.cat(f"{directory}/other")) == (b"old", b"new")
+
+
+def test_context_manager_of_the_program_closes_its_file_after_an_error(file_system, path):
+    @contextlib.contextmanager
+    def log_errors():
+        file = file_system.open(path, "w")
+        try:
+            yield
+        except KeyError:
+            file.write("failed")
+            file.close()
+
+    with log_errors():
+        raise KeyError
+    assert file_system.cat(path) == b"failed"
+
+
+def test_failed_asynchronous_stack_keeps_the_file(file_system, path):
+    async def write_and_fail():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(fsspec.core.OpenFile(file_system, path, "wb")).write(b"partial")
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        asyncio.run(write_and_fail())
+    assert file_system.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the finalizer of a pyarrow stream calls close like a program")
+def test_unclosed_pyarrow_stream_keeps_the_file(file_system, path):
+    pyarrow = pytest.importorskip("pyarrow")
+    pyarrow.output_stream(file_system.open(path, "wb"), buffer_size=64).write(b"partial")
+    gc.collect()
+    assert file_system.cat(path) == b"old"
