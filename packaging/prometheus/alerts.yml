@@ -18,11 +18,11 @@ groups:
         annotations:
           summary: "No replica of {{ $value }} shards answers scrapes, so sums over shards are partial."
       - alert: RidgewayNoNodeAnswers
-        expr: absent(ridgeway_shards)
+        expr: absent(ridgeway_shards > 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No node answers scrapes, so the whole cluster may be down."
+          summary: "No member answers scrapes, so the whole cluster may be down."
       - alert: RidgewayReplicaDiverged
         expr: ridgeway_raft_has_diverged == 1
         labels: {severity: critical}

@@ -125,17 +125,8 @@ void ControllerState::Apply(const pb::ControllerCommand& command) {
     events_.push_back(event);
     if (event.sequence() == 0) events_.back().set_sequence(next_sequence);
     tree_event_count_ += IsTreeEvent(event) ? 1 : 0;
-    if (events_.size() > kMaxEventCount) RemoveOldestEvent();
+    RemoveOldEvents(events_, kMaxEventCount, tree_event_count_);
   }
-}
-
-// Clients cause the events of trees, and must not be able to displace all others.
-void ControllerState::RemoveOldestEvent() {
-  const auto oldest = tree_event_count_ > kMaxEventCount / 2
-                          ? std::ranges::find_if(events_, IsTreeEvent)
-                          : events_.begin();
-  tree_event_count_ -= IsTreeEvent(*oldest) ? 1 : 0;
-  events_.erase(oldest);
 }
 
 std::unique_ptr<raft::SnapshotSource> ControllerState::PinSnapshot() const {

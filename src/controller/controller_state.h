@@ -32,8 +32,6 @@ class ControllerState {
   std::unique_ptr<raft::SnapshotLoader> CreateLoader();
 
  private:
-  void RemoveOldestEvent();
-
   ClusterMap map_;
   std::deque<pb::Event> events_;
   pb::ChangeHistory commands_;

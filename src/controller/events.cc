@@ -6,6 +6,15 @@
 
 namespace ridgeway {
 
+void RemoveOldEvents(std::deque<pb::Event>& events, size_t max_count, size_t& tree_event_count) {
+  while (events.size() > max_count) {
+    const auto oldest = tree_event_count > max_count / 2 ? std::ranges::find_if(events, IsTreeEvent)
+                                                         : events.begin();
+    tree_event_count -= IsTreeEvent(*oldest) ? 1 : 0;
+    events.erase(oldest);
+  }
+}
+
 void LogEvent(const pb::Event& event) {
   spdlog::info("event={} description=[{}] reason=[{}]{}", event.kind(), event.description(),
                event.reason(),

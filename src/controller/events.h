@@ -1,11 +1,17 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/control.pb.h"
 
 namespace ridgeway {
 
 // Returns true for the removal, restore or purge of a tree. Any client can cause many of these.
 inline bool IsTreeEvent(const pb::Event& event) { return event.kind().starts_with("tree_"); }
+
+// Removes the oldest events beyond `max_count`. Clients cause the events of trees, and must not be
+// able to displace all others, so those go first while they are more than half.
+void RemoveOldEvents(std::deque<pb::Event>& events, size_t max_count, size_t& tree_event_count);
 
 // Writes `event` to the process's log.
 void LogEvent(const pb::Event& event);

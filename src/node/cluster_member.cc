@@ -413,6 +413,7 @@ void ClusterMember::CollectSnapshot(uint64_t after_sequence, SnapshotCallback do
                                    .status = BuildClusterStatus(copy_.map(), reports),
                                    .reports = reports,
                                    .events = {events.events().begin(), events.events().end()}};
+          snapshot.status.set_cluster_id(identity_.cluster().id());
           route_collector_.Collect([snapshot = std::move(snapshot),
                                     done = std::move(done)](std::vector<pb::Route> routes) mutable {
             snapshot.routes = std::move(routes);

@@ -1,5 +1,5 @@
 # For `promtool test rules`. Node a has shard 1 and stops after 2 minutes. Node b has shard 2 and
-# stops after 10 minutes.
+# stops after 10 minutes. Node c never joins.
 rule_files: [../../packaging/prometheus/alerts.yml]
 evaluation_interval: 15s
 tests:
@@ -9,6 +9,7 @@ tests:
       - {series: 'ridgeway_shards{instance="a"}', values: 2x8 stale}
       - {series: 'ridgeway_raft_is_leader{instance="b",shard="2"}', values: 1x40 stale}
       - {series: 'ridgeway_shards{instance="b"}', values: 2x40 stale}
+      - {series: 'ridgeway_shards{instance="c"}', values: 0x500}
     promql_expr_test:
       - expr: &critical count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
         eval_time: 1m

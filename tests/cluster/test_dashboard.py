@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -228,3 +229,62 @@ def test_totals_are_marked_partial_without_leaders(create_cluster: Any, browser:
         assert totals[name] == "≥ 0"
     assert browser.get_texts("#shards td:nth-child(2)") == ["none"] * 3
     assert "GiB" not in browser.get_text("#nodes [data-key='2']")
+    assert wait_until(lambda: "incomplete" in browser.get_text("#event-range"), "the note", 30)
+
+
+def test_tree_removals_do_not_displace_other_events(create_cluster: Any, browser: Browser) -> None:
+    cluster = create_cluster(node_count=1)
+    client = ridgeway.Client(cluster.config_path)
+    client.mkdir("/split")
+    cluster.run("admin", "split", "/split", "--fragments", 2)
+    browser.open_dashboard(cluster)
+
+    def remove_tree(index: int) -> None:
+        client.mkdir(f"/{index}")
+        client.remove_tree(f"/{index}", permanent=True)
+
+    def is_history_full() -> bool:
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(remove_tree, range(500)))
+        return bool(browser.get_text("#event-range").endswith(" of 4096"))
+
+    for _ in range(2):
+        wait_until(is_history_full, "4,096 events", timeout_s=300)
+    for _ in range(2):  # The page's own history, and then the node's.
+        browser.wait_for_refresh()
+        browser.wait_for_refresh()
+        assert "split" in browser.get_texts("#event-kind option")
+        browser.driver.refresh()
+
+
+def test_open_page_drops_the_events_of_a_former_cluster(create_cluster: Any,
+                                                        browser: Browser) -> None:
+    cluster = create_cluster(node_count=1)
+    cluster.run("admin", "split", "/", "--fragments", 2)
+    browser.open_dashboard(cluster)
+    wait_until(lambda: "split" in browser.get_texts("#event-kind option"), "the event")
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    cluster.start()
+    browser.open_dashboard(cluster)
+    assert wait_until(lambda: "split" not in browser.get_texts("#event-kind option"),
+                      "the new cluster's events", timeout_s=30)
+
+
+def test_directory_highlights_only_its_tiles_and_a_tooltip_follows_the_data(
+        cluster: LocalCluster, browser: Browser, directory: str) -> None:
+    browser.open_dashboard(cluster)
+    tiles = {name: f"#shard-map .partition[data-zoom='{directory}/{name}']" for name in "ab"}
+    for name in tiles:
+        create_hot_directory(cluster, browser, f"{directory}/{name}")
+    assert wait_until(lambda: browser.driver.execute_script("""
+        const tiles = arguments[1].map((selector) => document.querySelector(selector));
+        if (tiles.includes(null)) return null;
+        document.querySelector(`#directories [data-key='${arguments[0]}']`).click();
+        return tiles.map((tile) => tile.classList.contains("dimmed"));
+        """, f"{directory}/b", list(tiles.values())), "both tiles") == [True, False]
+
+    webdriver.ActionChains(browser.driver).move_to_element(browser.find_element("#state")).perform()
+    browser.driver.execute_script("document.getElementById('state').dataset.tooltip = 'changed'")
+    browser.wait_for_refresh()
+    assert browser.get_text("#tooltip") == "changed"

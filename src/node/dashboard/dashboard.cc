@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "controller/controller_state.h"
+#include "controller/events.h"
 #include "node/dashboard/assets.h"
 #include "runtime/security/aead.h"
 
@@ -118,7 +119,8 @@ void Dashboard::RefreshSnapshot(std::unique_lock<std::mutex>& lock) {
   if (!snapshot) return;
   std::deque<pb::Event> events = std::move(snapshot_.events);
   std::ranges::move(snapshot->events, std::back_inserter(events));
-  while (events.size() > kMaxEventCount) events.pop_front();
+  size_t tree_event_count = std::ranges::count_if(events, IsTreeEvent);
+  RemoveOldEvents(events, kMaxEventCount, tree_event_count);
   snapshot_ = *std::move(snapshot);
   snapshot_.events = std::move(events);
 }

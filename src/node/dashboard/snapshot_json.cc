@@ -178,6 +178,8 @@ std::string FormatSnapshotJson(const ClusterSnapshot& snapshot, uint64_t after_s
   const Json document = {
       {"node", snapshot.node},
       {"wall_time_us", snapshot.wall_time_us},
+      {"cluster_id", std::to_string(status.cluster_id())},
+      {"controller_available", status.controller_available()},
       {"serving", status.serving()},
       {"balancer_enabled", status.balancer_enabled()},
       {"warnings", std::vector(status.warnings().begin(), status.warnings().end())},

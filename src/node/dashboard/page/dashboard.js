@@ -30,6 +30,7 @@ let selectedRow = null;  // The id of its table, and its key.
 let newestListedSequence = Infinity;
 let staleTimer = null;
 let refreshError = "";
+let pointerPosition = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count === null ? "–" : compactFormat.format(Math.round(count));
@@ -103,6 +104,17 @@ function getSelectedIds() {
   return snapshot.hot_directories.find(({path}) => path === key) ?? {shards: [], nodes: []};
 }
 
+// Returns a predicate for the partitions that belong to the selected row, or null without any.
+function getPartitionSelector() {
+  const {shards, path} = getSelectedIds();
+  if (shards.length === 0) return null;
+  if (path === undefined) return (partition) => shards.includes(partition.shard);
+  const prefixes = new Set(snapshot.partitions.map((partition) => partition.path));
+  const names = splitPath(path);
+  while (names.length > 0 && !prefixes.has(joinPath(names))) names.pop();
+  return (partition) => partition.path === joinPath(names);
+}
+
 function renderState(text, isGood) {
   renderChildren("state", [new Text(text)]);
   getElement("state").className = `badge ${isGood ? "good" : "bad"}`;
@@ -165,7 +177,7 @@ function zoomTo(names) {
 function renderTreemap(id, tree, paintTile) {
   const container = getElement(id);
   const bounds = {x: 0, y: 0, width: container.clientWidth, height: container.clientHeight};
-  const selectedShards = getSelectedIds().shards;
+  const isSelected = getPartitionSelector();
   const tiles = tree ? layOutTree({node: tree, ...bounds}) : [];
   patchChildren(container, Array.from(tiles, ({node, x, y, width, height, isFrame}) => {
     const label = width >= 40 && height >= 15 ? node.label : "";
@@ -174,7 +186,7 @@ function renderTreemap(id, tree, paintTile) {
                   {left: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px`});
     if (width < 24 || height < 32) element.classList.add("small");
     if (!isFrame) paintTile(element, node);
-    if (!isFrame && selectedShards.length > 0 && !selectedShards.includes(node.partition?.shard)) {
+    if (!isFrame && isSelected && !(node.partition && isSelected(node.partition))) {
       element.classList.add("dimmed");
     }
     return setData(element, {zoom: joinPath(node.names), tooltip: describeTreeNode(node)});
@@ -264,7 +276,9 @@ function renderEvents() {
   const matches = filterEvents();
   const first = Math.max(matches.findIndex(({sequence}) => sequence <= newestListedSequence), 0);
   const end = Math.min(first + EVENTS_PER_PAGE, matches.length);
-  getElement("event-range").textContent = `${Math.min(first + 1, end)}–${end} of ${matches.length}`;
+  const note = snapshot.controller_available ? "" : " (incomplete: the controller has no leader)";
+  getElement("event-range").textContent =
+    `${Math.min(first + 1, end)}–${end} of ${matches.length}${note}`;
   // A button's value is the next `newestListedSequence`, so new events do not shift an older page.
   Object.assign(getElement("newer-events"), {
     disabled: first === 0,
@@ -305,9 +319,12 @@ function renderTimeline(matches) {
       "span", "", formatTick(endUs - TIMELINE_UNIT_US * Math.expm1(position * axisLength)))))]);
 }
 
-function showTooltip({target, clientX, clientY}) {
+function renderTooltip() {
+  if (!pointerPosition) return;
+  const {clientX, clientY} = pointerPosition;
+  const target = document.elementFromPoint(clientX, clientY);
   const tooltip = getElement("tooltip");
-  const text = target.closest?.("[data-tooltip]")?.dataset.tooltip;
+  const text = target?.closest("[data-tooltip]")?.dataset.tooltip;
   tooltip.hidden = !text;
   if (tooltip.hidden) return;
   tooltip.textContent = text;
@@ -350,30 +367,45 @@ async function fetchSnapshot() {
   }
 }
 
+// As on the controller, the events of trees displace only half of the others.
+function removeOldEvents() {
+  const isTreeEvent = ({kind}) => kind.startsWith("tree_");
+  let excessCount = Math.min(events.length - MAX_EVENT_COUNT,
+                             events.filter(isTreeEvent).length - MAX_EVENT_COUNT / 2);
+  events = events.filter((event) => !isTreeEvent(event) || excessCount-- <= 0);
+  events = events.slice(-MAX_EVENT_COUNT);
+}
+
 function renderSnapshot() {
   for (const event of snapshot.events) {
     event.dateTime = formatDateTime(event.wall_time_us);
     event.searchText = [event.dateTime, event.kind, event.credential, event.description,
                         event.reason].join(" ").toLowerCase();
   }
-  events = events.concat(snapshot.events).slice(-MAX_EVENT_COUNT);
+  events = events.concat(snapshot.events);
+  removeOldEvents();
   clearTimeout(staleTimer);
   staleTimer = setTimeout(markStale, STALE_AGE_MS);
   document.body.classList.remove("stale");
   for (const render of [renderSummary, renderLoad, renderEvents, renderNamespace]) render();
+  renderTooltip();
 }
 
 async function refreshPage() {
   const nextSnapshot = await fetchSnapshot();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   if (!nextSnapshot) return markStale();
+  if (snapshot && nextSnapshot.cluster_id !== snapshot.cluster_id) return location.reload();
   // While one request waits for a stalled event loop, the node repeats its last snapshot to others.
   if (nextSnapshot.wall_time_us === snapshot?.wall_time_us) return;
   snapshot = nextSnapshot;
   renderSnapshot();
 }
 
-addEventListener("pointermove", showTooltip);
+addEventListener("pointermove", (event) => {
+  pointerPosition = event;
+  renderTooltip();
+});
 addEventListener("click", handleClick);
 addEventListener("keydown", (event) => {
   if (event.key === "Enter" && event.target.matches("tr")) handleClick(event);
