@@ -114,6 +114,16 @@ NonceSequence::NonceSequence(Direction direction) {
   prefix_ = prefix_ << 1 | static_cast<uint32_t>(direction);
 }
 
+bool NonceSequence::AreAdjacent(const Nonce& left, const Nonce& right, uint64_t max_distance) {
+  const auto get_counter = [](const Nonce& nonce) {
+    uint64_t counter = 0;
+    std::memcpy(&counter, nonce.data() + sizeof(prefix_), sizeof(counter));
+    return counter;
+  };
+  return std::memcmp(left.data(), right.data(), sizeof(prefix_)) == 0 &&
+         get_counter(left) - get_counter(right) + max_distance <= 2 * max_distance;
+}
+
 Nonce NonceSequence::GenerateNonce() {
   ++counter_;
   Nonce nonce;

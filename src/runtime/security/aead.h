@@ -56,6 +56,9 @@ class NonceSequence {
 
   Nonce GenerateNonce();
 
+  // Returns true if one sequence has generated both nonces, at most `max_distance` apart.
+  static bool AreAdjacent(const Nonce& left, const Nonce& right, uint64_t max_distance);
+
  private:
   uint64_t counter_ = 0;
   uint32_t prefix_ = 0;

@@ -84,5 +84,22 @@ TEST(ReassemblerTest, JoinsReorderedFragmentsAndEvictsTheOldestReply) {
   EXPECT_EQ(add_fragment(0, 0, full), std::nullopt);
 }
 
+TEST(ReassemblerTest, DoesNotJoinTwoRepliesWithTheSameId) {
+  Reassembler assembler;
+  const std::string full(kFragmentBytes, 'a');
+  NonceSequence earlier_process(NonceSequence::Direction::kReply);
+  NonceSequence process(NonceSequence::Direction::kReply);
+  const auto add_fragment = [&](NonceSequence& nonces, uint8_t index, std::string_view payload) {
+    return assembler.AddFragment(
+        {}, {.fragment_index = index, .fragment_count = 2, .nonce = nonces.GenerateNonce()},
+        payload);
+  };
+  EXPECT_EQ(add_fragment(earlier_process, 1, "before a restart"), std::nullopt);
+  EXPECT_EQ(add_fragment(process, 1, "before the id wrapped"), std::nullopt);
+  for (int count = 0; count < 100; ++count) process.GenerateNonce();
+  EXPECT_EQ(add_fragment(process, 0, full), std::nullopt);
+  EXPECT_EQ(add_fragment(process, 1, "end"), full + "end");
+}
+
 }  // namespace
 }  // namespace ridgeway

@@ -19,14 +19,15 @@ std::optional<std::string> Reassembler::AddFragment(const Address& node, const R
     return std::nullopt;
   }
   auto reply = std::ranges::find_if(partial_replies_, [&](const PartialReply& other) {
-    return other.id == header.reply_id && other.node == node && other.fragment_count == count;
+    return other.id == header.reply_id && other.node == node && other.fragment_count == count &&
+           NonceSequence::AreAdjacent(other.nonce, header.nonce, count - 1);
   });
   if (reply == partial_replies_.end()) {
     if (partial_replies_.size() == kMaxPartialReplyCount)
       partial_replies_.erase(partial_replies_.begin());
     reply = partial_replies_.insert(
         partial_replies_.end(),
-        {node, header.reply_id, header.fragment_count, (uint64_t{1} << count) - 1,
+        {node, header.reply_id, header.nonce, header.fragment_count, (uint64_t{1} << count) - 1,
          std::string(count * kFragmentBytes, '\0')});
   }
   const uint64_t bit = uint64_t{1} << header.fragment_index;

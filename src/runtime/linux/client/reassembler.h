@@ -21,7 +21,8 @@ class Reassembler {
  private:
   struct PartialReply {
     Address node;
-    uint32_t id = 0;
+    uint32_t id = 0;  // It wraps, and starts at random when the node restarts.
+    Nonce nonce{};    // Of any fragment. Those of one reply are consecutive.
     uint8_t fragment_count = 0;
     uint64_t missing_fragments = 0;  // One bit for each index.
     std::string frame;
