@@ -104,11 +104,10 @@ void StartCachedLookup(ClientCore& core, std::string_view path, Duration max_sta
   const Result<Call*> call = core.CreateCall(Operation::kLookup, path);
   if (!call.ok()) return core.DeliverLater(std::move(done), call.status());
   (*call)->entry_callback = std::move(done);
-  (*call)->done = [&cache, generation = cache.GetGeneration()](Call& call, const Reply& reply) {
+  (*call)->done = [&cache, requested_at = cache.GetLookupStart()](Call& call, const Reply& reply) {
     Result<Entry> entry = GetEntryResult(call, reply);
     if (entry.ok() || entry.code() == ErrorCode::kNotFound) {
-      cache.InsertLease(call.path, entry.ok() ? std::optional(*entry) : std::nullopt,
-                        call.progress.started_at, generation);
+      cache.InsertLease(call.path, entry.ok() ? std::optional(*entry) : std::nullopt, requested_at);
     }
     call.entry_callback(CheckLookupType(call, std::move(entry)));
   };

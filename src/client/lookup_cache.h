@@ -12,12 +12,19 @@
 
 namespace ridgeway {
 
+// The start of a lookup.
+struct LookupStart {
+  TimePoint time;
+  Duration wall_time{};
+  uint64_t generation = 0;  // Changes with each invalidation.
+};
+
 // The results of lookups with max_staleness, ordered so that a write invalidates a whole subtree.
 class LookupCache {
  public:
   struct Lease {
     std::optional<Entry> entry;  // Absent for not_found.
-    TimePoint requested_at;
+    LookupStart requested_at;
     float renewal_fraction = 1;
   };
 
@@ -28,15 +35,17 @@ class LookupCache {
   // to a fifth early, so that clients that read together do not renew together.
   const Lease* FindLease(std::string_view path, Duration max_staleness) const;
 
-  // Changes with each invalidation.
-  uint64_t GetGeneration() const { return generation_; }
+  LookupStart GetLookupStart() const {
+    return {loop_.Now(), Duration(loop_.GetWallTimeNs()), generation_};
+  }
 
-  // Does nothing if `generation`, taken at `requested_at`, is obsolete: the result may be older
+  // Does nothing after an invalidation since `requested_at`: the result may be older
   // than a write of this client.
-  void InsertLease(const std::string& path, std::optional<Entry> entry, TimePoint requested_at,
-                   uint64_t generation);
+  void InsertLease(const std::string& path, std::optional<Entry> entry,
+                   const LookupStart& requested_at);
 
-  // Removes `path` and everything below it.
+  // Removes `path` and everything below it, and the leases that deny that an ancestor is a
+  // directory.
   void InvalidateTree(const std::string& path);
 
   // Removes all leases if `number` differs from the previous one.
