@@ -124,7 +124,13 @@ bool Router::CheckClock() {
 pb::RouteQuery Router::MakeQuery(const Call& call) const {
   const RouteKey key = GetKey(call);
   pb::RouteQuery query;
-  query.set_directory(key.directory.data(), key.directory.size());
+  // Only the admin role may send a longer query. An ancestor's shard redirects the call.
+  constexpr size_t kMaxDirectoryBytes = kMaxRequestFrameBytes - 256;
+  std::string_view directory = key.directory;
+  if (directory.size() > kMaxDirectoryBytes) {
+    directory = directory.substr(0, directory.rfind('/', kMaxDirectoryBytes));
+  }
+  query.set_directory(directory.data(), directory.size());
   query.set_hash(key.hash);
   query.set_shard(call.progress.route.route.shard);
   return query;
@@ -228,7 +234,7 @@ void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeou
         const pb::RouteQuery& query = request.route_query();
         if (call != nullptr && call->owner == owner &&
             call->progress.state == Call::State::kAwaitingRoute &&
-            GetKey(*call).directory == query.directory()) {
+            MakeQuery(*call).directory() == query.directory()) {
           call->progress.has_queried_route = true;
         }
         EndQuery(clock_.IsSynchronized(loop_.Now()) &&

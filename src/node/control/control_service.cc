@@ -68,6 +68,14 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
   Request frame_request;
   if (!DecodeRequest(reader, frame_request)) return;
   const uint64_t id = frame_request.request_id;
+  // A parsed message can take 24 times its encoded size.
+  if (origin.principal->role != Role::kAdmin && frame.size() > kMaxRequestFrameBytes) {
+    return Respond(
+        origin, id,
+        Status(ErrorCode::kPermissionDenied,
+               fmt::format("a control request of more than {} bytes needs the admin role",
+                           kMaxRequestFrameBytes)));
+  }
   pb::ControlRequest request;
   if (frame_request.operation != Operation::kControl ||
       !request.ParseFromArray(frame_request.payload.data(), frame_request.payload.size())) {
@@ -85,6 +93,10 @@ void ControlService::HandleFrame(const ClientOrigin& origin, std::string_view fr
                    fmt::format("credential {} lacks the admin role", QuoteText(principal.name))));
   } else if (origin.connection_id == 0) {
     Respond(origin, id, Status(ErrorCode::kInvalidArgument, "an admin request must use TCP"));
+  } else if (principal.role != Role::kAdmin) {
+    pb::ControlRequest quota_read;  // No other field of the client is kept or forwarded.
+    quota_read.mutable_quota()->set_path(request.quota().path());
+    StartAdminRequest(origin, frame_request, quota_read);
   } else {
     if (!frame_request.payload.empty()) request.set_credential(principal.name);
     StartAdminRequest(origin, frame_request, request);

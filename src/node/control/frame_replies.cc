@@ -23,6 +23,7 @@ void ReplyToEachRequest(ClientPort& port, const ClientOrigin& origin, std::strin
       port.Send(origin, std::string_view(replies).substr(0, previous_size));
       replies.erase(0, previous_size);
     }
+    if (frame.size() > kMaxRequestFrameBytes) break;  // Such a frame may have only one request.
   }
   if (!replies.empty()) port.Send(origin, replies);
 }

@@ -59,7 +59,8 @@ ShardId ChooseOtherShard(const ClusterView& cluster, std::string_view path, uint
 bool MayReadQuota(const Principal& principal, const pb::ControlRequest& request) {
   const pb::QuotaRequest& quota = request.quota();
   return request.has_quota() && quota.kind_case() == pb::QuotaRequest::KIND_NOT_SET &&
-         CheckQuotaRequest(quota).ok() && principal.Permits(quota.path(), Access::kRead);
+         quota.path().size() <= kMaxPathBytes && CheckQuotaRequest(quota).ok() &&
+         principal.Permits(quota.path(), Access::kRead);
 }
 
 void QuotaGateway::ServeRequest(const pb::ControlRequest& control, Duration timeout,

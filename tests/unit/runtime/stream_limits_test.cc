@@ -138,6 +138,20 @@ TEST_F(StreamFloodTest, LoopPollsAfterEachSlice) {
   }
 }
 
+TEST_F(StreamFloodTest, LoopPollsBetweenTheMessagesOfOneRecord) {
+  ConnectPausedClient();
+  node_->endpoint->GetClientPort().SetHandler(&handler_);
+  PausedClient& paused = paused_clients_.front();
+  for (size_t count = 0; count < kFrameCount; ++count) {
+    paused.client.transport->Send(node_->address, 1, "small", ClientTransport::Delivery::kStream);
+  }
+  paused.loop->RunOnce(0s);
+  for (size_t frame_count = 1; frame_count <= kFrameCount; ++frame_count) {
+    ASSERT_TRUE(WaitForFrames(frame_count));
+    ASSERT_EQ(handler_.connection_ids.size(), frame_count);
+  }
+}
+
 TEST_F(StreamFloodTest, DatagramDoesNotWaitForTheConnections) {
   TestClient& client = StartClient({.credentials = MakeClientOptions().credentials});
   ASSERT_EQ(Call(client, node_->address, "fetches a ticket"), "fetches a ticket");

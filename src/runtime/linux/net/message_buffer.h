@@ -45,6 +45,8 @@ class InputMessageBuffer {
   // Returns 0 if the size has not arrived yet.
   size_t GetNextMessageSize() const;
 
+  bool HasMessage() const { return end_ - begin_ >= sizeof(MessageSize) + GetNextMessageSize(); }
+
   // Returns nothing if the next message is incomplete.
   std::optional<std::string_view> TakeMessage();
 

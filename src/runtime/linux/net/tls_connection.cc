@@ -173,6 +173,10 @@ bool TlsConnection::ContinueDeferredRead() {
 TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
   const std::shared_ptr<ReadState> state = read_state_;
   was_active_ = true;
+  if (std::exchange(is_dispatch_interrupted_, false)) {
+    return DispatchMessages(*state) == ReadResult::kDetached ? ReadResult::kDetached
+                                                             : ReadResult::kHasMore;
+  }
   size_t read_bytes = 0;
   for (size_t count = 0; count < kMaxRecordsPerIteration && read_bytes < max_bytes; ++count) {
     ClearErrorQueue();
@@ -187,7 +191,9 @@ TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
     }
     state->input.Commit(size);
     read_bytes += size;
-    if (!DispatchMessages(*state)) return ReadResult::kDetached;
+    if (const ReadResult result = DispatchMessages(*state); result != ReadResult::kDrained) {
+      return result;
+    }
     // Epoll is level-triggered, so no recv is needed to learn that the socket is drained.
     if (static_cast<size_t>(size) < kMaxRecordBytes && SSL_has_pending(session_.get()) == 0) {
       return ReadResult::kDrained;
@@ -196,15 +202,20 @@ TlsConnection::ReadResult TlsConnection::ReadMessages(size_t max_bytes) {
   return ReadResult::kHasMore;
 }
 
-// Returns false if the connection was detached or destroyed.
-bool TlsConnection::DispatchMessages(ReadState& state) {
+TlsConnection::ReadResult TlsConnection::DispatchMessages(ReadState& state) {
   while (const std::optional<std::string_view> message = state.input.TakeMessage()) {
     handler_->OnMessage(*this, *message);
-    if (!state.is_attached) return false;
+    if (!state.is_attached) return ReadResult::kDetached;
+    if (is_read_deferred_ && state.input.HasMessage() && !loop_->HasSliceTimeLeft()) {
+      is_dispatch_interrupted_ = true;
+      return ReadResult::kHasMore;
+    }
   }
-  if (state.input.GetNextMessageSize() <= kMaxMessageBytes) return true;
+  if (state.input.GetNextMessageSize() <= std::min(kMaxMessageBytes, max_message_bytes_)) {
+    return ReadResult::kDrained;
+  }
   Fail({.message = "a message exceeds the size limit"});
-  return false;
+  return ReadResult::kDetached;
 }
 
 void TlsConnection::ScheduleFlush() {

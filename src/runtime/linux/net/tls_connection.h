@@ -73,8 +73,11 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   // Reads no messages while more than `max_queued_bytes` wait to be sent.
   void SetBackpressureLimit(size_t max_queued_bytes) { backpressure_bytes_ = max_queued_bytes; }
 
-  // Reads about one full TLS record, and dispatches the complete messages. Returns true if the
-  // caller must call it again. After false, the connection may have been destroyed.
+  // Fails the connection as soon as the size of a larger message has arrived.
+  void SetMessageSizeLimit(size_t max_bytes) { max_message_bytes_ = max_bytes; }
+
+  // Reads about one full TLS record, and dispatches messages until the time slice ends. Returns
+  // true if the caller must call it again. After false, the connection may have been destroyed.
   bool ContinueDeferredRead();
 
   // The memory that the input and output buffers have allocated.
@@ -104,7 +107,7 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   void ContinueHandshake();
   void OnReadable();
   ReadResult ReadMessages(size_t max_bytes);
-  bool DispatchMessages(ReadState& state);
+  ReadResult DispatchMessages(ReadState& state);
   void WriteOutput();
   void ScheduleFlush();
   void UpdateWatchedEvents();
@@ -122,11 +125,13 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   std::shared_ptr<ReadState> read_state_ = std::make_shared<ReadState>();
   OutputMessageBuffer output_;
   size_t backpressure_bytes_ = SIZE_MAX;
+  size_t max_message_bytes_ = SIZE_MAX;
   uint64_t record_count_ = 0;
   uint32_t watched_events_ = 0;
   bool is_established_ = false;
   bool is_flush_requested_ = false;
   bool is_read_deferred_ = false;
+  bool is_dispatch_interrupted_ = false;
   bool was_active_ = true;
 };
 

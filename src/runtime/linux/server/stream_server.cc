@@ -16,6 +16,10 @@ constexpr size_t kMaxCongestionBytes = kMaxQueuedStreamBytes / 2;
 
 constexpr size_t kBackpressureBytes = 1 << 20;
 
+// Without the admin role, a frame above kMaxRequestFrameBytes is refused. One with the longest path
+// is still read, so that it gets an error.
+constexpr size_t kMaxClientMessageBytes = kMaxScanPathBytes + 2 * kMaxRequestFrameBytes;
+
 }  // namespace
 
 StreamServer::StreamServer(LinuxEventLoop& loop, const AccessControl& access_control,
@@ -45,6 +49,9 @@ void StreamServer::AdoptConnection(std::unique_ptr<TlsConnection> tls,
   connection.last_use_time = loop_.Now();
   connection.tls = std::move(tls);
   connection.tls->SetBackpressureLimit(kBackpressureBytes);
+  if (credential.identity.principal.role != Role::kAdmin) {
+    connection.tls->SetMessageSizeLimit(kMaxClientMessageBytes);
+  }
   connection.tls->Attach(loop_, connection);
 }
 
