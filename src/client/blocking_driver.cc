@@ -27,6 +27,7 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
   waiters_.push_back(&waiter);
   if (is_driving_) context_->impl().loop().Post([] {});  // Ends the driver's sleep.
 
+  std::exception_ptr check_failure;
   auto check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
   while (!waiter.is_done && !waiter.is_abandoned) {
     if (is_driving_) {
@@ -43,7 +44,12 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
     // The check may block, and may call this client from a signal handler.
     WakeNextDriver();
     lock.unlock();
-    const bool is_interrupted = is_interrupted_();
+    bool is_interrupted = true;
+    try {
+      is_interrupted = is_interrupted_();
+    } catch (const std::exception&) {
+      check_failure = std::current_exception();
+    }
     lock.lock();
     waiter.is_abandoned = is_interrupted;
     check_at = std::chrono::steady_clock::now() + kInterruptCheckInterval;
@@ -54,6 +60,7 @@ bool BlockingDriver::Wait(absl::FunctionRef<void()> start, Waiter& waiter, bool 
     if (is_driving_) context_->impl().loop().Post([] {});
   }
   WakeNextDriver();
+  if (check_failure) std::rethrow_exception(check_failure);
   return !waiter.is_abandoned;
 }
 

@@ -14,8 +14,8 @@ namespace {
 // The context whose Start created this thread. Reading Impl::thread_ here would race with Start.
 thread_local const ClientContext* started_context = nullptr;
 
-// The destructor of a context waits for Seeds::resolve. A later call returns a later result.
-constexpr Duration kRefreshTimeout = 400ms;
+constexpr Duration kResolutionInterval = 3s;
+constexpr Duration kMaxSeedAgeAtOpen = 1s;
 
 Seeds CreateSeeds(const std::vector<std::string>& names,
                   const std::shared_ptr<SeedResolver>& resolver) {
@@ -24,49 +24,52 @@ Seeds CreateSeeds(const std::vector<std::string>& names,
     return seeds;
   }
   seeds.resolve = [resolver] {
-    resolver->Refresh(0s);
-    return resolver->WaitForAddresses(kRefreshTimeout).ok() ? FlattenSeeds(resolver->GetAddresses())
-                                                            : std::vector<Address>();
+    resolver->Refresh(kResolutionInterval);
+    return FlattenSeeds(resolver->GetAddresses());
   };
   return seeds;
 }
 
 }  // namespace
 
-Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config) {
+Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config,
+                                                                      Credentials credentials) {
   RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(config.seeds));
   RIDGEWAY_RETURN_IF_ERROR(resolver->WaitForAddresses(config.timeout));
-  Result<Credentials> credentials = LoadCredentials(config.credential_path);
-  if (!credentials.ok()) return credentials.status();
   const std::string cache_directory = GetHostCacheParentDirectory();
   std::shared_ptr<HostCache> host_cache;
   if (!cache_directory.empty() && config.tickets_per_handshake > 1) {
-    host_cache = OpenHostCache(cache_directory, *credentials, config.seeds);
+    host_cache = OpenHostCache(cache_directory, credentials, config.seeds);
   }
   Result<std::unique_ptr<ClientNetwork>> network =
-      ClientNetwork::Create(*loop_, {.credentials = *std::move(credentials),
+      ClientNetwork::Create(*loop_, {.credentials = std::move(credentials),
                                      .seeds = resolver,
                                      .defers_tls = host_cache && HasSharedTicket(*host_cache),
                                      .force_tcp = config.force_tcp,
                                      .tickets_per_handshake = config.tickets_per_handshake});
   if (!network.ok()) return network.status();
-  return Cluster{CreateSeeds(config.seeds, resolver), *std::move(network), std::move(host_cache)};
+  return Cluster{resolver, *std::move(network), std::move(host_cache)};
 }
 
 Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const ClientConfig& config) {
   if (config.timeout <= Duration::zero() || config.timeout > 24h) {
     return Status(ErrorCode::kInvalidArgument, "timeout must be above 0 and at most 86400 s");
   }
-  const ClusterKey key{config.seeds, config.credential_path, config.force_tcp,
-                       config.tickets_per_handshake};
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  const ClusterKey key{
+      config.seeds,
+      credentials.private_key_pem + credentials.certificate_chain_pem + credentials.authorities_pem,
+      config.force_tcp, config.tickets_per_handshake};
   if (!clusters_.contains(key)) {
-    Result<Cluster> cluster = OpenCluster(config);
+    Result<Cluster> cluster = OpenCluster(config, std::move(credentials));
     if (!cluster.ok()) return cluster.status();
     clusters_.emplace(key, *std::move(cluster));
+  } else if (SeedResolver& seeds = *clusters_.at(key).seeds; seeds.Refresh(kMaxSeedAgeAtOpen)) {
+    RIDGEWAY_RETURN_IF_ERROR(seeds.WaitForAddresses(config.timeout));
   }
   const Cluster& cluster = clusters_.at(key);
   return CreateAsyncClient(scheduler_, cluster.network->CreateTransport(cluster.host_cache),
-                           cluster.seeds, config);
+                           CreateSeeds(config.seeds, cluster.seeds), config);
 }
 
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,
@@ -88,13 +91,18 @@ ClientContext::~ClientContext() {
 }
 
 void ClientContext::Run() {
+  if (started_context != this && impl_->thread_.joinable()) impl_->thread_.join();
   // An application's callback may compute or block for seconds before it starts the next call.
   impl_->loop().DisableTimeCache();
   impl_->loop().Run();
 }
 
 void ClientContext::Start() {
-  RIDGEWAY_CHECK(!impl_->thread_.joinable());
+  if (impl_->thread_.joinable()) {  // A callback has stopped it.
+    RIDGEWAY_CHECK(impl_->is_thread_stopping_ && started_context != this);
+    impl_->thread_.join();
+  }
+  impl_->is_thread_stopping_ = false;
   impl_->thread_ = std::thread([this] {
     started_context = this;
     Run();
@@ -102,7 +110,9 @@ void ClientContext::Start() {
 }
 
 void ClientContext::Stop() {
-  impl_->loop().Stop();
+  // A second request would stay queued, and end the next run of the loop.
+  const bool has_thread = started_context == this || impl_->thread_.joinable();
+  if (!has_thread || !impl_->is_thread_stopping_.exchange(true)) impl_->loop().Stop();
   if (started_context != this && impl_->thread_.joinable()) impl_->thread_.join();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -8,7 +9,6 @@
 #include <vector>
 
 #include "client/calls/call_scheduler.h"
-#include "client/routing/seeds.h"
 #include "ridgeway/async_client.h"
 #include "runtime/linux/client/client_network.h"
 #include "runtime/linux/loop/linux_event_loop.h"
@@ -28,18 +28,19 @@ class ClientContext::Impl {
 
   // What the clients with the same seeds and credentials share.
   struct Cluster {
-    Seeds seeds;
+    std::shared_ptr<SeedResolver> seeds;
     std::unique_ptr<ClientNetwork> network;
     std::shared_ptr<HostCache> host_cache;  // May be null.
   };
   using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;
 
-  Result<Cluster> OpenCluster(const ClientConfig& config);
+  Result<Cluster> OpenCluster(const ClientConfig& config, Credentials credentials);
 
   std::unique_ptr<LinuxEventLoop> loop_;
   const std::shared_ptr<CallScheduler> scheduler_ = std::make_shared<CallScheduler>(*loop_);
   std::map<ClusterKey, Cluster> clusters_;
   std::thread thread_;
+  std::atomic<bool> is_thread_stopping_ = false;
 };
 
 }  // namespace ridgeway

@@ -24,8 +24,9 @@ std::vector<Address> GetMemberAddresses(const ClusterMap& map) {
 // Otherwise the node's files are the only copy, and there is no cluster to join.
 bool KnowsOtherNode(const NodeOptions& options, const std::vector<Address>& known_addresses) {
   const auto is_other = [&](const Address& address) { return address != options.address; };
-  return absl::c_any_of(known_addresses, is_other) ||
-         absl::c_any_of(options.resolve_seeds(), is_other);
+  if (absl::c_any_of(known_addresses, is_other)) return true;
+  options.refresh_seeds(/*max_wait=*/30s);
+  return absl::c_any_of(options.resolve_seeds(), is_other);
 }
 
 // The map is only a cache: if it is lost, the node fetches another through its seeds.
@@ -52,7 +53,7 @@ Status Node::Recover() {
   RIDGEWAY_RETURN_IF_ERROR(
       options_.feature_versions.CheckClusterVersion(stored_map.settings().feature_version()));
   const std::vector<Address> known_addresses = GetMemberAddresses(stored_map);
-  seeds_ = std::make_unique<SeedList>(runtime_.loop, options_, known_addresses);
+  seeds_ = std::make_unique<SeedList>(options_, known_addresses);
 
   RIDGEWAY_ASSIGN_OR_RETURN(has_node_files, HasNodeFiles(runtime_.file_system));
   if (has_node_files) {

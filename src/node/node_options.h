@@ -51,8 +51,11 @@ struct NodeOptions {
   SharedLogOptions log;
   BalancerOptions balancer;
 
-  // Required. Returns the addresses of the seeds. Runs on a background thread, and may block.
+  // Required. Returns the addresses of the seeds that are known so far. Never waits.
   std::function<std::vector<Address>()> resolve_seeds;
+
+  // Has the host names of the seeds resolved again, unless that was done recently.
+  std::function<void(Duration max_wait)> refresh_seeds = [](Duration) {};
 
   // Required. Returns a new ticket key from a cryptographic generator.
   std::function<std::string()> generate_ticket_secret;

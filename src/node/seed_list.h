@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "node/node_options.h"
@@ -12,23 +11,18 @@ namespace ridgeway {
 class SeedList {
  public:
   // `known_addresses` come from an earlier identity's map, and supplement the configured seeds.
-  SeedList(EventLoop& loop, const NodeOptions& options, std::vector<Address> known_addresses);
+  SeedList(const NodeOptions& options, std::vector<Address> known_addresses)
+      : options_(options), known_addresses_(std::move(known_addresses)) {}
 
-  const std::vector<Address>& addresses() const { return addresses_; }
+  std::vector<Address> GetAddresses() const;
 
   // Returns the next few addresses, in rotation. Never the local one.
   std::vector<Address> TakeNextAddresses();
 
  private:
-  void Resolve();
-
-  EventLoop& loop_;
   const NodeOptions& options_;
   const std::vector<Address> known_addresses_;
-  std::vector<Address> addresses_;
   size_t next_index_ = 0;
-  std::optional<TimePoint> resolution_time_;  // Empty during a resolution.
-  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

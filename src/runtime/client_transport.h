@@ -70,6 +70,9 @@ class ClientTransport {
   // blocked, later frames to it use TCP.
   virtual void ReportUnresponsive(const Address& /*node*/) {}
 
+  // Loses the frames that wait for a ticket, a handshake or space in a socket.
+  virtual void DropUnsentFrames() {}
+
   // Names a node that was recently refused for its cluster or incarnation, if there is one.
   virtual std::string DescribeRefusedNode() const { return {}; }
 

@@ -23,7 +23,6 @@ constexpr uint32_t kSilentSeedRetryPeriod = 3;  // In attempts.
 
 // After this many failed attempts, all known nodes may have been replaced.
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
-constexpr Duration kResolutionInterval = 5s;
 
 // Returns a duration between half and all of min(`initial` * 2^`exponent`,
 // kMaxOutageProbeInterval).
@@ -132,7 +131,9 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
 
 void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   PendingRequest& request = requests_.at(request_id);
-  if (request.attempt_count >= kAttemptCountBeforeResolution) RefreshSeeds();
+  if (request.attempt_count >= kAttemptCountBeforeResolution && resolve_seeds_) {
+    AddSeeds(resolve_seeds_());
+  }
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
@@ -161,18 +162,6 @@ void ControlCaller::ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& 
   request.node_index = preferred_index_;
   if (loop_.Now() >= request.deadline) return ScheduleAttempt(next_request_id_, 0s);
   SendAttempt(next_request_id_);
-}
-
-void ControlCaller::RefreshSeeds() {
-  if (!resolve_seeds_ || loop_.Now() < next_resolution_at_) return;
-  next_resolution_at_ = TimePoint::max();
-  const auto addresses = std::make_shared<std::vector<Address>>();
-  loop_.RunInBackground(
-      BackgroundExecutor::kScan, [resolve = resolve_seeds_, addresses] { *addresses = resolve(); },
-      guard_.Wrap([this, addresses] {
-        next_resolution_at_ = loop_.Now() + kResolutionInterval;
-        AddSeeds(*addresses);
-      }));
 }
 
 void ControlCaller::AddSeeds(const std::vector<Address>& addresses) {
@@ -317,10 +306,14 @@ void ControlCaller::FailRequests(const Status& error) {
   }
 }
 
-void ControlCaller::FailAbandonedRequests() {
+bool ControlCaller::FailAbandonedRequests() {
+  bool has_abandoned_request = false;
   for (const auto& [request_id, request] : requests_) {
-    if (IsAbandoned(request.abandonment)) SendAttempt(request_id);  // Fails instead of sending.
+    if (!IsAbandoned(request.abandonment)) continue;
+    has_abandoned_request = true;
+    SendAttempt(request_id);  // Fails instead of sending.
   }
+  return has_abandoned_request;
 }
 
 void ControlCaller::CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result) {

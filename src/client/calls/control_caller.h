@@ -53,7 +53,7 @@ class ControlCaller {
   void OnReply(const Address& node, const Reply& reply);
   void OnUnreachable(const Address& node);
   void FailRequests(const Status& error);
-  void FailAbandonedRequests();
+  bool FailAbandonedRequests();  // Returns true if there is one.
 
   // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have
   // failed the authentication of one request that the client should give up.
@@ -81,7 +81,6 @@ class ControlCaller {
   void SendAttempt(uint64_t request_id);
   void RetryAtNextNode(uint64_t request_id);
   void ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& stamp);
-  void RefreshSeeds();
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);
@@ -103,9 +102,7 @@ class ControlCaller {
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;
   const std::function<std::vector<Address>()> resolve_seeds_;
-  TimePoint next_resolution_at_;  // The maximum during a resolution.
   std::vector<size_t> untried_seed_indexes_;
-  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway

@@ -80,7 +80,10 @@ void Dispatcher::FailAbandonedCalls() {
   for (Call& call : calls_) {
     if (IsAbandoned(call.abandonment)) abandoned_calls.push_back(&call);
   }
-  control_.FailAbandonedRequests();
+  // The other calls repeat their attempts.
+  if (control_.FailAbandonedRequests() || std::ranges::any_of(abandoned_calls, &Call::IsInDoubt)) {
+    transport_->DropUnsentFrames();
+  }
   for (Call* call : abandoned_calls) FailCall(*call, ErrorCode::kOutcomeUnknown, kAbandonmentCause);
 }
 

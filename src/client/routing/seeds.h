@@ -11,8 +11,8 @@ namespace ridgeway {
 struct Seeds {
   std::vector<Address> addresses;  // Not empty.
 
-  // Returns the present addresses of the seeds' host names, and may block. It runs on a background
-  // thread while no node answers. Null if the seeds have no host name.
+  // Returns the latest addresses of the seeds, and has their host names resolved again. It never
+  // waits, and is called while no node answers. Null if the seeds have no host name.
   std::function<std::vector<Address>()> resolve;
 };
 

@@ -19,7 +19,7 @@ constexpr size_t kMaxAnnouncementCount = 4;  // In one interval.
 // Returns the addresses of the seeds and of the members at which no node is up.
 std::vector<std::string> ListAbsentAddresses(const ClusterMap& map, const SeedList& seeds) {
   std::set<std::string> addresses;
-  for (const Address& seed : seeds.addresses()) addresses.insert(seed.ToString());
+  for (const Address& seed : seeds.GetAddresses()) addresses.insert(seed.ToString());
   for (const auto& [id, node] : map.nodes()) {
     if (IsClusterMember(node) && !node.up()) addresses.insert(node.address());
   }

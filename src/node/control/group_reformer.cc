@@ -38,7 +38,8 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
   probe.set_address(dependencies_.messenger.local_address().ToString());
   if (request.lists_addresses()) {
     std::set<std::string> addresses = dependencies_.messenger.ListPeerAddresses();
-    for (const Address& seed : dependencies_.seeds.addresses()) addresses.insert(seed.ToString());
+    for (const Address& seed : dependencies_.seeds.GetAddresses())
+      addresses.insert(seed.ToString());
     probe.mutable_known_addresses()->Add(addresses.begin(), addresses.end());
   }
   const LocalReplicas& replicas = dependencies_.replicas;

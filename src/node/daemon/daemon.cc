@@ -26,6 +26,7 @@
 #include "runtime/linux/loop/background_thread.h"
 #include "runtime/linux/loop/thread_scheduling.h"
 #include "runtime/linux/net/resolver.h"
+#include "runtime/linux/net/seed_resolver.h"
 #include "runtime/linux/net/socket.h"
 #include "runtime/linux/server/node_endpoint.h"
 #include "storage/tree/arena_pool.h"
@@ -60,16 +61,13 @@ Result<Address> ResolveFirstAddress(const std::string& host_and_port) {
 }
 
 // Unlike a client, a node keeps running while no seed resolves, and tries again later.
-std::vector<Address> ResolveSeedsOrWarn(const std::vector<std::string>& seeds) {
-  std::vector<Address> addresses;
-  for (const std::string& seed : seeds) {
-    if (const Result<std::vector<Address>> resolved = ResolveAddress(seed); resolved.ok()) {
-      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
-    } else {
-      spdlog::warn("event=seed_unresolved error=[{}]", resolved.status().message());
-    }
+void RefreshSeedsOrWarn(SeedResolver& seeds, Duration max_wait) {
+  constexpr Duration kResolutionLifetime = 5s;
+  seeds.Refresh(kResolutionLifetime);
+  if (max_wait > 0s) seeds.WaitForAllNames(max_wait);
+  for (const Status& error : seeds.TakeErrors()) {
+    spdlog::warn("event=seed_unresolved error=[{}]", error.message());
   }
-  return addresses;
 }
 
 ProcessUsage MeasureProcessUsage() {
@@ -122,6 +120,9 @@ class Daemon {
     RIDGEWAY_RETURN_IF_ERROR(LoadNodeCredentials());
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(
         "data_directory", OpenLinuxFileSystem(config_.data_directory, loop_.get()), file_system_));
+    if (!config_.seeds.empty()) {
+      RIDGEWAY_RETURN_IF_ERROR(TakeValue("seeds", SeedResolver::Create(config_.seeds), seeds_));
+    }
     RIDGEWAY_RETURN_IF_ERROR(OpenEndpoint());
     RIDGEWAY_RETURN_IF_ERROR(StartHttpServer());
     RIDGEWAY_RETURN_IF_ERROR(TakeValue(
@@ -231,7 +232,14 @@ class Daemon {
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
         .raft = {.use_leader_leases = config_.leader_leases},
         .balancer = {.write_capacity = config_.balancer_write_capacity},
-        .resolve_seeds = [seeds = config_.seeds] { return ResolveSeedsOrWarn(seeds); },
+        .resolve_seeds =
+            [this] {
+              return seeds_ ? FlattenSeeds(seeds_->GetAddresses()) : std::vector<Address>();
+            },
+        .refresh_seeds =
+            [this](Duration max_wait) {
+              if (seeds_) RefreshSeedsOrWarn(*seeds_, max_wait);
+            },
         .generate_ticket_secret =
             [] {
               const TicketKey key = GenerateTicketKey();
@@ -341,6 +349,7 @@ class Daemon {
 
   const NodeConfig& config_;
   Credentials credentials_;
+  std::shared_ptr<SeedResolver> seeds_;  // Null without seeds.
   std::unique_ptr<FileSystem> file_system_;
   SliceMonitor slice_monitor_;
   std::unique_ptr<LinuxEventLoop> loop_;

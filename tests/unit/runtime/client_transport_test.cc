@@ -84,12 +84,22 @@ TEST_F(ClientTransportTest, SegmentsOfABatchReachTheirNodeAndDestination) {
 
 TEST_F(ClientTransportTest, LargeRequestsTravelOverTcp) {
   TestNode& node = StartNode();
-  TestClient& client = StartClient();
+  TestClient& client = StartClient({.credentials = *authority.Issue({"admin", Role::kAdmin})});
   for (const size_t size : {kMaxDatagramFrameBytes + 1, size_t{20} << 20}) {
     const std::string frame = MakePattern(size);
     EXPECT_TRUE(Call(client, node.address, frame) == frame);
     EXPECT_NE(node.last_origin.connection_id, 0U);
   }
+}
+
+TEST_F(ClientTransportTest, LargestRequestsNeedTheAdminRole) {
+  TestNode& node = StartNode();
+  TestClient& client = StartClient();
+  const std::string frame = MakePattern(kMaxScanPathBytes);
+  ASSERT_TRUE(Call(client, node.address, frame) == frame);
+  client.SendDatagram(node.address, frame + frame);
+  EXPECT_TRUE(WaitUntil([&] { return !client.unreachable_nodes.empty(); }));
+  EXPECT_EQ(node.destinations.size(), 1U);
 }
 
 TEST_F(ClientTransportTest, ReplyLeavesFromTheAddressThatTheRequestCameTo) {
@@ -215,6 +225,17 @@ TEST_F(ClientTransportTest, FrameOnAnEvictedConnectionIsReportedAsLost) {
   ASSERT_EQ(Call(StartClient(), node.address, large_frame), large_frame);
   client.SendDatagram(node.address, large_frame);
   EXPECT_TRUE(idle_loop->RunUntil([&] { return !client.unreachable_nodes.empty(); }, kTestTimeout));
+}
+
+TEST_F(ClientTransportTest, DroppedFramesAreNotSentAfterTheHandshake) {
+  TestNode& node = StartNode();
+  for (const size_t size : {size_t{10}, kMaxDatagramFrameBytes + 1}) {
+    TestClient& client = StartClient();
+    client.SendDatagram(node.address, MakePattern(size), 7);
+    client.transport->DropUnsentFrames();
+    EXPECT_EQ(Call(client, node.address, MakePattern(size + 1)), MakePattern(size + 1));
+    EXPECT_EQ(std::ranges::count(node.destinations, 7U), 0);
+  }
 }
 
 TEST_F(ClientTransportTest, SecondNodeCannotShareThePort) {

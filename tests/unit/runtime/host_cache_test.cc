@@ -136,6 +136,14 @@ TEST_F(HostCacheTest, RejectedTicketIsReplacedOnceForAllWorkers) {
   EXPECT_EQ(node.endpoint->GetStatistics().issued_ticket_count, ticket_count);
 }
 
+// Like a node that has restarted after a rotation, the second has never had the first one's key.
+TEST_F(HostCacheTest, TicketOfAnUnknownKeyIsReplacedWithoutAProbe) {
+  TestNode& node = StartNode();
+  node.endpoint->SetTicketKeys({GenerateTicketKey()});
+  ASSERT_EQ(Call(StartWorker(), node.address, "a"), "a");
+  EXPECT_TRUE(CallWithRetries(StartWorker(), StartNode().address));
+}
+
 TEST_F(HostCacheTest, SharedTicketOfRevokedCredentialsIsRejected) {
   TestNode& node = StartNode();
   ASSERT_EQ(Call(StartWorker(), node.address, "before"), "before");

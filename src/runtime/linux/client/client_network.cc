@@ -93,6 +93,11 @@ class LinuxClientTransport final : public ClientTransport,
     if (ticket_expiry_ != TimePoint()) shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
   }
 
+  void DropUnsentFrames() override {
+    held_frames_.clear();
+    streams_.CloseConnectionsWithUnsentFrames();
+  }
+
   std::string DescribeRefusedNode() const override {
     return shared_.loop.Now() < refusal_time_ + kMaxRefusalAge ? refusal_ : std::string();
   }

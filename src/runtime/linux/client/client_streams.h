@@ -35,6 +35,9 @@ class ClientStreams {
   void SendFrame(const Address& node, GroupId destination, std::string_view frame);
 
   void CloseConnections() { streams_.clear(); }
+  void CloseConnectionsWithUnsentFrames() {
+    streams_.remove_if([](const Stream& stream) { return stream.tls.GetQueuedBytes() > 0; });
+  }
 
  private:
   struct Stream final : TlsConnection::Handler {

@@ -54,11 +54,17 @@ Result<std::shared_ptr<SeedResolver>> SeedResolver::Create(const std::vector<std
       return AddContext("seeds", parts.status());
     }
   }
-  resolver->Refresh(0s);
+  // A process that can start no thread must wait for the name server.
+  if (!resolver->Refresh(0s)) {
+    for (Seed& seed : resolver->seeds_) {
+      if (!seed.is_numeric) resolver->ResolveSeed(seed);
+    }
+  }
   return resolver;
 }
 
-void SeedResolver::Refresh(Duration min_age) {
+bool SeedResolver::Refresh(Duration min_age) {
+  bool has_started = false;
   const TimePoint latest_time = std::chrono::steady_clock::now() - min_age;
   const std::lock_guard lock(mutex_);
   for (Seed& seed : seeds_) {
@@ -67,13 +73,14 @@ void SeedResolver::Refresh(Duration min_age) {
       StartThread("ridgeway-dns", [self = shared_from_this(), &seed] {
         self->ResolveSeed(seed);
       }).detach();
-      seed.is_resolving = true;
+      has_started = seed.is_resolving = true;
     } catch (const std::system_error& error) {
       seed.error =
           Status(ErrorCode::kUnavailable, fmt::format("cannot start a thread to resolve {}: {}",
                                                       QuoteText(seed.name), error.what()));
     }
   }
+  return has_started;
 }
 
 void SeedResolver::ResolveSeed(Seed& seed) {

@@ -24,8 +24,9 @@ class SeedResolver : public std::enable_shared_from_this<SeedResolver> {
   // Starts the first resolutions. Fails if `names` is empty, or one is not of the form HOST:PORT.
   static Result<std::shared_ptr<SeedResolver>> Create(const std::vector<std::string>& names);
 
-  // Resolves each host name again whose last resolution ended at least `min_age` ago.
-  void Refresh(Duration min_age);
+  // Resolves each host name again whose last resolution ended at least `min_age` ago. Returns true
+  // if there is one.
+  bool Refresh(Duration min_age);
 
   // Waits for the running resolutions for at most `timeout`, and only briefly if an address is
   // known. Fails if none is known afterwards, not even from an earlier resolver of this process or

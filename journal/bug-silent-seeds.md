@@ -1,0 +1,16 @@
+# A silent seed or name server failed or blocked calls and restarts
+
+**Found by** the clients, runtime and connector testers, all models.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| 12 of 30 new clients timed out with one healthy seed of 16 | Seeds were tried one by one, with a backoff | The survey that [chooses the cluster](bug-client-uses-another-cluster.md) asks all at once, and requests prefer those that answered |
+| A call took 20 s with a timeout of 1 s, and so did `close` | `getaddrinfo` ran on the caller's thread, or on one that the destructor joined | `SeedResolver` has a detached thread for each name. A forked child falls back on its parent's addresses |
+| A restarted cluster served nothing for 30 s | The node resolved its seeds on an executor that also loads snapshots, and withheld known addresses meanwhile | The node uses `SeedResolver`, and takes the addresses that it has so far |
+| At a thread limit, an outage aborted or hung the client | The resolver's thread could not start, and the exception left the blocking client locked | The failure is an error of that resolution. An exception of the interrupt check now abandons the call too |
+| After `--retire-previous` and a restart, each command with `--timeout 1` failed | The nodes dropped the cached ticket's datagrams, and the diagnosis takes over 1 s | A ticket from the cache is replaced when its first request has had no reply for 100 ms |
+
+**Tests.** `test_silent_seeds.py` and `HostCacheTest.TicketOfAnUnknownKeyIsReplacedWithoutAProbe`.
+
+**Cost.** A seed whose name resolves more than 250 ms after the first has no vote in a new client's choice. A worker whose first request goes to a paused
+node may make a needless handshake. If all seeds are host names, opening the first client of a process still waits for the name server, up to its timeout.
