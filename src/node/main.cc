@@ -54,8 +54,12 @@ int main(int argument_count, char** arguments) {
 
   const ridgeway::Result<ridgeway::NodeConfig> config = ridgeway::LoadNodeConfig(config_path);
   if (!config.ok()) return ReportResult(config.status());
-  ConfigureLogging(config->log_level);
-  return ReportResult(
-      bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
-                : ridgeway::RunDaemon(*config));
+  try {
+    ConfigureLogging(config->log_level);
+    return ReportResult(
+        bootstrap ? ridgeway::BootstrapDataDirectory(*config, replica_count, initial_node_count)
+                  : ridgeway::RunDaemon(*config));
+  } catch (const std::system_error& error) {  // As at a limit on threads.
+    return ReportResult(ridgeway::Status(ridgeway::ErrorCode::kUnavailable, error.what()));
+  }
 }

@@ -90,7 +90,10 @@ Status ReadKey(std::string_view key, const toml::node& value, NodeConfig& config
   if (key == "batching_interval_us") {
     return ReadInteger(key, value, 0, 2000, config.batching_interval_us);
   }
-  if (key == "leader_leases") return ReadBoolean(key, value, config.leader_leases);
+  if (key == "leader_leases") {  // Of earlier releases. No read depends on a clock.
+    bool ignored_value = false;
+    return ReadBoolean(key, value, ignored_value);
+  }
   return CreateKeyError(key, "is unknown");
 }
 

@@ -60,8 +60,6 @@ struct NodeConfig {
   // keeps the kernel from placing two loops on one core, which costs milliseconds of tail latency.
   // Off by default, because it harms where other work uses the core. See journal/batching.md.
   std::optional<uint32_t> core_index;
-
-  bool leader_leases = false;  // See raft::Options::use_leader_leases for why it is off.
 };
 
 // Fails with invalid_argument and a message that names the key, for an unknown key too.

@@ -7,7 +7,7 @@
 
 namespace ridgeway::raft {
 
-// Tunes every group of a host. No option but use_leader_leases affects safety.
+// Tunes every group of a host. No option affects safety.
 struct Options {
   // The period of heartbeats and of all timeout checks.
   Duration tick_interval = 40ms;
@@ -27,14 +27,6 @@ struct Options {
 
   // The least delay after which a read round is repeated to every voter.
   Duration min_read_retry_delay = 1ms;
-
-  // Serves reads on the leader without a confirmation round, for half an election timeout after
-  // the start of each confirmed round. It saves one round trip and two messages for each batch of
-  // reads. It is off because it gives stale answers if a clock stands still during a pause, and
-  // because failover must then wait for the election timeout even when the leader's process is
-  // known to be gone. Turn it on, on all nodes, only where monotonic clocks keep running while a
-  // machine is suspended. See journal/read-confirmation.md.
-  bool use_leader_leases = false;
 
   size_t max_append_bytes = 256 << 10;  // For each message; one larger entry goes alone.
   size_t max_inflight_bytes = 4 << 20;  // For each follower.

@@ -1,6 +1,7 @@
 """Clients keep working when one node has a wrong clock, or expired or revoked credentials."""
 
 import contextlib
+import pathlib
 import re
 import signal
 import subprocess
@@ -129,6 +130,42 @@ def test_node_whose_certificate_expires(sharded_cluster):
         use_every_shard(running_clients)
         wait_for_warning(cluster, f"certificates have expired: {node_id}$")
         use_every_shard(running_clients + open_clients(cluster.config_path, 8))
+
+
+def test_leader_confirms_every_read_despite_the_obsolete_lease_key(create_cluster):
+    cluster = create_cluster()
+    cluster.stop()
+    for config_path in cluster.directory.glob("node-*/node.toml"):
+        config_path.write_text("leader_leases = true\n" + config_path.read_text())
+    cluster.start()
+    cluster.run("create", "/file")
+    status = cluster.run_json("status", "--wait")
+    leader = next(node for node in status["nodes"] if node["id"] == status["shards"][0]["leader"])
+    with ridgeway.Client(cluster.config_path) as client:
+        for _ in range(1000):
+            client.lookup("/file")
+    # A follower may answer some, which needs no round.
+    assert read_metric(leader, 'ridgeway_raft_read_rounds_total{shard="1"}') > 200
+
+
+def test_node_starts_no_thread_after_its_start(create_cluster):
+    """A limit on threads can then end no running node."""
+    cluster = create_cluster(node_count=1)
+    task_directory = pathlib.Path(f"/proc/{cluster.get_node_pid(1)}/task")
+
+    def list_threads():
+        threads = set()
+        for path in task_directory.iterdir():
+            with contextlib.suppress(OSError):  # The kernel's io_uring workers come and go.
+                if not (path / "comm").read_text().startswith("iou-"):
+                    threads.add(path.name)
+        return threads
+
+    initial_threads = list_threads()
+    cluster.run("create", "/file")
+    cluster.run_json("top")
+    cluster.run("admin", "check")
+    wait_until(lambda: list_threads() <= initial_threads, "no new thread", timeout_s=5)
 
 
 def test_status_warns_before_certificates_expire(create_cluster):

@@ -106,9 +106,6 @@ class Daemon {
     Result<std::unique_ptr<LinuxEventLoop>> loop = LinuxEventLoop::Create();
     if (!loop.ok()) return loop.status();
     loop_ = *std::move(loop);
-    // A task that is paused goes on to receive messages that are later than its cached time. A
-    // follower would date their lease too early, and a leader would take its own for unexpired.
-    if (config_.leader_leases) loop_->DisableTimeCache();
     loop_->SetMonitor(&slice_monitor_);
     loop_->SetRealTimeSleepPolicy([this, snapshots = SnapshotSleepPolicy(*loop_, slice_monitor_),
                                    handshakes = HandshakeSleepPolicy()](TimePoint now) mutable {
@@ -138,6 +135,7 @@ class Daemon {
     }
     StartArenaThread();
     if (config_.core_index) PinToCore(*config_.core_index);
+    loop_->StartBackgroundThreads();
     loop_->StartTimer(kClockCorrectionTimeout, [this] { ExitIfStillExpired(); });
     loop_->Run();
     spdlog::info("event=stopped");
@@ -230,7 +228,6 @@ class Daemon {
         // At 64 KiB each, they take at most a sixteenth of the memory.
         .max_warm_connection_count = std::min(GetMemoryLimitBytes() >> 20, RaiseFileLimit() / 4),
         .replacement_delay = std::chrono::seconds(config_.replace_after_seconds),
-        .raft = {.use_leader_leases = config_.leader_leases},
         .balancer = {.write_capacity = config_.balancer_write_capacity},
         .resolve_seeds =
             [this] {

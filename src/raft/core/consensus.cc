@@ -105,8 +105,7 @@ void Consensus::HandleCurrentTermMessage(NodeId sender, const Message& message) 
     election_.HandleLeaderContact(sender);
     follower_.HandleAppend(message);
   } else if (message.type == MessageType::kConfirmRequest) {
-    // Only a lease postpones elections: a datagram may arrive after the news of its sender's crash.
-    if (state_.options.use_leader_leases) election_.HandleLeaderContact(sender);
+    // It postpones no election: a datagram may arrive after the news of its sender's crash.
     follower_.HandleConfirmRequest(sender, message);
   } else if (message.type == MessageType::kReadReply) {
     HandleReadReply(sender, message);

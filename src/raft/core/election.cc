@@ -11,8 +11,6 @@ constexpr Duration kGapLifetime = 30s;
 }  // namespace
 
 Election::Election(ReplicaState& state) : state_(state), last_gap_time_(state.environment.Now()) {
-  // An earlier boot may have granted a lease that is still running.
-  if (state_.options.use_leader_leases) leader_contact_time_ = state_.environment.Now();
   RestartTimeout();
 }
 
@@ -29,7 +27,6 @@ void Election::HandleTimeout() {
     if (!is_timeout_short_) return ScheduleCampaign(GetLeaderTimeout() - elapsed);
   }
   state_.BecomeFollower(state_.term);
-  if (state_.options.use_leader_leases && HasLiveLeader()) return RestartTimeout();
   if (state_.CanCampaign()) return StartPreVote(/*is_transfer=*/false);
   QueryMembership();
   ScheduleCampaign(state_.IsVoter() ? GenerateRetryDelay() : state_.options.election_timeout);
@@ -50,7 +47,6 @@ void Election::HandleLeaderContact(NodeId leader) {
 }
 
 void Election::HandleLeaderLoss() {
-  if (state_.options.use_leader_leases) return;
   RIDGEWAY_COVER("raft.leader_loss_signalled");
   state_.leader = kNoNode;
   leader_contact_time_ = {};
@@ -206,7 +202,7 @@ void Election::QueryMembership() {
 void Election::UpdateLeaderTimeout() {
   const TimePoint now = state_.environment.Now();
   if (state_.conditions.round_trip > state_.options.tick_interval / 8) last_gap_time_ = now;
-  is_timeout_short_ = !state_.options.use_leader_leases && now >= last_gap_time_ + kGapLifetime;
+  is_timeout_short_ = now >= last_gap_time_ + kGapLifetime;
 }
 
 Duration Election::GetLeaderTimeout() const {

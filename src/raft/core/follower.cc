@@ -33,10 +33,8 @@ void Follower::ProcessAppend(const Message& append) {
 
 void Follower::HandleConfirmRequest(NodeId leader, const Message& request) {
   if (state_.is_recovering) return;  // It may have forgotten a later term.
-  const uint16_t flags =
-      request.GetDatagramFlag() | GetFlagIf(state_.options.use_leader_leases, kLeaseGranted);
   state_.Send(leader, {.type = MessageType::kConfirmReply,
-                       .flags = flags,
+                       .flags = request.GetDatagramFlag(),
                        .sequence = request.sequence,
                        .nonce = request.nonce});
 }

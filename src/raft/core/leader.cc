@@ -184,7 +184,6 @@ void Leader::AdvanceTransfer() {
     return;
   }
   is_timeout_now_sent_ = true;
-  read_rounds_.ForbidLease();
   state_.Send(transfer_target_, {.type = MessageType::kTimeoutNow});
 }
 

@@ -76,7 +76,6 @@ enum MessageFlag : uint16_t {
   kDiverged = 1 << 6,        // kRecoveryReply: the two replicas have committed different entries.
   kLastBlock = 1 << 7,       // kSnapshotBlock: ends the transfer, and has no payload.
   kDatagram = 1 << 8,        // A datagram, if it fits. So is the reply to a message for reads.
-  kLeaseGranted = 1 << 9,    // kConfirmReply: the sender has Options::use_leader_leases.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
   kHasLeader = 1 << 12,      // kRecoveryReply: the sender knows the leader of its term.

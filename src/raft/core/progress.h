@@ -59,7 +59,6 @@ struct Progress {
   // From the replies that were sent outside recovery. Only these count toward a quorum.
   LogIndex quorum_index = 0;
   uint64_t read_round = 0;
-  bool has_granted_lease = false;  // With `read_round`.
   TimePoint quorum_time;
 
   uint16_t reply_flags = 0;

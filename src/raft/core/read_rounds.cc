@@ -17,8 +17,7 @@ ReadRounds::ReadRounds(ReplicaState& state, Replicator& replicator, ReadQueue& l
       replicator_(replicator),
       local_reads_(local_reads),
       term_start_index_(term_start_index),
-      retry_timer_(state.options),
-      is_lease_allowed_(state.options.use_leader_leases) {}
+      retry_timer_(state.options) {}
 
 void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
   // Earlier leaders may have committed anything below the first entry of this term.
@@ -38,7 +37,6 @@ void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
 bool ReadRounds::IsConfirmedOnArrival(NodeId sender, const Message& request) const {
   if (IsBugInjected("skip_read_confirmation")) return true;
   const bool sender_counts = !request.HasFlag(kRecovering);
-  if (sender_counts && is_lease_allowed_ && state_.environment.Now() < lease_end_time_) return true;
   return HasQuorum(state_.GetVoters(), [&](NodeId voter) {
     return voter == state_.self || (voter == sender && sender_counts);
   });
@@ -50,7 +48,6 @@ void ReadRounds::HandleConfirmReply(NodeId sender, const Message& reply) {
   const uint64_t round = IsBugInjected("accept_old_confirmation") ? started_round_ : reply.sequence;
   if (round <= follower->read_round || round > started_round_) return;
   follower->read_round = round;
-  follower->has_granted_lease = reply.HasFlag(kLeaseGranted);
   targets_.HandleReply(*follower);
   ConfirmRounds();
 }
@@ -67,14 +64,7 @@ void ReadRounds::ConfirmRounds() {
     SendReply(requests_.front());
   }
   targets_.HandleRoundConfirmed(round);
-  const bool is_lease_granted =
-      std::ranges::all_of(replicator_.GetFollowers(), [round](const Progress& follower) {
-        return follower.read_round < round || follower.has_granted_lease;
-      });
-  const auto start_time = retry_timer_.RecordReply(round, state_.environment.Now());
-  if (start_time && is_lease_granted) {
-    lease_end_time_ = *start_time + state_.options.election_timeout / 2;
-  }
+  retry_timer_.RecordReply(round, state_.environment.Now());
 }
 
 void ReadRounds::Advance() {

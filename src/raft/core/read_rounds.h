@@ -29,9 +29,6 @@ class ReadRounds {
   // Starts or repeats a round.
   void Advance();
 
-  // The target of a transfer is elected without regard to leases.
-  void ForbidLease() { is_lease_allowed_ = false; }
-
  private:
   struct Request {
     NodeId sender = kNoNode;
@@ -56,8 +53,6 @@ class ReadRounds {
   uint64_t started_round_ = 0;
   uint64_t confirmed_round_ = 0;
   std::deque<Request> requests_;
-  bool is_lease_allowed_;
-  TimePoint lease_end_time_;
 };
 
 }  // namespace ridgeway::raft

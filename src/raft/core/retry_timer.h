@@ -38,15 +38,13 @@ class RetryTimer {
     }
   }
 
-  // If the reply answers any request, returns a time no later than the first transmission of
-  // `sequence`.
-  std::optional<TimePoint> RecordReply(uint64_t sequence, TimePoint now) {
+  void RecordReply(uint64_t sequence, TimePoint now) {
     std::optional<TimePoint> send_time;
     while (!requests_.empty() && requests_.front().sequence <= sequence) {
       send_time = requests_.front().send_time;
       requests_.erase(requests_.begin());
     }
-    if (!send_time) return std::nullopt;
+    if (!send_time) return;
     // The cap on the sample keeps one outage from slowing the detection of the next.
     round_trip_ += (std::min(now - *send_time, 2 * GetFirstDelay()) - round_trip_) / 8;
     if (requests_.empty()) {
@@ -54,7 +52,6 @@ class RetryTimer {
     } else {
       StartTimer(now, GetFirstDelay());
     }
-    return send_time;
   }
 
   void Cancel() {

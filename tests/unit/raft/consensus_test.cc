@@ -153,23 +153,6 @@ TEST(ConsensusTest, DuplicateOfAnEarlierAcknowledgementConfirmsNoRead) {
   EXPECT_EQ(TakeConfirmed(group, 1), std::nullopt);
 }
 
-// The follower of a node with leases may have been configured without them.
-TEST(ConsensusTest, ConfirmationWithoutTheLeaseFlagStartsNoLease) {
-  for (const bool has_flag : {false, true}) {
-    CoreGroup group(3, {.use_leader_leases = true});
-    group.Campaign(1);
-    HoldMessagesTo(group, 1);
-    const ReadTicket first_ticket = StartRead(group, 1);
-    for (const Envelope& envelope : group.TakeUndelivered()) {
-      Message reply = envelope.Decode();
-      if (!has_flag) reply.flags &= ~kLeaseGranted;
-      group.GetConsensus(1).HandleMessage(envelope.sender, reply);
-    }
-    const ReadTicket second_ticket = StartRead(group, 1);
-    EXPECT_EQ(TakeConfirmed(group, 1), has_flag ? second_ticket : first_ticket);
-  }
-}
-
 // Tickets start at 1 in every boot.
 TEST(ConsensusTest, ReadReplyToAnEarlierBootIsIgnored) {
   CoreGroup group(3);

@@ -524,18 +524,5 @@ TEST_F(HostTest, RandomBytesAreDropped) {
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
 }
 
-class LeaseTest : public HostTest {
- protected:
-  LeaseTest() : HostTest({.use_leader_leases = true}) {}
-};
-
-TEST_F(LeaseTest, ReadsShareOneRoundAndFailoverOutlastsTheLease) {
-  for (int read = 0; read < 50; ++read) ASSERT_TRUE(cluster.ConfirmRead(1, kGroup));
-  EXPECT_EQ(cluster.GetStatus(1, kGroup).read_round_count, 1);
-  cluster.GetMachine(1).Kill();
-  EXPECT_FALSE(cluster.CommitCommands(kGroup, 1, 120ms));
-  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1, 250ms));
-}
-
 }  // namespace
 }  // namespace ridgeway::raft

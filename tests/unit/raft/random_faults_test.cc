@@ -26,7 +26,6 @@ uint64_t ReadSetting(const char* name, uint64_t default_value) {
 Options GenerateOptions(uint64_t seed) {
   simulation::Random random(seed);
   Options options;
-  options.use_leader_leases = random.GenerateBool(0.15);
   options.max_append_bytes = random.GenerateBool(0.5) ? 1 : 512;
   options.max_inflight_bytes = random.GenerateBool(0.3) ? 64 : 8192;
   options.max_cached_bytes = random.GenerateBetween(0, 4096);

@@ -130,7 +130,6 @@ TEST(LinuxEventLoopJobTest, LongEventsDoNotStarveJobs) {
   EXPECT_GT(slice_count, 2 * kIterationCount);
 }
 
-// Leader leases depend on this.
 TEST_F(LinuxEventLoopTest, TaskSeesItsOwnPauseOnlyWithoutTheTimeCache) {
   const auto measure_pause = [&] {
     Duration pause{};

@@ -19,8 +19,8 @@
 #include "base/path.h"
 #include "runtime/linux/files/async_file_writer.h"
 #include "runtime/linux/files/device_lease.h"
+#include "runtime/linux/files/file_closer.h"
 #include "runtime/linux/files/original_mark.h"
-#include "runtime/linux/loop/background_thread.h"
 
 namespace ridgeway {
 namespace {
@@ -72,14 +72,15 @@ bool LockFile(const Descriptor& file, int16_t lock_type) {
 
 class LinuxFile final : public File {
  public:
-  LinuxFile(Descriptor descriptor, std::string path, std::thread::id loop_thread)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)), loop_thread_(loop_thread) {}
+  LinuxFile(Descriptor descriptor, std::string path, std::thread::id loop_thread,
+            std::shared_ptr<FileCloser> closer)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        loop_thread_(loop_thread),
+        closer_(std::move(closer)) {}
 
-  // The last close frees preallocated blocks, or a whole removed file, and so can wait for the
-  // disk.
   ~LinuxFile() override {
-    if (std::this_thread::get_id() != loop_thread_) return;
-    StartThread("ridgeway-close", [descriptor = std::move(descriptor_)] {}).detach();
+    if (std::this_thread::get_id() == loop_thread_) closer_->Close(std::move(descriptor_));
   }
 
   // An asynchronous write can outlive a killed process, and holds this lock until it ends.
@@ -197,6 +198,7 @@ class LinuxFile final : public File {
   Descriptor descriptor_;
   const std::string path_;
   const std::thread::id loop_thread_;
+  const std::shared_ptr<FileCloser> closer_;
   std::atomic<bool> is_direct_ = false;
   bool is_locked_ = false;
   std::atomic<uint64_t> cached_bytes_ = 0;
@@ -208,6 +210,7 @@ class LinuxFileSystem final : public FileSystem {
       : directory_(std::move(directory)), path_(std::move(path)), device_lease_(device) {
     if (loop == nullptr) return;
     loop_thread_ = std::this_thread::get_id();
+    closer_ = std::make_shared<FileCloser>();
     async_writer_ = AsyncFileWriter::Create(*loop);
     if (async_writer_ == nullptr) {
       spdlog::info("event=io_uring_unavailable action=[a thread writes the log]");
@@ -221,7 +224,7 @@ class LinuxFileSystem final : public FileSystem {
         RetryOnInterrupt([&] { return openat(directory_.get(), name.c_str(), flags, 0600); }));
     if (!file.IsOpen()) return MakeSystemError("open", path);
     return std::unique_ptr<File>(
-        std::make_unique<LinuxFile>(std::move(file), std::move(path), loop_thread_));
+        std::make_unique<LinuxFile>(std::move(file), std::move(path), loop_thread_, closer_));
   }
 
   Status Rename(const std::string& old_name, const std::string& new_name) override {
@@ -300,8 +303,10 @@ class LinuxFileSystem final : public FileSystem {
   Status CheckAsyncResult(int64_t result) {
     if (std::cmp_equal(result, async_data_.GetBytes().size())) return {};
     errno = static_cast<int>(-result);
-    const bool needs_blocking_write =
-        result >= 0 || errno == EAGAIN || errno == EOPNOTSUPP || errno == ENOSPC || errno == EDQUOT;
+    // A write is cancelled if io_uring cannot start a worker thread.
+    const bool needs_blocking_write = result >= 0 || errno == EAGAIN || errno == ECANCELED ||
+                                      errno == EINTR || errno == EOPNOTSUPP || errno == ENOSPC ||
+                                      errno == EDQUOT;
     return needs_blocking_write ? Status(ErrorCode::kUnavailable)
                                 : MakeSystemError("write and sync a file in", path_);
   }
@@ -331,6 +336,7 @@ class LinuxFileSystem final : public FileSystem {
   const std::string path_;
   DeviceLease device_lease_;
   std::thread::id loop_thread_;
+  std::shared_ptr<FileCloser> closer_;            // Null without a loop.
   AlignedBuffer async_data_{std::string_view()};  // Outlives the write in flight.
   std::unique_ptr<AsyncFileWriter> async_writer_;
 };

@@ -1,9 +1,11 @@
 #include "runtime/linux/loop/background_thread.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include <array>
 #include <csignal>
+#include <system_error>
 
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "runtime/linux/loop/thread_scheduling.h"
@@ -21,13 +23,18 @@ std::thread StartThread(const char* name, Task body, bool inherits_affinity) {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread([name, inherits_affinity, body = std::move(body)]() mutable {
-    pthread_setname_np(pthread_self(), name);
-    if (!inherits_affinity) UnpinFromCore();
-    body();
-  });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
+  const absl::Cleanup restore_signals = [&] {
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  };
+  try {
+    return std::thread([name, inherits_affinity, body = std::move(body)]() mutable {
+      pthread_setname_np(pthread_self(), name);
+      if (!inherits_affinity) UnpinFromCore();
+      body();
+    });
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), std::string("cannot start the thread ") + name);
+  }
 }
 
 // A real-time log thread preempts a loop wherever it runs. On the core of its own loop, waking it
@@ -48,11 +55,13 @@ BackgroundThread::~BackgroundThread() {
   if (recovery_thread_.joinable()) recovery_thread_.join();
 }
 
+void BackgroundThread::StartRecoveryThread() {
+  if (recovery_thread_.joinable()) return;
+  recovery_thread_ =
+      StartThread("ridgeway-recov", [this] { RunJobs(BackgroundExecutor::kRecovery); });
+}
+
 void BackgroundThread::Submit(bool is_recovery, Task work, Task done) {
-  if (is_recovery && !recovery_thread_.joinable()) {
-    recovery_thread_ =
-        StartThread("ridgeway-recov", [this] { RunJobs(BackgroundExecutor::kRecovery); });
-  }
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back({std::move(work), std::move(done), is_recovery});

@@ -25,6 +25,9 @@ class BackgroundThread {
   // Waits for the running work, and discards the queued work.
   ~BackgroundThread();
 
+  // Required before the first job with `is_recovery`. Does nothing the second time.
+  void StartRecoveryThread();
+
   void Submit(bool is_recovery, Task work, Task done);
 
   // TimePoint::max() if no job is running. Any thread may call it.
@@ -48,7 +51,7 @@ class BackgroundThread {
   bool is_stopping_ = false;
   std::atomic<TimePoint> job_start_time_ = TimePoint::max();
   std::thread thread_;
-  std::thread recovery_thread_;  // Starts with the first recovery job.
+  std::thread recovery_thread_;
 };
 
 }  // namespace ridgeway

@@ -102,10 +102,15 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void RunInBackground(BackgroundExecutor executor, Task work, Task done) override {
-    std::unique_ptr<BackgroundThread>& thread =
-        background_threads_[static_cast<size_t>(GetOrderingExecutor(executor))];
-    if (!thread) thread = std::make_unique<BackgroundThread>(*this, GetOrderingExecutor(executor));
-    thread->Submit(executor == BackgroundExecutor::kRecovery, std::move(work), std::move(done));
+    StartThreadOf(executor).Submit(executor == BackgroundExecutor::kRecovery, std::move(work),
+                                   std::move(done));
+  }
+
+  void StartBackgroundThreads() override {
+    for (size_t index = 0; index < kOrderingExecutorCount; ++index) {
+      StartThreadOf(static_cast<BackgroundExecutor>(index));
+    }
+    StartThreadOf(BackgroundExecutor::kRecovery);
   }
 
   TimePoint GetWorkStartTime(BackgroundExecutor executor) const override {
@@ -206,6 +211,15 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
  private:
+  // Does nothing if the thread is running.
+  BackgroundThread& StartThreadOf(BackgroundExecutor executor) {
+    std::unique_ptr<BackgroundThread>& thread =
+        background_threads_[static_cast<size_t>(GetOrderingExecutor(executor))];
+    if (!thread) thread = std::make_unique<BackgroundThread>(*this, GetOrderingExecutor(executor));
+    if (executor == BackgroundExecutor::kRecovery) thread->StartRecoveryThread();
+    return *thread;
+  }
+
   struct WatchSlot {
     Watcher* watcher = nullptr;
     uint32_t generation = 0;  // Rejects a fetched event of a descriptor that was since reused.

@@ -81,6 +81,9 @@ class LinuxEventLoop : public EventLoop {
   virtual Status HandleSignals(const std::vector<int>& signals,
                                absl::AnyInvocable<void(int)> handler) = 0;
 
+  // Starts the threads of all executors now, so that no later work fails at a limit on threads.
+  virtual void StartBackgroundThreads() = 0;
+
   // Waits for the running background work and discards the queued work, as the destructor does.
   // Call it before destroying anything that such work uses.
   virtual void StopBackgroundThreads() = 0;
