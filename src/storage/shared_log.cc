@@ -103,14 +103,14 @@ class SegmentedLog final : public SharedLog {
   }
 
   std::vector<GroupId> GetPinningGroups() const override {
-    if (segments_.GetOverheadBytes() <= max_retained_bytes_ &&
-        !(IsBulkLoading() && bulk_load_limiter_.ShouldForceSnapshots()) &&
-        space_level_ == SpaceLevel::kAllWrites) {
-      return {};
-    }
-    const wal::Generation oldest = segments_.GetOldestGeneration();
-    if (oldest == segments_.GetCurrentSegment().generation) return {};
-    return index_.GetGroupsWithEntriesUpTo(oldest);
+    const bool is_urgent = space_level_ != SpaceLevel::kAllWrites ||
+                           (IsBulkLoading() && bulk_load_limiter_.ShouldForceSnapshots());
+    if (!is_urgent && segments_.GetOverheadBytes() <= max_retained_bytes_) return {};
+    // The packed segments may be pinned for good, and the later ones can still be packed.
+    const wal::Generation oldest =
+        is_urgent ? segments_.GetOldestUnpackedGeneration() : segments_.GetOldestGeneration();
+    return index_.GetGroupsWithEntriesUpTo(
+        std::min(oldest, segments_.GetCurrentSegment().generation - 1));
   }
 
   size_t GetUnsyncedBytes(GroupId group) const override { return buffer_.GetBytes(group); }
@@ -232,7 +232,7 @@ class SegmentedLog final : public SharedLog {
     usage.segment_bytes = segments_.GetTotalBytes();
     usage.unwritten_bytes = segments_.GetUnwrittenBytes();
     space_level_ = space_policy_.UpdateLevel(usage);
-    segments_.SetSurplusBytes(space_policy_.GetSurplusBytes(usage));
+    segments_.SetFreeBytes(usage.free_bytes, space_policy_.GetSurplusBytes(usage));
     bulk_load_limiter_.Update(segments_.GetLargeBatchBytes(),
                               handler_ == nullptr ? 0 : handler_->GetStateBytes());
   }

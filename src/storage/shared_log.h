@@ -164,7 +164,8 @@ class SharedLog {
   // Returns, in sorted order, the groups that must snapshot and Compact to free the oldest segment.
   // Empty unless the disk is nearly full, or the segments in use hold more than max_retained_bytes
   // beside the data of live entries, which each group must bound by itself.
-  // Also not empty if IsBulkLoading and the snapshots are behind; see wal::BulkLoadLimiter.
+  // Also not empty if IsBulkLoading and the snapshots are behind; see wal::BulkLoadLimiter. Then,
+  // and on a nearly full disk, the oldest segment is the oldest that is not packed.
   virtual std::vector<GroupId> GetPinningGroups() const = 0;
 
   // The bytes that `group` has written and that are not durable yet.

@@ -17,6 +17,9 @@ constexpr uint64_t kMeanBatchCount = 256;
 
 // A segment counts as at least this fraction of segment_bytes, which bounds the number of files.
 constexpr uint64_t kMaxPackingRatio = 16;
+// Above the number at which BulkLoadLimiter forces snapshots, and below the one at which it
+// throttles.
+constexpr uint64_t kMaxPinnedSegmentCount = 8;
 constexpr Duration kRetryDelay = 1s;
 constexpr uint64_t kMaxUnpackedPercent = 1;  // Of the free space.
 
@@ -112,6 +115,10 @@ void SegmentPool::OnBatchSynced(Generation oldest_generation) {
   Maintain();
 }
 
+Generation SegmentPool::GetOldestUnpackedGeneration() const {
+  return std::ranges::find(files_.in_use, 0, &Segment::pack_count)->generation;
+}
+
 uint64_t SegmentPool::GetRetainedBytes() const { return SumSizes(files_.in_use); }
 
 uint64_t SegmentPool::GetLargeBatchBytes() const {
@@ -147,7 +154,8 @@ uint64_t SegmentPool::GetUnwrittenBytes() const {
   return GetCurrentSegment().size_bytes - GetCurrentSegment().end_offset + SumSizes(files_.spares);
 }
 
-void SegmentPool::SetSurplusBytes(uint64_t surplus_bytes) {
+void SegmentPool::SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes) {
+  free_bytes_ = free_bytes;
   surplus_bytes_ = surplus_bytes;
   packing_budget_bytes_ = kMaxPackingBudgetBytes;
   is_packing_check_due_ = true;
@@ -191,9 +199,14 @@ bool SegmentPool::StartPacking() {
   // Snapshots soon free a short log. During a bulk load, they need all of the executor.
   const uint64_t max_unpacked_bytes =
       std::min(options_.min_packing_bytes, surplus_bytes_ / 100 * kMaxUnpackedPercent);
-  if (GetRetainedBytes() <= max_unpacked_bytes || HasLargeBatches()) return false;
-  const auto source = std::find_if(files_.in_use.rbegin(), files_.in_use.rend(),
-                                   [&](const Segment& segment) { return ShouldPack(segment); });
+  const bool packs_all = GetRetainedBytes() > max_unpacked_bytes && !HasLargeBatches();
+  const bool packs_nearly_empty = ShouldPackNearlyEmptySegments();
+  const auto source =
+      std::find_if(files_.in_use.rbegin(), files_.in_use.rend(), [&](const Segment& segment) {
+        return ((packs_all && segment.end_offset <= surplus_bytes_) ||
+                (packs_nearly_empty && IsNearlyEmpty(segment))) &&
+               ShouldPack(segment);
+      });
   if (source == files_.in_use.rend()) return false;
   packer_ = std::make_shared<SegmentPacker>(file_system_, manifest_, index_, *source,
                                             options_.max_group_commit_bytes);
@@ -275,13 +288,26 @@ uint64_t SegmentPool::ChooseSpareBytes() const {
 
 // Each repetition at least halves a segment, so together they write less than the first packing.
 bool SegmentPool::ShouldPack(const Segment& segment) const {
-  if (segment.generation >= synced_generation_ || segment.is_damaged ||
-      segment.end_offset > surplus_bytes_) {
-    return false;
-  }
+  if (segment.generation >= synced_generation_ || segment.is_damaged) return false;
   const SegmentUsage usage = index_.GetUsage(segment.generation);
   return (segment.pack_count == 0 && !segment.has_large_batches) ||
          usage.live_bytes < usage.stored_bytes / 2;
+}
+
+// Unlike the padding of small commits, discarded entries do not wait for a snapshot of their group.
+bool SegmentPool::IsNearlyEmpty(const Segment& segment) const {
+  const SegmentUsage usage = index_.GetUsage(segment.generation);
+  return usage.live_bytes <= usage.stored_bytes / kMaxPackingRatio;
+}
+
+// A group that cannot compact its log, such as one without a majority, pins all later segments.
+bool SegmentPool::ShouldPackNearlyEmptySegments() const {
+  if (free_bytes_ < 2 * options_.segment_bytes / kMaxPackingRatio) return false;
+  uint64_t pinned_bytes = 0;
+  for (const Segment& segment : files_.in_use) {
+    if (IsNearlyEmpty(segment) && ShouldPack(segment)) pinned_bytes += segment.size_bytes;
+  }
+  return pinned_bytes > std::min(surplus_bytes_, kMaxPinnedSegmentCount * options_.segment_bytes);
 }
 
 bool SegmentPool::ShouldRecycle(const Segment& segment) const {

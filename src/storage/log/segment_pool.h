@@ -36,6 +36,7 @@ class SegmentPool {
 
   const Segment& GetCurrentSegment() const { return files_.in_use.back(); }
   Generation GetOldestGeneration() const { return files_.in_use.front().generation; }
+  Generation GetOldestUnpackedGeneration() const;
   uint64_t GetRetainedBytes() const;
   uint64_t GetLargeBatchBytes() const;  // Of the segments in use with Segment::has_large_batches.
   bool HasSustainedLargeBatches() const;
@@ -47,7 +48,7 @@ class SegmentPool {
   // See DiskUsage and SpacePolicy.
   uint64_t GetTotalBytes() const;
   uint64_t GetUnwrittenBytes() const;
-  void SetSurplusBytes(uint64_t surplus_bytes);
+  void SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes);
 
  private:
   bool IsNearlyFull() const { return surplus_bytes_ == 0; }
@@ -64,6 +65,8 @@ class SegmentPool {
   uint64_t GetRotationOffset() const;
   uint64_t ChooseSpareBytes() const;
   bool ShouldPack(const Segment& segment) const;
+  bool IsNearlyEmpty(const Segment& segment) const;
+  bool ShouldPackNearlyEmptySegments() const;
   bool ShouldRecycle(const Segment& segment) const;
 
   EventLoop& loop_;
@@ -74,6 +77,7 @@ class SegmentPool {
   Index& index_;
   std::shared_ptr<SegmentPacker> packer_;  // Null unless a segment is being packed.
   Generation synced_generation_;
+  uint64_t free_bytes_ = 0;
   uint64_t surplus_bytes_ = 0;
   uint64_t mean_batch_bytes_ = 0;  // An exponential moving average.
   int64_t packing_budget_bytes_ = 0;

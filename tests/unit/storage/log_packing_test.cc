@@ -73,6 +73,35 @@ TEST_F(LogPackingTest, EntriesOfCompactedGroupAreFreedBehindThoseOfAnIdleGroup) 
   ExpectAllEntries(1);
 }
 
+TEST_F(LogPackingTest, GroupThatCannotCompactPinsNoSpaceDuringABulkLoad) {
+  options.segment_bytes = 256 << 10;
+  ASSERT_TRUE(Restart().ok());
+  CommitSlowly(1, 1, 1);
+  for (LogIndex index = 1; index <= 500; ++index) {
+    log->Append(2, index, 1, 0, std::string(wal::kLargeBatchBytes, 'x'));
+    ASSERT_TRUE(WaitUntilDurable(2, log->Compact(2, index, 1)));
+    simulator.RunFor(10ms);
+  }
+  EXPECT_LT(log->GetRetainedBytes(), 12 * options.segment_bytes);
+  ExpectAllEntries(1);
+}
+
+TEST_F(LogPackingTest, GroupThatCannotCompactPinsNoSpaceOnANearlyFullDisk) {
+  options.segment_bytes = 16 << 10;
+  options.reserve_bytes = 128 << 10;
+  ASSERT_TRUE(Restart().ok());
+  disk.GetConditions().capacity_bytes = disk.GetUsedBytes() + options.reserve_bytes;
+  simulator.RunFor(2s);
+  CommitSlowly(1, 1, 1);
+  for (LogIndex index = 1; index <= 1000; ++index) {
+    ASSERT_TRUE(WaitUntilDurable(2, log->Append(2, index, 1, 0, std::string(400, 'x'))));
+    if (std::ranges::count(log->GetPinningGroups(), 2) > 0) log->Compact(2, index, 1);
+    simulator.RunFor(10ms);
+  }
+  EXPECT_EQ(log->GetSpaceLevel(), SpaceLevel::kNoGrowth);
+  ExpectAllEntries(1);
+}
+
 TEST_F(LogPackingTest, TruncationByAnOmittedEntryStaysInEffect) {
   CommitSlowly(2, 1, 5);
   CommitSlowly(1, 1, 40, 60);
