@@ -90,6 +90,24 @@ bool EvacuateVoter(PlacementModel& model, Group& group) {
   return false;
 }
 
+// Returns false if `group` has no stalled destination, or no better one.
+bool ReplaceStalledDestination(PlacementModel& model, Group& group) {
+  for (const NodeId stalled : group.stalled_nodes) {
+    if (!absl::c_linear_search(group.target_voters, stalled) ||
+        absl::c_linear_search(group.voters, stalled)) {
+      continue;
+    }
+    const Node* destination = model.FindDestination(group, stalled);
+    if (destination != nullptr && destination->CanReceive() &&
+        !destination->IsLikelyToStall(group)) {
+      model.MoveReplica(group, stalled, destination->id,
+                        fmt::format("node {} did not catch up", stalled));
+      return true;
+    }
+  }
+  return false;
+}
+
 void SeparateFailureDomains(PlacementModel& model, Group& group) {
   for (const NodeId voter : std::vector(group.target_voters)) {
     const size_t conflict_count = model.CountDomainConflicts(group, model.GetNode(voter), voter);
@@ -105,7 +123,10 @@ void SeparateFailureDomains(PlacementModel& model, Group& group) {
 
 void RepairGroups(PlacementModel& model, const PlacementInput& input) {
   for (Group& group : model.groups()) {
-    if (!group.has_leader || EvacuateVoter(model, group) || !group.IsMovable()) continue;
+    if (!group.has_leader || EvacuateVoter(model, group) ||
+        ReplaceStalledDestination(model, group) || !group.IsMovable()) {
+      continue;
+    }
     const size_t desired_count = GetDesiredVoterCount(model, input, group);
     if (group.target_voters.size() >= desired_count) {
       SeparateFailureDomains(model, group);
@@ -148,6 +169,7 @@ void AddShards(PlacementModel& model, const PlacementInput& input) {
 bool AcceptsOptionalMove(const Group& group, const Node& destination) {
   return destination.condition == NodeCondition::kAvailable && destination.incoming_count == 0 &&
          !absl::c_linear_search(group.target_voters, destination.id) &&
+         !destination.IsLikelyToStall(group) &&
          destination.GetMemoryFraction(group.memory_bytes) < kLowMemoryWatermark;
 }
 

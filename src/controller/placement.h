@@ -25,6 +25,8 @@ struct PlacementNode {
   NodeCondition condition = NodeCondition::kAvailable;
   uint64_t resident_bytes = 0;
   uint64_t memory_limit_bytes = 0;  // 0 if unknown.
+  uint64_t free_disk_bytes = 0;     // 0 if unknown.
+  bool is_out_of_space = false;     // Its shards refuse creates.
 };
 
 struct PlacementGroup {
@@ -35,7 +37,8 @@ struct PlacementGroup {
   bool has_leader = false;  // Without one, the membership cannot change.
   uint64_t entry_count = 0;
   uint64_t memory_bytes = 0;
-  uint64_t trash_bytes = 0;  // A part of `memory_bytes`.
+  uint64_t trash_bytes = 0;           // A part of `memory_bytes`.
+  std::vector<NodeId> stalled_nodes;  // Recent destinations that did not catch up in time.
 };
 
 struct PlacementInput {

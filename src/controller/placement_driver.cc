@@ -27,7 +27,9 @@ constexpr Duration kTransferBackoffLifetime = 10s;
 }  // namespace
 
 void PlacementDriver::Reconcile() {
-  for (const PlacementAction& action : PlanPlacement(BuildInput())) ApplyAction(action);
+  PlacementInput input = BuildInput();
+  stalled_moves_.MarkStalledNodes(context_.loop.Now(), input);
+  for (const PlacementAction& action : PlanPlacement(input)) ApplyAction(action);
   for (const auto& [id, group] : editor_.map().groups()) RestoreLeader(group);
 }
 
@@ -75,19 +77,13 @@ void PlacementDriver::ApplyAction(const PlacementAction& action) {
   editor_.PutGroup(std::move(group));
 }
 
-// Clients cannot connect to a leader whose certificate has expired, so any other voter is better.
 NodeId PlacementDriver::ChooseLeader(const pb::GroupRecord& group) const {
   const NodeId desired = GetDesiredLeader(group);
-  const auto& voters = group.observed().voters();
-  const auto is_available = [this](NodeId voter) {
-    const pb::NodeRecord* node = editor_.map().FindNode(voter);
-    return node != nullptr && tracker_.GetCondition(*node) == NodeCondition::kAvailable;
-  };
-  if (absl::c_linear_search(voters, desired) && is_available(desired)) return desired;
-  const ReportTable::NodeEntry* leader = tracker_.reports().FindNode(group.observed().leader());
-  if (leader == nullptr || !leader->report.load().certificate_expired()) return kNoNode;
-  const auto substitute = absl::c_find_if(voters, is_available);
-  return substitute == voters.end() ? kNoNode : *substitute;
+  const pb::NodeRecord* node = editor_.map().FindNode(desired);
+  const bool can_lead = node != nullptr &&
+                        tracker_.GetCondition(*node) == NodeCondition::kAvailable &&
+                        absl::c_linear_search(group.observed().voters(), desired);
+  return can_lead ? desired : kNoNode;
 }
 
 void PlacementDriver::RestoreLeader(const pb::GroupRecord& group) {

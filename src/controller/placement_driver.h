@@ -5,6 +5,7 @@
 #include "controller/controller_context.h"
 #include "controller/map_editor.h"
 #include "controller/node_tracker.h"
+#include "controller/stalled_moves.h"
 
 namespace ridgeway {
 
@@ -40,6 +41,7 @@ class PlacementDriver {
   const ControllerContext& context_;
   MapEditor& editor_;
   const NodeTracker& tracker_;
+  StalledMoves stalled_moves_;
   std::map<GroupId, TransferBackoff> backoffs_;
   std::map<GroupId, Leadership> last_leaderships_;
 };

@@ -18,6 +18,8 @@ PlacementInput BuildPlacementInput(const ClusterMap& map, const PlacementSources
     if (const pb::NodeReport* report = sources.find_node_report(id)) {
       node.resident_bytes = report->load().resident_bytes();
       node.memory_limit_bytes = report->load().memory_limit_bytes();
+      node.free_disk_bytes = report->load().free_disk_bytes();
+      node.is_out_of_space = report->load().space_level() != 0;
     }
   }
   for (const auto& [id, record] : map.groups()) {

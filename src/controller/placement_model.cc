@@ -13,6 +13,7 @@ constexpr size_t kMaxIncomingReplicaCount = 4;
 constexpr double kMaxMemoryFraction = 0.9;
 // Above this, a node purges its trash or refuses creates.
 constexpr double kPurgeMemoryFraction = 0.84;
+constexpr uint64_t kDiskBytesPerStateByte = 3;  // Two snapshots and the log.
 
 }  // namespace
 
@@ -28,6 +29,12 @@ double PlacementModel::Node::GetMemoryFraction(uint64_t added_bytes) const {
 bool PlacementModel::Node::HasMemoryAfterPurge(const PlacementGroup& group) const {
   return memory_limit_bytes == 0 || resident_bytes + group.memory_bytes - group.trash_bytes <=
                                         kMaxMemoryFraction * memory_limit_bytes + trash_bytes;
+}
+
+bool PlacementModel::Node::IsLikelyToStall(const PlacementGroup& group) const {
+  return is_out_of_space ||
+         (free_disk_bytes != 0 && free_disk_bytes < kDiskBytesPerStateByte * group.memory_bytes) ||
+         absl::c_linear_search(group.stalled_nodes, id);
 }
 
 PlacementModel::PlacementModel(const PlacementInput& input) : replica_count_(input.replica_count) {
@@ -108,7 +115,7 @@ const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, 
   }
   const std::vector<NodeId> leader_voters = ListVotersOfLeader(group);
   const Node* best = nullptr;
-  std::tuple<size_t, bool, bool, size_t, ptrdiff_t, size_t> best_rank;
+  std::tuple<size_t, bool, bool, bool, size_t, ptrdiff_t, size_t> best_rank;
   for (size_t count = 0; count < serving_nodes_.size(); ++count) {
     const Node* node = serving_nodes_[(start_index + count) % serving_nodes_.size()];
     if (absl::c_linear_search(group.target_voters, node->id) || !node->HasMemoryAfterPurge(group)) {
@@ -116,8 +123,9 @@ const PlacementModel::Node* PlacementModel::FindDestination(const Group& group, 
     }
     const bool needs_purge = node->GetMemoryFraction(group.memory_bytes) > kPurgeMemoryFraction;
     const decltype(best_rank) rank(absl::c_count(used_domains, node->domain_index),
-                                   !node->CanReceive(), needs_purge, node->replica_count,
-                                   -absl::c_count(leader_voters, node->id), node->leader_count);
+                                   node->IsLikelyToStall(group), !node->CanReceive(), needs_purge,
+                                   node->replica_count, -absl::c_count(leader_voters, node->id),
+                                   node->leader_count);
     if (best == nullptr || rank < best_rank) {
       best = node;
       best_rank = rank;

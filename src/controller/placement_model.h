@@ -25,6 +25,9 @@ class PlacementModel {
     bool CanReceive() const;
     double GetMemoryFraction(uint64_t added_bytes) const;
     bool HasMemoryAfterPurge(const PlacementGroup& group) const;
+
+    // True if it lacks the space for a replica of `group`, or has recently failed to receive one.
+    bool IsLikelyToStall(const PlacementGroup& group) const;
   };
 
   struct Group : PlacementGroup {

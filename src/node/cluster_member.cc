@@ -48,8 +48,13 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       messenger_(runtime.loop, runtime.peer_network, *this, identity_.cluster().id(), id(),
                  options.address),
       clock_(runtime.loop, messenger_, copy_, replicas_, options.on_time_estimated),
-      copy_(runtime.loop, clock_, identity_.cluster().hash_seed(), options.relay_fan_out,
-            [this](GroupId group) { return replicas_.FindLeader(group); }),
+      copy_(
+          runtime.loop, clock_, identity_.cluster().hash_seed(), options.relay_fan_out,
+          [this](GroupId group) { return replicas_.FindLeader(group); },
+          [this](const pb::NodeRecord& node) {
+            return reporter_.IsControllerReachable() ? node.address()
+                                                     : messenger_.GetCurrentAddress(node);
+          }),
       writer_(runtime, copy_.map(), identity_),
       relay_(runtime.loop, messenger_, copy_, seeds,
              std::bind_front(&ClusterMember::OnMapChanged, this)),
@@ -60,7 +65,11 @@ ClusterMember::ClusterMember(const NodeRuntime& runtime, const NodeOptions& opti
       controller_context_(CreateControllerContext()),
       replicas_(runtime, id(), CreateReplicaDependencies()),
       call_server_(runtime.loop, messenger_, router_, replicas_),
-      monitor_(runtime, options, replicas_, clock_, [this] { reporter_.ReportSoon(); }),
+      monitor_(runtime, options, replicas_, clock_,
+               [this] {
+                 copy_.SetLocalSpaceLevel(monitor_.load().space_level());
+                 reporter_.ReportSoon();
+               }),
       report_relay_(runtime.loop, messenger_, caller_, copy_),
       reporter_(id(),
                 {runtime.loop, options, copy_.map(), report_relay_, replicas_, monitor_, relay_}),
@@ -201,6 +210,9 @@ void ClusterMember::HandleNodeMessage(NodeId sender, const pb::NodeMessage& mess
     relay_.HandleUpdate(sender, message.map_update());
   } else if (message.has_map_fetch()) {
     relay_.HandleFetch(sender, message.map_fetch());
+    messenger_.SendMovedNodes(sender);
+  } else if (message.has_moved_nodes()) {
+    messenger_.HandleMovedNodes(message.moved_nodes());
   } else if (message.has_map_snapshot_part()) {
     relay_.HandleSnapshotPart(sender, message.map_snapshot_part());
   } else if (message.has_route_announcement()) {
@@ -346,8 +358,8 @@ std::vector<NodeId> ClusterMember::GetReplicaPeers() const {
 }
 
 void ClusterMember::OnDatagramStateChanged(DatagramMonitor::State state) {
-  monitor_.SetDatagramsBlocked(state != DatagramMonitor::State::kPassing);
-  replicas_.host().SetAvoidsLeadership(state == DatagramMonitor::State::kBlockedLocally);
+  monitor_.SetDatagramsBlocked(state != DatagramMonitor::State::kPassing,
+                               state == DatagramMonitor::State::kBlockedLocally);
 }
 
 std::string ClusterMember::GetHealthProblem() const {

@@ -264,11 +264,20 @@ bool Router::ApplyLocations(const pb::RouteUpdate& update, ShardId redirecting_s
     if (location.group() < kFirstShard || location.group() > kMaxShard) continue;
     if (location.group() >= channels_.size()) channels_.resize(location.group() + 1);
     std::unique_ptr<ShardChannel>& channel = channels_[location.group()];
-    if (channel == nullptr) channel = std::make_unique<ShardChannel>(location.group());
+    if (channel == nullptr) {
+      channel = std::make_unique<ShardChannel>(location.group());
+      channel->is_out_of_space = has_seen_full_log_;
+    }
     ReplicaSet& replicas = channel->replicas;
     const bool is_redirect = location.group() == redirecting_shard;
     names_leader |= replicas.ApplyLocation(location, is_redirect) && is_redirect;
     for (const Address& node : replicas.addresses()) control_.AddNode(node);
+  }
+  if (update.has_full_log()) {
+    has_seen_full_log_ = true;
+    for (const std::unique_ptr<ShardChannel>& channel : channels_) {
+      if (channel != nullptr) channel->is_out_of_space = true;
+    }
   }
   return names_leader;
 }

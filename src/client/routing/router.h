@@ -87,6 +87,7 @@ class Router {
   // Every call reads the members up to the start of `cache_`.
   uint64_t hash_seed_ = 0;
   bool has_hash_seed_ = false;
+  bool has_seen_full_log_ = false;  // See pb::RouteUpdate.
   uint64_t feed_position_ = 0;
   WriteHolds write_holds_;
   std::vector<std::unique_ptr<ShardChannel>> channels_;  // By shard id, which is dense.

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/space_level.h"
+
 namespace ridgeway {
 namespace {
 
@@ -12,8 +14,7 @@ constexpr int kMaxLocatedShardCount = 256;
 
 void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
   map_.ApplyDelta(delta);
-  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node)))
-    relay_tree_.Rebuild(map_);
+  if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node))) IndexNodes();
   indexer_.OnDeltaApplied(delta);
   route_feed_.StartVersion(map_.version());
   for (const pb::MapChange& change : delta.changes()) {
@@ -23,9 +24,17 @@ void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
 
 void MapCopy::InstallSnapshot(ClusterMap snapshot) {
   const ClusterMap previous_map = std::exchange(map_, std::move(snapshot));
-  relay_tree_.Rebuild(map_);
+  IndexNodes();
   indexer_.OnMapReplaced(previous_map);
   route_feed_.StartVersion(map_.version());
+}
+
+void MapCopy::IndexNodes() {
+  relay_tree_.Rebuild(map_);
+  max_space_level_ = 0;
+  for (const auto& [id, node] : map_.nodes()) {
+    if (node.up()) max_space_level_ = std::max(max_space_level_, node.space_level());
+  }
 }
 
 std::optional<pb::Route> MapCopy::FindRoute(const RouteKey& key) const {
@@ -39,6 +48,8 @@ void MapCopy::AddLocations(ShardId shard, pb::RouteUpdate& update) const {
   for (const pb::Route& route : update.shard_routes()) AddLocation(route.shard(), update);
   for (const pb::Route& route : update.table_routes()) AddLocation(route.shard(), update);
   for (const ShardId named_shard : update.scope().shards()) AddLocation(named_shard, update);
+  update.set_has_full_log(static_cast<SpaceLevel>(std::max(local_space_level_, max_space_level_)) >=
+                          SpaceLevel::kRemovalsOnly);
   update.set_hash_seed(hash_seed_);
   if (time_.IsSynchronized()) update.set_issue_time_us(time_.GetIssueTimeUs(loop_.Now()));
 }
@@ -59,7 +70,7 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
     if (node == nullptr || (!IsClusterMember(*node) && id != location.leader())) continue;
     pb::ReplicaLocation& replica = *location.add_replicas();
     replica.set_node(id);
-    replica.set_address(node->address());
+    replica.set_address(find_address_(*node));
   }
 }
 

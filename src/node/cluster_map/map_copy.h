@@ -18,12 +18,16 @@ class MapCopy final : public ClusterView {
   // Returns the leader that a local replica of the group knows, or nothing if there is no replica.
   using LeaderFinder = std::function<std::optional<NodeId>(GroupId)>;
 
+  // Returns the address to give to clients, which may be newer than the record's.
+  using AddressFinder = std::function<std::string(const pb::NodeRecord&)>;
+
   MapCopy(EventLoop& loop, const ClusterTime& time, uint64_t hash_seed, size_t relay_fan_out,
-          LeaderFinder find_local_leader)
+          LeaderFinder find_local_leader, AddressFinder find_address)
       : loop_(loop),
         time_(time),
         hash_seed_(hash_seed),
         find_local_leader_(std::move(find_local_leader)),
+        find_address_(std::move(find_address)),
         route_table_(hash_seed),
         indexer_(loop, map_, route_table_),
         relay_tree_(relay_fan_out) {}
@@ -39,6 +43,9 @@ class MapCopy final : public ClusterView {
   void ApplyDelta(const pb::MapDelta& delta);
   void InstallSnapshot(ClusterMap snapshot);
 
+  // The controller may lack the space to record it in the map.
+  void SetLocalSpaceLevel(uint32_t level) { local_space_level_ = level; }
+
   std::optional<pb::Route> FindRoute(const RouteKey& key) const override;
   const RouteFeed& GetRouteFeed() const override { return route_feed_; }
   ShardId GetShardCount() const override { return map_.GetShardCount(); }
@@ -50,13 +57,17 @@ class MapCopy final : public ClusterView {
   void AddLocations(ShardId shard, pb::RouteUpdate& update) const override;
 
  private:
+  void IndexNodes();
   void AddLocation(ShardId shard, pb::RouteUpdate& update) const;
 
   const EventLoop& loop_;
   const ClusterTime& time_;
   const uint64_t hash_seed_;
   const LeaderFinder find_local_leader_;
+  const AddressFinder find_address_;
   ClusterMap map_;
+  uint32_t local_space_level_ = 0;
+  uint32_t max_space_level_ = 0;  // Of the nodes that are up in the map.
   RouteTable route_table_;
   RouteIndexer indexer_;
   RelayTree relay_tree_;

@@ -10,11 +10,23 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxSearchingNodeCount = 16;
+constexpr size_t kMaxSearchingMovedNodeCount = 128;
 constexpr size_t kMaxPushedDeltaCount = 8;
 constexpr size_t kMaxHistoryBytes = 4 * kRouteDeltaBytes;
 constexpr Duration kMinFetchInterval = 20ms;
 constexpr Duration kAnnouncementInterval = 1s;
 constexpr size_t kMaxAnnouncementCount = 4;  // In one interval.
+
+// No other node can find one that has moved, and all may depend on the controller's replicas.
+size_t GetMaxSearchingNodeCount(const ClusterMap& map, const PeerMessenger& messenger) {
+  const pb::NodeRecord* node = map.FindNode(messenger.local_node());
+  if (node == nullptr || node->address() == messenger.local_address().ToString()) {
+    return kMaxSearchingNodeCount;
+  }
+  const bool has_controller =
+      std::ranges::count(GetReplicaNodes(*map.FindGroup(kControllerGroup)), node->id()) > 0;
+  return has_controller ? map.nodes().size() : kMaxSearchingMovedNodeCount;
+}
 
 // Returns the addresses of the seeds and of the members at which no node is up.
 std::vector<std::string> ListAbsentAddresses(const ClusterMap& map, const SeedList& seeds) {
@@ -115,7 +127,10 @@ void MapRelay::FetchFrom(const Address& address) {
 
 void MapRelay::FetchFromAnyNode() {
   const auto& nodes = copy_.map().nodes();
-  if (!nodes.empty() && loop_.GenerateRandom() % nodes.size() >= kMaxSearchingNodeCount) return;
+  if (!nodes.empty() &&
+      loop_.GenerateRandom() % nodes.size() >= GetMaxSearchingNodeCount(copy_.map(), messenger_)) {
+    return;
+  }
   for (const Address& seed : seeds_.TakeNextAddresses()) FetchFrom(seed);
   if (nodes.empty()) return;
   const pb::NodeRecord& node =

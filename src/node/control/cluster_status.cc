@@ -167,6 +167,7 @@ class StatusBuilder {
                                            : pb::NODE_STATE_DRAINED);
     *node.mutable_process() = report->second->process();
     *node.mutable_load() = report->second->load();
+    if (!report->second->address().empty()) node.set_address(report->second->address());
     if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
     if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
       skewed_nodes_.push_back(record.id());

@@ -104,6 +104,18 @@ void LoadMonitor::CheckClockAndCertificate() {
   const std::chrono::seconds remaining(expires_at_s - clock_.GetWallTime(runtime_.loop.Now()) / 1s);
   load_.set_certificate_expired(remaining <= 0s);
   load_.set_certificate_expires_soon(remaining > 0s && remaining < kExpiryWarningPeriod);
+  UpdateLeadershipAvoidance();
+}
+
+void LoadMonitor::SetDatagramsBlocked(bool is_blocked, bool is_local) {
+  load_.set_datagrams_blocked(is_blocked);
+  is_blocked_locally_ = is_blocked && is_local;
+  UpdateLeadershipAvoidance();
+}
+
+// No client or peer can open a connection to a node whose certificate has expired.
+void LoadMonitor::UpdateLeadershipAvoidance() {
+  replicas_.host().SetAvoidsLeadership(is_blocked_locally_ || load_.certificate_expired());
 }
 
 void LoadMonitor::MeasureDiskSpace() {

@@ -24,7 +24,8 @@ class LoadMonitor {
 
   const pb::NodeLoad& load() const { return load_; }
 
-  void SetDatagramsBlocked(bool is_blocked) { load_.set_datagrams_blocked(is_blocked); }
+  // `is_local` means that the datagrams of other nodes pass.
+  void SetDatagramsBlocked(bool is_blocked, bool is_local);
 
  private:
   void TakeSample();
@@ -32,6 +33,7 @@ class LoadMonitor {
   void UpdateUtilization(const ProcessUsage& usage, double seconds);
   void MeasureDiskSpace();
   void CheckClockAndCertificate();
+  void UpdateLeadershipAvoidance();
 
   const NodeRuntime runtime_;
   const NodeOptions& options_;
@@ -41,6 +43,7 @@ class LoadMonitor {
   MemoryAccount memory_account_;
   TrashLimiter trash_limiter_{runtime_.loop, clock_, replicas_, options_.memory_limit_bytes};
   pb::NodeLoad load_;
+  bool is_blocked_locally_ = false;
 
   // At the start of the current rate window.
   TimePoint window_start_;

@@ -1,6 +1,7 @@
 #include "node/rpc/peer_messenger.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/coverage.h"
 
@@ -84,14 +85,52 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
                     notice.SerializeAsString());
   }
   sender.current = sender_address;
+  sender.is_from_peer = true;
   handler_.OnMessage(envelope->channel, envelope->sender, sender_address, message);
 }
 
 void PeerMessenger::SetMappedAddress(NodeId peer, const std::string& address) {
   const auto known = addresses_.find(peer);
-  if (known != addresses_.end() && known->second.mapped == address) return;
+  if (known != addresses_.end() && known->second.mapped == address &&
+      (known->second.is_from_peer || known->second.is_revoked)) {
+    return;
+  }
   if (const Result<Address> parsed = Address::Parse(address); parsed.ok()) {
-    addresses_[peer] = {*parsed, address};
+    addresses_[peer] = {.current = *parsed, .mapped = address, .parsed_mapped = *parsed};
+  }
+}
+
+std::string PeerMessenger::GetCurrentAddress(const pb::NodeRecord& node) const {
+  if (node.id() == local_node_) return local_address_.ToString();
+  const auto known = addresses_.find(node.id());
+  return known == addresses_.end() ? node.address() : known->second.current.ToString();
+}
+
+void PeerMessenger::SendMovedNodes(NodeId peer) {
+  std::map<NodeId, Address> moved_addresses;
+  for (const auto& [node, known] : addresses_) {
+    const Address& address = node == local_node_ ? local_address_ : known.current;
+    if ((node == local_node_ || known.is_from_peer) && node != peer && !known.mapped.empty() &&
+        address != known.parsed_mapped) {
+      moved_addresses[node] = address;
+    }
+  }
+  if (moved_addresses.empty()) return;
+  pb::NodeMessage message;
+  for (const auto& [node, address] : moved_addresses) {
+    pb::ReplicaLocation& location = *message.mutable_moved_nodes()->add_nodes();
+    location.set_node(node);
+    location.set_address(address.ToString());
+  }
+  SendNodeMessage(peer, message);
+}
+
+void PeerMessenger::HandleMovedNodes(const pb::MovedNodes& moved) {
+  for (const pb::ReplicaLocation& location : moved.nodes()) {
+    const Result<Address> address = Address::Parse(location.address());
+    if (!address.ok()) continue;
+    PeerAddress& known = addresses_[location.node()];
+    if (!known.is_from_peer) known.current = *address;
   }
 }
 

@@ -56,8 +56,18 @@ class PeerMessenger final : public raft::Transport {
 
   void Receive(const Address& sender_address, std::string_view message);
 
-  // Takes effect unless the map has given the same `address` before: the peer's messages are newer.
+  // Takes effect unless the map has given the same `address` before, and the peer has sent a
+  // message since.
   void SetMappedAddress(NodeId peer, const std::string& address);
+
+  // Returns the address to which the messages for `node` go, or else that of the record.
+  std::string GetCurrentAddress(const pb::NodeRecord& node) const;
+
+  // Sends `peer` a pb::MovedNodes, unless no node has moved.
+  void SendMovedNodes(NodeId peer);
+
+  // Adopts the addresses of the nodes that have sent this one no message.
+  void HandleMovedNodes(const pb::MovedNodes& moved);
 
   // From now on, sends `peer` nothing but a revocation notice for each of its messages.
   void RevokePeer(NodeId peer) { addresses_[peer].is_revoked = true; }
@@ -77,6 +87,8 @@ class PeerMessenger final : public raft::Transport {
     Address current;
     std::string mapped;
     bool is_revoked = false;
+    bool is_from_peer = false;  // `current` is the origin of its last message.
+    Address parsed_mapped;
   };
 
   bool IsInRevokedRange(NodeId peer) const;

@@ -1,0 +1,92 @@
+#include <absl/algorithm/container.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/cluster/cluster_fixture.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+class FullDiskTest : public ClusterFixture {
+ protected:
+  DiskConditions& GetDiskConditions(size_t index) {
+    return cluster_->GetMachine(index).GetDisk().GetConditions();
+  }
+
+  void SetFreeBytes(size_t index, uint64_t free_bytes) {
+    GetDiskConditions(index).capacity_bytes =
+        cluster_->GetMachine(index).GetDisk().GetUsedBytes() + free_bytes;
+  }
+
+  static size_t CountVoterRoles(const pb::StatusReply& status, NodeId node) {
+    size_t count = absl::c_count(status.controller().replicas(), node);
+    for (const pb::GroupStatus& shard : status.shards())
+      count += absl::c_count(shard.replicas(), node);
+    return count;
+  }
+
+  void ExpectRebuildAfterLossOf(NodeId node, Duration timeout) {
+    cluster_->GetMachine(GetIndex(node)).Kill();
+    EXPECT_TRUE(cluster_->WaitForStatus(
+        [node](const auto& status) { return CountVoterRoles(status, node) == 0; }, timeout))
+        << GetStatus().DebugString();
+  }
+
+  void StartSingleNode() {
+    StartCluster({.node_count = 1, .configure_node = [](size_t, NodeOptions& options) {
+                    options.log.block_bytes = 4096;
+                  }});
+    ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+  }
+
+  // Writes until the node has no space to log a create.
+  void FillLog() {
+    const auto update_file = [&](auto done) { client_->Update("/file", {.size = 1}, done); };
+    for (int count = 0; count < 10'000; ++count) {
+      SetFreeBytes(0, 0);
+      if (Await(update_file) != ErrorCode::kOk) return;
+    }
+    FAIL() << "the log did not fill up";
+  }
+};
+
+TEST_P(FullDiskTest, RebuildAvoidsANodeWithAFullDisk) {
+  StartCluster({.node_count = 5});
+  SetFreeBytes(GetIndex(4), 512 << 10);
+  const size_t role_count = CountVoterRoles(GetStatus(), 4);
+  ExpectRebuildAfterLossOf(3, 30s);
+  EXPECT_LE(CountVoterRoles(GetStatus(), 4), role_count);
+}
+
+TEST_P(FullDiskTest, RebuildLeavesADestinationThatDoesNotCatchUp) {
+  StartCluster({.node_count = 5});
+  GetDiskConditions(GetIndex(4)).is_stalled = true;
+  pb::ControlRequest request;
+  request.mutable_drain_node()->set_node(3);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  EXPECT_TRUE(cluster_->WaitForStatus(
+      [](const auto& status) { return CountVoterRoles(status, 3) == 0; }, 30s))
+      << GetStatus().DebugString();
+}
+
+TEST_P(FullDiskTest, FirstCreateOfANewClientIsRefused) {
+  StartSingleNode();
+  ASSERT_NO_FATAL_FAILURE(FillLog());
+  ReplaceClient();
+  EXPECT_EQ(Create("/new"), ErrorCode::kNoSpace);
+}
+
+// A known issue: the client learns of the full log only from the refusal, which cannot be final.
+TEST_P(FullDiskTest, KnownIssueFirstCreateOfAClientWithRoutesTimesOut) {
+  StartSingleNode();
+  AsyncClient* const earlier_client = client_;
+  ReplaceClient();
+  ASSERT_NO_FATAL_FAILURE(FillLog());
+  client_ = earlier_client;
+  const ErrorCode code = Create("/new");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kNoSpace), "code");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullDiskTest, GetTestSeeds());
+
+}  // namespace
+}  // namespace ridgeway::simulation
