@@ -12,7 +12,8 @@ resume in A too. Only a counter outside the disk, or waiting for all voters, wou
 **Cause of the rest.** Both histories elected a leader in the same term, so different entries had the same term and index. A follower also
 skipped the comparison of its committed entries.
 
-**Fix.** A replica that resumes without a leader and without all voters skips up to 65,535 terms at random. Appends, votes and recovery
+**Fix.** A replica that resumes without all voters, and finds no lasting leader, skips to a term that is derived from the wall time, or by a random
+number if that is too low. Appends, votes and recovery
 replies are compared with the committed entries. A contradicted follower is durably *diverged*: it keeps its data and stays out. A snapshot or a
 removal has no entry to compare, so the rolled-back node also tells the witness that it had resumed. `status`, `/health`, a metric and an
 alert report it, and `recover-shard` can continue from the witness.
@@ -20,8 +21,10 @@ alert report it, and `recover-shard` can continue from the witness.
 **Failed attempts.** On paper, freezing the witness at the notice alone deadlocks: the rolled-back node takes the witness's log as its vote
 floor, and then only the frozen replica could lead. In the first version, 1 of 800 random runs froze a healthy replica, because a witness
 delivered its evidence of a restored copy long after the recovery. The notice now needs evidence from after the last change of the epoch.
+Skipping terms only if no peer named a leader missed a paused leader, which claims to lead for 80 ms after it resumes.
+With random terms alone, a witness with a higher term and a compacted log won the election, and overwrote the newer history.
 
-**Still open.** The loss itself. No term is skipped if a paused leader of the old term resumes with the rolled-back node. If the rolled-back
+**Still open.** The loss itself. With five voters, a paused leader can keep its term with the rolled-back node, and no term is skipped. If the rolled-back
 node is down, the witness gets no notice, and may accept a snapshot or its removal.
 
 **Tests.** `UnwitnessedRollbackTest`, whose last case is the expected failure, and `tests/cluster/test_old_disks.py`.

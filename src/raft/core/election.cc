@@ -41,6 +41,7 @@ void Election::HandleLeaderContact(NodeId leader) {
   state_.role = Role::kFollower;
   state_.leader = previous_leader_ = leader;
   leader_contact_time_ = now;
+  if (now >= state_.term_skip_expiry) state_.last_skipped_term = 0;
   failed_campaign_count_ = 0;
   UpdateLeaderTimeout();
   ScheduleCampaign(GetLeaderTimeout() + GetStaggerDelay());
@@ -72,6 +73,7 @@ void Election::HandleVoteRequest(NodeId sender, const Message& request) {
 }
 
 bool Election::DecidePreVote(NodeId candidate, const Message& request) {
+  if (state_.last_skipped_term > state_.term) state_.BecomeFollower(state_.last_skipped_term);
   if (request.sequence <= state_.term) return false;
   // A term thus exists only after a majority has reached the one before it. Recovery relies on that
   // to bound the terms of forgotten votes.
@@ -223,7 +225,7 @@ bool Election::IsUpToDate(LogPosition position) const {
 }
 
 uint64_t Election::GetCampaignTerm() const {
-  return std::max(state_.term, state_.metadata.abstention_term) + 1;
+  return std::max({state_.term, state_.metadata.abstention_term, state_.last_skipped_term}) + 1;
 }
 
 // Gives each voter but the previous leader its own campaign slot. The order differs between groups,

@@ -13,6 +13,7 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual TimePoint Now() const = 0;
+  virtual Duration GetWallTime() const = 0;
   virtual uint64_t GenerateRandom() = 0;
 
   virtual void Send(NodeId peer, const Message& message) = 0;

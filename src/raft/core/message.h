@@ -78,8 +78,7 @@ enum MessageFlag : uint16_t {
   kDatagram = 1 << 8,        // A datagram, if it fits. So is the reply to a message for reads.
   kSyncRequested = 1 << 10,  // kAppend: has an entry with ProposalPriority::kUrgent.
   kNeedsEntries = 1 << 11,   // kPositionRequest: asks for the entries after `position`.
-  kHasLeader = 1 << 12,      // kRecoveryReply: the sender knows the leader of its term.
-  kAppendBufferFull = 1 << 13,  // kAppendReply: the sender drops entries until its disk syncs.
+  kAppendBufferFull = 1 << 12,  // kAppendReply: the sender drops entries until its disk syncs.
 };
 
 constexpr uint16_t GetFlagIf(bool condition, MessageFlag flag) { return condition ? flag : 0; }

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "raft/incarnation.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -10,7 +11,18 @@ namespace {
 // listens for this many election timeouts, in which any newer member would contact it.
 constexpr int kSoleVoterTimeoutCount = 4;
 
-constexpr uint64_t kMaxSkippedTermCount = 1 << 16;
+constexpr Duration kWallTimePerTerm = 100ms;
+constexpr uint64_t kMaxRandomTermCount = 1 << 16;
+
+// A term from the wall time is also higher than the forgotten ones. Without that, a witness that
+// has compacted its log could win an election, since neither side could compare the committed
+// entries.
+uint64_t ChooseLastSkippedTerm(uint64_t term, Environment& environment) {
+  const auto offset = static_cast<uint64_t>(environment.GetWallTime() / kWallTimePerTerm);
+  const uint64_t wall_time_term = GetFirstTerm(GetIncarnation(term)) + offset;
+  if (offset < GetFirstTerm(1) / 2 && wall_time_term > term) return wall_time_term;
+  return term + environment.GenerateRandom() % kMaxRandomTermCount;
+}
 
 }  // namespace
 
@@ -48,7 +60,6 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
   if (responders_.empty()) first_reply_time_ = state_.environment.Now();
   InsertNode(responders_, sender);
   max_term_ = std::max(max_term_, reply.term);
-  has_reported_leader_ |= reply.HasFlag(kHasLeader);
   // A vote floor from another history would rule out every candidate of this one.
   if (reply.HasFlag(kDiverged) || state_.ConflictsWith(reply.GetCommittedPosition())) return;
   const std::vector<NodeId> previous_peers = ListRequiredPeers();
@@ -103,12 +114,11 @@ void Recovery::TrustDisk(const std::vector<NodeId>& peers) {
       InsertNode(state_.absent_voters, peer);
     }
   }
-  if (state_.absent_voters.empty() || !state_.IsVoter() || has_reported_leader_ ||
-      state_.leader != kNoNode) {
-    return;
-  }
+  if (state_.absent_voters.empty()) return;
   RIDGEWAY_COVER("raft.terms_skipped");
-  state_.BecomeFollower(state_.term + state_.environment.GenerateRandom() % kMaxSkippedTermCount);
+  state_.last_skipped_term =
+      ChooseLastSkippedTerm(std::max(state_.term, max_term_), state_.environment);
+  state_.term_skip_expiry = state_.environment.Now() + 2 * state_.options.election_timeout;
 }
 
 void Recovery::Finish(uint64_t abstention_term, const KnownPosition& vote_floor) {

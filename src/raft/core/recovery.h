@@ -43,7 +43,6 @@ class Recovery {
   TimePoint next_query_time_;
   TimePoint first_reply_time_;
   std::vector<NodeId> responders_;
-  bool has_reported_leader_ = false;
   uint64_t max_term_ = 0;
   KnownPosition newest_report_;
 };

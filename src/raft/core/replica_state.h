@@ -119,7 +119,10 @@ class ReplicaState {
 
   bool is_recovering = true;
   std::vector<NodeId> absent_voters;  // Those without whose reply the disk was trusted.
-  NodeId last_contact;                // The last leader or candidate that addressed this replica.
+  // This replica supports no pre-vote up to this term, unless a leader lasts until the expiry.
+  uint64_t last_skipped_term = 0;
+  TimePoint term_skip_expiry;
+  NodeId last_contact;  // The last leader or candidate that addressed this replica.
   uint64_t election_count = 0;
   uint64_t read_round_count = 0;
 

@@ -11,6 +11,7 @@ class ReplicaEnvironment : public Environment {
   ReplicaEnvironment(HostContext& host, GroupId id) : host_(host), id_(id) {}
 
   TimePoint Now() const final { return host_.loop.Now(); }
+  Duration GetWallTime() const final { return Duration(host_.loop.GetWallTimeNs()); }
   uint64_t GenerateRandom() final { return host_.loop.GenerateRandom(); }
   void Send(NodeId peer, const Message& message) final { host_.outbox.Add(peer, message); }
   size_t CountGroupsLedWith(NodeId peer) const final { return host_.CountGroupsLedWith(peer); }

@@ -25,6 +25,7 @@ class CoreGroup::Node final : public Environment {
   }
 
   TimePoint Now() const override { return group_.now_; }
+  Duration GetWallTime() const override { return group_.now_.time_since_epoch(); }
   uint64_t GenerateRandom() override { return ++group_.random_count_; }
   size_t CountGroupsLedWith(NodeId /*peer*/) const override { return 1; }
 

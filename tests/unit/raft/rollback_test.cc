@@ -217,6 +217,29 @@ TEST_F(UnwitnessedRollbackTest, WitnessKeepsACompactedLog) {
   ExpectWitnessToKeepItsLog();
 }
 
+// Node 3 still claims to lead when node 2 recovers, and only then starts an election.
+TEST_F(UnwitnessedRollbackTest, WitnessKeepsItsLogIfTheThirdNodeWasAPausedLeader) {
+  cluster.FindGroup(1, kGroup)->TransferLeadership(3);
+  RunFor(3s);
+  cluster.GetMachine(3).Pause();
+  Isolate(3);
+  const simulation::DiskImage image = GetDisk(2).CopyImage();
+  const GroupHistory common_history = cluster.GetHistory(kGroup);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 50));
+  RunFor(3s);
+  witness_status_ = cluster.GetStatus(1, kGroup);
+  for (const NodeId node : {1, 2}) cluster.GetMachine(node).LosePower();
+  cluster.GetNetwork().Heal();
+  GetDisk(2).RollBack(image);
+  cluster.GetHistory(kGroup) = common_history;
+  StartNode(2);
+  RunFor(100ms);
+  cluster.GetMachine(3).Resume();
+  RunFor(1s);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 100));
+  ExpectWitnessToKeepItsLog();
+}
+
 TEST_F(UnwitnessedRollbackTest, WitnessRefusesASnapshot) {
   ForkHistory(5, 2000);
   ExpectWitnessToKeepItsLog();
