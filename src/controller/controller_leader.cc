@@ -106,7 +106,7 @@ ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group
       editor_(context.loop, group, state.map()),
       tracker_(context.loop, editor_, context.replacement_delay),
       placement_(context, editor_, tracker_),
-      balancer_(context, editor_, tracker_.reports()),
+      balancer_(context, editor_, tracker_.reports(), state.events()),
       key_rotator_(context, editor_),
       queries_(context.loop, kQueryInterval),
       periodic_timer_(context.loop),
@@ -216,8 +216,7 @@ void ControllerLeader::AnswerRequest(const pb::ControllerRequest& request, Reply
     case pb::ControllerRequest::kRecordEvents:
       for (pb::Event event : request.record_events().events()) {
         if (!AddEventId(event.id())) continue;
-        if (!event.manual_path().empty()) balancer_.ObserveManualChange(event.manual_path());
-        event.clear_manual_path();
+        balancer_.ObserveEvent(event);
         editor_.RecordEvent(std::move(event));
       }
       break;

@@ -156,6 +156,7 @@ void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback res
     if (const auto refusal = ReserveMemory(context_, request)) return respond(*refusal);
     return commands_.Run(command, std::move(respond));
   }
+  if (command.prepare().has_destination()) observe_rename_(GetRoutedPath(command));
   // Any other command belongs to work that already holds locks, or to a migration.
   const bool needs_admission = IsOptimistic(command.prepare());
   RouteCommand(std::make_unique<pb::ShardRequest>(std::move(request)), needs_admission,

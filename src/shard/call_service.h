@@ -11,9 +11,12 @@ namespace ridgeway {
 // of optimistic renames wait with the client writes, and may be refused as overloaded.
 class CallService {
  public:
+  // Gets the destination of each rename that another shard prepares here.
+  using RenameObserver = std::function<void(std::string_view destination)>;
+
   CallService(const ShardContext& context, ReadBarrier& read_barrier, CommandRunner& commands,
               ConflictQueue& conflicts, Coordinator& coordinator, const OptimisticRenames& renames,
-              WriteService& writes)
+              WriteService& writes, RenameObserver observe_rename)
       : context_(context),
         read_barrier_(read_barrier),
         commands_(commands),
@@ -21,6 +24,7 @@ class CallService {
         coordinator_(coordinator),
         renames_(renames),
         writes_(writes),
+        observe_rename_(std::move(observe_rename)),
         garbage_(context, read_barrier, commands),
         quotas_(context, read_barrier, commands) {}
 
@@ -45,6 +49,7 @@ class CallService {
   Coordinator& coordinator_;
   const OptimisticRenames& renames_;
   WriteService& writes_;
+  const RenameObserver observe_rename_;
   GarbageService garbage_;
   QuotaService quotas_;
   CallbackGuard guard_;

@@ -27,8 +27,7 @@ namespace {
 // The components that exist while the replica leads. Destroying them cancels their work.
 struct Leader {
   Leader(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
-         StatusResolver& resolver, const WatermarkClock& watermark_clock,
-         const pb::BalancerHints& hints)
+         StatusResolver& resolver, const WatermarkClock& watermark_clock, LoadTracker& load)
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
@@ -36,8 +35,12 @@ struct Leader {
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),
-        splitter({context, commands, coordinator, writes}, hints),
-        calls(context, read_barrier, commands, conflicts, coordinator, renames, writes),
+        splitter({context, commands, coordinator, writes}, load.hints()),
+        calls(context, read_barrier, commands, conflicts, coordinator, renames, writes,
+              [this, &load](std::string_view destination) {
+                load.ObserveIncomingRename(destination);
+                splitter.ObserveIncomingRename(destination);
+              }),
         maintenance(context, commands, resolver, watermark_clock) {}
 
   ConflictQueue conflicts;
@@ -125,8 +128,8 @@ struct Replica::Components {
   }
 
   void StartLeader() {
-    leader = std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock,
-                                      load.hints());
+    leader =
+        std::make_unique<Leader>(context, responder, read_barrier, resolver, watermark_clock, load);
     state.name_space.SetEffectSink(
         std::bind_front(&Coordinator::GetEffectBuffer, &leader->coordinator));
   }

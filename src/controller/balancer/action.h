@@ -48,6 +48,7 @@ struct BalancerAction {
   std::variant<SplitAction, MigrateAction, MergeAction, LeaderAction, ReportedSplit> change;
   std::string description;  // See pb::Event.
   std::string reason;
+  std::vector<pb::Departure> departures;
 };
 
 }  // namespace ridgeway

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/events.h"
+
 namespace ridgeway {
 namespace {
 
@@ -33,7 +35,8 @@ Status GetStatus(const Result<pb::ShardAdminReply>& reply) {
 
 }  // namespace
 
-Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports)
+Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports,
+                   const std::deque<pb::Event>& earlier_events)
     : context_(context),
       editor_(editor),
       reports_(reports),
@@ -42,6 +45,7 @@ Balancer::Balancer(const ControllerContext& context, MapEditor& editor, const Re
       // The first round waits until every node has reported.
       last_round_(context.loop.Now() + 2 * GetReportInterval(editor.map().nodes().size())),
       timer_(context.loop) {
+  for (const pb::Event& event : earlier_events) ObserveEvent(event);
   ScheduleRound(/*is_urgent=*/false);
 }
 
@@ -96,9 +100,18 @@ void Balancer::UpdatePolicy(Task update) {
   pending_updates_.push_back(std::move(update));
 }
 
-void Balancer::ObserveManualChange(const std::string& path) {
-  UpdatePolicy(
-      [this, path, now = context_.loop.Now()] { policy_->ObserveManualChange(path, now); });
+void Balancer::ObserveEvent(const pb::Event& event) {
+  if (event.manual_directory_id() == 0 && event.departures().empty()) return;
+  const TimePoint now = context_.loop.Now();
+  // The wall time may have jumped back.
+  const Duration age =
+      std::chrono::abs(context_.time.GetWallTime(now) - event.wall_time_us() * 1us);
+  UpdatePolicy([this, event, time = now - age] {
+    if (event.manual_directory_id() != 0)
+      policy_->ObserveManualChange(event.manual_directory_id(), time);
+    for (const pb::Departure& departure : event.departures())
+      policy_->ObserveDeparture(departure, time);
+  });
 }
 
 void Balancer::StartAction(const ActionPointer& action) {
@@ -149,7 +162,16 @@ void Balancer::FinishAction(const BalancerAction& action, const Status& status) 
     policy_->FinishAction(id, code, now);
   });
   const char* kind = kEventKinds[action.change.index()];
-  if (status.ok()) return editor_.RecordEvent(kind, action.description, action.reason);
+  if (status.ok()) {
+    pb::Event event;
+    event.set_wall_time_us(context_.time.GetWallTime(context_.loop.Now()) / 1us);
+    event.set_kind(kind);
+    event.set_description(action.description);
+    event.set_reason(action.reason);
+    event.mutable_departures()->Assign(action.departures.begin(), action.departures.end());
+    LogEvent(event);
+    return editor_.RecordEvent(std::move(event));
+  }
   spdlog::info("event={}_failed description=[{}] error=[{}]", kind, action.description,
                status.ToString());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -14,11 +15,13 @@ namespace ridgeway {
 // in proportion to the routes, so it runs on a background thread, with copies of its input.
 class Balancer {
  public:
-  Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports);
+  Balancer(const ControllerContext& context, MapEditor& editor, const ReportTable& reports,
+           const std::deque<pb::Event>& earlier_events);
 
   void AddHints(pb::ReportReply& reply) const;
 
-  void ObserveManualChange(const std::string& path);
+  // Adopts the cooldowns of `event`.
+  void ObserveEvent(const pb::Event& event);
 
  private:
   using ActionPointer = std::shared_ptr<const BalancerAction>;

@@ -87,6 +87,7 @@ struct NodeHistory {
 };
 
 struct BalancerHistory {
+  std::optional<TimePoint> first_round;
   std::optional<TimePoint> last_round;
   uint64_t consecutive_round_count = 0;  // Since the last long interval between two.
   uint64_t last_action_id = 0;
@@ -96,7 +97,7 @@ struct BalancerHistory {
   std::list<PlannedMove> moves;
   std::map<uint64_t, std::vector<std::string>> running_merges;  // The paths that each locks.
   std::map<NodeId, NodeHistory> nodes;
-  std::map<std::string, TimePoint, std::less<>> manual_changes;  // By path.
+  std::map<EntryId, TimePoint> manual_changes;  // By directory id.
   // By shard and transaction number: when each pb::HotDirectorySplit was last reported.
   std::map<std::pair<ShardId, uint64_t>, TimePoint> reported_splits;
 };

@@ -1,3 +1,5 @@
+#include "controller/balancer/hot_directories.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -25,6 +27,7 @@ constexpr double kMinProcessUtilization = 0.25;
 constexpr double kMinMeasuredCpu = 0.05;
 // A busy node batches more, so it takes further requests at less than the mean cost.
 constexpr double kMinSpareFraction = 0.1;
+constexpr double kDefaultSpareFraction = 0.5;
 constexpr size_t kMaxDestinationCount = 128;
 // A fragment adds little load, so only a node that is far above the limit gets none.
 constexpr double kDestinationUtilizationMargin = 0.5;
@@ -77,12 +80,13 @@ std::vector<const Shard*> FindSpareShards(PlanningRound& round) {
 void RecordSplit(PlanningRound& round, const Shard& shard, const pb::HotDirectorySplit& split) {
   const std::pair key(shard.id, split.transaction_number());
   if (!round.history().reported_splits.insert_or_assign(key, round.now()).second) return;
-  round.history().manual_changes.erase(split.path());
+  round.history().manual_changes.erase(split.directory_id());
   round.AddAction({.change = ReportedSplit(),
                    .description = fmt::format("{} on shard {}, which moved {} fragments in {} ms",
                                               QuoteText(split.path()), shard.id,
                                               split.moved_fragment_count(), split.duration_ms()),
-                   .reason = fmt::format("it took {:.0f} writes/s", split.writes_per_second())});
+                   .reason = fmt::format("it took {:.0f} writes/s", split.writes_per_second()),
+                   .departures = {MakeDeparture(split.directory_id(), HashRange(), shard.id)}});
 }
 
 }  // namespace
@@ -103,6 +107,29 @@ void AdoptHotSplits(PlanningRound& round) {
       partition.history->origin = PartitionOrigin::kLoadSplit;
     }
   }
+}
+
+pb::BalancerHints CreateDefaultHints(const ClusterMap& map, const BalancerOptions& options) {
+  pb::BalancerHints hints;
+  if (!map.settings().balancer_enabled()) return hints;
+  pb::HotDirectoryHints& hot_directories = *hints.mutable_hot_directories();
+  const auto accepts_entries = [&](NodeId id) {
+    const pb::NodeRecord* node = map.FindNode(id);
+    return node != nullptr && node->up() && node->space_level() == 0;
+  };
+  std::set<NodeId> leaders;
+  for (const auto& [id, group] : map.groups()) {
+    if (id >= kFirstShard && leaders.size() < kMaxDestinationCount &&
+        std::ranges::all_of(group.target_voters(), accepts_entries) &&
+        leaders.insert(group.preferred_leader()).second) {
+      hot_directories.add_destinations(id);
+    }
+  }
+  const double capacity = options.write_capacity != 0 ? options.write_capacity
+                                                      : 1 / (kDefaultCostRatio * kWriteCpuSeconds);
+  hot_directories.set_hot_writes_per_second(options.hot_write_cpu * capacity);
+  hot_directories.set_spare_writes_per_second(kDefaultSpareFraction * capacity);
+  return hints;
 }
 
 pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round) {

@@ -145,7 +145,7 @@ void MergeColdPartitions(PlanningRound& round) {
     });
     const std::span<Partition> fragments(remaining.begin(), end);
     remaining = remaining.subspan(fragments.size());
-    if (round.WasChangedManually(fragments[0].path(), round.options().foreign_merge_delay) ||
+    if (round.WasChangedManually(fragments[0], round.options().foreign_merge_delay) ||
         MergeIntoParent(round, fragments)) {
       continue;
     }

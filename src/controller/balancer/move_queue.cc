@@ -34,8 +34,8 @@ void AdoptPiece(PlanningRound& round, PlannedMove& move, Partition& partition) {
 
 void RecordMigration(PlanningRound& round, const PlannedMove& move, const Partition& partition) {
   partition.history->load_frozen_until = round.now() + kLoadFreezeTime;
-  round.history().migration_records[partition.route->directory_id()].push_back(
-      {move.range, move.source, round.now()});
+  RecordDeparture(round.history(), partition.route->directory_id(),
+                  {move.range, move.source, round.now()});
 }
 
 // Returns false once `move` is complete or obsolete.
@@ -53,7 +53,8 @@ bool UpdateMove(PlanningRound& round, PlannedMove& move) {
   }
   if (move.state == State::kRunning) return true;
   return round.now() < move.deadline && move.failure_count < kMaxFailureCount &&
-         !round.WasChangedManually(move.path, round.now() - move.planned_time);
+         (partition == nullptr ||
+          !round.WasChangedManually(*partition, round.now() - move.planned_time));
 }
 
 void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partition) {
@@ -68,19 +69,14 @@ void StartMove(PlanningRound& round, PlannedMove& move, const Partition& partiti
        .description = fmt::format("{} from shard {} to shard {} ({:.0f} entries, {:.3f} cores)",
                                   FormatPartition(move.path, move.range), move.source,
                                   move.destination, move.usage.entry_count, move.usage.cpu),
-       .reason = move.reason});
+       .reason = move.reason,
+       .departures = ListDepartures(round, partition)});
 }
 
 }  // namespace
 
 void TrackPlannedMoves(PlanningRound& round) {
   BalancerHistory& history = round.history();
-  for (auto& [directory_id, migration_records] : history.migration_records) {
-    std::erase_if(migration_records, [&](const MigrationRecord& record) {
-      return round.now() - record.time >= round.options().return_delay;
-    });
-  }
-  std::erase_if(history.migration_records, [](const auto& item) { return item.second.empty(); });
   history.moves.remove_if([&](PlannedMove& move) { return !UpdateMove(round, move); });
 
   round.model().SumUsage();

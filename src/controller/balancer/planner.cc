@@ -174,7 +174,7 @@ Candidate FindBestAction(PlanningRound& round, const Shard& shard, const Shards&
         candidate.gain.memory > 0 ||
         (candidate.gain.cpu > 0 && shard.leader->loop_utilization >= kUrgentUtilization);
     if (is_urgent ||
-        !round.WasChangedManually(partition->path(), round.options().manual_change_cooldown)) {
+        !round.WasChangedManually(*partition, round.options().manual_change_cooldown)) {
       best.KeepBetter(candidate);
     }
   }
@@ -248,7 +248,7 @@ bool IsSplitRedundant(PlanningRound& round, const Partition& partition) {
 
 // An import splits its directory by hand and then fills it, and must not wait for the cooldown.
 bool WouldUndoManualChange(PlanningRound& round, const Partition& partition) {
-  return round.WasChangedManually(partition.path(), round.options().manual_change_cooldown) &&
+  return round.WasChangedManually(partition, round.options().manual_change_cooldown) &&
          (partition.range().IsFull() ||
           partition.usage().entry_count <= GetLargeFragmentSize(round));
 }

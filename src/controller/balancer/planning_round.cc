@@ -45,15 +45,6 @@ bool PlanningRound::CanAccept(const Shard& destination, const ResourceUsage& usa
 bool PlanningRound::HasRecentlyLeft(const Partition& partition, const Shard& shard) const {
   const HashRange range = partition.range();
   const EntryId directory_id = partition.route->directory_id();
-  const auto is_recent = [&](const pb::DepartedPartition& record) {
-    return record.directory_id() == directory_id &&
-           range.Overlaps({record.first_hash(), record.last_hash()}) &&
-           record.age_ms() * 1ms < options_.return_delay;
-  };
-  // The shard's report survives a failover of the controller, but it can lag behind the history.
-  if (shard.report != nullptr && std::ranges::any_of(shard.report->departures(), is_recent)) {
-    return true;
-  }
   const auto found = history_.migration_records.find(directory_id);
   return found != history_.migration_records.end() &&
          std::ranges::any_of(found->second, [&](const MigrationRecord& record) {
@@ -61,8 +52,8 @@ bool PlanningRound::HasRecentlyLeft(const Partition& partition, const Shard& sha
          });
 }
 
-bool PlanningRound::WasChangedManually(std::string_view path, Duration period) const {
-  const auto found = history_.manual_changes.find(path);
+bool PlanningRound::WasChangedManually(const Partition& partition, Duration period) const {
+  const auto found = history_.manual_changes.find(partition.route->directory_id());
   return found != history_.manual_changes.end() && now() - found->second < period;
 }
 

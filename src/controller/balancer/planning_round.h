@@ -40,7 +40,7 @@ class PlanningRound {
   // True if the balancer took the leadership of `shard` from `node` within the return delay.
   bool HasRecentlyLed(const Node& node, const Shard& shard) const;
 
-  bool WasChangedManually(std::string_view path, Duration period) const;
+  bool WasChangedManually(const Partition& partition, Duration period) const;
 
   void PlanMove(Partition& partition, Shard& destination, std::string reason);
   void PlanLeaderChange(Shard& shard, Node& leader, std::string reason);
@@ -68,6 +68,7 @@ class PlanningRound {
 std::string FormatPartition(std::string_view path, HashRange range);
 
 // The phases, in the order in which they run. Each plans a bounded number of actions.
+void TrackDepartures(PlanningRound& round);       // departures.cc
 void TrackPlannedMoves(PlanningRound& round);     // move_queue.cc
 void AdoptHotSplits(PlanningRound& round);        // hot_directories.cc
 void SplitLargePartitions(PlanningRound& round);  // planner.cc
@@ -79,6 +80,15 @@ pb::HotDirectoryHints CreateHotDirectoryHints(PlanningRound& round);
 
 // The saturated nodes for which TakeGreedySteps has found no action for several seconds.
 std::vector<NodeId> FindUnrelievedNodes(PlanningRound& round);
+
+void RecordDeparture(BalancerHistory& history, EntryId directory_id, const MigrationRecord& record);
+
+// For the event of a migration of `partition`: its shard, and the others that it has recently left.
+std::vector<pb::Departure> ListDepartures(PlanningRound& round,
+                                          const ClusterModel::Partition& partition);
+
+pb::Departure MakeDeparture(EntryId directory_id, HashRange range, ShardId shard,
+                            Duration age = {});
 
 // Advances the moves and merges that wait for the action `action_id`.
 void FinishAction(BalancerHistory& history, uint64_t action_id, ErrorCode result, TimePoint now);

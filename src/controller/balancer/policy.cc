@@ -14,6 +14,8 @@ std::vector<BalancerAction> BalancerPolicy::PlanActions(const BalancerInput& inp
   });
   PlanningRound round(input, options_, history_);
   history_.last_round = input.now;
+  history_.first_round = history_.first_round.value_or(input.now);
+  TrackDepartures(round);
   TrackPlannedMoves(round);
   AdoptHotSplits(round);
   SplitLargePartitions(round);
@@ -35,8 +37,15 @@ void BalancerPolicy::FinishAction(uint64_t action_id, ErrorCode result, TimePoin
   ridgeway::FinishAction(history_, action_id, result, now);
 }
 
-void BalancerPolicy::ObserveManualChange(const std::string& path, TimePoint now) {
-  history_.manual_changes[path] = now;
+void BalancerPolicy::ObserveManualChange(EntryId directory_id, TimePoint time) {
+  history_.manual_changes[directory_id] = time;
+}
+
+void BalancerPolicy::ObserveDeparture(const pb::Departure& departure, TimePoint event_time) {
+  RecordDeparture(history_, departure.directory_id(),
+                  {{departure.first_hash(), departure.last_hash()},
+                   departure.shard(),
+                   event_time - departure.age_ms() * 1ms});
 }
 
 }  // namespace ridgeway

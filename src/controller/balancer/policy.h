@@ -19,8 +19,11 @@ class BalancerPolicy {
 
   void FinishAction(uint64_t action_id, ErrorCode result, TimePoint now);
 
-  // Keeps the balancer from undoing what an administrator did to the directory `path`.
-  void ObserveManualChange(const std::string& path, TimePoint now);
+  // Keeps the balancer from undoing what an administrator did to the partitions of a directory.
+  void ObserveManualChange(EntryId directory_id, TimePoint time);
+
+  // `departure` is from the event of an earlier leader of the controller.
+  void ObserveDeparture(const pb::Departure& departure, TimePoint event_time);
 
   const pb::BalancerHints& hints() const { return hints_; }
 

@@ -22,9 +22,24 @@ std::optional<pb::Event> MakePartitionEvent(std::string kind, std::string_view p
                                             const std::string& detail) {
   const Result<std::string> canonical_path = NormalizePath(path);
   if (!canonical_path.ok()) return std::nullopt;
-  pb::Event event = MakeEvent(std::move(kind), QuoteText(*canonical_path) + detail);
-  event.set_manual_path(*canonical_path);
-  return event;
+  return MakeEvent(std::move(kind), QuoteText(*canonical_path) + detail);
+}
+
+// Returns the directory whose partitions hold the entries of a migration, a split or a merge, or 0.
+EntryId FindChangedDirectory(const pb::ControlRequest& request,
+                             const Result<pb::ControlReply>& result, const ClusterView& view) {
+  if (result.ok() && !result->partition_change().routes().empty()) {
+    return result->partition_change().routes(0).directory_id();
+  }
+  const Result<std::string> path =
+      NormalizePath(request.migrate().path() + request.split().path() + request.merge().path());
+  const std::optional<pb::Route> route = path.ok() ? view.FindRoute({*path, 0}) : std::nullopt;
+  return route && (result.ok() || route->prefix() == *path) ? route->directory_id() : 0;
+}
+
+// The shards complete the steps that they have begun.
+bool MayOutlastTimeout(const pb::ControlRequest& request) {
+  return request.has_migrate() || request.has_split() || request.has_merge() || request.has_quota();
 }
 
 std::optional<pb::Event> MakeGarbageEvent(const pb::GarbageCommand& command) {
@@ -91,11 +106,23 @@ std::optional<pb::Event> DescribeRequest(const pb::ControlRequest& request) {
 
 }  // namespace
 
-std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request) {
+std::optional<pb::Event> MakeAdminEvent(const pb::ControlRequest& request,
+                                        const Result<pb::ControlReply>& result,
+                                        const ClusterView& view) {
+  const bool is_in_doubt =
+      MayOutlastTimeout(request) &&
+      (result.code() == ErrorCode::kUnavailable || result.code() == ErrorCode::kOutcomeUnknown);
+  if (!is_in_doubt && (!result.ok() || result->has_stamp() || result->relay().error() != 0)) {
+    return std::nullopt;
+  }
   std::optional<pb::Event> event = DescribeRequest(request);
   if (!event) return event;
   event->set_credential(request.credential());
-  event->set_id(request.stamp().id());
+  // A later attempt may succeed, and its event must not count as a duplicate.
+  const uint64_t id = request.stamp().id();
+  event->set_id(is_in_doubt && id != 0 ? ~id : id);
+  event->set_manual_directory_id(FindChangedDirectory(request, result, view));
+  if (is_in_doubt) event->mutable_reason()->append("; it timed out, and may still take effect");
   return event;
 }
 

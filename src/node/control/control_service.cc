@@ -121,9 +121,8 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
   }
   active_requests_.insert(key);
   Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
-    auto done = [this, origin, key,
-                 event = MakeAdminEvent(request)](const Result<pb::ControlReply>& result) {
-      if (event && result.ok() && !result->has_stamp() && result->relay().error() == 0)
+    auto done = [this, origin, key, request](const Result<pb::ControlReply>& result) {
+      if (const auto event = MakeAdminEvent(request, result, dependencies_.copy))
         dependencies_.events.RecordEvent(*event);
       active_requests_.erase(key);
       Respond(origin, key.second, result);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "controller/balancer/hot_directories.h"
 #include "controller/report_table.h"
 #include "node/reporting/route_changes.h"
 #include "shard/state/shard_state.h"
@@ -192,6 +193,8 @@ void Reporter::SendReport(bool is_direct) {
     } else {
       known_content_.clear();
       dependencies_.map_relay.FetchFromAnyNode();
+      if (!first_controller_version_)
+        SetHints(CreateDefaultHints(dependencies_.map, dependencies_.options.balancer));
     }
     ScheduleReport();
   };
@@ -210,8 +213,12 @@ void Reporter::HandleReply(const pb::ReportReply& reply, bool was_omitted) {
   first_controller_version_ = first_controller_version_.value_or(reply.map_version());
   if (dependencies_.map.version() >= reply.map_version()) dependencies_.replicas.TrustMap();
   dependencies_.map_relay.ExpectVersion(reply.map_version(), reply.map_holder());
+  SetHints(reply.hints());
+}
+
+void Reporter::SetHints(const pb::BalancerHints& hints) {
   for (const auto& [id, member] : dependencies_.replicas.members()) {
-    if (member->replica != nullptr) member->replica->SetBalancerHints(reply.hints());
+    if (member->replica != nullptr) member->replica->SetBalancerHints(hints);
   }
 }
 

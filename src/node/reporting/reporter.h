@@ -51,6 +51,7 @@ class Reporter {
   pb::ReportBatch CreateBatch(bool may_omit_report);
   void SendReport(bool is_direct);
   void HandleReply(const pb::ReportReply& reply, bool was_omitted);
+  void SetHints(const pb::BalancerHints& hints);
   void SetControllerReachable(bool is_reachable);
 
   const NodeId local_node_;

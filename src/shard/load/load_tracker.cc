@@ -105,6 +105,15 @@ void LoadTracker::SampleFrame(const ClientOrigin& origin, std::string_view frame
   hosts_.Add(std::string_view(address).substr(0, address.rfind(':')), rates);
 }
 
+void LoadTracker::ObserveIncomingRename(std::string_view destination) {
+  if (--units_until_sample_ > 0) return;
+  const double rename_count = -1 / std::expm1(-1 / units_per_sample_);
+  DecayRates();
+  ScheduleNextSample(rename_count);
+  total_.Add(RecordRequest({.operation = Operation::kCreate, .path = destination}, rename_count,
+                           rename_count));
+}
+
 void LoadTracker::ScheduleNextSample(double unit_count) {
   units_per_second_ += unit_count / kDecaySeconds;
   units_per_sample_ =

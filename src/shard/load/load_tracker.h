@@ -26,6 +26,9 @@ class LoadTracker {
     }
   }
 
+  // For a rename whose source is on another shard. It counts as a frame with one write.
+  void ObserveIncomingRename(std::string_view destination);
+
   // Called on every replica when the partition of `route` has migrated away. The reports repeat it
   // for 5 minutes, so that a new leader of the controller does not send the partition back.
   void ObserveMigration(const pb::Route& route);

@@ -32,8 +32,13 @@ Duration GetMaxGap(double writes_per_second) {
 
 void WriteBurstDetector::Directory::AddSample(const Sample& sample, Duration max_gap,
                                               double new_min_write_count) {
+  if (sample.is_batched) {
+    last.batched_count += kSamplePeriod;
+    return;
+  }
   const Duration gap = sample.arrival - last.time;
-  last = {sample.arrival, last.write_count + kSamplePeriod, sample.request_count};
+  last = {sample.arrival, last.write_count + kSamplePeriod, sample.request_count,
+          last.batched_count};
   const bool is_new_burst = gap > max_gap || min_write_count == 0;
   if (is_new_burst || new_min_write_count < min_write_count) min_write_count = new_min_write_count;
   if (gap > max_gap) {
@@ -46,7 +51,9 @@ void WriteBurstDetector::Directory::AddSample(const Sample& sample, Duration max
   hash_masks[1] |= uint64_t{1} << sample.hash % 64;
   min_delay = std::min(min_delay, sample.now - sample.arrival + sample.log_delay);
   if (const Duration elapsed = last.time - interval_start.time; elapsed >= kInterval) {
-    const double rate = (last.write_count - interval_start.write_count) / ToSeconds(elapsed);
+    const double rate = (last.write_count - interval_start.write_count + last.batched_count -
+                         interval_start.batched_count) /
+                        ToSeconds(elapsed);
     const bool causes_queue = rate * ToSeconds(min_delay) >= kMinObservedWriteCount &&
                               GetShare(interval_start) >= 2 * kMinShare;
     intervals = {intervals[1], {rate, causes_queue}};
@@ -62,6 +69,10 @@ double WriteBurstDetector::Directory::GetShare(const Position& begin) const {
 
 double WriteBurstDetector::Directory::GetWindowRate() const {
   return CountWindowWrites() / ToSeconds(std::max(last.time - start.time, kMinWindow));
+}
+
+double WriteBurstDetector::Directory::GetWindowRateWithBatches() const {
+  return GetWindowRate() * (1 + (last.batched_count - start.batched_count) / CountWindowWrites());
 }
 
 std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
@@ -89,7 +100,9 @@ std::optional<WriteBurstDetector::Estimate> WriteBurstDetector::AddSample(
   const auto& [first, second] = directory.intervals;
   const double sustained_rate = std::min(first.writes_per_second, second.writes_per_second);
   const bool causes_queue = !sample.is_spread && first.causes_queue && second.causes_queue;
-  const bool is_sustained = std::min(sustained_rate, rate) >= hot_writes_per_second || causes_queue;
+  const bool is_sustained =
+      std::min(sustained_rate, directory.GetWindowRateWithBatches()) >= hot_writes_per_second ||
+      causes_queue;
   if (!sample.is_spread && (is_single_burst || is_among_bursts)) {
     return Estimate{rate, total_rate, has_many_names, is_sustained, causes_queue};
   }

@@ -31,6 +31,9 @@ class WriteBurstDetector {
     uint64_t request_count = 0;  // All reads and writes of this replica so far.
     bool is_spread = false;  // The shard has a small part of the directory, so of any burst too.
     Duration log_delay{};    // How long writes wait for the log, after they were read at `now`.
+    // The previous write of its frame has the same directory. A backlog arrives in batches, so it
+    // is no sign of a burst.
+    bool is_batched = false;
   };
 
   struct Estimate {
@@ -55,6 +58,7 @@ class WriteBurstDetector {
     TimePoint time;
     uint64_t write_count = 0;
     uint64_t request_count = 0;
+    uint64_t batched_count = 0;  // Not a part of `write_count`.
   };
 
   struct Interval {
@@ -78,6 +82,7 @@ class WriteBurstDetector {
     void AddSample(const Sample& sample, Duration max_gap, double new_min_write_count);
     double CountWindowWrites() const { return last.write_count - start.write_count; }
     double GetWindowRate() const;
+    double GetWindowRateWithBatches() const;
     // Of the replica's requests since `begin`.
     double GetShare(const Position& begin) const;
   };

@@ -25,20 +25,47 @@ constexpr NameHash kMaxSpreadHashCount = kMaxNameHash / 8;
 
 void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_view frame,
                                        TimePoint arrival) {
+  ScheduleNextSample();
+  const auto is_writable = [&](std::string_view path) {
+    return path.size() <= kMaxPathBytes && IsCanonicalPath(path) && !IsRootPath(path) &&
+           origin.principal->Permits(path, Access::kWrite);
+  };
+  std::string_view previous_directory;
+  std::string_view previous_destination;
+  const auto sample_write = [&](std::string_view path, std::string_view& previous) {
+    const std::string_view directory = GetParentPath(path);
+    SampleWrite(path, arrival, /*is_batched=*/std::exchange(previous, directory) == directory);
+  };
+  for (ByteReader reader(frame); !reader.empty();) {
+    if (!DecodeRequest(reader, request_) || !IsWrite(request_.operation)) return;
+    // A bulk client adapts to the shard's speed, and the size cap spreads its directories.
+    if (IsBulkWrite(request_.write_id, reader.empty() ? 0 : frame.size())) return;
+    if (IsRetryId(request_.request_id) || !is_writable(request_.path)) continue;
+    sample_write(request_.path, previous_directory);
+    if (request_.operation == Operation::kRename && is_writable(request_.destination) &&
+        GetParentPath(request_.destination) != GetParentPath(request_.path)) {
+      sample_write(request_.destination, previous_destination);
+    }
+  }
+}
+
+void HotDirectorySplitter::ObserveIncomingRename(std::string_view destination) {
+  ++incoming_rename_count_;
+  if (--frames_until_sample_ > 0) return;
+  ScheduleNextSample();
+  SampleWrite(destination, context_.loop.Now(), /*is_batched=*/false);
+}
+
+void HotDirectorySplitter::ScheduleNextSample() {
   frames_until_sample_ =
       1 + context_.loop.GenerateRandom() % (2 * WriteBurstDetector::kSamplePeriod - 1);
+}
+
+void HotDirectorySplitter::SampleWrite(std::string_view path, TimePoint arrival, bool is_batched) {
   const double hot_rate = hints_.hot_directories().hot_writes_per_second();
-  ByteReader reader(frame);
-  if (hot_rate <= 0 || !DecodeRequest(reader, request_) || request_.path.size() > kMaxPathBytes ||
-      !IsCanonicalPath(request_.path) || IsRootPath(request_.path) ||
-      !origin.principal->Permits(request_.path, Access::kWrite)) {
-    return;
-  }
-  // A bulk client adapts to the shard's speed, and the size cap spreads its directories.
-  const bool is_bulk = IsBulkWrite(request_.write_id, reader.empty() ? 0 : frame.size());
-  if (is_bulk || IsRetryId(request_.request_id)) return;
+  if (hot_rate <= 0) return;
   const Namespace& name_space = context_.state.name_space;
-  const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), request_.path);
+  const RouteKey key = GetEntryRouteKey(name_space.hash_seed(), path);
   const Resolution resolution = name_space.Resolve(key);
   if (!resolution.found()) return;
   const Partition& partition = *resolution.partition;
@@ -50,9 +77,11 @@ void HotDirectorySplitter::SampleFrame(const ClientOrigin& origin, std::string_v
       .hash = key.hash,
       .arrival = arrival,
       .now = now,
-      .request_count = metrics.lookup_count + metrics.page_count + metrics.write_count,
+      .request_count =
+          metrics.lookup_count + metrics.page_count + metrics.write_count + incoming_rename_count_,
       .is_spread = partition.prefix == key.directory && is_small_fragment,
-      .log_delay = dependencies_.writes.GetQueueDelay(key.directory, now)};
+      .log_delay = dependencies_.writes.GetQueueDelay(key.directory, now),
+      .is_batched = is_batched};
   const auto estimate = detector_.AddSample(sample, hot_rate);
   if (estimate && CanStartHandover(key.directory)) PlanSplit(key.directory, *estimate);
 }

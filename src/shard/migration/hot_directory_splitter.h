@@ -19,12 +19,15 @@ class HotDirectorySplitter {
                        const pb::BalancerHints& hints)
       : dependencies_(dependencies), context_(dependencies.context), hints_(hints) {}
 
-  // `frame` starts with a write, and may be malformed. A small batch counts as its first write.
+  // `frame` starts with a write, and may be malformed.
   void ObserveFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
     if (--frames_until_sample_ == 0) [[unlikely]] {
       SampleFrame(origin, frame, arrival);
     }
   }
+
+  // For a rename whose source is on another shard.
+  void ObserveIncomingRename(std::string_view destination);
 
   // Does nothing if `plan` has no fragment, or while an earlier split of `path` is in progress.
   void SplitDirectory(const std::string& path, FragmentPlan plan, double writes_per_second);
@@ -36,6 +39,8 @@ class HotDirectorySplitter {
 
  private:
   void SampleFrame(const ClientOrigin& origin, std::string_view frame, TimePoint arrival);
+  void ScheduleNextSample();
+  void SampleWrite(std::string_view path, TimePoint arrival, bool is_batched);
   bool CanStartHandover(std::string_view path) const;
   void PlanSplit(std::string_view path, const WriteBurstDetector::Estimate& estimate);
   bool IsHoldJustified(std::string_view path, const FragmentPlan& plan, bool is_sustained) const;
@@ -51,6 +56,7 @@ class HotDirectorySplitter {
   const ShardContext& context_;
   const pb::BalancerHints& hints_;
   uint64_t frames_until_sample_ = 1;
+  uint64_t incoming_rename_count_ = 0;
   Request request_;
   WriteBurstDetector detector_;
   // By path. An entry stays for a while after a failure, and is null if there was no plan.

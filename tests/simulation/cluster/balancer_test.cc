@@ -17,6 +17,7 @@ class BalancerTest : public ClusterFixture {
         {.node_count = kNodeCount, .configure_node = [this](size_t index, NodeOptions& options) {
            options.measure_usage = [this, index] { return MeasureUsage(index); };
            options.balancer.min_size_cap = 3000;
+           if (has_frequent_snapshots_) options.raft.min_snapshot_log_bytes = 8 << 10;
            options.balancer.hot_write_cpu = 0.025;
          }});
   }
@@ -75,6 +76,7 @@ class BalancerTest : public ClusterFixture {
     return {.loop_cpu_time = elapsed / 10, .loop_core_wait_time = elapsed * 9 / 10};
   }
 
+  bool has_frequent_snapshots_ = false;
   std::optional<size_t> saturated_index_;  // Of the node that mostly waits for a core.
 };
 
@@ -221,6 +223,167 @@ TEST_P(BalancerTest, ShardReportsMigrationRecordsForFiveMinutesAcrossAFailover) 
   // The replica that replaces the stopped one replays the log, so its period starts later.
   simulator_.RunFor(60s);
   EXPECT_EQ(count_migration_records(), 0);
+}
+
+TEST_P(BalancerTest, RenamesFromOtherShardsSplitTheirDestination) {
+  MakeDirectory("/published");
+  MakeDirectory("/staging");
+  CreateFiles("/staging", 2500, 400);
+  ASSERT_TRUE(Split("/staging", kNodeCount).ok());
+  SendAtRate(2500, 2500, [&](int index, auto done) {
+    client_->Rename(fmt::format("/staging/{}", index), fmt::format("/published/{}", index), {},
+                    done);
+  });
+  pb::ControlRequest request;
+  request.mutable_top();
+  EXPECT_THAT(cluster_->Control(request)->top().directories(),
+              testing::Contains(testing::Property(&pb::HotKey::key, "/published")));
+  EXPECT_EQ(CountShardsOf("/published"), kNodeCount);
+}
+
+TEST_P(BalancerTest, EachItemOfASmallBatchCountsAsAWrite) {
+  MakeDirectory("/hot");
+  simulator_.RunFor(1s);
+  for (int index = 0; index < 12'800; ++index) {
+    client_->Create(fmt::format("/hot/{}", index % 2001), {}, [](const auto&) {});
+    if (index % 16 == 15) simulator_.RunFor(5ms);
+  }
+  EXPECT_EQ(CountShardsOf("/hot"), kNodeCount);
+}
+
+// Eight directories of 1,000 files are on shard 2, which the balancer would relieve at once.
+class CooldownTest : public BalancerTest {
+ protected:
+  void SetUp() override {
+    has_frequent_snapshots_ = true;
+    BalancerTest::SetUp();
+    SetBalancer(false);
+    MakeDirectory("/data");
+    for (int index = 0; index < 8; ++index) {
+      MakeDirectory(fmt::format("/data/{}", index));
+      CreateFiles(fmt::format("/data/{}", index), 1000, 20'000);
+    }
+    pb::ControlRequest request;
+    request.mutable_migrate()->set_path("/data");
+    request.mutable_migrate()->set_destination(2);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+  }
+
+  void SetBalancer(bool is_enabled) {
+    pb::ControlRequest request;
+    request.mutable_set_balancer()->set_enabled(is_enabled);
+    ASSERT_TRUE(cluster_->Control(request).ok());
+  }
+
+  uint64_t CountEntries(ShardId shard) {
+    return GetStatus().shards(shard - kFirstShard).summary().entry_count();
+  }
+
+  void ExpectLayoutToStayForAMinute() {
+    SetBalancer(true);
+    simulator_.RunFor(45s);
+    EXPECT_GT(CountEntries(2), 8000);
+    simulator_.RunFor(45s);
+    EXPECT_LT(CountEntries(2), 7000);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CooldownTest, GetTestSeeds());
+
+TEST_P(CooldownTest, ManualLayoutSurvivesARenameAndAFailover) {
+  ASSERT_EQ(Await([&](auto done) { client_->Rename("/data", "/new", {}, done); }), ErrorCode::kOk);
+  simulator_.RunFor(1s);
+  const size_t controller_index = GetLeaderIndex(kControllerGroup);
+  cluster_->StopNode(controller_index);
+  simulator_.RunFor(3s);
+  cluster_->StartNode(controller_index);
+  ExpectLayoutToStayForAMinute();
+}
+
+TEST_P(CooldownTest, ManualMergeProtectsTheReceivingPartition) {
+  ASSERT_TRUE(Split("/data/0", 1).ok());
+  simulator_.RunFor(70s);
+  pb::ControlRequest request;
+  request.mutable_merge()->set_path("/data/0");
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  ExpectLayoutToStayForAMinute();
+}
+
+TEST_P(CooldownTest, SubdirectoriesDoNotReturnToTheShardThatTheirParentLeft) {
+  ExpectLayoutToStayForAMinute();
+  EXPECT_LT(CountEntries(kFirstShard), 100);
+}
+
+TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
+  ExpectLayoutToStayForAMinute();
+  SetBalancer(false);
+  // Empties shard 2, and makes its replicas drop the migrations from their logs.
+  for (int index = 0; index < 8; ++index) {
+    pb::ControlRequest request;
+    request.mutable_locate()->set_path(fmt::format("/data/{}/0", index));
+    if (cluster_->Control(request)->locate().owner().shard() != 2) continue;
+    SendAtRate(3000, 2000, [&](int, auto done) {
+      client_->Update(request.locate().path(), {.size = 1}, done);
+    });
+    ASSERT_EQ(Await([&](auto done) {
+                client_->RemoveTree(fmt::format("/data/{}", index), {.permanent = true}, done);
+              }),
+              ErrorCode::kOk);
+  }
+  simulator_.RunFor(5s);
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
+  SetBalancer(true);
+  simulator_.RunFor(60s);
+  EXPECT_LT(CountEntries(2), 100);
+}
+
+TEST_P(CooldownTest, MigrationThatTimesOutHasAnEvent) {
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_path("/data");
+  request.mutable_migrate()->set_destination(3);
+  ASSERT_FALSE(cluster_->ControlAt(0, request, 2ms).ok());
+  simulator_.RunFor(2s);
+  EXPECT_THAT(GetReasons("migrate"), testing::HasSubstr("timed out"));
+}
+
+class ControllerlessSplitTest : public BalancerTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.node_count = 9, .configure_node = [](size_t, NodeOptions& options) {
+                    options.balancer.hot_write_cpu = 0.025;
+                  }});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ControllerlessSplitTest, GetTestSeeds());
+
+TEST_P(ControllerlessSplitTest, RestartedNodesSplitAHotDirectory) {
+  const pb::StatusReply status = GetStatus();
+  const std::set<NodeId> stopped_nodes = {
+      status.controller().replicas(0), status.controller().replicas(1),
+      status.controller().replicas(status.controller().replicas_size() / 2)};
+  const auto shard = std::ranges::find_if(status.shards(), [&](const pb::GroupStatus& group) {
+    return std::ranges::find_first_of(group.replicas(), stopped_nodes) == group.replicas().end();
+  });
+  ASSERT_NE(shard, status.shards().end());
+  MakeDirectory("/hot");
+  pb::ControlRequest request;
+  request.mutable_migrate()->set_path("/hot");
+  request.mutable_migrate()->set_destination(shard->id());
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  ASSERT_EQ(Create("/hot/first"), ErrorCode::kOk);
+  simulator_.RunFor(5s);
+  for (const NodeId node : stopped_nodes) cluster_->GetMachine(GetIndex(node)).LosePower();
+  for (const NodeId node : shard->replicas()) {
+    cluster_->StopNode(GetIndex(node));
+    simulator_.RunFor(3s);
+    cluster_->StartNode(GetIndex(node));
+    simulator_.RunFor(5s);
+  }
+  CreateFiles("/hot", 5000, 2500);
+  ClusterMember& leader = *cluster_->FindMember(GetLeaderIndex(shard->id()));
+  EXPECT_GT(leader.replicas().FindReplica(shard->id())->GetSummary().counters().migrations(), 0);
 }
 
 TEST_P(BalancerTest, NothingHappensWhileItIsOff) {

@@ -100,7 +100,7 @@ void TraceCluster::SplitManually(const std::string& path) {
   pb::SplitRequest request;
   request.set_path(path);
   Split(FindOwner(path, 0).route.shard(), request);
-  policy_->ObserveManualChange(path, now_);
+  policy_->ObserveManualChange(directory_ids_.at(path), now_);
 }
 
 ReplayResult TraceCluster::Replay(const Trace& trace, Duration duration) {

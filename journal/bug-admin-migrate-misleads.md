@@ -1,0 +1,12 @@
+# `admin migrate` misled the operator
+
+**Found by** the storms tester and the membership tester, both models.
+
+It printed "/data is on shards [2]" while half of the subdirectories were elsewhere, since it moved only the directory's own fragments. The
+command now also migrates each partition that starts below the path, which gives each its cooldown too. Naming them in the output would have
+been no fix, since the manual promises the subtree. `test_nested_migration.py` shows it.
+
+A migration that outlasted the command's timeout took effect without an event, since only a success was recorded. A migration, split, merge or
+quota change that times out now has an event that says so. `CooldownTest.MigrationThatTimesOutHasAnEvent` shows it.
+
+**Cost.** The command moves more data than before. To keep a subdirectory on another shard, migrate it afterwards.

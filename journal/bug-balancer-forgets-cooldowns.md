@@ -1,0 +1,19 @@
+# The balancer forgot its cooldowns
+
+**Found by** the storms tester, a model.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A subdirectory returned to its former shard after 13 to 18 s | A split made a partition with a new id and no records | A new boundary inherits the records that covered it |
+| A partition returned 19 s after the restart of one node | The records were in the memory of the shard's leader and the controller's | Each migration's event has the partition's records, and a new leader reads the events. The controller also keeps what the shards report |
+| A failover undid a manual layout after 9 s | The same, for manual changes | Their events keep the directory |
+| A rename of the parent did so after 7 s | The cooldown was keyed by path | It is keyed by directory id |
+| The parent of a manual merge was split after 1 s | The cooldown was on the child | It is on the receiving partition |
+
+**Rejected.** Matching the records of all ancestors at each move, as the tester proposed. After the root partition had left a shard, nothing at
+all could have moved there for five minutes. Putting the records into the shards' state would have changed their log and snapshot formats.
+
+**What remains.** The event of `admin migrate` does not name the source. That record is lost if the controller's leader and the source's leader
+both restart, after a snapshot. A merged directory's records do not pass to its parent.
+
+**Tests.** `CooldownTest` in `balancer_test.cc`. **Cost.** About 25 bytes in an event for each record.
