@@ -8,6 +8,8 @@
 ends inside an object and is small enough to be atomic in a pipe. A header and a trailer, as the tester proposed, would have changed the
 output of every export. An export that is killed before its first entry still leaves an empty file.
 
-**Test.** `test_import_refuses_a_failed_or_killed_export`.
+A missing root prints nothing, as before. At first that included a root that vanished before the first entry, as a tester of the fixes, a model, found.
+
+**Tests.** `export_writer_test.cc` and `test_import_refuses_a_failed_or_killed_export`.
 
 **Cost.** One system call for each 4 KiB of output.

@@ -11,7 +11,12 @@ it, `garbage resume` or the next attempt, first removes the locations of all fil
 **Rejected.** Queueing the locations again after a failure. SIGKILL would still leak them, and a late duplicate of that command could queue
 a location that a second attempt has restored.
 
-**Tests.** `test_failed_restore_leaks_nothing` and `test_interrupted_restore_leaks_and_frees_nothing`.
+**Bugs of this fix,** which a tester of the fixes, a model, found. The end of the search bounded only where a page of the queue began, so the
+locations of files that were deleted meanwhile were removed too, and leaked. And if restored files were deleted after SIGKILL, `garbage resume`
+kept their first queue entries, which were delivered before the second deletion's delay. A shard now records the end of its queue with a
+suspension. Only earlier entries are removed, and so is each that a later one repeats. Signals are also deferred from the suspension on.
+
+**Tests.** `test_file_deleted_during_a_restore_is_queued_once`, `test_failed_restore_leaks_nothing` and `test_interrupted_restore_leaks_and_frees_nothing`.
 
 **Cost.** No garbage is delivered during a restore whose locations are queued. A create with an unknown outcome that was not applied still
 leaks its objects unless the restore is resumed.

@@ -54,18 +54,27 @@ void GarbageQueue::Configure(const pb::GarbageSettings& settings) {
   if (settings.version() > header_.settings().version()) *header_.mutable_settings() = settings;
 }
 
-bool GarbageQueue::Suspend(std::string_view reason) {
+bool GarbageQueue::Suspend(std::string_view reason, bool records_start) {
   if (absl::c_linear_search(header_.suspensions(), reason)) return true;
   if (reason.size() > kMaxReasonBytes || header_.suspensions_size() >= kMaxSuspensionCount) {
     return false;
   }
   header_.add_suspensions(std::string(reason));
+  if (records_start) {
+    pb::GarbageQueueHeader::SuspensionStart& start = *header_.add_suspension_starts();
+    start.set_reason(std::string(reason));
+    start.set_next_sequence(header_.next_sequence());
+  }
   return true;
 }
 
 void GarbageQueue::Resume(std::string_view reason) {
   const auto position = absl::c_find(header_.suspensions(), reason);
   if (position != header_.suspensions().end()) header_.mutable_suspensions()->erase(position);
+  auto& starts = *header_.mutable_suspension_starts();
+  const auto start =
+      absl::c_find_if(starts, [&](const auto& item) { return item.reason() == reason; });
+  if (start != starts.end()) starts.erase(start);
 }
 
 void GarbageQueue::AddTimestamp(const pb::GarbageTimestamp& timestamp) {

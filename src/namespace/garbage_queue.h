@@ -39,7 +39,7 @@ class GarbageQueue {
   void Configure(const pb::GarbageSettings& settings);
 
   // Returns false if `reason` is too long, or if there are too many others.
-  bool Suspend(std::string_view reason);
+  bool Suspend(std::string_view reason, bool records_start = false);
   void Resume(std::string_view reason);
 
   // Drops the oldest timestamp at the limit, which can only postpone a delivery.

@@ -37,6 +37,17 @@ def assert_each_object_is_live_or_delivered(cluster, client, objects):
     assert sorted(live_objects + drain_garbage(cluster, client)) == list(objects)
 
 
+def signal_after_first_file(cluster, client, restore, signal_number):
+    """Starts the command `restore`, and returns its process."""
+    process = start_command(cluster, *restore)
+    while process.poll() is None:
+        with contextlib.suppress(FileNotFoundError):
+            if list(client.list("/team/data", limit=1)):
+                break
+    process.send_signal(signal_number)
+    return process
+
+
 def test_failed_restore_leaks_nothing(create_cluster, tmp_path):
     cluster, client = create_source(create_cluster)
     cluster.run("backup", tmp_path / "backup")
@@ -58,18 +69,31 @@ def test_interrupted_restore_leaks_and_frees_nothing(create_cluster, tmp_path, s
     create_files(client, "/team/newer", [file_count])
     client.remove_tree("/team", permanent=True)
     restore = ["restore", tmp_path / "backup", "--path", "/team/data", "--threads=1"]
-    process = start_command(cluster, *restore)
-    while process.poll() is None:
-        with contextlib.suppress(FileNotFoundError):
-            if list(client.list("/team/data", limit=1)):
-                process.send_signal(signal_number)
-                process.wait()
+    signal_after_first_file(cluster, client, restore, signal_number).wait()
     if repair == "merge":
         cluster.run(*restore, "--merge")
     elif repair == "resume":
         for reason in cluster.run_json("garbage", "status")["suspensions"]:
             cluster.run("garbage", "resume", reason)
     assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_file_deleted_during_a_restore_is_queued_once(create_cluster, tmp_path, signal_number):
+    file_count = 100_000
+    cluster, client = create_source(create_cluster, file_count=file_count)
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/team", permanent=True)
+    process = signal_after_first_file(
+        cluster, client, ["restore", tmp_path / "backup", "--threads=1", "--timeout=60"],
+        signal_number)
+    for entry in client.list("/team/data", limit=10):
+        client.delete(f"/team/data/{entry.name}")
+    process.send_signal(signal.SIGCONT)
+    process.wait()
+    for reason in cluster.run_json("garbage", "status")["suspensions"]:
+        cluster.run("garbage", "resume", reason)
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
 
 
 def test_restore_after_a_recovery_that_lost_queued_locations(create_cluster, tmp_path):

@@ -118,6 +118,7 @@ Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth 
     return PrintScan(*client, path, {.operation = Operation::kList, .limit = arguments.list.limit},
                      printer);
   }
+  RIDGEWAY_RETURN_IF_ERROR(printer.write_output({}));
   RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(*client, path, top_entry.id));
   ScanRequest request{.root_id = top_entry.id, .observer = &detector};
   if (!arguments.walk.server) return PrintScan(*client, path, request, printer);

@@ -56,14 +56,14 @@ Result<uint64_t> WaitForRemovedTrees(Session& session, pb::GarbageReply queue) {
   return queue.header().next_sequence();
 }
 
-std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page,
+std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page, uint64_t end,
                                               LocationPredicate is_live) {
   std::vector<pb::SequenceRange> live_ranges;
   const std::vector<Location> locations = ToLocations(page.locations());
   auto location = locations.begin();
   for (const pb::SequenceRange& range : page.ranges()) {
-    for (uint64_t sequence = range.first(); sequence < range.end() && location != locations.end();
-         ++sequence) {
+    for (uint64_t sequence = range.first();
+         sequence < std::min(range.end(), end) && location != locations.end(); ++sequence) {
       if (!is_live(*location++)) continue;
       if (live_ranges.empty() || live_ranges.back().end() != sequence) {
         live_ranges.emplace_back().set_first(sequence);
@@ -74,10 +74,10 @@ std::vector<pb::SequenceRange> FindLiveRanges(const pb::GarbageReply& page,
   return live_ranges;
 }
 
-Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t end,
+Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t first, uint64_t end,
                                LocationPredicate is_live) {
   uint64_t cancelled_count = 0;
-  for (uint64_t first = 0; first < end;) {
+  while (first < end) {
     pb::GarbageRequest request;
     request.set_shard(shard);
     request.set_list_from(first);
@@ -86,7 +86,7 @@ Result<uint64_t> CancelOnShard(Session& session, ShardId shard, uint64_t end,
     if (page.ranges().empty()) break;
     first = page.ranges().rbegin()->end();
 
-    const std::vector<pb::SequenceRange> live_ranges = FindLiveRanges(page, is_live);
+    const std::vector<pb::SequenceRange> live_ranges = FindLiveRanges(page, end, is_live);
     pb::SequenceRangeList& cancel = *request.mutable_command()->mutable_cancel();
     for (const pb::SequenceRange& range : live_ranges) {
       *cancel.add_ranges() = range;
@@ -146,6 +146,7 @@ Status SuspendGarbageDelivery(Session& session, std::string_view reason,
                               const std::set<ShardId>& skipped_shards) {
   pb::GarbageRequest request;
   request.mutable_command()->set_suspend(std::string(reason));
+  request.mutable_command()->set_records_start(true);
   return SendUntilAnswered(session, request, skipped_shards).status();
 }
 
@@ -177,27 +178,26 @@ Result<std::vector<Location>> ListFreedLocations(Session& session, ShardId shard
 }
 
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
-                            absl::FunctionRef<void(const Location&)> visit) {
+                            absl::FunctionRef<void(const Location&)> visit, QueueEnds starts) {
   const auto visit_and_keep = [&](const Location& location) {
     visit(location);
     return false;
   };
-  return CancelLiveLocations(session, visit_and_keep, ends).status();
+  for (const auto& [shard, end] : ends) {
+    RIDGEWAY_RETURN_IF_ERROR(
+        CancelOnShard(session, shard, starts[shard], end, visit_and_keep).status());
+  }
+  return {};
 }
 
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends) {
   uint64_t cancelled_count = 0;
   for (const auto& [shard, end] : ends) {
-    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, end, is_live));
+    RIDGEWAY_ASSIGN_OR_RETURN(count, CancelOnShard(session, shard, /*first=*/0, end, is_live));
     cancelled_count += count;
   }
   return cancelled_count;
-}
-
-Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live) {
-  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
-  return CancelLiveLocations(session, is_live, ends);
 }
 
 }  // namespace ridgeway

@@ -43,8 +43,9 @@ Status ResumeGarbageDelivery(Session& session, std::string_view reason,
 // Waits until the removed trees have queued their locations, and returns each next sequence.
 Result<QueueEnds> WaitForQueueEnds(Session& session);
 
+// Omits the locations before `starts`.
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
-                            absl::FunctionRef<void(const Location&)> visit);
+                            absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
 // See GarbageQueue::freed_locations.
 Result<std::vector<Location>> ListFreedLocations(Session& session, ShardId shard);
@@ -53,8 +54,5 @@ Result<std::vector<Location>> ListFreedLocations(Session& session, ShardId shard
 // delivery first.
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,
                                      const QueueEnds& ends);
-
-// The same, with the result of WaitForQueueEnds.
-Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live);
 
 }  // namespace ridgeway

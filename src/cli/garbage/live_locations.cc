@@ -10,8 +10,12 @@
 namespace ridgeway {
 
 Result<uint64_t> CancelLocationsOfExistingFiles(Session& session) {
-  // A file that is deleted after the cut queues its locations again, beyond `ends`.
   RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session));
+  return CancelLocationsOfExistingFiles(session, ends);
+}
+
+// A file that is deleted after the cut queues its locations again, beyond `ends`.
+Result<uint64_t> CancelLocationsOfExistingFiles(Session& session, const QueueEnds& ends) {
   absl::flat_hash_set<std::pair<uint64_t, uint32_t>> unowned_locations;
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(session, ends, [&](const Location& location) {
     unowned_locations.emplace(location.object, location.server);
@@ -26,6 +30,12 @@ Result<uint64_t> CancelLocationsOfExistingFiles(Session& session) {
         return Status();
       }));
   cut.reset();
+  RIDGEWAY_ASSIGN_OR_RETURN(later_ends, WaitForQueueEnds(session));
+  const auto mark_superseded = [&](const Location& location) {
+    unowned_locations.erase({location.object, location.server});
+  };
+  RIDGEWAY_RETURN_IF_ERROR(
+      VisitQueuedLocations(session, later_ends, mark_superseded, /*starts=*/ends));
   const auto is_live = [&](const Location& location) {
     return !unowned_locations.contains({location.object, location.server});
   };

@@ -18,6 +18,17 @@ namespace {
 constexpr std::string_view kReasonPrefix = "restore-";
 constexpr Duration kClusterTimeTimeout = 10s;
 
+// Returns the end of each queue when `reason` suspended it.
+QueueEnds GetEndsAtSuspension(const GarbageReplies& queues, std::string_view reason) {
+  QueueEnds ends;
+  for (const pb::GarbageReply& queue : queues) {
+    for (const auto& start : queue.header().suspension_starts()) {
+      if (start.reason() == reason) ends[queue.shard()] = start.next_sequence();
+    }
+  }
+  return ends;
+}
+
 Status CheckSuspensionHasLasted(Session& session, const std::string& reason,
                                 const QueueEnds& ends) {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
@@ -104,7 +115,7 @@ Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_p
     if (earlier_reason == reason || !earlier_reason.starts_with(reason_prefix)) continue;
     RIDGEWAY_RETURN_IF_ERROR(ResumeAfterInterruption(session_, earlier_reason));
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(ends, WaitForQueueEnds(session_));
+  const QueueEnds ends = GetEndsAtSuspension(queues, reason);
   bool is_any_queued = false;
   RIDGEWAY_RETURN_IF_ERROR(VisitQueuedLocations(
       session_, ends, [&](const Location& location) { is_any_queued |= is_restored(location); }));
@@ -124,13 +135,15 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
     const Status status = ResumeGarbageDelivery(session_, reason);
     if (!status.ok()) PrintMessage("warning: " + status.message());
   };
+  RIDGEWAY_RETURN_IF_ERROR(WaitForQueueEnds(session_).status());
+  std::optional<InterruptDeferral> interrupt_deferral(std::in_place);
   const Result<QueueEnds> ends = SuspendAndSearchQueues(reason_prefix, reason, is_restored);
   if (!ends.ok() || ends->empty()) {
     resume_delivery();
+    interrupt_deferral.reset();
     return ends.ok() ? create_files() : ends.status();
   }
 
-  const InterruptDeferral interrupt_deferral;
   Status status = create_files();
   // A restored file that is deleted meanwhile queues its locations again, beyond `ends`.
   const Status cancellation = CancelLiveLocations(session_, is_created, *ends).status();
@@ -148,7 +161,9 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
 
 Status ResumeAfterInterruption(Session& session, std::string_view reason) {
   if (reason.starts_with(kReasonPrefix)) {
-    RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(session));
+    RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session));
+    RIDGEWAY_ASSIGN_OR_RETURN(cancelled_count, CancelLocationsOfExistingFiles(
+                                                   session, GetEndsAtSuspension(queues, reason)));
     PrintMessage(fmt::format("removed {} locations of restored files from the garbage queue",
                              cancelled_count));
   }

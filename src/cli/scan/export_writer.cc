@@ -11,6 +11,7 @@
 namespace ridgeway {
 
 Status ExportWriter::WriteLines(std::string_view lines) {
+  has_root_ = true;
   const std::string buffer = std::exchange(unwritten_text_, {}).append(lines);
   std::string_view text = buffer;
   // A pipe takes PIPE_BUF bytes entirely or not at all.
@@ -28,7 +29,7 @@ Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
   const bool is_root_missing = result.code() == ErrorCode::kNotFound ||
                                result.code() == ErrorCode::kNotDirectory ||
                                result.code() == ErrorCode::kInvalidArgument;
-  if (is_root_missing && unwritten_text_.empty()) return result;
+  if (is_root_missing && !has_root_) return result;
   (void)WriteOutput(fmt::format(R"({}{{"path": {}, "type": "{}", "error": {}}})"
                                 "\n",
                                 unwritten_text_, FormatJsonString(root_path), kIncompleteExportType,

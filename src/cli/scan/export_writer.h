@@ -12,6 +12,7 @@ namespace ridgeway {
 // killed.
 class ExportWriter {
  public:
+  // Call it, if only with no lines, as soon as the root is found.
   Status WriteLines(std::string_view lines);
 
   // If `result` is an error, adds a last line with the type kIncompleteExportType, unless there was
@@ -19,6 +20,7 @@ class ExportWriter {
   Status Finish(std::string_view root_path, const Status& result);
 
  private:
+  bool has_root_ = false;
   std::string unwritten_text_;
 };
 
