@@ -15,7 +15,7 @@ cleared quota is polled until the migration ends.
 **Other options.** A directory id and a version in each poll need a tombstone in each partition. And a partition does not know its
 ancestors' ids, so it could not refuse a late poll for a former directory at its path.
 
-**Test.** `DeposedLeaderDoesNotReviveAClearedRestriction`, `ShardThatGetsNoPollsAsksTheOwner`,
+**Test.** `LatePollDoesNotReviveAClearedRestriction`, `ShardThatGetsNoPollsAsksTheOwner`,
 `GrowthIsRefusedAsRetryableWhileTheOwnerOfAFullQuotaIsSilent` and `QuotaThatIsClearedDuringAMigrationRestrictsNothing` of
 `QuotaTest`. They replace `RestrictionExpiresWithoutPolls`, which asserted the bug.
 

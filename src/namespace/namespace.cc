@@ -97,6 +97,10 @@ void Namespace::DiscardChildren(Partition& partition, DirectoryKey directory, Ga
 
 void Namespace::DetachChildren(Partition& partition, DirectoryKey directory) {
   TransferUsage(tree(), {directory}, &partition, nullptr);
+  DetachFromExport(partition, directory);
+}
+
+void Namespace::DetachFromExport(Partition& partition, DirectoryKey directory) {
   if (std::string* effects = CountEffect(partition)) {
     RIDGEWAY_COVER("namespace.tree_trashed_during_export");
     if (!IsBugInjected("import_keeps_trashed_copy")) AppendDetachEffect(directory, *effects);

@@ -103,6 +103,8 @@ class Namespace {
   void DiscardChildren(Partition& partition, DirectoryKey directory, GarbageKind kind);
   // The descendants of `directory` leave `partition` for another one of this shard.
   void DetachChildren(Partition& partition, DirectoryKey directory);
+  // The same without a change of the usage.
+  void DetachFromExport(Partition& partition, DirectoryKey directory);
   // Adds the staged descendants of `directory`, whose entry was just put, to `partition`.
   void AdoptChildren(Partition& partition, DirectoryKey directory);
 

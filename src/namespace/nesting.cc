@@ -15,10 +15,13 @@ static_assert(kMaxRenamedPathBytes <= UINT16_MAX);
 // In entries. Limits a measurement to about 200 us.
 constexpr size_t kMaxMeasurementCost = 16384;
 constexpr size_t kDirectoryCost = 8;
+// A rename measures a larger value, so that repeated renames do not inflate those of its ancestors.
+constexpr size_t kMaxUnmeasuredBytes = 1024;
 
 // Returns the nesting_bytes that the present entries of `root` require. Enters only subdirectories
 // whose value is not 0, and keeps the stored value of each directory that it cannot finish.
-size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes) {
+size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes,
+                      NestingRules rules) {
   struct Directory {
     EntryRange children;
     size_t path_bytes = 0;  // Relative to `root`.
@@ -29,6 +32,13 @@ size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stor
   for (std::vector<Directory> stack = {{root, 0, stored_bytes}}; !stack.empty();) {
     const Directory directory = stack.back();
     stack.pop_back();
+    if (rules == NestingRules::kCurrent && directory.path_bytes > 0) {
+      cost += kDirectoryCost;
+      if (cost > kMaxMeasurementCost) {
+        nesting_bytes = std::max(nesting_bytes, directory.path_bytes + directory.stored_bytes);
+        continue;
+      }
+    }
     const auto visit = [&](const EntryKey& key, const StoredEntry& entry) {
       if (cost > kMaxMeasurementCost) {
         nesting_bytes = std::max(nesting_bytes, directory.path_bytes + directory.stored_bytes);
@@ -37,7 +47,7 @@ size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stor
       const size_t path_bytes = directory.path_bytes + 1 + key.name.size();
       nesting_bytes = std::max(nesting_bytes, path_bytes);
       if (entry.nesting_bytes > 0) {
-        cost += kDirectoryCost;
+        if (rules == NestingRules::kBeforeVersion5) cost += kDirectoryCost;
         stack.push_back({{entry.children_key}, path_bytes, entry.nesting_bytes});
       }
       return true;
@@ -52,12 +62,12 @@ size_t MeasureNesting(const EntryTree& tree, const EntryRange& root, size_t stor
 
 // Returns nesting_bytes for `root` with which it may have a path of `path_bytes`, if there are any.
 std::optional<size_t> FitNesting(const EntryTree& tree, const EntryRange& root, size_t stored_bytes,
-                                 size_t path_bytes) {
+                                 size_t path_bytes, NestingRules rules) {
   const auto is_within_limit = [&](size_t nesting_bytes) {
     return path_bytes + kMaxPathBytes + nesting_bytes <= kMaxRenamedPathBytes;
   };
   if (is_within_limit(stored_bytes)) return stored_bytes;
-  const size_t measured_bytes = MeasureNesting(tree, root, stored_bytes);
+  const size_t measured_bytes = MeasureNesting(tree, root, stored_bytes, rules);
   return is_within_limit(measured_bytes) ? std::optional(measured_bytes) : std::nullopt;
 }
 
@@ -87,11 +97,18 @@ void RecordNesting(Namespace& name_space, Partition& partition, std::string_view
   }
 }
 
-bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination) {
-  if (destination.size() <= GetOriginalPath(slot.path).size()) return true;
+bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination,
+                          NestingRules rules) {
   StoredEntry& entry = slot.entry;
-  const std::optional<size_t> nesting_bytes =
-      FitNesting(name_space.tree(), {entry.children_key}, entry.nesting_bytes, destination.size());
+  const EntryRange children{entry.children_key};
+  std::optional<size_t> nesting_bytes = entry.nesting_bytes;
+  if (rules == NestingRules::kCurrent && entry.nesting_bytes > kMaxUnmeasuredBytes) {
+    nesting_bytes = MeasureNesting(name_space.tree(), children, entry.nesting_bytes, rules);
+  }
+  if (destination.size() > GetOriginalPath(slot.path).size()) {
+    nesting_bytes =
+        FitNesting(name_space.tree(), children, *nesting_bytes, destination.size(), rules);
+  }
   if (nesting_bytes && *nesting_bytes != entry.nesting_bytes) {
     entry.nesting_bytes = *nesting_bytes;
     name_space.PutEntry(*slot.parent.partition, slot.key, entry);
@@ -100,13 +117,14 @@ bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_vi
 }
 
 bool CanRenamePartitions(const Namespace& name_space, std::string_view source,
-                         std::string_view destination) {
+                         std::string_view destination, NestingRules rules) {
   if (GetOriginalPath(destination).size() <= GetOriginalPath(source).size()) return true;
   return std::ranges::all_of(
       name_space.partitions().FindBelow(source), [&](const Partition* partition) {
         const size_t prefix_bytes = partition->prefix.size() - source.size() + destination.size();
         const EntryRange children{partition->directory_key, partition->range};
-        return FitNesting(name_space.tree(), children, partition->nesting_bytes, prefix_bytes)
+        return FitNesting(name_space.tree(), children, partition->nesting_bytes, prefix_bytes,
+                          rules)
             .has_value();
       });
 }

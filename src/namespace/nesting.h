@@ -13,17 +13,22 @@
 // is measured again before it causes a refusal.
 namespace ridgeway {
 
+// Before feature version 5, a rename passed its stored value on without measuring it, and a
+// measurement charged for subdirectories before it had finished their parent.
+enum class NestingRules : uint8_t { kBeforeVersion5, kCurrent };
+
 // Accounts for a directory with `nesting_bytes` that moves to `path`, an entry of `partition`.
 void RecordNesting(Namespace& name_space, Partition& partition, std::string_view path,
                    size_t nesting_bytes);
 
 // Returns false if a rename of the directory in `slot` to `destination` could make a path of its
 // partition too long. Otherwise it may lower the entry's nesting_bytes, in `slot` too.
-bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination);
+bool AdmitDirectoryRename(Namespace& name_space, EntrySlot& slot, std::string_view destination,
+                          NestingRules rules);
 
 // Returns false if a rename of `source` to `destination` could make a path too long in one of the
 // partitions at or below `source`.
 bool CanRenamePartitions(const Namespace& name_space, std::string_view source,
-                         std::string_view destination);
+                         std::string_view destination, NestingRules rules);
 
 }  // namespace ridgeway

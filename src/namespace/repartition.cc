@@ -20,9 +20,10 @@ void KeepBoundary(Namespace& name_space, EntryId directory_id) {
   }
 }
 
-Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot) {
+Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot, bool keeps_export) {
   Partition& parent = *slot.parent.partition;
-  parent.outgoing = {};
+  if (!keeps_export) parent.outgoing = {};
+  name_space.DetachFromExport(parent, slot.entry.children_key);
   Partition child{.prefix = std::string(slot.path),
                   .directory_id = slot.entry.attributes.id,
                   .directory_key = slot.entry.children_key,

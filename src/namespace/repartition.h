@@ -25,7 +25,8 @@ Partition* FindRenamedPartition(const Namespace& name_space, EntryId directory_i
 void KeepBoundary(Namespace& name_space, EntryId directory_id);
 
 // Makes the directory in `slot`, which is not delegated, a boundary. Updates `slot.entry`.
-Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot);
+// Unless `keeps_export`, cancels the migration of the parent partition.
+Partition& DelegateDirectory(Namespace& name_space, EntrySlot& slot, bool keeps_export = false);
 
 // Cuts `partition` so that a new fragment starts at `hash`, which is above its first hash.
 void CutPartition(Namespace& name_space, Partition& partition, NameHash hash);

@@ -142,11 +142,19 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
 pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
   const ShardState& state = context_.state;
   if (request.has_status()) return AnswerStatusQuery(state, renames_, request.status());
-  if (request.has_locate()) return AnswerLocate(state.name_space, request.locate());
+  if (request.has_locate()) {
+    pb::ShardReply reply = AnswerLocate(state.name_space, request.locate());
+    DescribeEmptiness(state, reply);
+    return reply;
+  }
   if (request.has_admin())
     return AnswerDescribe(state.name_space, request.admin().describe().path());
   pb::ShardReply reply;
   DescribeSubtree(state.name_space, request.probe_prefix(), reply);
+  if (const pb::Intent* lock =
+          state.intents.FindConflict(request.probe_prefix(), LockScope::kPath, {})) {
+    reply.set_id(lock->id());
+  }
   return reply;
 }
 
@@ -219,7 +227,8 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     quotas_.reporter().RecordTransfer(request->command().prepare().destination());
     respond(reply);
   };
-  commands_.Run(command, std::move(on_applied));
+  IsOptimistic(command.prepare()) ? prepares_.RunPrepare(command, std::move(on_applied))
+                                  : commands_.Run(command, std::move(on_applied));
 }
 
 void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
@@ -237,6 +246,7 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
   } else if (IsCanonicalPath(request.split().path())) {
     *command.mutable_split() = OmitExistingCuts(context_.state.name_space, request.split());
     command.mutable_split()->set_keeps_boundary(true);
+    command.mutable_split()->set_is_version_5(true);
   } else {
     return respond(MakeAdminError(
         ErrorCode::kInvalidArgument,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/coordination/prepare_queue.h"
 #include "shard/garbage/garbage_service.h"
 #include "shard/quota/quota_service.h"
 #include "shard/read_barrier.h"
@@ -52,6 +53,7 @@ class CallService {
   const RenameObserver observe_rename_;
   GarbageService garbage_;
   QuotaService quotas_;
+  PrepareQueue prepares_{context_, commands_};
   CallbackGuard guard_;
 };
 

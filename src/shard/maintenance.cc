@@ -50,6 +50,7 @@ void Maintenance::QueryOldIntents() {
 
 void Maintenance::Tick() {
   QueryOldIntents();
+  intent_expiry_.AbortExpiredIntents();
   hint_updater_.Advance();
   Schedule();
 }

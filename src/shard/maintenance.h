@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/coordination/intent_expiry.h"
 #include "shard/coordination/status_resolver.h"
 #include "shard/garbage/garbage_timestamper.h"
 #include "shard/migration/hint_updater.h"
@@ -30,6 +31,7 @@ class Maintenance {
   HintUpdater hint_updater_;
   Reclaimer reclaimer_;
   GarbageTimestamper garbage_timestamper_;
+  IntentExpiry intent_expiry_{context_, commands_};
   uint64_t last_intent_id_at_tick_ = 0;
   TimePoint next_query_time_;
   Timer tick_timer_;

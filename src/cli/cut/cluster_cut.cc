@@ -17,6 +17,8 @@ constexpr Duration kMinBeginInterval = 100ms;
 constexpr Duration kMaxBeginInterval = 2s;
 // In a large cluster a coordinator's first attempts time out while it connects to every shard.
 constexpr size_t kAttemptsPerCoordinator = 6;
+// A shard with stalled disks keeps its leader, but counts as leaderless after this many attempts.
+constexpr size_t kMaxSilentAttemptCount = 5;
 constexpr Duration kKeepAliveInterval = 1s;
 // A replica holds few cuts, and replaces those of killed commands after three missed keep-alives.
 constexpr int kMaxPinCount = 6;
@@ -30,7 +32,8 @@ struct PinnedCut {
 };
 
 Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_selected,
-                            size_t attempt_index) {
+                            size_t attempt_index,
+                            std::map<ShardId, size_t>& silent_attempt_counts) {
   RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
   if (status.shards().empty()) return Status(ErrorCode::kUnavailable, "the cluster has no shards");
   PinnedCut cut{std::move(status)};
@@ -38,7 +41,9 @@ Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_
   pb::BeginCutRequest& begin = *request.mutable_relay()->mutable_request()->mutable_begin_cut();
   begin.set_shard_count(cut.status.shards_size());
   std::vector<ShardId> pinned_shards;
-  for (const pb::GroupStatus& shard : cut.status.shards()) {
+  for (pb::GroupStatus& shard : *cut.status.mutable_shards()) {
+    if (is_selected && silent_attempt_counts[shard.id()] >= kMaxSilentAttemptCount)
+      shard.clear_leader();
     if (is_selected && !is_selected(shard)) {
       begin.add_skipped_shards(shard.id());
     } else if (IsShardServing(shard)) {
@@ -61,6 +66,7 @@ Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_
       pinned_shards[attempt_index / kAttemptsPerCoordinator % pinned_shards.size()]);
   RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
   const pb::ShardAdminReply& result = reply.relay();
+  for (const ShardId shard : result.silent_shards()) ++silent_attempt_counts[shard];
   if (result.error() != 0) return Status(static_cast<ErrorCode>(result.error()), result.message());
   if (result.cut_ids_size() != std::ssize(pinned_shards)) {
     return Status(ErrorCode::kUnavailable, "a shard was added during the cut");
@@ -74,8 +80,9 @@ Result<PinnedCut> TryPinCut(Session& session, const ClusterCut::ShardFilter& is_
 Result<PinnedCut> PinCut(Session& session, const ClusterCut::ShardFilter& is_selected) {
   const TimePoint deadline = std::chrono::steady_clock::now() + session.GetTimeout(kBeginTimeout);
   Duration interval = kMinBeginInterval;
+  std::map<ShardId, size_t> silent_attempt_counts;
   for (size_t attempt_index = 0;; ++attempt_index) {
-    Result<PinnedCut> cut = TryPinCut(session, is_selected, attempt_index);
+    Result<PinnedCut> cut = TryPinCut(session, is_selected, attempt_index, silent_attempt_counts);
     if (cut.ok()) return cut;
     if (cut.code() != ErrorCode::kUnavailable ||
         std::chrono::steady_clock::now() + interval > deadline) {

@@ -32,6 +32,7 @@ WriteOutcome WriteExecutor::RemoveDirectory(const Request& request,
                                             const WriteEnvironment& environment) {
   if (!source_.exists) return Finish(ErrorCode::kNotFound);
   if (!source_.is_directory()) return Finish(ErrorCode::kNotDirectory);
+  if (environment.has_remote_entries) return Finish(ErrorCode::kNotEmpty);
   if (source_.is_delegated()) return StartTransaction(/*delegate_source=*/false);
 
   Partition& partition = *source_.parent.partition;

@@ -56,7 +56,9 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     is_local = children_can_follow && !source_.is_delegated() && !destination_.is_delegated();
   }
   if (has_local_children && !environment.is_legacy) {
-    if (!AdmitDirectoryRename(name_space_, source_, request.destination)) {
+    if (!AdmitDirectoryRename(name_space_, source_, request.destination,
+                              environment.is_before_version_5 ? NestingRules::kBeforeVersion5
+                                                              : NestingRules::kCurrent)) {
       return Finish(ErrorCode::kNameTooLong);
     }
     if (is_local) {

@@ -21,6 +21,7 @@ struct WriteEnvironment {
   bool space_exhausted = false;
   bool is_legacy = false;  // Release 0.1.0 logged the write, so the rules of that release apply.
   bool is_before_version_5 = false;  // Likewise for each feature version before 5.
+  bool has_remote_entries = false;   // For an rmdir: an EmptinessProbe has found an entry.
 };
 
 struct WriteOutcome {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/preparation.h"
 #include "shard/state/command_entry.h"
 
@@ -11,9 +12,11 @@ namespace {
 // Below the coordinator's prepare timeout, so that it learns of the conflict.
 Duration GetMaxWaitTime(const ShardContext& context) { return GetPrepareTimeout(context) * 3 / 4; }
 
+// An optimistic rename holds no other lock, so it can wait without a deadlock.
 bool MustDie(const Conflict& conflict) {
   const auto* lock = std::get_if<LockConflict>(&conflict);
-  return lock != nullptr && lock->own.number() != 0 && IsOlder(lock->holder, lock->own);
+  return lock != nullptr && lock->own.number() != 0 && lock->own.number() < kMinOptimisticNumber &&
+         IsOlder(lock->holder, lock->own);
 }
 
 // A client waits for several steps of a transaction in a row, so none waits for a batch. A
@@ -75,7 +78,9 @@ void CommandRunner::OnCommandApplied(std::string_view entry, CommandResult resul
   conflicts_.Wait(std::move(*result.conflict), deadline,
                   [this, entry = std::string(entry), proposal = std::move(proposal),
                    reply = std::move(result.reply)](bool timed_out) mutable {
-                    timed_out ? proposal.done(reply) : Propose(entry, std::move(proposal));
+                    if (timed_out) return proposal.done(reply);
+                    before_retry_();
+                    Propose(entry, std::move(proposal));
                   });
 }
 

@@ -23,6 +23,9 @@ class CommandRunner {
   // Called for each applied command, in proposal order.
   void OnCommandApplied(std::string_view entry, CommandResult result);
 
+  // `callback` proposes the writes that stopped waiting before a command did, so they stay ahead.
+  void SetRetryCallback(Task callback) { before_retry_ = std::move(callback); }
+
   // The time from proposal to apply of the last command.
   Duration commit_latency() const { return commit_latency_; }
 
@@ -41,6 +44,7 @@ class CommandRunner {
   ConflictQueue& conflicts_;
   std::deque<Proposal> proposed_;
   Duration commit_latency_{};
+  Task before_retry_ = [] {};
   CallbackGuard guard_;
 };
 

@@ -57,6 +57,7 @@ void FragmentHandover::Export(const std::vector<Fragment>& fragments) {
   pb::SplitAndExport& request = *command.mutable_split_and_export();
   request.set_path(path_);
   request.set_is_inline(is_inline_);
+  request.set_is_version_5(true);
   for (const Fragment& fragment : fragments) SetFragment(fragment, *request.add_fragments());
   dependencies_.commands.Run(
       command, guard_.Wrap(std::bind_front(&FragmentHandover::OnExportsBegun, this, fragments)));

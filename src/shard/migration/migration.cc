@@ -119,7 +119,7 @@ void Migration::Advance() {
   }
   StreamChunks();
   if (HasFullChunks()) return;
-  if (!is_hold_requested_ && sender_->GetUnacknowledgedCount() <= 1) RequestHold();
+  if (!is_hold_requested_ && sender_->GetUnacknowledgedCount() <= 1) RequestHold(*partition);
   if (is_drained) SendLastChunk(*partition);
 }
 
@@ -156,7 +156,16 @@ void Migration::StreamChunks() {
   }
 }
 
-void Migration::RequestHold() {
+// The hold waits for all intents, so it starts only after the present ones have proved to end.
+void Migration::RequestHold(const Partition& partition) {
+  if (!hold_timer_.IsRunning()) {
+    last_awaited_intent_id_ = context_.state.last_intent_id;
+    hold_timer_.Start(kProgressTimeout, [this] {
+      Fail(ErrorCode::kUnavailable, "a transaction on the partition did not end");
+    });
+  }
+  if (context_.state.HasIntentOn(partition, last_awaited_intent_id_)) return;
+  hold_timer_.Cancel();
   is_hold_requested_ = true;
   pb::ShardCommand command;
   command.set_hold_export(id_.number());

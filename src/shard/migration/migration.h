@@ -49,7 +49,7 @@ class Migration final : public Preparation {
   void QueueFullEffectChunk();
   void StreamChunks();
   bool HasFullChunks() const;
-  void RequestHold();
+  void RequestHold(const Partition& partition);
   void StartHoldTimer();
   void RecordHandover(const Partition& partition);
   void SendInline(const Partition& partition);
@@ -68,6 +68,7 @@ class Migration final : public Preparation {
   uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.
   BoundaryQueue boundaries_;
   bool are_boundaries_final_ = false;
+  uint64_t last_awaited_intent_id_ = 0;
   bool is_hold_requested_ = false;
   std::optional<TimePoint> held_at_;
   std::optional<pb::Decide> handover_;  // Set once the whole partition is sent.

@@ -72,7 +72,9 @@ WriteService::WriteService(const ShardContext& context, Responder& responder,
       releases_(context.loop, commands),
       window_(context.loop),
       queue_(context.loop, context.state.shard(),
-             [this] { return !window_.IsFull() && !IsLogBacklogged(); }) {}
+             [this] { return !window_.IsFull() && !IsLogBacklogged(); }) {
+  commands.SetRetryCallback([this] { FlushBatch(); });
+}
 
 bool WriteService::IsLogBacklogged() const {
   return context_.group.GetUnappliedBytes() >= kMaxUnappliedBytes;
@@ -205,8 +207,7 @@ void WriteService::RestoreRequest(const PendingWrite& write) {
 }
 
 void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
-  if (MayNeedTransaction(request_.operation) &&
-      context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount) {
+  if (MustDelayTransaction(request_)) {
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
     RIDGEWAY_COVER("shard.write_waits_for_log_space");
@@ -236,16 +237,44 @@ bool WriteService::TryReserveRemoval(const Request& request) {
   return true;
 }
 
-bool WriteService::StartsSubtreeTransaction(const Request& request) const {
+bool WriteService::MustDelayTransaction(const Request& request) const {
   if (!MayNeedTransaction(request.operation) || IsRootPath(request.path)) return false;
-  EntrySlot slot;
-  context_.state.name_space.FindEntry(request.path, slot);
-  return slot.is_delegated();
+  const bool is_at_limit =
+      context_.state.transactions.size() + renames_.open_count() >= kMaxTransactionCount;
+  if (!is_at_limit && participants_.suspected_shards().empty()) return false;
+  const Namespace& name_space = context_.state.name_space;
+  EntrySlot source;
+  name_space.FindEntry(request.path, source);
+  if (!source.parent.found()) return false;
+  if (request.operation == Operation::kRename && !IsRootPath(request.destination)) {
+    EntrySlot destination;
+    name_space.FindEntry(request.destination, destination);
+    if (destination.is_delegated()) return is_at_limit;
+    // The retry of a write that has its result needs no other shard.
+    if (!destination.parent.owned()) {
+      return is_at_limit || (context_.state.retries.IsUnseen(request.write_id) &&
+                             participants_.IsOwnerSuspected(request.destination));
+    }
+  }
+  return is_at_limit &&
+         (source.is_delegated() || source.parent.partition->HasBoundaryBelow(source.path));
 }
 
 void WriteService::ProposeRequest(PendingWrite& write, std::string_view encoded) {
+  if (!MayNeedTransaction(request_.operation) || IsRootPath(request_.path)) {
+    return Propose(write, encoded, /*refuse_on_conflict=*/false);
+  }
+  EntrySlot source;
+  context_.state.name_space.FindEntry(request_.path, source);
+  if (request_.operation == Operation::kRmdir && source.is_delegated()) {
+    RetainRequest(write, encoded);
+    return emptiness_probe_.StartProbe(source, [this, &write](bool has_entries) {
+      Propose(write, write.encoded, /*refuse_on_conflict=*/false, {}, has_entries);
+      if (!has_entries) FlushBatch(raft::ProposalPriority::kUrgent);
+    });
+  }
   Propose(write, encoded, /*refuse_on_conflict=*/false);
-  if (StartsSubtreeTransaction(request_)) FlushBatch(raft::ProposalPriority::kUrgent);
+  if (source.is_delegated()) FlushBatch(raft::ProposalPriority::kUrgent);
 }
 
 void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
@@ -264,11 +293,12 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
 }
 
 void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
-                           const PreparedDestination& destination) {
+                           const PreparedDestination& destination, bool has_remote_entries) {
   const bool has_destination = destination.transaction != 0;
   if (batch_.size() >= kTargetBatchBytes ||
       refuse_on_conflict != batch_header_.refuse_on_conflict ||
-      has_destination != batch_header_.has_destinations) {
+      has_destination != batch_header_.has_destinations ||
+      has_remote_entries != batch_header_.environment.has_remote_entries) {
     FlushBatch();
   }
   if (batch_.empty()) {
@@ -278,6 +308,7 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
         static_cast<uint32_t>(socket_delay_ / 1ms),
         has_destination,
         context_.node.max_retry_bytes};
+    batch_header_.environment.has_remote_entries = has_remote_entries;
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
     context_.group.OpenProposalBatch();

@@ -7,7 +7,9 @@
 #include <string>
 
 #include "shard/coordination/conflict_queue.h"
+#include "shard/coordination/emptiness_probe.h"
 #include "shard/coordination/optimistic_renames.h"
+#include "shard/coordination/participant_monitor.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
 #include "shard/serving/release_batcher.h"
@@ -70,12 +72,14 @@ class WriteService {
   }
   Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
 
+  ParticipantMonitor& participants() { return participants_; }
+
  private:
   bool IsLogBacklogged() const;
   void ReleaseResults(const Request& request);
   WriteResult CheckSpace(std::string_view path) const;
   bool TryReserveRemoval(const Request& request);
-  bool StartsSubtreeTransaction(const Request& request) const;
+  bool MustDelayTransaction(const Request& request) const;
 
   // In these, `request_` is the decoded form of the write.
   bool IsRedirectTooLate(const ClientOrigin& origin, TimePoint now) const;
@@ -88,7 +92,7 @@ class WriteService {
 
   void RestoreRequest(const PendingWrite& write);
   void Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
-               const PreparedDestination& destination = {});
+               const PreparedDestination& destination = {}, bool has_remote_entries = false);
   void WaitForLock(PendingWrite& write, std::string_view encoded, std::optional<Conflict> conflict,
                    const Request& request);
 
@@ -105,6 +109,8 @@ class WriteService {
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;
+  ParticipantMonitor participants_{context_};
+  EmptinessProbe emptiness_probe_{context_};
   ReleaseBatcher releases_;
   PendingWrites pending_;
   LogWindow window_;

@@ -20,7 +20,8 @@ struct WriteBatchHeader {
     kIsNotLegacy = 4,
     kHasRetryLimit = 8,
     kIsVersion5 = 16,
-    kFirstUnknownFlag = 32
+    kHasRemoteEntries = 32,
+    kFirstUnknownFlag = 64
   };
 
   WriteEnvironment environment;
@@ -36,7 +37,8 @@ struct WriteBatchHeader {
     AppendVarint(
         (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0) |
             (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0) |
-            (environment.is_before_version_5 ? 0 : kIsVersion5),
+            (environment.is_before_version_5 ? 0 : kIsVersion5) |
+            (environment.has_remote_entries ? kHasRemoteEntries : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
@@ -48,6 +50,7 @@ struct WriteBatchHeader {
     const uint64_t flags = reader.ReadBoundedVarint(kFirstUnknownFlag - 1);
     environment.is_legacy = (flags & kIsNotLegacy) == 0;
     environment.is_before_version_5 = (flags & kIsVersion5) == 0;
+    environment.has_remote_entries = (flags & kHasRemoteEntries) != 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,
             (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX};

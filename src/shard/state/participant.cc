@@ -136,7 +136,8 @@ bool HasPartitionSpace(const PartitionTable& partitions, const pb::SubtreeIntent
   }
   return subtree.new_prefix().empty() || !IsTrashPath(subtree.prefix()) ||
          partitions.size() + partitions.FindBelow(subtree.prefix()).size() <=
-             kMaxPartitionsPerShard + kReservedPartitionCount;
+             kMaxPartitionsPerShard + (subtree.is_version_5() ? 0 : kReservedPartitionCount) ||
+         (subtree.is_version_5() && partitions.FindBelow(subtree.prefix()).empty());
 }
 
 CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bool is_new) {
@@ -153,10 +154,15 @@ CommandResult CheckSubtree(const ShardState& state, const pb::Intent& intent, bo
     }
   }
   if (is_new && !HasPartitionSpace(state.name_space.partitions(), subtree)) {
-    return CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
+    // The trash makes room by itself, but a restore needs an operator's merges.
+    return subtree.is_version_5() && !IsTrashPath(subtree.new_prefix())
+               ? CommandResult::FromError(ErrorCode::kNoSpace)
+               : CommandResult::FromOutcome(pb::ShardReply::CONFLICT);
   }
   if (is_new && subtree.limits_path_length() &&
-      !CanRenamePartitions(state.name_space, subtree.prefix(), subtree.new_prefix())) {
+      !CanRenamePartitions(
+          state.name_space, subtree.prefix(), subtree.new_prefix(),
+          subtree.is_version_5() ? NestingRules::kCurrent : NestingRules::kBeforeVersion5)) {
     return CommandResult::FromError(ErrorCode::kNameTooLong);
   }
   CommandResult result;

@@ -34,7 +34,7 @@ CommandResult MakeNotOwner(const ShardState& state, std::string_view subject) {
 }
 
 // Makes `path` a boundary. On success, the reply's id is the directory's.
-CommandResult SplitDirectory(ShardState& state, std::string_view path) {
+CommandResult SplitDirectory(ShardState& state, std::string_view path, bool keeps_export) {
   CommandResult result;
   for (const Partition* partition : state.name_space.partitions().FindBelow(path)) {
     if (partition->prefix != path) continue;
@@ -52,7 +52,7 @@ CommandResult SplitDirectory(ShardState& state, std::string_view path) {
   if (auto conflict = FindHoldConflict(*slot.parent.partition)) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
-  result.reply.set_id(DelegateDirectory(state.name_space, slot).directory_id);
+  result.reply.set_id(DelegateDirectory(state.name_space, slot, keeps_export).directory_id);
   state.counters.set_splits(state.counters.splits() + 1);
   return result;
 }
@@ -106,6 +106,15 @@ CommandResult ExportRange(ShardState& state, EntryId directory_id, const pb::Rou
   return result;
 }
 
+bool ExceedsPartitionLimit(const PartitionTable& partitions, const pb::SplitRequest& request) {
+  size_t added_count = request.cut_hashes_size();
+  if (!request.is_version_5() || std::ranges::count(partitions.FindBelow(request.path()),
+                                                    request.path(), &Partition::prefix) == 0) {
+    ++added_count;
+  }
+  return added_count > 0 && partitions.size() + added_count > kMaxPartitionsPerShard;
+}
+
 }  // namespace
 
 CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
@@ -116,12 +125,12 @@ CommandResult ApplySplit(ShardState& state, const pb::SplitRequest& request) {
     return CommandResult::FromConflict(std::move(*conflict));
   }
   const PartitionTable& partitions = state.name_space.partitions();
-  if (partitions.size() + request.cut_hashes_size() >= kMaxPartitionsPerShard) {
+  if (ExceedsPartitionLimit(partitions, request)) {
     return CommandResult::FromError(ErrorCode::kNoSpace,
                                     fmt::format("shard {} would exceed its limit of {} partitions",
                                                 state.shard(), kMaxPartitionsPerShard));
   }
-  CommandResult split = SplitDirectory(state, request.path());
+  CommandResult split = SplitDirectory(state, request.path(), request.is_version_5());
   if (split.reply.outcome() != pb::ShardReply::OK) return split;
 
   const EntryId directory_id = split.reply.id();
@@ -144,6 +153,7 @@ CommandResult ApplySplitAndExport(ShardState& state, const pb::SplitAndExport& r
   pb::SplitRequest split_request;
   split_request.set_path(request.path());
   split_request.set_keeps_boundary(true);
+  split_request.set_is_version_5(request.is_version_5());
   std::set<NameHash> cut_hashes;
   for (const pb::Route& fragment : request.fragments()) {
     cut_hashes.insert({fragment.first_hash(), fragment.last_hash() + 1});
@@ -198,7 +208,7 @@ CommandResult ApplyDelegateSource(ShardState& state, const pb::DelegateSource& r
   state.name_space.FindEntry(state.intents.intents().at(request.intent_id()).source().path(), slot);
   RIDGEWAY_CHECK(slot.is_directory() && !slot.is_delegated());
   RIDGEWAY_COVER("shard.delegated_by_transaction");
-  DelegateDirectory(state.name_space, slot).created_by_rename = true;
+  DelegateDirectory(state.name_space, slot, request.is_version_5()).created_by_rename = true;
   return {};
 }
 

@@ -23,6 +23,7 @@ CommandResult ApplyLimits(ShardState& state, const pb::QuotaRequest& request) {
   pb::SplitRequest split;
   split.set_path(request.path());
   split.set_keeps_boundary(true);
+  split.set_is_version_5(request.has_stamp());
   CommandResult result = ApplySplit(state, split);
   if (result.reply.outcome() != pb::ShardReply::OK) return result;
 

@@ -114,6 +114,7 @@ void ApplyResolve(ShardState& state, const pb::Resolve& resolve) {
   // A replaced directory's partitions must go before the renamed ones take their prefix.
   std::stable_partition(intents.begin(), intents.end(), DestroysPartitions);
   for (const pb::Intent* stored : intents) {
+    if (resolve.keeps_prepared_imports() && stored->staged().has_prepared()) continue;
     const pb::Intent intent = state.intents.Remove(stored->id());
     const auto& committed_ids = resolve.committed_intent_ids();
     if (std::find(committed_ids.begin(), committed_ids.end(), intent.id()) != committed_ids.end()) {

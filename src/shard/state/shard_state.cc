@@ -41,10 +41,11 @@ bool ShardState::IsFenced(const Request& write) const {
          (retries.IsUnseen(write.write_id) || IsBugInjected("fence_ignores_retry_table"));
 }
 
-bool ShardState::HasIntentOn(const Partition& partition) const {
+bool ShardState::HasIntentOn(const Partition& partition, uint64_t max_id) const {
   bool found = false;
   intents.VisitLocks(
       partition.prefix, LockScope::kSubtree, [&](const pb::Intent& intent, std::string_view) {
+        if (intent.id() > max_id) return;
         if (intent.has_subtree()) {
           found |= HasPathPrefix(partition.prefix, intent.subtree().prefix());
           return;

@@ -36,8 +36,8 @@ struct ShardState {
   // Returns the partition that the open migration `number` exports, or null if it was cancelled.
   Partition* FindExportedPartition(uint64_t number) const;
 
-  // Returns true if an unresolved intent would modify `partition`.
-  bool HasIntentOn(const Partition& partition) const;
+  // Returns true if an unresolved intent with an id up to `max_id` would modify `partition`.
+  bool HasIntentOn(const Partition& partition, uint64_t max_id = UINT64_MAX) const;
 
   // Returns true if `write` has not been executed and never will be. Valid on a lagging replica
   // too.

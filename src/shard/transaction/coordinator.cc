@@ -46,7 +46,7 @@ void Coordinator::StartWrite(uint64_t number, const Request& request, DecisionCa
   transactions_[number] = {source_intent.transaction(),
                            std::make_unique<NamespacePreparation>(
                                context_, source_intent, request, writes_.FindPrincipal(number),
-                               delegator_, MakeDecideCallback())};
+                               delegator_, writes_.participants(), MakeDecideCallback())};
   transactions_.at(number).on_decided = std::move(on_decided);
 }
 
@@ -81,11 +81,13 @@ void Coordinator::StartCut(uint64_t number, const pb::BeginCutRequest& request,
   transaction.id = context_.state.transactions.at(number).id();
   transaction.waiters.push_back(std::move(done));
   transaction.preparation = std::make_unique<NamespacePreparation>(
-      context_, transaction.id, request, delegator_,
+      context_, transaction.id, request, delegator_, writes_.participants(),
       [this, &transaction](const pb::Decide& decide) {
         for (const pb::Participant& participant : decide.participants()) {
           transaction.reply.add_cut_ids(participant.intent_ids(0));
         }
+        const std::set<ShardId>& shards = writes_.participants().suspected_shards();
+        transaction.reply.mutable_silent_shards()->Add(shards.begin(), shards.end());
         Decide(decide);
       });
 }

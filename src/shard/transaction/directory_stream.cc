@@ -1,7 +1,6 @@
 #include "shard/transaction/directory_stream.h"
 
 #include "namespace/moved_entries.h"
-#include "shard/coordination/preparation.h"
 
 namespace ridgeway {
 
@@ -27,11 +26,12 @@ void DirectoryStream::MeasureDirectory(DoneCallback done) {
   });
 }
 
-void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, DoneCallback done) {
+void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, Duration timeout,
+                           DoneCallback done) {
   reader_ = SubtreeReader(context_.state.name_space.tree(), {children_key_});
   first_new_key_ = vote.first_directory_key();
   sender_ =
-      std::make_unique<ChunkSender>(context_, destination, vote.id(), GetPrepareTimeout(context_),
+      std::make_unique<ChunkSender>(context_, destination, vote.id(), timeout,
                                     [this, done = std::move(done)](const Status& status) mutable {
                                       if (!status.ok()) return done(false);
                                       if (!reader_.done()) return SendNextChunk();

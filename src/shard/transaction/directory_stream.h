@@ -24,7 +24,7 @@ class DirectoryStream {
   const pb::StreamSize& size() const { return size_; }
 
   // `vote` is the reply of `destination` to a prepare with size().
-  void Send(ShardId destination, const pb::ShardReply& vote, DoneCallback done);
+  void Send(ShardId destination, const pb::ShardReply& vote, Duration timeout, DoneCallback done);
 
  private:
   void SendNextChunk();

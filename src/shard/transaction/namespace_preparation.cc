@@ -1,5 +1,7 @@
 #include "shard/transaction/namespace_preparation.h"
 
+#include <fmt/format.h>
+
 #include "base/coverage.h"
 #include "namespace/moved_entries.h"
 #include "protocol/quota_messages.h"
@@ -8,8 +10,8 @@
 namespace ridgeway {
 namespace {
 
-// With more shards than this, each must answer a probe before any is locked. A paused participant
-// then cannot keep the others' writes waiting.
+// With more hinted shards than this, or while any shard is suspected, each must answer a probe
+// before any is locked. A paused participant then cannot keep the others' writes waiting.
 constexpr size_t kMaxUnprobedShardCount = 2;
 
 // A chunk of a stream has 256 entries or 4,096 locations.
@@ -24,6 +26,7 @@ pb::SubtreeIntent MakeSubtreeIntent(pb::SubtreeIntent::Action action, std::strin
   intent.set_prefix(std::string(prefix));
   intent.set_new_prefix(std::string(new_prefix));
   intent.set_limits_path_length(action == pb::SubtreeIntent::RENAME);
+  intent.set_is_version_5(true);
   return intent;
 }
 
@@ -44,9 +47,10 @@ pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::Sour
 NamespacePreparation::NamespacePreparation(const ShardContext& context,
                                            const pb::Intent& source_intent, const Request& request,
                                            const Principal* principal, SourceDelegator& delegator,
-                                           DecideCallback decide)
+                                           ParticipantMonitor& monitor, DecideCallback decide)
     : Preparation(context, source_intent.transaction(), std::move(decide)),
       delegator_(delegator),
+      monitor_(monitor),
       source_intent_id_(source_intent.id()),
       source_subtree_(MakeSourceSubtreeIntent(request, source_intent.source())) {
   GetIntentIds(context.state.shard()).push_back(source_intent_id_);
@@ -76,8 +80,9 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context,
 
 NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                                            const pb::BeginCutRequest& request,
-                                           SourceDelegator& delegator, DecideCallback decide)
-    : Preparation(context, id, std::move(decide)), delegator_(delegator) {
+                                           SourceDelegator& delegator, ParticipantMonitor& monitor,
+                                           DecideCallback decide)
+    : Preparation(context, id, std::move(decide)), delegator_(delegator), monitor_(monitor) {
   RouteList hints;
   for (ShardId shard = kFirstShard; shard <= request.shard_count(); ++shard) {
     if (std::ranges::count(request.skipped_shards(), shard) > 0) continue;
@@ -87,6 +92,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
   }
   pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/");
   *pin.mutable_skipped_shards() = request.skipped_shards();
+  pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   StartSubtree(std::move(pin), hints);
 }
 
@@ -132,12 +138,13 @@ void NamespacePreparation::PrepareDestination() {
   pb::ShardRequest prepare = MakePrepareRequest();
   *prepare.mutable_command()->mutable_prepare()->mutable_destination() = destination_;
   prepare.set_entry_bytes(destination_.stream().chunk_count() * kTypicalChunkBytes);
-  caller_.CallOwner(destination_.path(), std::move(prepare), GetPrepareTimeout(context_),
+  caller_.CallOwner(destination_.path(), std::move(prepare), monitor_.GetStepTimeout(),
                     std::bind_front(&NamespacePreparation::OnDestinationReply, this));
 }
 
 void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardReply& reply) {
   std::vector<uint64_t>& intent_ids = GetIntentIds(shard);
+  if (reply.timed_out()) monitor_.RecordTimeout(shard);
   const auto error = static_cast<ErrorCode>(reply.error());
   if (destination_.has_stream()) {
     if (error == ErrorCode::kUnavailable) return DelegateSource(DelegationRequirement::kOptional);
@@ -159,7 +166,8 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
   if (!destination_.hints().empty()) StartSubtree(source_subtree_, destination_.hints());
   if (destination_.has_stream()) {
     ++open_step_count_;
-    stream_->Send(shard, reply, [this](bool succeeded) { succeeded ? FinishStep() : Refuse(); });
+    stream_->Send(shard, reply, monitor_.GetStepTimeout(),
+                  [this](bool succeeded) { succeeded ? FinishStep() : Refuse(); });
   }
   FinishStep();
 }
@@ -167,32 +175,54 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
 void NamespacePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints) {
   ++open_step_count_;
   const bool needs_probe =
+      !monitor_.suspected_shards().empty() ||
       SubtreeDiscovery(root_hints).TakeNewShards().size() > kMaxUnprobedShardCount;
-  SubtreeDiscovery discovery(root_hints, intent.skipped_shards());
-  subtrees_.push_back({std::move(intent), root_hints, std::move(discovery), needs_probe});
-  CallNewShards(subtrees_.back());
+  subtrees_.push_back({std::move(intent), root_hints, SubtreeDiscovery(root_hints)});
+  StartRound(subtrees_.back(), needs_probe ? Round::kProbe : Round::kPrepare);
+}
+
+// A suspected shard is skipped. It is not needed if the others hold the whole subtree.
+void NamespacePreparation::StartRound(Subtree& subtree, Round round) {
+  std::vector<ShardId> skipped_shards(subtree.intent.skipped_shards().begin(),
+                                      subtree.intent.skipped_shards().end());
+  for (const ShardId shard : monitor_.suspected_shards()) {
+    if (subtree.intent.action() != pb::SubtreeIntent::PIN) {
+      skipped_shards.push_back(shard);
+    } else if (std::ranges::count(skipped_shards, shard) == 0) {
+      return Refuse();
+    }
+  }
+  const SubtreeDiscovery previous =
+      std::exchange(subtree.discovery, SubtreeDiscovery(subtree.root_hints, skipped_shards));
+  for (const ShardId shard : previous.owners()) subtree.discovery.AddShard(shard);
+  subtree.round = round;
+  CallNewShards(subtree);
 }
 
 void NamespacePreparation::CallNewShards(Subtree& subtree) {
+  if (subtree.discovery.IsFinished()) return FinishRound(subtree);
   pb::ShardRequest request;
-  if (subtree.is_probing) {
-    request.set_probe_prefix(subtree.intent.prefix());
-  } else {
+  if (subtree.round == Round::kPrepare) {
     request = MakePrepareRequest();
     *request.mutable_command()->mutable_prepare()->mutable_subtree() = subtree.intent;
+  } else {
+    request.set_probe_prefix(subtree.intent.prefix());
   }
   for (const ShardId shard : subtree.discovery.TakeNewShards()) {
-    if (!subtree.is_probing) GetIntentIds(shard);
+    if (subtree.round == Round::kPrepare) GetIntentIds(shard);
     caller_.Call(
-        shard, request, GetPrepareTimeout(context_),
+        shard, request, monitor_.GetStepTimeout(),
         [this, &subtree, shard](const auto& reply) { OnSubtreeReply(subtree, shard, reply); });
   }
 }
 
 void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
                                           const pb::ShardReply& reply) {
+  if (reply.timed_out()) monitor_.RecordTimeout(shard);
   if (!AcceptVote(reply)) return;
-  if (!subtree.is_probing) GetIntentIds(shard).push_back(reply.id());
+  if (subtree.round == Round::kPrepare) GetIntentIds(shard).push_back(reply.id());
+  if (subtree.round == Round::kVerifyPins && GetIntentIds(shard) != std::vector{reply.id()})
+    return Refuse();
   if (HasLimit(reply.quota().limits()) &&
       std::ranges::count(protected_quota_paths_, reply.quota().path()) > 0) {
     RIDGEWAY_COVER("quota.removal_denied");
@@ -200,15 +230,26 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
     return;
   }
   subtree.discovery.AddReply(reply);
-  if (!subtree.discovery.IsFinished()) return CallNewShards(subtree);
-  if (std::exchange(subtree.is_probing, false)) {
-    RIDGEWAY_COVER("shard.subtree_probed");
-    subtree.discovery = SubtreeDiscovery(subtree.root_hints, subtree.intent.skipped_shards());
-    return CallNewShards(subtree);
-  }
+  CallNewShards(subtree);
+}
+
+void NamespacePreparation::FinishRound(Subtree& subtree) {
   // A cut also serves to diagnose a damaged namespace, so its reader checks the tiling.
   const bool is_cut = subtree.intent.action() == pb::SubtreeIntent::PIN;
-  is_cut || subtree.discovery.IsComplete() ? FinishStep() : Refuse();
+  const bool is_complete = is_cut || subtree.discovery.IsComplete();
+  if (subtree.round == Round::kProbe && (is_complete || monitor_.suspected_shards().empty())) {
+    RIDGEWAY_COVER("shard.subtree_probed");
+    return StartRound(subtree, Round::kPrepare);
+  }
+  // The suspected shard may be a former owner that has not updated the hints.
+  if (subtree.round == Round::kProbe && monitor_.TryStartSearch()) {
+    for (ShardId shard = kFirstShard; shard <= context_.node.cluster.GetShardCount(); ++shard) {
+      subtree.discovery.AddShard(shard);
+    }
+    return CallNewShards(subtree);
+  }
+  if (is_cut && subtree.round == Round::kPrepare) return StartRound(subtree, Round::kVerifyPins);
+  is_complete ? FinishStep() : Refuse();
 }
 
 bool NamespacePreparation::AcceptVote(const pb::ShardReply& reply) {
@@ -226,7 +267,12 @@ void NamespacePreparation::Refuse() {
   RIDGEWAY_COVER("shard.transaction_refused");
   pb::Decide decide;
   decide.set_refused(true);
-  Abort(std::move(decide), Status(ErrorCode::kUnavailable, "a shard did not prepare in time"));
+  std::string cause = "a shard did not prepare in time";
+  if (!monitor_.suspected_shards().empty()) {
+    cause += fmt::format(" (shards that commit nothing: {})",
+                         fmt::join(monitor_.suspected_shards(), ", "));
+  }
+  Abort(std::move(decide), Status(ErrorCode::kUnavailable, cause));
 }
 
 void NamespacePreparation::FinishStep() {

@@ -3,6 +3,7 @@
 #include <list>
 #include <string>
 
+#include "shard/coordination/participant_monitor.h"
 #include "shard/coordination/preparation.h"
 #include "shard/transaction/directory_stream.h"
 #include "shard/transaction/source_delegator.h"
@@ -19,19 +20,23 @@ class NamespacePreparation final : public Preparation {
   // `principal` is that of the client, or null for the shard's own write.
   NamespacePreparation(const ShardContext& context, const pb::Intent& source_intent,
                        const Request& request, const Principal* principal,
-                       SourceDelegator& delegator, DecideCallback decide);
+                       SourceDelegator& delegator, ParticipantMonitor& monitor,
+                       DecideCallback decide);
 
   // A cut: locks the root on each shard.
   NamespacePreparation(const ShardContext& context, const pb::TransactionId& id,
                        const pb::BeginCutRequest& request, SourceDelegator& delegator,
-                       DecideCallback decide);
+                       ParticipantMonitor& monitor, DecideCallback decide);
 
  private:
+  // A pin may expire, so a cut is valid only if each still exists after the last was prepared.
+  enum class Round : uint8_t { kProbe, kPrepare, kVerifyPins };
+
   struct Subtree {
     pb::SubtreeIntent intent;
     RouteList root_hints;
     SubtreeDiscovery discovery;
-    bool is_probing = false;
+    Round round = Round::kProbe;
   };
 
   void MeasureStream(DirectoryKey children_key);
@@ -44,6 +49,8 @@ class NamespacePreparation final : public Preparation {
   void OnDestinationReply(ShardId shard, const pb::ShardReply& reply);
 
   void StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints);
+  void StartRound(Subtree& subtree, Round round);
+  void FinishRound(Subtree& subtree);
   void CallNewShards(Subtree& subtree);
   void OnSubtreeReply(Subtree& subtree, ShardId shard, const pb::ShardReply& reply);
 
@@ -53,6 +60,7 @@ class NamespacePreparation final : public Preparation {
   void FinishStep();
 
   SourceDelegator& delegator_;
+  ParticipantMonitor& monitor_;
   uint64_t source_intent_id_ = 0;
   EntryId source_id_ = 0;
   pb::SubtreeIntent source_subtree_;  // Prepared only if the source is delegated.

@@ -5,9 +5,10 @@
 namespace ridgeway {
 namespace {
 
-// Partition counts of the shard. The first absorbs a burst, and leaves room for splits and for the
-// writes that have no alternative.
-constexpr size_t kOptionalBoundaryLimit = kMaxPartitionsPerShard / 4;
+// Optional boundaries absorb a burst. They leave room for splits, and for the writes that have no
+// alternative. The two limits are partition counts of the shard.
+constexpr size_t kMaxOptionalBoundaryCount = kMaxPartitionsPerShard / 4;
+constexpr size_t kOptionalBoundaryLimit = kMaxPartitionsPerShard * 7 / 8;
 constexpr size_t kRequiredBoundaryLimit = kMaxPartitionsPerShard + kReservedPartitionCount;
 
 // More than BoundaryMerger serves within a client's default timeout.
@@ -15,12 +16,21 @@ constexpr size_t kMaxWaiterCount = 2048;
 // Twice the longest backoff of a client.
 constexpr Duration kWaiterLifetime = 1s;
 
+size_t ComputeOptionalLimit(const PartitionTable& partitions) {
+  size_t limit = kMaxOptionalBoundaryCount;
+  if (partitions.size() < limit) return limit;
+  partitions.VisitBelow(
+      "/", [&](const Partition& partition) { limit += partition.created_by_rename ? 0 : 1; });
+  return std::min(limit, kOptionalBoundaryLimit);
+}
+
 }  // namespace
 
 void SourceDelegator::Delegate(uint64_t intent_id, EntryId directory_id,
                                DelegationRequirement requirement, ShardReplyCallback done) {
   const bool is_required = requirement == DelegationRequirement::kRequired;
-  const size_t limit = is_required ? kRequiredBoundaryLimit : kOptionalBoundaryLimit;
+  const size_t limit = is_required ? kRequiredBoundaryLimit
+                                   : ComputeOptionalLimit(context_.state.name_space.partitions());
   const size_t earlier_count = is_required ? EnqueueWaiter(directory_id) : 0;
   if (context_.state.name_space.partitions().size() + earlier_count >= limit) {
     return done(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
@@ -28,6 +38,7 @@ void SourceDelegator::Delegate(uint64_t intent_id, EntryId directory_id,
   pb::ShardCommand command;
   command.mutable_delegate_source()->set_intent_id(intent_id);
   command.mutable_delegate_source()->set_max_partition_count(limit);
+  command.mutable_delegate_source()->set_is_version_5(true);
   commands_.Run(command, [this, directory_id, done = std::move(done)](const auto& reply) mutable {
     std::erase_if(waiters_,
                   [&](const Waiter& waiter) { return waiter.directory_id == directory_id; });

@@ -22,6 +22,7 @@ std::vector<ShardId> SubtreeDiscovery::TakeNewShards() { return std::exchange(ne
 
 void SubtreeDiscovery::AddReply(const pb::ShardReply& reply) {
   ++reply_count_;
+  if (!reply.routes().empty()) owners_.push_back(reply.routes(0).shard());
   for (const pb::Route& route : reply.routes()) {
     partitions_[route.directory_id()].Assign(ToFragment(route));
   }

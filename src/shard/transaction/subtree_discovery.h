@@ -22,6 +22,12 @@ class SubtreeDiscovery {
     AddHints(root_hints);
   }
 
+  // Does nothing for a shard that is known or skipped.
+  void AddShard(ShardId shard);
+
+  // The shards that have reported a partition.
+  const std::vector<ShardId>& owners() const { return owners_; }
+
   // Returns the shards that have not been returned before.
   std::vector<ShardId> TakeNewShards();
 
@@ -35,13 +41,13 @@ class SubtreeDiscovery {
 
  private:
   void AddHints(const RouteList& hints);
-  void AddShard(ShardId shard);
 
   std::set<EntryId> directories_;
   std::map<EntryId, FragmentMap> partitions_;
   std::multimap<EntryId, ShardId> forwardings_;
   std::set<ShardId> shards_;
   std::vector<ShardId> new_shards_;
+  std::vector<ShardId> owners_;
   size_t reply_count_ = 0;
 };
 

@@ -76,6 +76,45 @@ class PublishScenarioTest : public testing::Test {
   Scenario test_;
 };
 
+TEST_F(PublishScenarioTest, PermanentBoundariesLeaveRoomForABurst) {
+  SplitLocally("/staging/split", 1100);
+  for (int index = 0; index < 12; ++index)
+    FillDirectory(fmt::format("/staging/{}", index), kMaxStreamedFileCount);
+  std::vector<Future> renames(12);
+  for (size_t index = 0; index < renames.size(); ++index) {
+    renames[index] =
+        test_.StartRename(fmt::format("/staging/{}", index), fmt::format("/out/{}", index));
+  }
+  const ShardState& source = GetState(2);
+  EXPECT_TRUE(
+      test_.simulator().RunUntil([&] { return source.name_space.partitions().size() > 1101; }, 1s));
+  for (const Future& rename : renames) EXPECT_EQ(test_.Wait(rename), kOk);
+}
+
+TEST_F(PublishScenarioTest, ShardAtItsPartitionLimitRefusesARestoreAndAcceptsAMerge) {
+  SplitLocally("/staging/removed", 100);
+  ASSERT_EQ(test_.Wait(test_.StartTrashTree("/staging/removed")), kOk);
+  SplitLocally("/staging/large", kMaxPartitionsPerShard - 101);
+  SplitLocally("/staging/small", 100);
+  const std::string id = test_.ListTrash().at(0).id;
+  EXPECT_EQ(test_.Wait(test_.StartRestore(id)), kNoSpace);
+  test_.Merge("/staging/small");
+  EXPECT_EQ(test_.Wait(test_.StartRestore(id)), kOk);
+}
+
+TEST_F(PublishScenarioTest, RenameThatMakesABoundaryDoesNotCancelTheMigrationOfItsParent) {
+  FillDirectory("/staging/kept", 2000);
+  FillDirectory("/staging/d", kOversizedFileCount);
+  const Future migration = test_.StartMigrate("/staging", 4);
+  test_.WaitForState(4, IsImporting);
+  EXPECT_EQ(Rename("/staging/d", "/out/d"), kOk);
+  EXPECT_FALSE(migration->has_value());
+  EXPECT_EQ(test_.Wait(migration), kOk);
+  EXPECT_EQ(GetState(2).counters.aborted_migrations(), 0);
+  EXPECT_EQ(test_.Walk("/out/d").size(), kOversizedFileCount);
+  EXPECT_EQ(test_.Walk("/staging").size(), 2001);
+}
+
 TEST_F(PublishScenarioTest, StreamedDirectoryChangesNoRoute) {
   for (const std::string path : {"/staging/d", "/staging/d/a", "/staging/d/a/b", "/staging/d/c"}) {
     test_.Mkdir(path);

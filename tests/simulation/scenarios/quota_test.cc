@@ -291,14 +291,18 @@ TEST_F(QuotaTest, GrowthIsRefusedAsRetryableWhileTheOwnerOfAFullQuotaIsSilent) {
   ExpectRefusals();
 }
 
-TEST_F(QuotaTest, DeposedLeaderDoesNotReviveAClearedRestriction) {
+TEST_F(QuotaTest, LatePollDoesNotReviveAClearedRestriction) {
   ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
-  Machine& leader = test_.GetLeaderMachine(1);
-  leader.Pause();
-  test_.simulator().RunFor(2s);
   ASSERT_EQ(ClearQuota("/team"), kOk);
   test_.simulator().RunFor(1s);
-  leader.Resume();
+  pb::ShardRequest request;
+  request.mutable_quota_poll()->set_path("/team");
+  request.mutable_quota_poll()->mutable_restriction()->set_refuses_entries(true);
+  ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(1));
+  test_.GetLeaderMachine(1).GetProcess()->GetLoop().StartTimer({}, [&] {
+    node.caller().Call(2, request.SerializeAsString(), PeerPriority::kUrgent, 1s,
+                       [](const auto&) {});
+  });
   for (int index = 0; index < 200; ++index) {
     ASSERT_EQ(Create(fmt::format("/team/{}/{}", index % 2 == 0 ? "a" : "b/c", index)), kOk);
     test_.simulator().RunFor(5ms);

@@ -43,6 +43,24 @@ class NestingTest : public testing::Test {
   WriteExecutor executor_{space_};
 };
 
+TEST_F(NestingTest, RotationsBesideManyPublishedDirectoriesDoNotBarARename) {
+  Mkdir("/project");
+  for (int index = 0; index < 2000; ++index) {
+    Mkdir("/staging");
+    ASSERT_EQ(Rename("/staging", CreateChain(fmt::format("/project/{}", index), 0) + "/current"),
+              ErrorCode::kOk);
+  }
+  for (int round = 0; round < 2000; ++round) {
+    Mkdir("/project/0/next");
+    ASSERT_EQ(Rename("/project/0/current", "/project/0/next/previous-checkpoint"), ErrorCode::kOk);
+    ASSERT_EQ(Rename("/project/0/next", "/project/0/current"), ErrorCode::kOk);
+    executor_.Execute({.operation = Operation::kRemoveTree,
+                       .path = "/project/0/current/previous-checkpoint/previous-checkpoint"},
+                      {});
+  }
+  EXPECT_EQ(Rename("/project", "/" + std::string(100, 'a')), ErrorCode::kOk);
+}
+
 TEST_F(NestingTest, RandomRenamesAreRefusedOnlyNearTheLimitAndNeverPassIt) {
   std::mt19937 random(1);
   size_t refusal_count = 0;
