@@ -17,7 +17,8 @@ constexpr Duration kReconciliationDelayPerNode = 500us;
 constexpr ptrdiff_t kEventsPerReply = 256;
 constexpr Duration kQueryInterval = 20ms;
 // Far below the lead over its own issue time that a shard allows a write.
-constexpr Duration kMaxStoredIssueTimeAge = 1h;
+// Less than the time by which the watermarks of the shards trail the issue time.
+constexpr Duration kMaxStoredIssueTimeAge = 2min;
 constexpr int kMaxRevokedSerialCount = 100'000;
 constexpr char kAdminReason[] = "requested by an administrator";
 constexpr char kRestoreReason[] = "a backup was restored";

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "base/injected_bug.h"
+#include "namespace/timestamp_list.h"
 #include "protocol/garbage_messages.h"
 
 namespace ridgeway {
@@ -78,20 +79,13 @@ void GarbageQueue::Resume(std::string_view reason) {
 }
 
 void GarbageQueue::AddTimestamp(const pb::GarbageTimestamp& timestamp) {
-  if (header_.timestamps_size() == kMaxTimestampCount) {
-    header_.mutable_timestamps()->DeleteSubrange(0, 1);
-  }
-  *header_.add_timestamps() = timestamp;
+  AppendTimestamp(timestamp, kMaxTimestampCount, *header_.mutable_timestamps());
 }
 
-uint64_t GarbageQueue::GetDueEnd(int64_t now_us) const {
+uint64_t GarbageQueue::GetDueEnd(int64_t issue_time_us, int64_t wall_time_us) const {
   const auto delay_us = static_cast<int64_t>(header_.settings().delay_s() * 1'000'000);
   if (delay_us == 0 || IsBugInjected("garbage_ignores_delay")) return header_.next_sequence();
-  uint64_t end = header_.deliverable_end();
-  for (const pb::GarbageTimestamp& timestamp : header_.timestamps()) {
-    if (timestamp.time_us() + delay_us <= now_us) end = std::max(end, timestamp.end_sequence());
-  }
-  return end;
+  return FindExpiredEnd(header_.timestamps(), issue_time_us - delay_us, wall_time_us - delay_us);
 }
 
 void GarbageQueue::RaiseDeliverableEnd(uint64_t end) {

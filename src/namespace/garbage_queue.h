@@ -45,8 +45,8 @@ class GarbageQueue {
   // Drops the oldest timestamp at the limit, which can only postpone a delivery.
   void AddTimestamp(const pb::GarbageTimestamp& timestamp);
 
-  // Returns the end of the sequences whose delay has passed at the issue time `now_us`.
-  uint64_t GetDueEnd(int64_t now_us) const;
+  // Returns the end of the sequences whose present delay has passed by both clocks.
+  uint64_t GetDueEnd(int64_t issue_time_us, int64_t wall_time_us) const;
 
   // Does nothing while the queue is suspended.
   void RaiseDeliverableEnd(uint64_t end);

@@ -26,7 +26,8 @@ Namespace::Namespace(ShardId shard, uint64_t hash_seed, const pb::NamespaceState
       id_base_(state.id_base()),
       id_counter_(state.id_counter()),
       version_clock_(state.version_clock()),
-      last_trash_number_(state.last_trash_number()) {
+      last_trash_number_(state.last_trash_number()),
+      trash_timestamps_(state.trash_timestamps()) {
   if (last_trash_number_ == 0) InsertTrashRoot();
   for (const pb::Partition& partition : state.partitions()) {
     partitions_.Insert(Partition::FromProto(partition));
@@ -48,6 +49,7 @@ pb::NamespaceState Namespace::SaveState() const {
     *state.add_partitions() = partition->ToProto(shard_);
   }
   state.set_last_trash_number(last_trash_number_);
+  *state.mutable_trash_timestamps() = trash_timestamps_;
   for (const auto& [directory_id, forwarding] : forwardings_) {
     for (const Fragment& fragment : forwarding.fragments()) {
       pb::Route& route = *state.add_forwardings();
@@ -160,6 +162,20 @@ bool Namespace::HasTrash() const {
 TrashId Namespace::AllocateTrashId(int64_t issue_time_us) {
   last_trash_number_ = std::max(static_cast<int64_t>(last_trash_number_) + 1, issue_time_us);
   return {last_trash_number_, shard_};
+}
+
+void Namespace::AddTrashTimestamp(uint64_t end_number, int64_t wall_time_us) {
+  // Two timestamps in each interval cover more than the retention period.
+  constexpr int64_t kIntervalUs = int64_t{3} * 60 * 1'000'000;
+  constexpr int kMaxCount = 1024;
+  const int count = trash_timestamps_.size();
+  if (count >= 2 && wall_time_us < trash_timestamps_[count - 2].wall_time_us() + kIntervalUs) {
+    trash_timestamps_.RemoveLast();
+  }
+  pb::GarbageTimestamp timestamp;
+  timestamp.set_end_sequence(end_number);
+  timestamp.set_wall_time_us(wall_time_us);
+  AppendTimestamp(timestamp, kMaxCount, trash_timestamps_);
 }
 
 void Namespace::RecordTrashChange(std::string_view path) {

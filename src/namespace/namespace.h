@@ -11,6 +11,7 @@
 #include "namespace/entry_store.h"
 #include "namespace/entry_version.h"
 #include "namespace/partition_table.h"
+#include "namespace/timestamp_list.h"
 
 namespace ridgeway {
 
@@ -159,6 +160,11 @@ class Namespace {
   // Returns true if this shard stores a part of any tree in the trash.
   bool HasTrash() const;
   TrashId AllocateTrashId(int64_t issue_time_us);
+  uint64_t last_trash_number() const { return last_trash_number_; }
+
+  // Records that the trees below `end_number` were removed before `wall_time_us`.
+  void AddTrashTimestamp(uint64_t end_number, int64_t wall_time_us);
+  const TimestampList& trash_timestamps() const { return trash_timestamps_; }
 
   // The trees that have entered or left the trash on this shard. Not a part of the replicated
   // state.
@@ -181,6 +187,7 @@ class Namespace {
   uint64_t change_log_base_version_ = version_clock_;
   std::deque<std::pair<uint64_t, PartitionKey>> change_log_;  // With the clock after each change.
   uint64_t last_trash_number_ = 0;
+  TimestampList trash_timestamps_;
   std::set<TrashId> trash_changes_;
   bool may_have_quota_states_ = false;
   EffectSink effect_sink_;

@@ -12,6 +12,10 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kUnsynchronizedRoundInterval = 50ms;
 constexpr Duration kReadingLifetime = 30s;
 
+// Bounds use only recent readings, and allow for a local monotonic clock whose rate is off by 1/8.
+constexpr Duration kMaxBoundReadingAge = 3s;
+constexpr int kRateErrorDivisor = 8;
+
 // With its own, a node has the three failure domains that a median needs.
 constexpr size_t kSuccessorDomainCount = 2;
 
@@ -35,6 +39,19 @@ Medians FindMedians(std::vector<Duration> values) {
   return {values[(values.size() - 1) / 2], values[values.size() / 2]};
 }
 
+using ValuesByClock = std::map<std::string_view, std::vector<Duration>>;
+
+// A domain may have several machines, so it votes with their median.
+template <typename Chooser>
+std::vector<Duration> CollectVotes(const ValuesByClock& values_by_clock, Chooser choose_median) {
+  std::vector<Duration> votes;
+  votes.reserve(values_by_clock.size());
+  for (const auto& [name, values] : values_by_clock) {
+    votes.push_back(std::invoke(choose_median, FindMedians(values)));
+  }
+  return votes;
+}
+
 }  // namespace
 
 ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
@@ -55,6 +72,26 @@ Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
          (abs(local_offset - wall_offset_) <= kMaxClockSkew ? local_offset : wall_offset_);
 }
 
+std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) const {
+  ValuesByClock earliest = {
+      {GetClockName(messenger_.local_node()), {Duration(loop_.GetWallTimeNs())}}};
+  ValuesByClock latest = earliest;
+  for (const auto& [node, reading] : readings_) {
+    const Duration min_age = now - reading.received_at;
+    const Duration max_age = min_age + reading.round_trip;
+    if (min_age > kMaxBoundReadingAge) continue;
+    const std::string_view name = GetClockName(node);
+    earliest[name].push_back(reading.wall_time + min_age - min_age / kRateErrorDivisor);
+    latest[name].push_back(reading.wall_time + max_age + max_age / kRateErrorDivisor);
+  }
+  if (earliest.size() < 2 && scope_ != ClockScope::kOnlyNode) return std::nullopt;
+  // Of three or more clocks, either median lies between two right ones. Using the same one for both
+  // bounds lets data expire even if several clocks stay wrong.
+  const auto median = latest.size() > 2 ? &Medians::lower : &Medians::upper;
+  return TimeBounds{FindMedians(CollectVotes(earliest, &Medians::lower)).lower,
+                    FindMedians(CollectVotes(latest, median)).*median};
+}
+
 void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
   const int64_t step_us = time_us - GetIssueTimeUs(loop_.Now());
   if (step_us <= 0) return;
@@ -62,20 +99,33 @@ void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
   if (step_us > kMaxClockSkew / 1us) timer_.Start({}, [this] { RunRound(); });
 }
 
-bool ClockSynchronizer::IsSoleVoter() const {
-  return std::ranges::any_of(replicas_.members(), [](const auto& item) {
+bool ClockSynchronizer::LeadsWithoutOtherClocks() const {
+  return std::ranges::any_of(replicas_.members(), [this](const auto& item) {
     const raft::Group& group = *item.second->group;
-    return group.IsLeader() && group.GetMembership().voters.size() == 1;
+    const std::vector<NodeId>& voters = group.GetMembership().voters;
+    const auto is_local = [this](NodeId voter) { return SharesLocalClock(voter); };
+    return group.IsLeader() && 2 * std::ranges::count_if(voters, is_local) > std::ssize(voters);
   });
+}
+
+void ClockSynchronizer::ExtendSynchronization(TimePoint end_time) {
+  synchronized_until_ = std::max(synchronized_until_, end_time);
 }
 
 void ClockSynchronizer::RunRound() {
   std::erase_if(readings_, [now = loop_.Now()](const auto& item) {
     return now - item.second.received_at > kReadingLifetime;
   });
+  scope_ = FindClockScope();
+  has_replayed_logs_ =
+      has_replayed_logs_ ||
+      std::ranges::none_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_loading);
+  if (has_replayed_logs_ && LeadsWithoutOtherClocks()) {
+    ExtendSynchronization(loop_.Now() + kReadingLifetime);
+  }
   EstimateWallTime();
   SendQueries();
-  timer_.Start(is_synchronized_ ? kRoundInterval : kUnsynchronizedRoundInterval,
+  timer_.Start(IsSynchronized() && HasWallTime() ? kRoundInterval : kUnsynchronizedRoundInterval,
                [this] { RunRound(); });
 }
 
@@ -97,6 +147,9 @@ void ClockSynchronizer::HandleQuery(NodeId sender, const pb::ClockQuery& query) 
   if (is_confirmed_) {
     answer.set_confirmed_time_ns((loop_.Now().time_since_epoch() + wall_offset_).count());
   }
+  if (IsSynchronized()) {
+    answer.set_synchronization_lifetime_ns((synchronized_until_ - loop_.Now()).count());
+  }
   messenger_.SendNodeMessage(sender, message);
 }
 
@@ -107,7 +160,15 @@ void ClockSynchronizer::HandleAnswer(NodeId sender, const pb::ClockAnswer& answe
   if (round_trip < 0s || round_trip > kMaxClockSkew) return;
   const Duration answer_time = now.time_since_epoch() - round_trip / 2;
   Reading& reading = readings_[sender];
-  reading = {.wall_offset = Duration(answer.wall_time_ns()) - answer_time, .received_at = now};
+  reading = {.wall_offset = Duration(answer.wall_time_ns()) - answer_time,
+             .received_at = now,
+             .wall_time = Duration(answer.wall_time_ns()),
+             .round_trip = round_trip};
+  // The nodes of a host that is cut off must not keep each other synchronized.
+  const bool is_independent = has_replayed_logs_ && !SharesLocalClock(sender);
+  ExtendSynchronization(
+      now - round_trip +
+      (is_independent ? kReadingLifetime : Duration(answer.synchronization_lifetime_ns())));
   if (answer.has_confirmed_time_ns()) {
     reading.confirmed_offset = Duration(answer.confirmed_time_ns()) - answer_time;
   }
@@ -133,24 +194,24 @@ std::vector<NodeId> ClockSynchronizer::ChoosePeers() const {
 void ClockSynchronizer::AddSuccessors(std::vector<NodeId>& peers) const {
   const NodeId local_node = messenger_.local_node();
   const auto& nodes = copy_.map().nodes();
-  std::set<std::string_view> domains = {GetFailureDomain(local_node)};
+  std::set<std::string_view> domains = {GetClockName(local_node)};
   bool is_first = true;
   auto position = nodes.upper_bound(local_node);
   for (size_t count = 0; count < nodes.size() && domains.size() <= kSuccessorDomainCount; ++count) {
     if (position == nodes.end()) position = nodes.begin();
     const pb::NodeRecord& node = (position++)->second;
     if (!node.up() || node.id() == local_node) continue;
-    if (domains.insert(node.failure_domain()).second || is_first) peers.push_back(node.id());
+    if (domains.insert(GetClockName(node.id())).second || is_first) peers.push_back(node.id());
     is_first = false;
   }
 }
 
 void ClockSynchronizer::EstimateWallTime() {
   const TimePoint now = loop_.Now();
-  std::map<std::string_view, std::vector<Duration>> offsets_by_domain = {
-      {GetFailureDomain(messenger_.local_node()), {ReadLocalOffset(now)}}};
+  ValuesByClock offsets_by_domain = {
+      {GetClockName(messenger_.local_node()), {ReadLocalOffset(now)}}};
   for (const auto& [node, reading] : readings_) {
-    offsets_by_domain[GetFailureDomain(node)].push_back(reading.wall_offset);
+    offsets_by_domain[GetClockName(node)].push_back(reading.wall_offset);
   }
   const int64_t issue_time_us =
       std::max(GetIssueTimeUs(now), copy_.map().settings().min_issue_time_us());
@@ -162,27 +223,25 @@ void ClockSynchronizer::EstimateWallTime() {
     return confirmed_offset ? medians.GetNearest(*confirmed_offset)
                             : medians.GetEarliestFrom(issue_offset_us_ * 1us);
   };
-  // A domain may have several machines, so it votes with their median.
-  std::vector<Duration> votes;
-  votes.reserve(offsets_by_domain.size());
-  for (const auto& [domain, offsets] : offsets_by_domain) {
-    votes.push_back(break_tie(FindMedians(offsets)));
-  }
+  const std::vector<Duration> votes = CollectVotes(offsets_by_domain, break_tie);
   const Medians medians = FindMedians(votes);
-  if (medians.upper - medians.lower > kMaxClockSkew) RIDGEWAY_COVER("clock.tie_broken");
-  wall_offset_ = break_tie(medians);
+  const bool clocks_disagree = medians.upper - medians.lower > kMaxClockSkew;
+  if (clocks_disagree) RIDGEWAY_COVER("clock.tie_broken");
+  const bool has_other_clock = votes.size() >= 2;
+  const bool keeps_estimate =
+      confirmed_offset && !has_other_clock && scope_ != ClockScope::kOnlyNode;
+  wall_offset_ = keeps_estimate ? *confirmed_offset : break_tie(medians);
   const auto agrees = [this](Duration offset) {
     return abs(offset - wall_offset_) <= kMaxClockSkew;
   };
-  const bool has_one_domain = votes.size() == 1 && HasOneFailureDomain();
-  const std::vector<Duration>& independent_offsets =
-      has_one_domain ? offsets_by_domain.begin()->second : votes;
-  is_confirmed_ = (confirmed_offset && agrees(*confirmed_offset)) ||
-                  std::ranges::count_if(independent_offsets, agrees) >= 2;
-  is_synchronized_ = !readings_.empty() || IsSoleVoter();
+  is_confirmed_ =
+      (confirmed_offset && agrees(*confirmed_offset)) || std::ranges::count_if(votes, agrees) >= 2;
+  is_tied_ = clocks_disagree && !is_confirmed_;
+  const bool has_enough_clocks = has_other_clock || LeadsWithoutOtherClocks();
+  has_wall_time_ |= is_confirmed_ || has_enough_clocks;
   // The nodes of one host must not make their clock the evidence for a later tie.
-  if (independent_offsets.size() >= 2 || IsSoleVoter()) {
-    AdvanceIssueTime((now.time_since_epoch() + medians.lower) / 1us);
+  if (has_enough_clocks) {
+    AdvanceIssueTime((now.time_since_epoch() + std::min(medians.lower, wall_offset_)) / 1us);
   }
   if (on_estimated_) on_estimated_(*this);
 }
@@ -197,21 +256,32 @@ std::optional<Duration> ClockSynchronizer::FindConfirmedOffset() const {
   return FindMedians(std::move(offsets)).lower;
 }
 
-bool ClockSynchronizer::HasOneFailureDomain() const {
-  const std::string_view domain = GetFailureDomain(messenger_.local_node());
-  return copy_.map().version() > 0 &&
-         std::ranges::all_of(copy_.map().nodes(), [&](const auto& item) {
-           return !IsClusterMember(item.second) || item.second.failure_domain() == domain;
-         });
+ClockSynchronizer::ClockScope ClockSynchronizer::FindClockScope() const {
+  const pb::NodeRecord* local = copy_.map().FindNode(messenger_.local_node());
+  if (local == nullptr) return ClockScope::kDomain;
+  ClockScope scope = ClockScope::kOnlyNode;
+  for (const auto& [id, node] : copy_.map().nodes()) {
+    if (id == local->id() || !IsClusterMember(node)) continue;
+    if (node.failure_domain() != local->failure_domain()) return ClockScope::kDomain;
+    const bool is_same_host = node.process().host_name() == local->process().host_name();
+    scope = std::min(scope, is_same_host ? ClockScope::kNode : ClockScope::kHost);
+  }
+  return scope;
 }
 
 Duration ClockSynchronizer::ReadLocalOffset(TimePoint now) const {
   return Duration(loop_.GetWallTimeNs()) - now.time_since_epoch();
 }
 
-std::string_view ClockSynchronizer::GetFailureDomain(NodeId node) const {
+std::string_view ClockSynchronizer::GetClockName(NodeId node) const {
   const pb::NodeRecord* record = copy_.map().FindNode(node);
-  return record == nullptr ? std::string_view() : record->failure_domain();
+  if (record == nullptr) return {};
+  if (scope_ == ClockScope::kDomain) return record->failure_domain();
+  return scope_ == ClockScope::kHost ? record->process().host_name() : record->address();
+}
+
+bool ClockSynchronizer::SharesLocalClock(NodeId node) const {
+  return GetClockName(node) == GetClockName(messenger_.local_node());
 }
 
 }  // namespace ridgeway

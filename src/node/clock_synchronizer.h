@@ -34,19 +34,29 @@ class ClockSynchronizer final : public ClusterTime {
   // Returns how far the node's own wall clock is ahead of the cluster's.
   Duration GetSkew() const { return ReadLocalOffset(loop_.Now()) - wall_offset_; }
 
+  // True if two clocks disagree, and no confirmed estimate decides between them.
+  bool is_tied() const { return is_tied_; }
+
   Duration GetWallTime(TimePoint now) const override;
+  bool HasWallTime() const override { return has_wall_time_ || LeadsWithoutOtherClocks(); }
+  std::optional<TimeBounds> GetWallTimeBounds(TimePoint now) const override;
   int64_t GetIssueTimeUs(TimePoint now) const override {
     return now.time_since_epoch() / 1us + issue_offset_us_;
   }
   void AdvanceIssueTime(int64_t time_us) override;
-  bool IsSynchronized() const override { return is_synchronized_; }
+  bool IsSynchronized() const override { return loop_.Now() < synchronized_until_; }
 
  private:
+  // What counts as one clock: the largest unit of which the cluster has several.
+  enum class ClockScope : uint8_t { kDomain, kHost, kNode, kOnlyNode };
+
   // Here and below, an offset is a clock's time minus the local monotonic time.
   struct Reading {
     Duration wall_offset{};
     std::optional<Duration> confirmed_offset;
     TimePoint received_at;
+    Duration wall_time{};
+    Duration round_trip{};
   };
 
   void RunRound();
@@ -55,10 +65,12 @@ class ClockSynchronizer final : public ClusterTime {
   void AddSuccessors(std::vector<NodeId>& peers) const;
   void EstimateWallTime();
   std::optional<Duration> FindConfirmedOffset() const;
-  bool HasOneFailureDomain() const;
-  bool IsSoleVoter() const;
+  ClockScope FindClockScope() const;
+  bool LeadsWithoutOtherClocks() const;
+  void ExtendSynchronization(TimePoint end_time);
   Duration ReadLocalOffset(TimePoint now) const;
-  std::string_view GetFailureDomain(NodeId node) const;
+  std::string_view GetClockName(NodeId node) const;
+  bool SharesLocalClock(NodeId node) const;
 
   EventLoop& loop_;
   PeerMessenger& messenger_;
@@ -69,7 +81,11 @@ class ClockSynchronizer final : public ClusterTime {
   Duration wall_offset_;
   bool is_confirmed_ = false;  // Of `wall_offset_`.
   int64_t issue_offset_us_ = 0;
-  bool is_synchronized_ = false;
+  bool is_tied_ = false;
+  bool has_wall_time_ = false;
+  bool has_replayed_logs_ = false;
+  ClockScope scope_ = ClockScope::kDomain;
+  TimePoint synchronized_until_ = TimePoint::min();
   Timer timer_;
 };
 

@@ -133,9 +133,15 @@ void TrashLimiter::RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint6
   });
 }
 
-// The logged watermark follows the clocks of a quorum of nodes, so one wrong clock purges nothing.
+// The watermark trails the issue time by five minutes, in which a jump of most clocks can be
+// undone.
 void TrashLimiter::SelectExpiredTrees(const Replica& replica) {
-  const int64_t end_us = replica.state().retries.watermark_us() - kTrashRetention / 1us;
+  const std::optional<TimeBounds> bounds = time_.GetWallTimeBounds(loop_.Now());
+  if (!bounds) return;
+  const int64_t end_us = std::min<int64_t>(
+      replica.state().retries.watermark_us() - kTrashRetention / 1us,
+      FindExpiredEnd(replica.state().name_space.trash_timestamps(), /*issue_time_us=*/0,
+                     (bounds->earliest - kTrashRetention) / 1us));
   size_t selected_count = 0;
   for (const auto& [id, usage] : replica.trash_index().trees()) {
     if (std::cmp_greater_equal(id.number, end_us) || selected_count == kMaxSelectedCount) break;

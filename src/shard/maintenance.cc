@@ -55,7 +55,25 @@ void Maintenance::Tick() {
   Schedule();
 }
 
+// A removal has no timestamp if its leader had no bounds of the time.
+void Maintenance::ProposeTrashTimestamp() {
+  const Namespace& name_space = context_.state.name_space;
+  const std::optional<TimeBounds> bounds =
+      context_.node.time.GetWallTimeBounds(context_.loop.Now());
+  const uint64_t end_number = name_space.last_trash_number() + 1;
+  if (!bounds || name_space.last_trash_number() == 0 ||
+      !NeedsTimestamp(name_space.trash_timestamps(), end_number, bounds->latest / 1us)) {
+    return;
+  }
+  pb::ShardCommand command;
+  command.mutable_add_trash_timestamp()->set_end_sequence(end_number);
+  command.mutable_add_trash_timestamp()->set_wall_time_us(bounds->latest / 1us);
+  commands_.Run(command, nullptr);
+}
+
 void Maintenance::AdvanceWatermark() {
+  ProposeTrashTimestamp();
+  garbage_timestamper_.ProposeTimestamp();
   if (const std::optional<int64_t> watermark_us = watermark_clock_.ChooseWatermarkUs()) {
     pb::ShardCommand command;
     command.set_watermark_us(*watermark_us);

@@ -22,6 +22,7 @@ class Maintenance {
  private:
   void QueryOldIntents();
   void Tick();
+  void ProposeTrashTimestamp();
   void AdvanceWatermark();
 
   const ShardContext& context_;

@@ -21,8 +21,12 @@ pb::SourceIntent WriteExecutor::MakeSourceIntent(const Request& request) {
   pb::TrashRecord record;
   RIDGEWAY_CHECK(
       record.ParseFromArray(request.payload.data(), static_cast<int>(request.payload.size())));
+  const TrashId id = name_space_.AllocateTrashId(record.issue_time_us());
+  if (record.latest_wall_time_us() != 0) {
+    name_space_.AddTrashTimestamp(id.number + 1, record.latest_wall_time_us());
+  }
   intent.set_trash_path(
-      FormatTrashPath(name_space_.AllocateTrashId(record.issue_time_us()), record.credential(),
+      FormatTrashPath(id, record.credential(),
                       record.original_path().empty() ? request.path : record.original_path()));
   intent.set_removed_at_ns(record.removed_at_ns());
   return intent;

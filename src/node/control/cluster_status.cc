@@ -169,7 +169,9 @@ class StatusBuilder {
     *node.mutable_load() = report->second->load();
     if (!report->second->address().empty()) node.set_address(report->second->address());
     if (node.load().space_level() != 0) full_nodes_.push_back(record.id());
-    if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
+    if (node.load().is_clock_tied()) {
+      tied_nodes_.push_back(record.id());
+    } else if (abs(node.load().clock_skew_ms() * 1ms) > kMaxClockSkew) {
       skewed_nodes_.push_back(record.id());
     }
     if (node.load().datagrams_blocked()) blocked_nodes_.push_back(record.id());
@@ -211,6 +213,10 @@ class StatusBuilder {
     AddListWarning(
         fmt::format("nodes whose clocks are wrong by more than {} s", kMaxClockSkew / 1s),
         skewed_nodes_);
+    AddListWarning(
+        fmt::format("nodes whose clocks differ by more than {} s, with no third to break the tie",
+                    kMaxClockSkew / 1s),
+        tied_nodes_);
     AddListWarning("nodes whose certificates have expired", expired_nodes_);
     AddListWarning(
         fmt::format("nodes whose certificates expire within {} days", kExpiryWarningPeriod.count()),
@@ -310,6 +316,7 @@ class StatusBuilder {
   std::vector<NodeId> full_nodes_;
   std::vector<NodeId> blocked_nodes_;
   std::vector<NodeId> skewed_nodes_;
+  std::vector<NodeId> tied_nodes_;
   std::vector<NodeId> expired_nodes_;
   std::vector<NodeId> expiring_nodes_;
   std::set<NodeId> colocated_nodes_;

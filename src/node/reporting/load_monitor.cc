@@ -99,6 +99,7 @@ void LoadMonitor::UpdateUtilization(const ProcessUsage& usage, double seconds) {
 
 void LoadMonitor::CheckClockAndCertificate() {
   load_.set_clock_skew_ms(clock_.GetSkew() / 1ms);
+  load_.set_is_clock_tied(clock_.is_tied());
   const int64_t expires_at_s = options_.process.certificate_expires_at_s();
   if (expires_at_s == 0) return;
   const std::chrono::seconds remaining(expires_at_s - clock_.GetWallTime(runtime_.loop.Now()) / 1s);

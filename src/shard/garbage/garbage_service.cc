@@ -120,9 +120,7 @@ void GarbageService::StartProbe(raft::CallCallback respond) {
     // The applied index includes the command only after this callback.
     timer_.Start(0ns, [this] { AnswerProbes(); });
   };
-  const ClusterTime& time = context_.node.time;
-  const uint64_t due_end =
-      queue().GetDueEnd(time.IsSynchronized() ? time.GetIssueTimeUs(context_.loop.Now()) : 0);
+  const uint64_t due_end = GetDueEnd();
   if (due_end <= queue().header().deliverable_end() || queue().is_suspended() || is_page_full ||
       IsVoterOverdue()) {
     return wait({});
@@ -130,6 +128,13 @@ void GarbageService::StartProbe(raft::CallCallback respond) {
   pb::ShardCommand command;
   command.mutable_garbage()->set_raise_deliverable_end(due_end);
   commands_.Run(command, std::move(wait));
+}
+
+uint64_t GarbageService::GetDueEnd() const {
+  const ClusterTime& time = context_.node.time;
+  const TimePoint now = context_.loop.Now();
+  return queue().GetDueEnd(time.GetIssueTimeUs(now),
+                           time.GetWallTimeBounds(now).value_or(TimeBounds()).earliest / 1us);
 }
 
 void GarbageService::AnswerProbes() {

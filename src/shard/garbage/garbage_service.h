@@ -34,6 +34,7 @@ class GarbageService {
   void RunCommand(const pb::GarbageRequest& request, raft::CallCallback respond);
   void HandleConfirmedRead(const pb::GarbageRequest& request, raft::CallCallback respond);
   void StartProbe(raft::CallCallback respond);
+  uint64_t GetDueEnd() const;
   void AnswerProbes();
   void UpdateReplicatedEnd();
   bool IsVoterOverdue() const { return pending_ && context_.loop.Now() >= pending_->deadline; }

@@ -1,5 +1,7 @@
 #include "shard/garbage/garbage_timestamper.h"
 
+#include "namespace/timestamp_list.h"
+
 namespace ridgeway {
 namespace {
 
@@ -25,14 +27,20 @@ void GarbageTimestamper::ProposeTimestamp() {
   const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
   const auto interval_us = static_cast<int64_t>(header.settings().delay_s() * 1'000'000 /
                                                 (GarbageQueue::kMaxTimestampCount / 2));
-  if (!context_.node.time.IsSynchronized() ||
-      now_us < GetLastTimestamp(header).time_us() + interval_us) {
+  const std::optional<TimeBounds> bounds =
+      context_.node.time.GetWallTimeBounds(context_.loop.Now());
+  if (!bounds || now_us < GetLastTimestamp(header).time_us() + interval_us) {
     return ScheduleTimestamp();
+  }
+  if (is_proposed_ || header.settings().delay_s() == 0 ||
+      !NeedsTimestamp(header.timestamps(), header.next_sequence(), bounds->latest / 1us)) {
+    return;
   }
   pb::ShardCommand command;
   pb::GarbageTimestamp& timestamp = *command.mutable_garbage()->mutable_add_timestamp();
   timestamp.set_end_sequence(header.next_sequence());
   timestamp.set_time_us(now_us);
+  timestamp.set_wall_time_us(bounds->latest / 1us);
   is_proposed_ = true;
   commands_.Run(command, [this](const pb::ShardReply&) { is_proposed_ = false; });
 }

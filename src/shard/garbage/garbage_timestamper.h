@@ -14,9 +14,10 @@ class GarbageTimestamper {
   // Called after each log entry.
   void ScheduleTimestamp();
 
- private:
+  // Called periodically, to correct the timestamps after the clocks were set back.
   void ProposeTimestamp();
 
+ private:
   const ShardContext& context_;
   CommandRunner& commands_;
   bool is_proposed_ = false;

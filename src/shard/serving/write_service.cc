@@ -122,8 +122,9 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     if (request_.operation == Operation::kCheckSpace) {
       const WriteResult result = CheckSpace(request_.path);
       responder_.Send(origin, request_, {.disposition = result.disposition, .error = result.error});
-    } else if (request_.write_id.issued_at_us > max_issued_at_us) {
-      // This node's issue clock may yet catch up.
+    } else if (request_.write_id.issued_at_us > max_issued_at_us ||
+               !context_.node.time.HasWallTime()) {
+      // This node's clocks may yet catch up.
       responder_.Send(origin, request_, {.disposition = Disposition::kOverloaded});
     } else if (PendingWrite* write = AcceptWrite(origin, arrival)) {
       write->is_bulk =

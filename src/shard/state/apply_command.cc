@@ -111,6 +111,10 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
       state.name_space.store().Reclaim(command.reclaim_entry_count());
       break;
+    case pb::ShardCommand::kAddTrashTimestamp:
+      state.name_space.AddTrashTimestamp(command.add_trash_timestamp().end_sequence(),
+                                         command.add_trash_timestamp().wall_time_us());
+      break;
     case pb::ShardCommand::kPurgeTrashNumber:
       return ApplyPurgeTrash(state, command.purge_trash_number());
     case pb::ShardCommand::kGarbage:

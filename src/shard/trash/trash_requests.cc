@@ -65,6 +65,8 @@ std::string EncodeTrashRemoval(const ShardContext& context, const Principal& pri
     RIDGEWAY_CHECK(ParseRecord(request, record));
   }
   record.set_issue_time_us(context.node.time.GetIssueTimeUs(now));
+  record.set_latest_wall_time_us(
+      context.node.time.GetWallTimeBounds(now).value_or(TimeBounds()).latest / 1us);
   const std::string payload = record.SerializeAsString();
   request.payload = payload;
   std::string encoded;

@@ -95,9 +95,22 @@ TEST(GarbageQueueTest, DroppedTimestampsNeverShortenTheDelay) {
     queue.AddTimestamp(timestamp);
   }
   EXPECT_EQ(queue.header().timestamps_size(), GarbageQueue::kMaxTimestampCount);
-  EXPECT_EQ(queue.GetDueEnd(1'100'000'000), 0);
-  EXPECT_EQ(queue.GetDueEnd(1'249'999'999), 249);
-  EXPECT_EQ(queue.GetDueEnd(1'250'000'000), 250);
+  EXPECT_EQ(queue.GetDueEnd(1'100'000'000, 1'100'000'000), 0);
+  EXPECT_EQ(queue.GetDueEnd(1'249'999'999, 1'249'999'999), 249);
+  EXPECT_EQ(queue.GetDueEnd(1'250'000'000, 1'250'000'000), 250);
+}
+
+TEST(GarbageQueueTest, DelayMustPassOnBothClocks) {
+  GarbageQueue queue;
+  queue.Configure(MakeSettings(/*version=*/1, /*delay_s=*/1));
+  pb::GarbageTimestamp timestamp;
+  timestamp.set_end_sequence(1);
+  timestamp.set_time_us(5'000'000);
+  timestamp.set_wall_time_us(2'000'000);
+  queue.AddTimestamp(timestamp);
+  EXPECT_EQ(queue.GetDueEnd(5'999'999, 9'000'000), 0);
+  EXPECT_EQ(queue.GetDueEnd(9'000'000, 2'999'999), 0);
+  EXPECT_EQ(queue.GetDueEnd(6'000'000, 3'000'000), 1);
 }
 
 TEST(GarbageQueueTest, EachReasonSuspendsTheDeliveryByItself) {

@@ -1,0 +1,30 @@
+"""Known issues of the cluster's time."""
+
+import contextlib
+import subprocess
+import time
+
+import pytest
+import ridgeway
+
+from local_cluster import get_clock_environment, get_program_path
+
+OUTAGE_S = 7200
+CLOCK_ERROR_S = -3600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="two restarted domains cannot tell which of their clocks is wrong")
+def test_mtime_is_right_when_two_restarted_domains_disagree(create_cluster):
+    cluster = create_cluster()
+    cluster.kill_all_nodes()
+    with contextlib.ExitStack() as stack:
+        for node_number, offset_s in ((1, OUTAGE_S), (2, OUTAGE_S + CLOCK_ERROR_S)):
+            config_path = cluster.get_node_directory(node_number) / "node.toml"
+            process = stack.enter_context(
+                subprocess.Popen([get_program_path("ridgewayd"), "--config", config_path],
+                                 env=get_clock_environment(offset_s)))
+            stack.callback(process.kill)
+        client = stack.enter_context(ridgeway.Client(cluster.config_path, timeout=60))
+        mtime_s = client.create("/file").mtime_ns / 1e9
+        assert mtime_s == pytest.approx(time.time() + OUTAGE_S, abs=120)
