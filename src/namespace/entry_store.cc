@@ -73,15 +73,17 @@ void EntryStore::Erase(const EntryKey& key) {
 
 void EntryStore::AddGarbage(GarbageKind kind, const EntryRange& entries) {
   if (IsEmpty(entries)) return;
-  if (kind == GarbageKind::kReleased && garbage_queue_.is_enabled()) {
-    return released_garbage_.push_back(entries);
-  }
+  if (kind == GarbageKind::kReleased) return released_garbage_.push_back(entries);
   (kind == GarbageKind::kMigrated ? migrated_garbage_ : removed_garbage_).push_back(entries);
 }
 
 void EntryStore::ReleaseLocations(std::span<const Location> old_locations,
                                   std::span<const Location> new_locations) {
-  if (!garbage_queue_.is_enabled()) return;
+  if (garbage_queue_.is_enabled()) QueueLocations(old_locations, new_locations);
+}
+
+void EntryStore::QueueLocations(std::span<const Location> old_locations,
+                                std::span<const Location> new_locations) {
   if (new_locations.empty() || IsBugInjected("garbage_includes_kept_locations")) {
     return garbage_queue_.Push(old_locations, tree_);
   }

@@ -62,7 +62,10 @@ class EntryStore {
   GarbageQueue& garbage_queue() { return garbage_queue_; }
   const GarbageQueue& garbage_queue() const { return garbage_queue_; }
 
-  // Queues those of `old_locations` that `new_locations` lacks, if the garbage queue is enabled.
+  // Queues those of `old_locations` that `new_locations` lacks.
+  void QueueLocations(std::span<const Location> old_locations,
+                      std::span<const Location> new_locations);
+  // Does so only if the garbage queue is enabled.
   void ReleaseLocations(std::span<const Location> old_locations,
                         std::span<const Location> new_locations = {});
 

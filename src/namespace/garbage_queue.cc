@@ -16,6 +16,7 @@ namespace {
 
 // With smaller records, the locations of large files would take more space than the files did.
 constexpr size_t kRecordLocationCount = kMaxLocationCount;
+constexpr int kMaxMergedTimestampCount = 2048;  // Enough for a year.
 constexpr int kMaxSuspensionCount = 64;
 constexpr size_t kMaxReasonBytes = 256;
 
@@ -79,7 +80,16 @@ void GarbageQueue::Resume(std::string_view reason) {
 }
 
 void GarbageQueue::AddTimestamp(const pb::GarbageTimestamp& timestamp) {
-  AppendTimestamp(timestamp, kMaxTimestampCount, *header_.mutable_timestamps());
+  TimestampList& list = *header_.mutable_timestamps();
+  if (timestamp.wall_time_us() == 0) return AppendTimestamp(timestamp, kMaxTimestampCount, list);
+  AppendTimestamp(timestamp, kMaxMergedTimestampCount, list);
+  for (int index = list.size() - 2; index > 0; --index) {
+    const int64_t next_time_us = list[index + 1].time_us();
+    const int64_t max_error_us = next_time_us - list[index - 1].time_us();
+    if (max_error_us * kTimestampsPerDelay <= timestamp.time_us() - next_time_us) {
+      list.DeleteSubrange(index, 1);
+    }
+  }
 }
 
 uint64_t GarbageQueue::GetDueEnd(int64_t issue_time_us, int64_t wall_time_us) const {

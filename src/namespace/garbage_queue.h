@@ -21,7 +21,10 @@ class GarbageQueue {
   // Gets the sequence of `locations[0]`. Returning false ends the scan.
   using RunVisitor = absl::FunctionRef<bool(uint64_t first, std::span<const Location> locations)>;
 
-  // The leader adds half as many timestamps in one delay.
+  // A location is dated late by at most this part of the delay, or of its age.
+  static constexpr int kTimestampsPerDelay = 64;
+
+  // For the timestamps that feature versions before 5 logged.
   static constexpr int kMaxTimestampCount = 128;
 
   GarbageQueue() = default;
@@ -42,7 +45,7 @@ class GarbageQueue {
   bool Suspend(std::string_view reason, bool records_start = false);
   void Resume(std::string_view reason);
 
-  // Drops the oldest timestamp at the limit, which can only postpone a delivery.
+  // Merges old timestamps, and drops the oldest at the limit, which can only postpone a delivery.
   void AddTimestamp(const pb::GarbageTimestamp& timestamp);
 
   // Returns the end of the sequences whose present delay has passed by both clocks.

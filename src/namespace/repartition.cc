@@ -106,12 +106,13 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
   }
 }
 
-void DestroyPartitions(Namespace& name_space, std::string_view prefix) {
+void DestroyPartitions(Namespace& name_space, std::string_view prefix, bool queues_garbage) {
   for (Partition* partition : name_space.partitions().FindBelow(prefix)) {
-    name_space.store().AddGarbage(IsBugInjected("destroyed_partition_leaks_locations")
-                                      ? GarbageKind::kRemoved
-                                      : GarbageKind::kReleased,
-                                  {partition->directory_key, partition->range});
+    name_space.store().AddGarbage(
+        !queues_garbage || IsBugInjected("destroyed_partition_leaks_locations")
+            ? GarbageKind::kRemoved
+            : GarbageKind::kReleased,
+        {partition->directory_key, partition->range});
     name_space.ExtractPartition(*partition);
   }
 }

@@ -42,6 +42,6 @@ void RenamePartitions(Namespace& name_space, std::string_view old_prefix,
                       std::string_view new_prefix);
 
 // Removes each partition at or below `prefix`, and releases its entries.
-void DestroyPartitions(Namespace& name_space, std::string_view prefix);
+void DestroyPartitions(Namespace& name_space, std::string_view prefix, bool queues_garbage);
 
 }  // namespace ridgeway

@@ -53,7 +53,11 @@ WriteOutcome WriteExecutor::RemoveDirectory(const Request& request,
     MoveEntryToTrash(name_space_, source_, intent.trash_path(), intent.removed_at_ns());
     return Finish(ErrorCode::kOk);
   }
-  if (has_children) name_space_.DiscardChildren(partition, children, GarbageKind::kReleased);
+  if (has_children) {
+    const bool queues_garbage = name_space_.store().garbage_queue().is_enabled();
+    name_space_.DiscardChildren(partition, children,
+                                queues_garbage ? GarbageKind::kReleased : GarbageKind::kRemoved);
+  }
   name_space_.EraseEntry(source_);
   return Finish(ErrorCode::kOk);
 }

@@ -84,6 +84,7 @@ void OptimisticRenames::SendPrepare(std::unique_ptr<Rename> rename) {
   pb::Intent& intent = *call.mutable_command()->mutable_prepare();
   *intent.mutable_transaction() = MakeTransactionId(context_.state.shard(), prepared.transaction,
                                                     request_.write_id.issued_at_us);
+  intent.set_queues_garbage(false);
   DescribeRename(context_.state.name_space, request_, source_, *intent.mutable_destination());
   locator_.SetRouteHint(GetDestinationKey(*rename), rename->route, call);
 

@@ -39,6 +39,7 @@ void DescribeSource(const Namespace& name_space, const EntrySlot& source,
 pb::ShardRequest Preparation::MakePrepareRequest() const {
   pb::ShardRequest request;
   *request.mutable_command()->mutable_prepare()->mutable_transaction() = id_;
+  request.mutable_command()->mutable_prepare()->set_queues_garbage(false);
   return request;
 }
 

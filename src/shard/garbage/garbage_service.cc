@@ -108,13 +108,15 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
 
   const pb::GarbageReply reply = ReadPage(FindDeliverablePage(), request.read_limit());
   if (!reply.ranges().empty()) cursor_ = reply.ranges().rbegin()->end();
+  delivered_end_ = std::max(delivered_end_, cursor_);
   // New locations must not keep an unacknowledged batch waiting for ever.
-  if (GetSize(FindPage(cursor_, replicated_end_)) == 0) cursor_ = 0;
+  if (GetSize(FindPage(cursor_, GetReadableEnd())) == 0) cursor_ = 0;
   SendReply(reply, respond);
 }
 
 void GarbageService::StartProbe(raft::CallCallback respond) {
-  const bool is_page_full = GetSize(FindDeliverablePage()) == kMaxGarbagePageSize;
+  const bool is_page_full =
+      GetSize(FindPage(delivered_end_, GetReadableEnd())) == kMaxGarbagePageSize;
   auto wait = [this, is_page_full, respond = std::move(respond)](const pb::ShardReply&) mutable {
     probes_.emplace_back(is_page_full ? 0 : queue().header().deliverable_end(), std::move(respond));
     // The applied index includes the command only after this callback.
@@ -179,8 +181,11 @@ pb::SequenceRange GarbageService::FindPage(uint64_t first, uint64_t end) const {
 
 pb::SequenceRange GarbageService::FindDeliverablePage() const {
   if (queue().is_suspended() && !IsBugInjected("garbage_ignores_suspension")) return {};
-  const pb::SequenceRange page = FindPage(cursor_, replicated_end_);
-  return GetSize(page) > 0 ? page : FindPage(0, replicated_end_);
+  const uint64_t end = GetReadableEnd();
+  pb::SequenceRange page = FindPage(cursor_, end);
+  if (GetSize(page) == 0) page = FindPage(0, end);
+  if (page.first() < delivered_end_) page.set_end(std::min(page.end(), delivered_end_));
+  return page;
 }
 
 pb::GarbageReply GarbageService::ReadPage(const pb::SequenceRange& page, size_t limit) const {

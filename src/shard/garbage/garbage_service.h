@@ -35,6 +35,8 @@ class GarbageService {
   void HandleConfirmedRead(const pb::GarbageRequest& request, raft::CallCallback respond);
   void StartProbe(raft::CallCallback respond);
   uint64_t GetDueEnd() const;
+  // The delay may have been raised since a probe made locations deliverable.
+  uint64_t GetReadableEnd() const { return std::min(replicated_end_, GetDueEnd()); }
   void AnswerProbes();
   void UpdateReplicatedEnd();
   bool IsVoterOverdue() const { return pending_ && context_.loop.Now() >= pending_->deadline; }
@@ -51,6 +53,8 @@ class GarbageService {
   uint64_t replicated_end_ = 0;
   std::optional<PendingEnd> pending_;
   uint64_t cursor_ = 0;
+  // No page spans it, so a batch that is never acknowledged holds back no later location.
+  uint64_t delivered_end_ = queue().header().deliverable_end();
   std::deque<std::pair<uint64_t, raft::CallCallback>> probes_;  // Each with the end that it awaits.
   Timer timer_;
   CallbackGuard guard_;

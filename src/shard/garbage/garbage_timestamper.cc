@@ -6,6 +6,7 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kMinInterval = 100ms;
+constexpr Duration kMaxInterval = 1s;  // The delay may be lowered later.
 
 const pb::GarbageTimestamp& GetLastTimestamp(const pb::GarbageQueueHeader& header) {
   return header.timestamps().empty() ? pb::GarbageTimestamp::default_instance()
@@ -25,8 +26,9 @@ void GarbageTimestamper::ScheduleTimestamp() {
 void GarbageTimestamper::ProposeTimestamp() {
   const pb::GarbageQueueHeader& header = context_.state.name_space.store().garbage_queue().header();
   const int64_t now_us = context_.node.time.GetIssueTimeUs(context_.loop.Now());
-  const auto interval_us = static_cast<int64_t>(header.settings().delay_s() * 1'000'000 /
-                                                (GarbageQueue::kMaxTimestampCount / 2));
+  const int64_t interval_us =
+      std::min<int64_t>(header.settings().delay_s() * 1'000'000 / GarbageQueue::kTimestampsPerDelay,
+                        kMaxInterval / 1us);
   const std::optional<TimeBounds> bounds =
       context_.node.time.GetWallTimeBounds(context_.loop.Now());
   if (!bounds || now_us < GetLastTimestamp(header).time_us() + interval_us) {

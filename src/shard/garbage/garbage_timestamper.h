@@ -5,7 +5,7 @@
 namespace ridgeway {
 
 // Logs the times from which the delay of a garbage queue counts. A location gets its timestamp up
-// to 1/64 of the delay after its release, so the queue keeps few of them.
+// to 1/64 of the delay after its release, and within a second.
 class GarbageTimestamper {
  public:
   GarbageTimestamper(const ShardContext& context, CommandRunner& commands)

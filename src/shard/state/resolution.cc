@@ -35,16 +35,16 @@ void CommitSource(Namespace& name_space, const pb::SourceIntent& source) {
   }
 }
 
-void CommitDestination(Namespace& name_space, const pb::DestinationIntent& destination) {
+void CommitDestination(Namespace& name_space, const pb::DestinationIntent& destination,
+                       bool queues_garbage) {
   EntrySlot slot;
   name_space.FindEntry(destination.path(), slot);
   RIDGEWAY_CHECK(slot.parent.found());
   if (slot.exists) name_space.EraseEntry(slot);
-  if (slot.exists && name_space.store().garbage_queue().is_enabled() &&
-      !IsBugInjected("rename_leaks_replaced_locations")) {
+  if (slot.exists && queues_garbage && !IsBugInjected("rename_leaks_replaced_locations")) {
     RIDGEWAY_COVER("garbage.released_by_transaction");
-    name_space.store().ReleaseLocations(slot.entry.attributes.locations,
-                                        GetMovedEntry(destination.entries()).attributes.locations);
+    name_space.store().QueueLocations(slot.entry.attributes.locations,
+                                      GetMovedEntry(destination.entries()).attributes.locations);
   }
   name_space.ObserveVersion(destination.version_clock());
   if (destination.records_nesting()) {
@@ -87,10 +87,15 @@ void CommitImport(ShardState& state, const pb::ImportIntent& staged) {
 
 void CommitIntent(ShardState& state, const pb::Intent& intent) {
   Namespace& name_space = state.name_space;
+  const bool queues_garbage = intent.has_queues_garbage()
+                                  ? intent.queues_garbage()
+                                  : name_space.store().garbage_queue().is_enabled();
   if (intent.has_source()) return CommitSource(name_space, intent.source());
-  if (intent.has_destination()) return CommitDestination(name_space, intent.destination());
+  if (intent.has_destination())
+    return CommitDestination(name_space, intent.destination(), queues_garbage);
   if (intent.has_staged()) return CommitImport(state, intent.staged());
-  if (DestroysPartitions(&intent)) return DestroyPartitions(name_space, intent.subtree().prefix());
+  if (DestroysPartitions(&intent))
+    return DestroyPartitions(name_space, intent.subtree().prefix(), queues_garbage);
   if (intent.subtree().action() == pb::SubtreeIntent::RENAME) {
     RenamePartitions(name_space, intent.subtree().prefix(), intent.subtree().new_prefix());
   }

@@ -24,6 +24,10 @@ pb::Transaction& ShardState::BeginTransaction(int64_t issued_at_us) {
 
 const pb::Intent& ShardState::AddIntent(pb::Intent intent) {
   intent.set_id(++last_intent_id);
+  // The client may get its answer, and the settings may change, before this shard commits.
+  if (intent.has_queues_garbage()) {
+    intent.set_queues_garbage(name_space.store().garbage_queue().is_enabled());
+  }
   return intents.Add(std::move(intent));
 }
 

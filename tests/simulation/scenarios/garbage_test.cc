@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/garbage_fixture.h"
 
 namespace ridgeway::simulation {
 namespace {
@@ -9,115 +9,6 @@ namespace {
 using enum ErrorCode;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Objects = std::vector<uint64_t>;
-
-std::vector<Location> MakeLocations(const Objects& objects) {
-  std::vector<Location> locations;
-  for (const uint64_t object : objects) locations.push_back({7, object});
-  return locations;
-}
-
-Objects GetObjects(const GarbageBatch& batch) {
-  Objects objects;
-  for (const Location& location : batch.locations) objects.push_back(location.object);
-  return objects;
-}
-
-class GarbageScenarioTest : public testing::Test {
- protected:
-  GarbageScenarioTest() {
-    test_.MkdirOnShard("/a", 2);
-    test_.MkdirOnShard("/b", 3);
-    Configure(/*enabled=*/true, /*delay_s=*/0);
-  }
-
-  void RunCommand(const pb::GarbageCommand& command) {
-    pb::ControlRequest request;
-    *request.mutable_garbage()->mutable_command() = command;
-    EXPECT_EQ(test_.Wait(test_.StartControl(request)), kOk);
-  }
-
-  void Configure(bool enabled, uint64_t delay_s) {
-    pb::GarbageCommand command;
-    command.mutable_configure()->set_version(++version_);
-    command.mutable_configure()->set_enabled(enabled);
-    command.mutable_configure()->set_delay_s(delay_s);
-    RunCommand(command);
-  }
-
-  // `start` gets the client and a callback for any result.
-  template <typename Start>
-  Future StartCall(Start start) {
-    return test_.StartOnLoop([start](AsyncClient& client, const auto& done) {
-      start(client, [done](const auto& result) { done(result.code()); });
-    });
-  }
-
-  Future StartCreate(const std::string& path, const Objects& objects, bool replace = false) {
-    return StartCall([=](auto& client, auto done) {
-      client.Create(path, {.locations = MakeLocations(objects), .replace = replace}, done);
-    });
-  }
-
-  void Create(const std::string& path, const Objects& objects) {
-    EXPECT_EQ(test_.Wait(StartCreate(path, objects)), kOk);
-  }
-
-  // Returns their objects, one for each.
-  Objects CreateFiles(const std::string& directory, size_t file_count) {
-    test_.Mkdir(directory);
-    Objects objects;
-    std::vector<Future> futures;
-    while (objects.size() < file_count) {
-      objects.push_back(++last_object_);
-      futures.push_back(StartCreate(fmt::format("{}/{}", directory, last_object_), {last_object_}));
-    }
-    for (const Future& future : futures) EXPECT_EQ(test_.Wait(future), kOk);
-    return objects;
-  }
-
-  void ReleaseObjects(const std::string& directory, const Objects& objects) {
-    Create(directory + "/file", objects);
-    EXPECT_EQ(test_.Wait(test_.StartDelete(directory + "/file")), kOk);
-  }
-
-  Result<GarbageBatch> ReadGarbage(size_t limit = 1000) {
-    Result<GarbageBatch> result = GarbageBatch();
-    test_.Wait(StartCall([&](auto& client, auto done) {
-      client.ReadGarbage(
-          limit, [&result, done](Result<GarbageBatch> batch) { done(result = std::move(batch)); });
-    }));
-    return result;
-  }
-
-  ErrorCode AcknowledgeGarbage(const GarbageBatch& batch) {
-    return test_.Wait(
-        StartCall([&](auto& client, auto done) { client.AcknowledgeGarbage(batch, done); }));
-  }
-
-  // Sorted.
-  Objects DrainGarbage() {
-    test_.WaitUntilQuiescent();
-    Objects objects;
-    for (GarbageBatch batch; !(batch = *ReadGarbage()).locations.empty();) {
-      std::ranges::copy(GetObjects(batch), std::back_inserter(objects));
-      EXPECT_EQ(AcknowledgeGarbage(batch), kOk);
-    }
-    std::ranges::sort(objects);
-    return objects;
-  }
-
-  void RestartAllNodes() {
-    for (size_t index = 0; index < Scenario::kShardCount; ++index)
-      test_.cluster().GetMachine(index).LosePower();
-    for (size_t index = 0; index < Scenario::kShardCount; ++index) test_.cluster().StartNode(index);
-    ASSERT_TRUE(test_.cluster().WaitUntilSettled());
-  }
-
-  Scenario test_;
-  uint64_t version_ = 0;
-  uint64_t last_object_ = 1000;
-};
 
 TEST_F(GarbageScenarioTest, EachWriteReleasesTheOldLocationsMinusTheNew) {
   Create("/a/f", {1, 2, 3});
@@ -204,6 +95,21 @@ TEST_F(GarbageScenarioTest, ReadersShareABacklogAndUnacknowledgedBatchesReturn) 
   EXPECT_THAT(DrainGarbage(), ElementsAre(5, 6));
   EXPECT_EQ(ReadGarbage(0).code(), kInvalidArgument);
   EXPECT_EQ(AcknowledgeGarbage({.receipt = "malformed"}), kInvalidArgument);
+}
+
+TEST_F(GarbageScenarioTest, UnacknowledgedBatchHoldsBackOnlyItself) {
+  ReleaseObjects("/a", {1});
+  ASSERT_THAT(GetObjects(*ReadGarbage()), ElementsAre(1));
+  // More than one page of sequences follows the first location.
+  for (int round = 0; round < 20; ++round) {
+    Objects expected(1000);
+    for (uint64_t& object : expected) object = ++last_object_;
+    ReleaseObjects("/a", expected);
+    ASSERT_THAT(GetObjects(*ReadGarbage()), ElementsAre(1));
+    const GarbageBatch batch = *ReadGarbage();
+    ASSERT_EQ(GetObjects(batch), expected);
+    ASSERT_EQ(AcknowledgeGarbage(batch), kOk);
+  }
 }
 
 // The lagging voter could be the only survivor of its shard, and would still have the file.
