@@ -154,14 +154,15 @@ void TrashLimiter::SelectExpiredTrees(const Replica& replica) {
 
 void TrashLimiter::SelectByPartitionCount(const Replica& replica) {
   const PartitionTable& partitions = replica.state().name_space.partitions();
-  if (partitions.trash_size() <= kMaxTrashPartitionCount) return;
+  const size_t partition_count = partitions.trash_size() - 1;  // Without /../trash-SHARD.
+  if (partition_count <= kMaxTrashPartitionCount) return;
   std::vector<TrashId> ids;
   for (const Partition* partition : partitions.FindBelow(kTrashPath)) {
     const TrashId id = ParseTrashPath(partition->prefix).value().id;
     if (id.number != 0) ids.push_back(id);
   }
   std::ranges::sort(ids);
-  ids.resize(partitions.trash_size() - kMaxTrashPartitionCount);
+  ids.resize(partition_count - kMaxTrashPartitionCount);
   for (const TrashId id : ids) SelectTree(id, "the trash had too many partitions on one shard");
 }
 

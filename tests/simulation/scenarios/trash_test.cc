@@ -161,17 +161,30 @@ TEST_F(TrashTest, EventWaitsForTheController) {
   EXPECT_EQ(events[0].credential(), test_.ListTrash().at(0).removed_by);
 }
 
-TEST_F(TrashTest, OldestTreeIsPurgedAtThePartitionLimit) {
-  for (const std::string path : {"/first", "/second", "/third"}) {
+class TrashPartitionTest : public TrashTest {
+ protected:
+  void TrashFragments(const std::string& path, size_t fragment_count) {
     test_.Mkdir(path);
     pb::ControlRequest request;
     request.mutable_relay()->set_shard(kFirstShard);
     pb::SplitRequest& split = *request.mutable_relay()->mutable_request()->mutable_split();
     split.set_path(path);
-    for (NameHash hash = 1; hash < kMaxTrashPartitionCount * 2 / 5; ++hash)
-      split.add_cut_hashes(hash);
+    for (NameHash hash = 1; hash < fragment_count; ++hash) split.add_cut_hashes(hash);
     ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
     TrashTree(path);
+  }
+};
+
+TEST_F(TrashPartitionTest, TreesStayAtExactlyThePartitionLimit) {
+  for (const std::string path : {"/first", "/second"})
+    TrashFragments(path, kMaxTrashPartitionCount / 2);
+  test_.simulator().RunFor(2s);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/first", "/second"));
+}
+
+TEST_F(TrashPartitionTest, OldestTreeIsPurgedAtThePartitionLimit) {
+  for (const std::string path : {"/first", "/second", "/third"}) {
+    TrashFragments(path, kMaxTrashPartitionCount * 2 / 5);
   }
   test_.simulator().RunFor(2s);
   EXPECT_THAT(ListTrashedPaths(), ElementsAre("/second", "/third"));
