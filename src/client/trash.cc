@@ -17,25 +17,25 @@ using TreeList = std::vector<TrashedTree>;
 // The pages of these scans must fit into the receive buffer together.
 constexpr size_t kMaxScanCount = 4;
 
-// Lists several paths for which IsTrashListing holds.
+// Lists a path for which IsTrashListing holds. The trash of the first shard leads to those of all
+// others, since each shard names the highest one that it knows.
 class TrashListing {
  public:
-  static void Start(AsyncClient& client, std::vector<std::string> paths,
-                    ResultCallback<TreeList> done) {
-    const auto listing = std::make_shared<TrashListing>(client, std::move(paths), std::move(done));
+  static void Start(AsyncClient& client, std::string path, ResultCallback<TreeList> done) {
+    const auto listing = std::make_shared<TrashListing>(client, std::move(path), std::move(done));
     client.core().RetainState(listing);
     listing->StartScans();
   }
 
-  TrashListing(AsyncClient& client, std::vector<std::string> paths, ResultCallback<TreeList> done)
-      : client_(client), paths_(std::move(paths)), done_(std::move(done)) {}
+  TrashListing(AsyncClient& client, std::string path, ResultCallback<TreeList> done)
+      : client_(client), paths_{std::move(path)}, done_(std::move(done)) {}
 
  private:
   // Destroys the listing after its last scan.
   void StartScans() {
     for (; error_.ok() && !paths_.empty() && scans_.size() < kMaxScanCount; paths_.pop_back()) {
-      scans_[paths_.size()] = client_.List(paths_.back());
-      ReadPage(paths_.size());
+      scans_[++last_scan_id_] = client_.List(paths_.back());
+      ReadPage(last_scan_id_);
     }
     if (!scans_.empty()) return;
     std::ranges::sort(
@@ -57,6 +57,10 @@ class TrashListing {
     for (const auto& [trash_path, entry] : page) {
       const std::optional<TrashPath> parsed = ParseTrashPath(trash_path);
       if (!parsed) return Status(ErrorCode::kCorruption, "the listing of the trash is malformed");
+      if (parsed->id.number == 0) {
+        while (max_shard_ < parsed->id.shard) paths_.push_back(FormatTrashRootPath(++max_shard_));
+        continue;
+      }
       trees_.push_back({FormatTrashId(parsed->id), std::string(parsed->original_path),
                         entry.mtime_ns, parsed->GetCredential(), trash_path});
     }
@@ -67,6 +71,8 @@ class TrashListing {
   std::vector<std::string> paths_;
   ResultCallback<TreeList> done_;
   std::map<size_t, std::unique_ptr<AsyncScan>> scans_;
+  size_t last_scan_id_ = 0;
+  ShardId max_shard_ = kFirstShard;
   TreeList trees_;
   Status error_;
 };
@@ -103,22 +109,22 @@ void FindTree(AsyncClient& client, std::string_view id_text, StatusCallback done
   };
   FetchShardCount(client, [&client, id = *id, done, on_listed](const Result<ShardId>& shard_count) {
     if (!shard_count.ok()) return done(shard_count.status());
-    if (id.shard > *shard_count) return done(MakeMissingTreeError(FormatTrashId(id)));
-    TrashListing::Start(client, {FormatTrashItemPath(id)}, on_listed);
+    if (id.shard <= *shard_count)
+      return TrashListing::Start(client, FormatTrashItemPath(id), on_listed);
+    // The map of the node that answered may be stale.
+    client.ListTrash([id, on_listed](Result<TreeList> trees) {
+      if (!trees.ok()) return on_listed(trees);
+      const std::string id_text = FormatTrashId(id);
+      std::erase_if(*trees, [&](const TrashedTree& tree) { return tree.id != id_text; });
+      on_listed(trees->empty() ? Result<TreeList>(MakeMissingTreeError(id_text)) : trees);
+    });
   });
 }
 
 }  // namespace
 
 void AsyncClient::ListTrash(ResultCallback<TreeList> done) {
-  FetchShardCount(*this, [this, done = std::move(done)](const Result<ShardId>& shard_count) {
-    if (!shard_count.ok()) return done(shard_count.status());
-    std::vector<std::string> paths;
-    for (ShardId shard = kFirstShard; shard <= *shard_count; ++shard) {
-      paths.push_back(FormatTrashRootPath(shard));
-    }
-    TrashListing::Start(*this, std::move(paths), done);
-  });
+  TrashListing::Start(*this, FormatTrashRootPath(kFirstShard), std::move(done));
 }
 
 void AsyncClient::RestoreTrash(std::string_view id, const RestoreOptions& options,

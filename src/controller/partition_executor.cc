@@ -258,13 +258,17 @@ void PartitionExecutor::ApplyLayout(std::string path, LayoutFunction get_layout,
       });
 }
 
+Status MakeDestinationError(ShardId destination, ShardId shard_count) {
+  return Status(
+      ErrorCode::kInvalidArgument,
+      fmt::format("destination shard {} is not between 1 and {}", destination, shard_count));
+}
+
 void PartitionExecutor::Migrate(std::string path, ShardId destination, const pb::ChangeStamp& stamp,
                                 Duration timeout, ChangeCallback done) {
   const auto get_layout = [this, destination]() -> Result<DirectoryLayout> {
     if (destination < kFirstShard || destination > map_.GetShardCount()) {
-      return Status(ErrorCode::kInvalidArgument,
-                    fmt::format("destination shard {} is not between 1 and {}", destination,
-                                map_.GetShardCount()));
+      return MakeDestinationError(destination, map_.GetShardCount());
     }
     return DirectoryLayout{.targets = {{.shard = destination, .join = false}}};
   };

@@ -16,6 +16,9 @@
 
 namespace ridgeway {
 
+// The error of a migration to a shard that does not exist.
+Status MakeDestinationError(ShardId destination, ShardId shard_count);
+
 // Says where one hash range of a directory should be.
 struct FragmentTarget {
   HashRange range;

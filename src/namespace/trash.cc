@@ -104,7 +104,7 @@ bool IsTrashListing(const Request& request) {
   return parsed && parsed->tree_depth == 0;
 }
 
-void ListTrashPage(const Namespace& name_space, const Request& request,
+void ListTrashPage(const Namespace& name_space, const Request& request, ShardId max_known_shard,
                    absl::FunctionRef<bool(std::string_view)> is_visible, std::string& page) {
   const EntryTree& tree = name_space.tree();
   size_t visited_count = 0;
@@ -120,6 +120,8 @@ void ListTrashPage(const Namespace& name_space, const Request& request,
     RIDGEWAY_CHECK(FindTrashItem(tree, name_space.hash_seed(), id, item));
     return append_tree(item, std::string(request.path));
   }
+  AppendPageEntry(FormatTrashRootPath(max_known_shard),
+                  {.id = GetTrashRootId(max_known_shard), .type = EntryType::kDirectory}, page);
   const ScanCursor& cursor = request.cursor;
   tree.Scan(
       {GetTrashRootId(id.shard), cursor.hash, cursor.name}, cursor.last_hash,

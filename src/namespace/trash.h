@@ -36,8 +36,8 @@ bool IsTrashListing(const Request& request);
 
 // Appends a page for such a request, whose path exists. It has an entry for each tree whose
 // original path `is_visible` accepts, with the tree's whole path as the name, and the time of its
-// removal.
-void ListTrashPage(const Namespace& name_space, const Request& request,
+// removal. A page of /../trash-SHARD starts with an entry for the trash of `max_known_shard`.
+void ListTrashPage(const Namespace& name_space, const Request& request, ShardId max_known_shard,
                    absl::FunctionRef<bool(std::string_view)> is_visible, std::string& page);
 
 }  // namespace ridgeway

@@ -6,6 +6,7 @@
 #include "base/path.h"
 #include "shard/coordination/memory_reservation.h"
 #include "shard/coordination/status_resolver.h"
+#include "shard/known_shards.h"
 #include "shard/migration/hint_updater.h"
 #include "shard/state/redirect.h"
 #include "shard/trash/purge.h"
@@ -160,6 +161,11 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
 
 void CallService::HandleCommand(pb::ShardRequest request, ShardReplyCallback respond) {
   const pb::ShardCommand& command = request.command();
+  // No boundary leads to a shard that has only trash.
+  if (const ShardId shard_count = command.prepare().subtree().shard_count();
+      shard_count != 0 && shard_count < FindMaxKnownShard(context_)) {
+    return respond(CommandResult::FromOutcome(pb::ShardReply::CONFLICT).reply);
+  }
   if (GetRoutedPath(command).empty()) {
     if (const auto refusal = ReserveMemory(context_, request)) return respond(*refusal);
     return commands_.Run(command, std::move(respond));

@@ -26,6 +26,7 @@ Maintenance::Maintenance(const ShardContext& context, CommandRunner& commands,
 
 void Maintenance::Schedule() {
   const ShardState& state = context_.state;
+  RecordKnownShards();
   reclaimer_.ScheduleSteps();
   garbage_timestamper_.ScheduleTimestamp();
   if (!tick_timer_.IsRunning() && (!state.intents.intents().empty() || hint_updater_.HasWork())) {
@@ -53,6 +54,20 @@ void Maintenance::Tick() {
   intent_expiry_.AbortExpiredIntents();
   hint_updater_.Advance();
   Schedule();
+}
+
+// Forwarding records are dropped later, and the next leader's map may be older.
+void Maintenance::RecordKnownShards() {
+  const ShardState& state = context_.state;
+  const ShardId shard_count = context_.node.cluster.GetShardCount();
+  if (state.name_space.forwardings().empty() ||
+      shard_count <= std::max(state.max_known_shard, proposed_max_shard_)) {
+    return;
+  }
+  proposed_max_shard_ = shard_count;
+  pb::ShardCommand command;
+  command.set_raise_max_known_shard(shard_count);
+  commands_.Run(command, nullptr);
 }
 
 // A removal has no timestamp if its leader had no bounds of the time.

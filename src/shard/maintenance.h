@@ -22,6 +22,7 @@ class Maintenance {
  private:
   void QueryOldIntents();
   void Tick();
+  void RecordKnownShards();
   void ProposeTrashTimestamp();
   void AdvanceWatermark();
 
@@ -33,6 +34,7 @@ class Maintenance {
   Reclaimer reclaimer_;
   GarbageTimestamper garbage_timestamper_;
   IntentExpiry intent_expiry_{context_, commands_};
+  ShardId proposed_max_shard_ = 0;
   uint64_t last_intent_id_at_tick_ = 0;
   TimePoint next_query_time_;
   Timer tick_timer_;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/trash_path.h"
 #include "cli/commands/commands.h"
+#include "cli/garbage/garbage_control.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "protocol/quota_messages.h"
@@ -88,11 +89,12 @@ Status ListShardQuotas(Session& session, ShardId shard, QuotaMap& quotas) {
 }
 
 Status RunList(Session& session, const QuotaArguments& /*arguments*/) {
-  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  // Unlike the status, these replies come from all shards even if a node's map is stale.
+  RIDGEWAY_ASSIGN_OR_RETURN(replies, DescribeGarbageQueues(session));
   QuotaMap quotas;
-  for (const pb::GroupStatus& shard : status.shards()) {
-    RIDGEWAY_RETURN_IF_ERROR(AddContext(fmt::format("shard {}", shard.id()),
-                                        ListShardQuotas(session, shard.id(), quotas)));
+  for (const pb::GarbageReply& reply : replies) {
+    RIDGEWAY_RETURN_IF_ERROR(AddContext(fmt::format("shard {}", reply.shard()),
+                                        ListShardQuotas(session, reply.shard(), quotas)));
   }
   return PrintQuotas(session, quotas);
 }

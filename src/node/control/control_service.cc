@@ -47,6 +47,10 @@ Result<std::string> GetChangedPath(const pb::ControlRequest& request) {
                                              : request.merge().path());
 }
 
+Status MakeMissingShardError(ShardId shard) {
+  return Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", shard));
+}
+
 // Returns a callback that passes its result to `done` as the field `get_field` of a ControlReply.
 template <typename Reply, typename Callback>
 auto WrapReply(Reply* (pb::ControlReply::*get_field)(), Callback done) {
@@ -162,6 +166,14 @@ void ControlService::RunAdminRequest(const pb::ControlRequest& request, Duration
                                      DoneCallback done) {
   const GarbageGateway garbage{dependencies_.caller, dependencies_.copy.GetShardCount(),
                                dependencies_.cluster_id};
+  if (const ShardId shard = std::max(request.relay().shard(), request.migrate().destination());
+      shard > garbage.shard_count) {
+    const Status error = request.has_relay() ? MakeMissingShardError(shard)
+                                             : MakeDestinationError(shard, garbage.shard_count);
+    return garbage.ConfirmShardCount([error, done = std::move(done)](const auto& result) mutable {
+      done(result.ok() ? error : result.status());
+    });
+  }
   switch (request.kind_case()) {
     case pb::ControlRequest::kStatus:
       return GetStatus(timeout, std::move(done));
@@ -234,10 +246,7 @@ void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
 
 void ControlService::RelayToShard(pb::RelayRequest request, const pb::ChangeStamp& stamp,
                                   Duration timeout, DoneCallback done) {
-  if (request.shard() < kFirstShard || request.shard() > dependencies_.copy.map().GetShardCount()) {
-    return done(
-        Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", request.shard())));
-  }
+  if (request.shard() < kFirstShard) return done(MakeMissingShardError(request.shard()));
   *request.mutable_request()->mutable_stamp() = stamp;
   dependencies_.executor.CallShard(request.shard(), request.request(), timeout,
                                    WrapReply(&pb::ControlReply::mutable_relay, std::move(done)));

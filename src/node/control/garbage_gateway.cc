@@ -64,6 +64,16 @@ void CallShards(raft::GroupCaller& caller, const std::vector<pb::GarbageRequest>
   }
 }
 
+GarbageGateway::Callback RequireAllReplies(GarbageGateway::Callback done) {
+  return [done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
+    if (!result.ok()) return done(result);
+    for (const pb::GarbageReply& reply : result->garbage().replies()) {
+      if (reply.error() != 0) return done(GetReplyStatus(reply));
+    }
+    done(pb::ControlReply());
+  };
+}
+
 Status MakeUnknownShardError(ShardId shard) {
   return Status(ErrorCode::kUnavailable, fmt::format("this node does not know shard {}", shard));
 }
@@ -112,6 +122,9 @@ class BatchReader : public std::enable_shared_from_this<BatchReader> {
     ++open_probe_count_;
     SendRead(shard, 0, [this](const pb::GarbageReply& reply) {
       --open_probe_count_;
+      if (reply.max_known_shard() > gateway_.shard_count) {
+        failure_ = MakeUnknownShardError(reply.max_known_shard());
+      }
       window_size_ = std::min(window_size_ + 2, kMaxWindowSize);
       const uint32_t count = std::min(reply.deliverable_count(), unreserved_count_);
       if (count > 0) ReadShard(reply.shard(), count);
@@ -196,13 +209,11 @@ void GarbageGateway::AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callbac
     request.set_shard(shard);
     *request.mutable_command()->mutable_acknowledge() = shard_range.range();
   }
-  CallShards(caller, requests,
-             [done = std::move(done)](const Result<pb::ControlReply>& result) mutable {
-               for (const pb::GarbageReply& reply : result->garbage().replies()) {
-                 if (reply.error() != 0) return done(GetReplyStatus(reply));
-               }
-               done(pb::ControlReply());
-             });
+  CallShards(caller, requests, RequireAllReplies(std::move(done)));
+}
+
+void GarbageGateway::ConfirmShardCount(Callback done) const {
+  ForwardRequest({}, RequireAllReplies(std::move(done)));
 }
 
 }  // namespace ridgeway

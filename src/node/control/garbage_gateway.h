@@ -20,6 +20,9 @@ struct GarbageGateway {
 
   void AcknowledgeBatch(const pb::GarbageReceipt& receipt, Callback done) const;
 
+  // Fails with unavailable unless every shard answers, and none knows of one above `shard_count`.
+  void ConfirmShardCount(Callback done) const;
+
   raft::GroupCaller& caller;
   ShardId shard_count = 0;
   uint64_t cluster_id = 0;

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/injected_bug.h"
 #include "protocol/garbage_messages.h"
+#include "shard/known_shards.h"
 
 namespace ridgeway {
 namespace {
@@ -46,18 +47,6 @@ pb::GarbageReply MakeErrorReply(uint32_t error, const std::string& message) {
 
 void SendReply(const pb::GarbageReply& reply, raft::CallCallback& respond) {
   respond(std::string_view(reply.SerializeAsString()));
-}
-
-// The node's map may lack a new shard to which an earlier leader sent a partition.
-ShardId FindMaxKnownShard(const ShardContext& context) {
-  ShardId shard = context.node.cluster.GetShardCount();
-  for (const auto& [number, transaction] : context.state.transactions) {
-    shard = std::max(shard, transaction.migration().shard());
-  }
-  for (const auto& [directory_id, forwarding] : context.state.name_space.forwardings()) {
-    for (const Fragment& fragment : forwarding.fragments()) shard = std::max(shard, fragment.shard);
-  }
-  return shard;
 }
 
 }  // namespace
@@ -146,6 +135,7 @@ void GarbageService::AnswerProbes() {
     raft::CallCallback respond = std::move(probes_.front().second);
     probes_.pop_front();
     pb::GarbageReply reply;
+    reply.set_max_known_shard(FindMaxKnownShard(context_));
     reply.set_deliverable_count(GetSize(FindDeliverablePage()));
     SendReply(reply, respond);
   }

@@ -8,6 +8,7 @@
 #include "namespace/operations/scan.h"
 #include "namespace/trash.h"
 #include "protocol/request_id.h"
+#include "shard/known_shards.h"
 #include "shard/serving/admission.h"
 
 namespace ridgeway {
@@ -232,7 +233,7 @@ void ReadService::ServeScan(const Read& read) {
       payload_.clear();
       const Principal& principal = *read.frame->origin.principal;
       ListTrashPage(
-          name_space, read.request,
+          name_space, read.request, FindMaxKnownShard(context_),
           [&](std::string_view path) { return principal.Permits(path, Access::kRead); }, payload_);
       reply.payload = payload_;
     } else {

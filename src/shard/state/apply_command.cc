@@ -111,6 +111,9 @@ CommandResult ApplyCommand(ShardState& state, const pb::ShardCommand& command) {
     case pb::ShardCommand::kReclaimEntryCount:
       state.name_space.store().Reclaim(command.reclaim_entry_count());
       break;
+    case pb::ShardCommand::kRaiseMaxKnownShard:
+      state.max_known_shard = std::max(state.max_known_shard, command.raise_max_known_shard());
+      break;
     case pb::ShardCommand::kAddTrashTimestamp:
       state.name_space.AddTrashTimestamp(command.add_trash_timestamp().end_sequence(),
                                          command.add_trash_timestamp().wall_time_us());

@@ -16,6 +16,7 @@ struct ShardImage {
     for (const auto& [id, intent] : state.intents.intents()) *metadata.add_intents() = intent;
     for (const auto& [number, record] : state.transactions) *metadata.add_transactions() = record;
     for (const auto& [end_time_us, fence] : state.fences.fences()) *metadata.add_fences() = fence;
+    metadata.set_max_known_shard(state.max_known_shard);
     metadata.set_last_intent_id(state.last_intent_id);
     metadata.set_last_transaction_number(state.last_transaction_number);
     if (state.recovery.incarnation() > 0) *metadata.mutable_recovery() = state.recovery;

@@ -51,6 +51,7 @@ struct ShardState {
   std::map<uint64_t, pb::Transaction> transactions;  // Those that this shard coordinates.
   uint64_t last_intent_id = 0;
   uint64_t last_transaction_number = 0;
+  ShardId max_known_shard = 0;  // See FindMaxKnownShard.
   pb::RecoveryState recovery;
   pb::ShardCounters counters;
   pb::ChangeHistory command_steps;  // With the controller's sequences.

@@ -114,6 +114,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
     }
     state_.fences = FenceTable();
     for (const pb::Fence& fence : metadata.fences()) state_.fences.Add(fence);
+    state_.max_known_shard = metadata.max_known_shard();
     state_.last_intent_id = metadata.last_intent_id();
     state_.last_transaction_number = metadata.last_transaction_number();
     state_.recovery = metadata.recovery();

@@ -91,6 +91,7 @@ NamespacePreparation::NamespacePreparation(const ShardContext& context, const pb
     hint.set_shard(shard);
   }
   pb::SubtreeIntent pin = MakeSubtreeIntent(pb::SubtreeIntent::PIN, "/");
+  pin.set_shard_count(request.shard_count());
   *pin.mutable_skipped_shards() = request.skipped_shards();
   pin.set_lifetime_ms(3 * monitor_.GetStepTimeout() / 1ms);
   StartSubtree(std::move(pin), hints);
