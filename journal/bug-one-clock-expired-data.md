@@ -1,11 +1,11 @@
 # One clock, or an outage, expired the trash and the garbage delay early
 
-Found by the history and lifecycle testers, both models.
+Found by the history, lifecycle and core testers, all models.
 
 ## How it showed
 
 With two nodes on each of three hosts and one clock two days ahead, a full restart or a partition of 30 s delivered all garbage and purged
-the trash. A clock that ran 8% fast shortened the delay by 8%, and short partitions by 0.3 s. A tree that was removed after an outage of 25 hours,
+the trash. A clock that ran 8% fast shortened the delay by 8%, short partitions by 0.3 s, and pauses of one node by 5 s. A tree that was removed after an outage of 25 hours,
 before the second host was back, was purged after five minutes.
 
 ## Cause
@@ -20,6 +20,7 @@ counted as synchronized, and could log a write with its own clock.
   allows for the round trip and for a local rate error of an eighth.
 - Timestamps also have the upper bound, and expire only by the lower bound and the issue time together. The trash has such a list too. A removal
   carries its timestamp, or gets one when its leader has bounds again.
+- Clock messages are handled in a task of their own, because the loop's cached time may precede a pause.
 - A confirmed time outlasts isolation, and a leader takes no write until it has heard another host, unless it needs none.
 
 ## Rejected

@@ -137,7 +137,17 @@ void ClockSynchronizer::SendQueries() {
   messenger_.BroadcastNodeMessage(ChoosePeers(), message);
 }
 
+// The receiving task's cached time may precede a pause of the process, which would make the
+// sender's clocks seem ahead. A deferred task reads the time again.
 void ClockSynchronizer::HandleQuery(NodeId sender, const pb::ClockQuery& query) {
+  loop_.Defer(guard_.Wrap([this, sender, query] { AnswerQuery(sender, query); }));
+}
+
+void ClockSynchronizer::HandleAnswer(NodeId sender, const pb::ClockAnswer& answer) {
+  loop_.Defer(guard_.Wrap([this, sender, answer] { AddReading(sender, answer); }));
+}
+
+void ClockSynchronizer::AnswerQuery(NodeId sender, const pb::ClockQuery& query) {
   AdvanceIssueTime(query.issue_time_us());
   pb::NodeMessage message;
   pb::ClockAnswer& answer = *message.mutable_clock_answer();
@@ -153,7 +163,7 @@ void ClockSynchronizer::HandleQuery(NodeId sender, const pb::ClockQuery& query) 
   messenger_.SendNodeMessage(sender, message);
 }
 
-void ClockSynchronizer::HandleAnswer(NodeId sender, const pb::ClockAnswer& answer) {
+void ClockSynchronizer::AddReading(NodeId sender, const pb::ClockAnswer& answer) {
   AdvanceIssueTime(answer.issue_time_us());
   const TimePoint now = loop_.Now();
   const Duration round_trip = now.time_since_epoch() - Duration(answer.query_sent_at_ns());

@@ -61,6 +61,8 @@ class ClockSynchronizer final : public ClusterTime {
 
   void RunRound();
   void SendQueries();
+  void AnswerQuery(NodeId sender, const pb::ClockQuery& query);
+  void AddReading(NodeId sender, const pb::ClockAnswer& answer);
   std::vector<NodeId> ChoosePeers() const;
   void AddSuccessors(std::vector<NodeId>& peers) const;
   void EstimateWallTime();
@@ -87,6 +89,7 @@ class ClockSynchronizer final : public ClusterTime {
   ClockScope scope_ = ClockScope::kDomain;
   TimePoint synchronized_until_ = TimePoint::min();
   Timer timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ridgeway
