@@ -118,6 +118,8 @@ void ClusterMap::ApplyDelta(const pb::MapDelta& delta) {
 void ClusterMap::ApplyChange(const pb::MapChange& change) {
   if (change.has_node()) {
     nodes_[change.node().id()] = change.node();
+  } else if (change.has_erased_node()) {
+    nodes_.erase(change.erased_node());
   } else if (change.has_group()) {
     groups_[change.group().id()] = change.group();
   } else if (change.has_settings()) {

@@ -11,10 +11,13 @@ void Controller::HandleCall(std::string_view request, raft::CallCallback respond
   if (leader_ == nullptr || !parsed.ParseFromArray(request.data(), request.size())) {
     return respond(Status(ErrorCode::kUnavailable, "not the leader, or a malformed request"));
   }
-  leader_->HandleRequest(parsed,
-                         [respond = std::move(respond)](const pb::ControllerReply& reply) mutable {
-                           respond(std::string_view(reply.SerializeAsString()));
-                         });
+  leader_->HandleRequest(
+      parsed, [this, respond = std::move(respond)](const pb::ControllerReply& reply) mutable {
+        if (!reply.has_control()) return respond(std::string_view(reply.SerializeAsString()));
+        pb::ControllerReply versioned_reply = reply;
+        versioned_reply.mutable_control()->set_map_version(state_.map().version());
+        respond(std::string_view(versioned_reply.SerializeAsString()));
+      });
 }
 
 void Controller::Apply(LogIndex /*index*/, std::string_view command) {

@@ -20,6 +20,7 @@ constexpr Duration kQueryInterval = 20ms;
 // Less than the time by which the watermarks of the shards trail the issue time.
 constexpr Duration kMaxStoredIssueTimeAge = 2min;
 constexpr int kMaxRevokedSerialCount = 100'000;
+constexpr size_t kMaxDeferredRevocationCount = 64;
 constexpr char kAdminReason[] = "requested by an administrator";
 constexpr char kRestoreReason[] = "a backup was restored";
 
@@ -62,6 +63,13 @@ std::vector<NodeId> FindCertificateHolders(const ClusterMap& map,
     if (serial != 0 && serial_set.contains(serial)) holders.push_back(id);
   }
   return holders;
+}
+
+bool RevokesNodeCredentials(const ClusterMap& map, const pb::ControlRequest& request) {
+  const auto& restored_serials = request.restore_security_state().revoked_serials();
+  std::vector<uint64_t> serials(restored_serials.begin(), restored_serials.end());
+  if (request.has_revoke_credential()) serials.push_back(request.revoke_credential().serial());
+  return !serials.empty() && !FindCertificateHolders(map, serials).empty();
 }
 
 // Fails if a group that has a majority would lose it when `stopped_nodes` stop.
@@ -141,6 +149,7 @@ void ControllerLeader::InitializeMap() {
 void ControllerLeader::RunPeriodicWork() {
   for (const NodeId node : tracker_.DetectUnresponsiveNodes()) context_.probe_node(node);
   tracker_.CompletePendingRemovals();
+  AnswerDeferredRevocations();
   tracker_.RaiseFeatureVersion();
   StoreIssueTime();
   key_rotator_.Advance(state_.map().settings());
@@ -165,7 +174,24 @@ void ControllerLeader::ScheduleReconciliation() {
                               [this] { placement_.Reconcile(); });
 }
 
+// A node that has just crashed is still recorded as up, and must not count toward a majority.
+void ControllerLeader::AnswerDeferredRevocations() {
+  while (!deferred_revocations_.empty() &&
+         tracker_.HaveRunningNodesReportedSince(deferred_revocations_.front().first)) {
+    deferred_revocations_.front().second();
+    deferred_revocations_.pop_front();
+  }
+}
+
 void ControllerLeader::HandleRequest(const pb::ControllerRequest& request, ReplyCallback respond) {
+  if (RevokesNodeCredentials(editor_.map(), request.control())) {
+    if (deferred_revocations_.size() == kMaxDeferredRevocationCount) return;  // The caller retries.
+    deferred_revocations_.emplace_back(context_.loop.Now(),
+                                       [this, request, respond = std::move(respond)]() mutable {
+                                         AnswerRequest(request, std::move(respond));
+                                       });
+    return;
+  }
   if (!request.has_list_reports() && !request.control().has_events()) {
     return AnswerRequest(request, std::move(respond));
   }
@@ -287,6 +313,9 @@ Status ControllerLeader::HandleControl(const pb::ControlRequest& request, pb::Co
       SetBalancerEnabled(request.set_balancer().enabled());
       return {};
     case pb::ControlRequest::kRotateTicketKeys:
+      if (!request.rotate_ticket_keys().retire_previous()) {
+        RIDGEWAY_RETURN_IF_ERROR(key_rotator_.CheckKeyLimit());
+      }
       key_rotator_.AddKey(request.rotate_ticket_keys().retire_previous(), kAdminReason);
       return {};
     case pb::ControlRequest::kEvents:
@@ -330,6 +359,11 @@ Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
   RIDGEWAY_RETURN_IF_ERROR(CheckMajoritiesWithout(editor_.map(), holders));
   for (const NodeId holder : holders) {
     node_serials.push_back(editor_.map().FindNode(holder)->process().certificate_serial());
+  }
+  const absl::flat_hash_set<uint64_t> serial_set(serials.begin(), serials.end());
+  for (const auto& [id, node] : editor_.map().nodes()) {
+    absl::c_copy_if(node.former_certificate_serials(), std::back_inserter(node_serials),
+                    [&](uint64_t serial) { return serial_set.contains(serial); });
   }
   pb::ClusterSettings settings = editor_.map().settings();
   const size_t new_count = AddSerials(serials, *settings.mutable_revoked_serials());

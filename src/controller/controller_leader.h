@@ -36,6 +36,7 @@ class ControllerLeader {
 
  private:
   void InitializeMap();
+  void AnswerDeferredRevocations();
   void AnswerRequest(const pb::ControllerRequest& request, ReplyCallback respond);
   void AddEvents(const pb::EventsRequest& request, pb::EventsReply& reply) const;
   // Returns false if one of the latest events has `id`, unless that is 0.
@@ -65,6 +66,7 @@ class ControllerLeader {
   CommandSequencer sequencer_{state_, editor_};
   absl::flat_hash_set<uint64_t> event_ids_;
   std::deque<uint64_t> event_id_order_;  // `event_ids_`, oldest first.
+  std::deque<std::pair<TimePoint, Task>> deferred_revocations_;  // With the time of arrival.
   PacedQueue queries_;
   Timer periodic_timer_;
   Timer reconciliation_timer_;

@@ -11,10 +11,20 @@ constexpr std::chrono::seconds kOldKeyLifetime = 9h;  // Longer than a ticket's.
 constexpr std::chrono::seconds kRotationInterval = 24h;
 // A key whose creation time is further in the future is replaced, because its age is unknown.
 constexpr std::chrono::seconds kMaxCreationLead = 1h;
-constexpr int kMaxKeyCount = 3;
+constexpr int kMaxKeyCount = 16;
 
 int64_t GetWallTimeSeconds(const ControllerContext& context) {
   return context.time.GetWallTime(context.loop.Now()) / 1s;
+}
+
+// A key has issued no ticket since its successor was created.
+int CountExpiredKeys(const pb::ClusterSettings& settings, int64_t wall_time_s) {
+  int count = settings.ticket_keys_size() - 1;
+  while (count > 0 &&
+         wall_time_s - settings.ticket_keys(count).created_at_s() <= kOldKeyLifetime.count()) {
+    --count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -24,6 +34,14 @@ KeyRotator::KeyRotator(const ControllerContext& context, MapEditor& editor)
 
 void KeyRotator::AddKey(bool retire_previous, std::string_view reason) {
   PutNewKey(editor_.map().settings(), retire_previous, reason);
+}
+
+Status KeyRotator::CheckKeyLimit() const {
+  if (editor_.map().settings().ticket_keys_size() < kMaxKeyCount) return {};
+  return Status(
+      ErrorCode::kNoSpace,
+      fmt::format("{} ticket keys are still valid; wait up to {} hours, or pass --retire-previous",
+                  kMaxKeyCount, kOldKeyLifetime / 1h));
 }
 
 void KeyRotator::PutNewKey(pb::ClusterSettings settings, bool retire_previous,
@@ -69,9 +87,9 @@ void KeyRotator::Advance(const pb::ClusterSettings& committed) {
     editor_.PutSettings(std::move(settings));
   } else if (newest.secret().empty()) {
     AddKey(/*retire_previous=*/false, "the initial key is in the nodes' credentials files");
-  } else if (current.ticket_keys_size() > 1 && age > kOldKeyLifetime) {
+  } else if (const int count = CountExpiredKeys(current, GetWallTimeSeconds(context_)); count > 0) {
     pb::ClusterSettings settings = current;
-    settings.mutable_ticket_keys()->DeleteSubrange(0, settings.ticket_keys_size() - 1);
+    settings.mutable_ticket_keys()->DeleteSubrange(0, count);
     editor_.PutSettings(std::move(settings));
   } else if (age > kRotationInterval || age < -kMaxCreationLead) {
     AddKey(/*retire_previous=*/false, "daily rotation");

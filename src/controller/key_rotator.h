@@ -17,6 +17,9 @@ class KeyRotator {
   // Otherwise does nothing while the newest key is not issuing yet.
   void AddKey(bool retire_previous, std::string_view reason);
 
+  // Fails if one more key would displace another whose tickets are still valid.
+  Status CheckKeyLimit() const;
+
   // Called periodically. Activates, retires or adds a key, if that is due. `committed` are the
   // settings without the editor's pending changes.
   void Advance(const pb::ClusterSettings& committed);

@@ -28,6 +28,11 @@ void MapEditor::PutNode(pb::NodeRecord node) {
   ApplyLastChange();
 }
 
+void MapEditor::EraseNode(NodeId node) {
+  AddChange().set_erased_node(node);
+  ApplyLastChange();
+}
+
 void MapEditor::PutGroup(pb::GroupRecord group) {
   *AddChange().mutable_group() = std::move(group);
   ApplyLastChange();

@@ -24,6 +24,7 @@ class MapEditor {
   const ClusterMap& map() const { return map_; }
 
   void PutNode(pb::NodeRecord node);
+  void EraseNode(NodeId node);
   void PutGroup(pb::GroupRecord group);
   void PutRoutes(pb::RouteDelta routes);
   void PutSettings(pb::ClusterSettings settings);

@@ -18,6 +18,15 @@ constexpr double kProbeTimeout = 2.5;
 constexpr double kDownTimeout = 4.5;
 constexpr double kMaxCheckGap = 2;
 
+// A revocation of the node's present serial must still replace the ticket keys.
+void RememberCertificateSerial(pb::NodeRecord& node) {
+  constexpr int kMaxSerialCount = 8;
+  if (node.process().certificate_serial() == 0) return;
+  auto& serials = *node.mutable_former_certificate_serials();
+  if (serials.size() == kMaxSerialCount) serials.erase(serials.begin());
+  serials.Add(node.process().certificate_serial());
+}
+
 bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
   return absl::c_equal(left.voters(), right.voters()) &&
          absl::c_equal(left.learners(), right.learners());
@@ -63,6 +72,12 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   node.set_address(request.address());
   node.set_join_token(request.token());
   editor_.PutNode(std::move(node));
+  // A process that fails after its admission may be restarted every second.
+  const auto earlier = absl::c_find_if(nodes, [&](const auto& item) {
+    return item.first != id && item.second.lifecycle() == pb::NodeRecord::JOINING &&
+           item.second.address() == request.address() && !HasAnyReplica(editor_.map(), item.first);
+  });
+  if (earlier != nodes.end()) editor_.EraseNode(earlier->first);
   return id;
 }
 
@@ -82,6 +97,7 @@ bool NodeTracker::AcceptHeartbeat(NodeId node) {
 }
 
 bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
+  RestoreErasedRecord(report.node());
   const pb::NodeRecord* node = editor_.map().FindNode(report.node());
   if (node == nullptr || node->is_revoked() || IsOvertaken(report)) return false;
   last_sequences_[report.node()] = report.sequence();
@@ -98,6 +114,17 @@ bool NodeTracker::AcceptReport(const pb::NodeReport& report) {
   // A removed node may lead a group in whose record it does not appear yet.
   for (const pb::GroupReport& group : report.groups()) changed |= UpdateGroup(group);
   return changed;
+}
+
+// The join request that erased the record may have been the delayed one of an earlier process.
+void NodeTracker::RestoreErasedRecord(NodeId id) {
+  const ClusterMap& map = editor_.map();
+  if (map.FindNode(id) != nullptr || id == kNoNode || id >= map.GetNextNodeId() ||
+      map.IsNodeRevoked(id))
+    return;
+  pb::NodeRecord node;
+  node.set_id(id);
+  editor_.PutNode(std::move(node));
 }
 
 // The group may have no majority, or no other copy, without the node's replica.
@@ -141,6 +168,9 @@ bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& 
   node.set_up(true);
   node.set_address(report.address());
   node.set_failure_domain(report.failure_domain());
+  if (node.process().certificate_serial() != report.process().certificate_serial()) {
+    RememberCertificateSerial(node);
+  }
   *node.mutable_process() = report.process();
   editor_.PutNode(node);
   editor_.RecordEvent(is_new ? "node_joined" : "node_up",
@@ -286,6 +316,13 @@ Status NodeTracker::RevokeNodes(const pb::RevokeNodesRequest& request) {
   return {};
 }
 
+bool NodeTracker::HaveRunningNodesReportedSince(TimePoint time) const {
+  return absl::c_all_of(editor_.map().nodes(), [&](const auto& item) {
+    const auto heard = last_heard_.find(item.first);
+    return !item.second.up() || (heard != last_heard_.end() && heard->second > time);
+  });
+}
+
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
   const ReportTable::NodeEntry* entry = reports_.FindNode(node.id());
   return GetNodeCondition(node, entry != nullptr && !entry->report.load().certificate_expired(),
@@ -293,6 +330,7 @@ NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
 }
 
 void NodeTracker::RetireNode(pb::NodeRecord node, std::string reason) {
+  RememberCertificateSerial(node);
   MarkRemoved(node);
   reports_.Erase(node.id());
   last_change_ = loop_.Now();

@@ -45,6 +45,8 @@ class NodeTracker {
   Status RemoveNode(NodeId node);
   Status RevokeNodes(const pb::RevokeNodesRequest& request);
 
+  bool HaveRunningNodesReportedSince(TimePoint time) const;
+
   NodeCondition GetCondition(const pb::NodeRecord& node) const;
 
   // When a node last joined, left, went down or returned, or else the start of the term.
@@ -52,6 +54,7 @@ class NodeTracker {
 
  private:
   bool IsOvertaken(const pb::NodeReport& report) const;
+  void RestoreErasedRecord(NodeId id);
   void PostponeRemoval(pb::NodeRecord node);
   bool UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& report);
   bool UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load);

@@ -23,6 +23,10 @@ struct Principal {
   Role role = Role::kClient;
   std::vector<Grant> grants;  // The admin and node roles need none.
 
+  // Those of the credential's Identity, if the principal was decoded from one.
+  uint64_t serial = 0;
+  int64_t expires_at_s = 0;
+
   bool Permits(std::string_view path, Access access) const {
     return role != Role::kClient || std::ranges::any_of(grants, [&](const Grant& grant) {
              return grant.access >= access && HasPathPrefix(path, grant.prefix);

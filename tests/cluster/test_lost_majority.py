@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 import shutil
 from collections.abc import Callable
@@ -39,8 +40,10 @@ def test_two_emptied_disks_of_three_lose_nothing_that_the_survivor_has(
 
     refusal = cluster.run("admin", "recover-shard", 1, "--accept-data-loss", expected_status=1)
     assert "recover shard 0 first" in refusal.stderr
-    results = [cluster.run_json("admin", "recover-shard", shard, "--accept-data-loss")
-               for shard in range(4)]
+    runs = [cluster.run("admin", "recover-shard", shard, "--accept-data-loss", "--json")
+            for shard in range(4)]
+    assert "repeat each revocation of credentials" in runs[0].stderr
+    results = [json.loads(run.stdout) for run in runs]
     assert [result["offline_shards"] for result in results] == [[], [1], [1, 2], []]
     assert results[-1]["check"]["ok"] and results[-1]["findings"] == []
     assert cluster.export_entries() == expected_entries

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "cli/backup/id_base.h"
+#include "cli/output.h"
 
 namespace ridgeway {
 namespace {
@@ -48,19 +49,24 @@ Status SeparateIds(Session& session, const pb::BackupMetadata& metadata) {
   return Status();
 }
 
+void WarnIfUnconfirmed(const pb::SecurityState& security) {
+  if (!security.is_unconfirmed()) return;
+  PrintMessage(
+      "warning: the backup is taken without the controller, and may lack the latest "
+      "revocations of credentials; repeat them in a cluster that restores it");
+}
+
 }  // namespace
 
-Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& cut) {
-  pb::ControlRequest request;
-  request.mutable_get_security_state();
-  RIDGEWAY_ASSIGN_OR_RETURN(reply, session.SendRequest(request));
+pb::BackupMetadata CollectClusterMetadata(const pb::SecurityState& security, ClusterCut& cut) {
+  WarnIfUnconfirmed(security);
   pb::BackupMetadata metadata;
   metadata.set_cluster_id(cut.cluster_id());
   *metadata.mutable_ids() = GetIdUsage(cut);
   for (const ClusterCut::Shard& shard : cut.shards()) {
     if (shard.is_skipped) metadata.add_skipped_shards(shard.id);
   }
-  *metadata.mutable_security() = std::move(*reply.mutable_security_state());
+  *metadata.mutable_security() = security;
   return metadata;
 }
 
@@ -72,6 +78,7 @@ Status CompleteRestore(Session& session, const pb::BackupMetadata& metadata) {
 }
 
 Status RestoreClusterMetadata(Session& session, const pb::BackupMetadata& metadata) {
+  WarnIfUnconfirmed(metadata.security());
   pb::ControlRequest request;
   *request.mutable_restore_security_state() = metadata.security();
   RIDGEWAY_RETURN_IF_ERROR(

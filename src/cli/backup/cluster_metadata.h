@@ -7,7 +7,7 @@
 // Moves the state that a backup holds besides its entries out of one cluster and into another.
 namespace ridgeway {
 
-Result<pb::BackupMetadata> CollectClusterMetadata(Session& session, ClusterCut& cut);
+pb::BackupMetadata CollectClusterMetadata(const pb::SecurityState& security, ClusterCut& cut);
 
 // Adds the revocations of `metadata` to the session's cluster, and makes it issue no id of the
 // cluster that was backed up. Idempotent. Call it before creating the backup's entries.

@@ -11,10 +11,12 @@
 #include "cli/backup/cluster_metadata.h"
 #include "cli/backup/restore.h"
 #include "cli/commands/commands.h"
+#include "cli/cut/cut_retry.h"
 #include "cli/cut/cut_walker.h"
 #include "cli/garbage/freed_data_check.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "cli/revocation_check.h"
 #include "cli/wait.h"
 #include "protocol/frame.h"
 
@@ -105,14 +107,15 @@ Status CheckNoShardIsDropped(const std::string& file_path, const pb::BackupMetad
                             fmt::join(metadata.skipped_shards(), ", "), QuoteText(file_path)));
 }
 
-Status RunBackup(Session& session, const BackupArguments& arguments) {
-  if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
+Status WriteBackup(Session& session, const BackupArguments& arguments) {
   RIDGEWAY_ASSIGN_OR_RETURN(writer, BackupWriter::Create(arguments.file_path));
   ProgressBar progress("backup", 0);
+  // Without the controller, this takes longer than an unused cut stays pinned.
+  RIDGEWAY_ASSIGN_OR_RETURN(security, FetchNewestSecurityState(session));
   pb::GarbagePositions garbage_positions;
   RIDGEWAY_ASSIGN_OR_RETURN(
       cut, BeginCutAfterPositions(session, arguments.skips_unavailable, garbage_positions));
-  RIDGEWAY_ASSIGN_OR_RETURN(metadata, CollectClusterMetadata(session, *cut));
+  pb::BackupMetadata metadata = CollectClusterMetadata(security, *cut);
   RIDGEWAY_RETURN_IF_ERROR(CheckNoShardIsDropped(arguments.file_path, metadata));
   *metadata.mutable_garbage() = std::move(garbage_positions);
   RIDGEWAY_RETURN_IF_ERROR(writer->AddMetadata(metadata));
@@ -136,6 +139,11 @@ Status RunBackup(Session& session, const BackupArguments& arguments) {
   }
   return PrintSummary(session, "backed up", counts, writer->size_bytes(),
                       progress.GetElapsedSeconds());
+}
+
+Status RunBackup(Session& session, const BackupArguments& arguments) {
+  if (arguments.file_path == "-") return session.ReportUsageError("backup needs a file name");
+  return RetryIfReplicasMove(session, [&] { return WriteBackup(session, arguments); });
 }
 
 Status RunRestore(Session& session, const BackupArguments& arguments) {

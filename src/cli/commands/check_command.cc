@@ -8,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/cut/audit_report.h"
 #include "cli/cut/cluster_cut.h"
+#include "cli/cut/cut_retry.h"
 #include "cli/json_string.h"
 
 namespace ridgeway {
@@ -22,7 +23,7 @@ struct CheckResult {
   std::vector<ClusterCut::Replica> unchecked_replicas;
 };
 
-Result<CheckResult> AuditNewCut(Session& session) {
+Result<CheckResult> TryAuditNewCut(Session& session) {
   RIDGEWAY_ASSIGN_OR_RETURN(cut, ClusterCut::Begin(session));
   std::vector<std::vector<ReplicaAudit>> audits(cut->shards().size());
   for (ClusterCut::Shard& shard : cut->shards()) {
@@ -46,6 +47,13 @@ Result<CheckResult> AuditNewCut(Session& session) {
     }
   }
   result.report = EvaluateAudits(audits);
+  return result;
+}
+
+Result<CheckResult> AuditNewCut(Session& session) {
+  Result<CheckResult> result = CheckResult();
+  RIDGEWAY_RETURN_IF_ERROR(
+      RetryIfReplicasMove(session, [&] { return (result = TryAuditNewCut(session)).status(); }));
   return result;
 }
 

@@ -11,8 +11,10 @@
 #include "cli/file_kind.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
+#include "cli/revocation_check.h"
 #include "runtime/security/certificate_authority.h"
 #include "runtime/security/openssl.h"
+#include "runtime/security/serial_number.h"
 
 namespace ridgeway {
 namespace {
@@ -144,10 +146,7 @@ Status SendRevocation(Session& session, uint64_t serial, bool has_node_role) {
   pb::ControlRequest request;
   request.mutable_revoke_credential()->set_serial(serial);
   request.mutable_revoke_credential()->set_has_node_role(has_node_role);
-  Status status = session.RunRequest(request);
-  if (status.code() != ErrorCode::kUnavailable) return status;
-  return Status(ErrorCode::kOutcomeUnknown,
-                status.message() + "; the revocation may have taken effect, and is safe to repeat");
+  return SendAndConfirmRevocation(session, request);
 }
 
 pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
@@ -156,15 +155,16 @@ pb::ControlRequest MakeTicketKeyRotation(bool retire_previous) {
   return request;
 }
 
-// Credentials are issued offline, so the cluster cannot tell whether any has `serial`.
 Status RevokeSerial(Session& session, SerialNumber serial) {
-  if (!IsPossibleSerial(serial)) {
+  const SerialKind kind = ClassifySerial(serial);
+  if (kind == SerialKind::kInvalid) {
     return Status(ErrorCode::kNotFound,
                   fmt::format("no credentials have --serial {}; pass the exact decimal number that "
                               "'credentials issue' or 'credentials show' printed",
                               serial));
   }
-  RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, /*has_node_role=*/false));
+  RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, kind == SerialKind::kNode));
+  if (kind != SerialKind::kUnchecked) return Status();
   PrintMessage(
       fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "
                   "credentials and cannot confirm that any has this serial",
@@ -184,7 +184,9 @@ Status RunRevoke(Session& session, const CredentialArguments& arguments) {
 }
 
 Status RunRotateTicketKeys(Session& session, const CredentialArguments& arguments) {
-  return session.RunRequest(MakeTicketKeyRotation(arguments.retire_previous));
+  const pb::ControlRequest request = MakeTicketKeyRotation(arguments.retire_previous);
+  return arguments.retire_previous ? SendAndConfirmRevocation(session, request)
+                                   : session.RunRequest(request);
 }
 
 Status RunRotateAuthority(Session& session, const CredentialArguments& arguments) {

@@ -14,6 +14,7 @@
 #include "node/control/ordered_steps.h"
 #include "node/control/quota_gateway.h"
 #include "node/control/route_service.h"
+#include "node/dashboard/dashboard.h"
 #include "node/reporting/top_report.h"
 #include "node/rpc/controller_call.h"
 #include "protocol/change_history.h"
@@ -49,6 +50,16 @@ Result<std::string> GetChangedPath(const pb::ControlRequest& request) {
 
 Status MakeMissingShardError(ShardId shard) {
   return Status(ErrorCode::kNotFound, fmt::format("the cluster has no shard {}", shard));
+}
+
+std::string SerializeReply(const pb::ControlReply& reply, const Principal& recipient) {
+  if (!reply.has_status()) return reply.SerializeAsString();
+  pb::ControlReply bound_reply = reply;
+  for (pb::NodeStatus& node : *bound_reply.mutable_status()->mutable_nodes()) {
+    node.mutable_process()->set_dashboard_url(
+        Dashboard::BindUrl(node.process().dashboard_url(), recipient));
+  }
+  return bound_reply.SerializeAsString();
 }
 
 // Returns a callback that passes its result to `done` as the field `get_field` of a ControlReply.
@@ -239,6 +250,7 @@ void ControlService::FetchSecurityState(Duration timeout, DoneCallback done) {
     if (result.ok()) return done(result);
     pb::ControlReply reply;
     *reply.mutable_security_state() = GetSecurityState(dependencies_.copy.map().settings());
+    reply.mutable_security_state()->set_is_unconfirmed(true);
     done(std::move(reply));
   };
   ForwardToController(request, std::min(timeout, kSecurityStateTimeout), std::move(on_reply));
@@ -292,7 +304,8 @@ void ControlService::ForwardToController(const pb::ControlRequest& request, Dura
 
 void ControlService::Respond(const ClientOrigin& origin, uint64_t request_id,
                              const Result<pb::ControlReply>& result) {
-  const std::string payload = result.ok() ? result->SerializeAsString() : result.status().message();
+  const std::string payload =
+      result.ok() ? SerializeReply(*result, *origin.principal) : result.status().message();
   if (payload.size() > kMaxPayloadBytes) {
     return Respond(origin, request_id,
                    MakeArgumentError("the reply has {} bytes; the limit is {}", payload.size(),

@@ -274,6 +274,8 @@ class Daemon {
     endpoint_->SetRevokedSerials(
         {settings.revoked_serials().begin(), settings.revoked_serials().end()},
         {settings.revoked_node_serials().begin(), settings.revoked_node_serials().end()});
+    dashboard_->SetRevokedSerials(
+        {settings.revoked_serials().begin(), settings.revoked_serials().end()});
     has_ticket_keys_ = true;
   }
 
@@ -282,6 +284,7 @@ class Daemon {
     may_be_expired_ = may_be_expired_ && IsCertificateExpired(wall_time);
     if (may_be_expired_) return;  // At that time the peers' certificates may look expired too.
     endpoint_->SetWallTime(wall_time);
+    dashboard_->SetWallTime(wall_time);
     endpoint_->SetIssuingTickets(has_ticket_keys_ && time.IsSynchronized());
     InstallMemberAddresses();
   }

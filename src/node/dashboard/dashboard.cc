@@ -1,6 +1,8 @@
 #include "node/dashboard/dashboard.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
@@ -43,8 +45,13 @@ bool IsLoopbackHost(std::string_view host_header) {
 }
 
 std::string DeriveToken(std::string_view secret) {
-  const KeyLabel hash = HashToLabel(std::string("dashboard token").append(secret));
+  const KeyLabel hash = HashToLabel(std::string("dashboard key").append(secret));
   return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::string FormatToken(std::string_view key, uint64_t serial, int64_t expires_at_s) {
+  const std::string claims = fmt::format("{}-{}-", serial, expires_at_s);
+  return claims + DeriveToken(claims + std::string(key));
 }
 
 // Returns N of the query "after=N", and otherwise 0.
@@ -64,18 +71,40 @@ bool IsLocalRequest(const HttpRequest& request) {
 }
 
 Dashboard::Dashboard(SnapshotSource source, std::string_view secret)
-    : source_(std::move(source)), token_(DeriveToken(secret)) {}
+    : source_(std::move(source)), token_key_(DeriveToken(secret)) {}
 
 std::string Dashboard::GetUrl(const Address& address) const {
   const std::string host =
       address.IsLoopback() ? address.ToString() : fmt::format("localhost:{}", address.port);
-  return fmt::format("http://{}/#{}", host, token_);
+  return fmt::format("http://{}/#{}", host, token_key_);
 }
 
-bool Dashboard::HasToken(const HttpRequest& request) const {
-  const std::string expected = "Bearer " + token_;
+std::string Dashboard::BindUrl(std::string_view url, const Principal& holder) {
+  if (url.empty()) return {};
+  const size_t key_offset = url.find('#') + 1;
+  return std::string(url.substr(0, key_offset)) +
+         FormatToken(url.substr(key_offset), holder.serial, holder.expires_at_s);
+}
+
+void Dashboard::SetRevokedSerials(std::set<uint64_t> serials) {
+  const std::lock_guard lock(revocation_mutex_);
+  revoked_serials_ = std::move(serials);
+}
+
+bool Dashboard::HasToken(const HttpRequest& request) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(request.authorization), absl::ByAnyChar(" -"));
+  uint64_t serial = 0;
+  int64_t expires_at_s = 0;
+  if (parts.size() != 4 || !absl::SimpleAtoi(parts[1], &serial) ||
+      !absl::SimpleAtoi(parts[2], &expires_at_s)) {
+    return false;
+  }
+  const std::string expected = "Bearer " + FormatToken(token_key_, serial, expires_at_s);
+  const std::lock_guard lock(revocation_mutex_);
   return request.authorization.size() == expected.size() &&
-         CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) == 0;
+         CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) == 0 &&
+         wall_time_s_ < expires_at_s && !revoked_serials_.contains(serial);
 }
 
 std::optional<HttpResponse> Dashboard::Serve(const HttpRequest& request) {

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
 #include "node/dashboard/snapshot_json.h"
 #include "node/http/http_server.h"
+#include "runtime/principal.h"
 
 namespace ridgeway {
 
@@ -27,19 +30,30 @@ class Dashboard {
   // The token is a hash of `secret`, so an open page still works after the node has restarted.
   Dashboard(SnapshotSource source, std::string_view secret);
 
-  // Returns the page's URL, with the token as its fragment, for a server on `address`.
+  // Returns the page's URL for a server on `address`, with the key of its tokens as the fragment.
+  // Only nodes may see that.
   std::string GetUrl(const Address& address) const;
+
+  // Replaces the key in a result of GetUrl by a token that ends with the credentials of `holder`.
+  static std::string BindUrl(std::string_view url, const Principal& holder);
+
+  void SetRevokedSerials(std::set<uint64_t> serials);
+  void SetWallTime(Duration wall_time) { wall_time_s_ = wall_time / 1s; }
 
   // Returns nothing if the path is not one of the dashboard's.
   std::optional<HttpResponse> Serve(const HttpRequest& request);
 
  private:
-  bool HasToken(const HttpRequest& request) const;
+  bool HasToken(const HttpRequest& request);
   HttpResponse ServeData(uint64_t after_sequence);
   void RefreshSnapshot(std::unique_lock<std::mutex>& lock);
 
   const SnapshotSource source_;
-  const std::string token_;
+  const std::string token_key_;
+  std::atomic<int64_t> wall_time_s_ = 0;
+
+  std::mutex revocation_mutex_;  // The event loop takes it, and must not wait for `mutex_`.
+  std::set<uint64_t> revoked_serials_;
 
   std::mutex mutex_;
   bool is_refreshing_ = false;

@@ -12,6 +12,7 @@
 #include "runtime/security/identity.h"
 #include "runtime/security/openssl.h"
 #include "runtime/security/secret_file.h"
+#include "runtime/security/serial_number.h"
 
 namespace ridgeway {
 namespace {
@@ -35,12 +36,6 @@ Result<Signer> DecodeSigner(std::string_view certificate_pem, std::string_view p
   auto key = DecodePrivateKey(private_key_pem);
   if (!key.ok()) return key.status();
   return Signer{std::move(certificates->front()), *std::move(key)};
-}
-
-SerialNumber GenerateSerial() {
-  SerialNumber serial = 0;
-  while (!IsPossibleSerial(serial)) FillRandom(&serial, sizeof(serial));
-  return serial;
 }
 
 // P-256, because a handshake verifies twice as often as it signs, and OpenSSL verifies P-256 in
@@ -86,7 +81,7 @@ std::string SignCertificate(X509& certificate, const Signer& signer) {
 // name.
 Signer GenerateSigner() {
   Signer signer{.key = GenerateKey()};
-  const SerialNumber serial = GenerateSerial();
+  const SerialNumber serial = GenerateSerial(Role::kAdmin);
   signer.certificate = PrepareCertificate(fmt::format("Ridgeway CA {:016x}", serial), *signer.key,
                                           serial, std::time(nullptr) + kAuthorityLifetime.count());
   AddExtension(*signer.certificate, NID_basic_constraints, "critical,CA:TRUE");
@@ -105,7 +100,8 @@ Result<Identity> CreateIdentity(const Principal& principal, std::chrono::seconds
                   fmt::format("lifetime is {} s, outside the range of 1 to {} s", lifetime.count(),
                               kAuthorityLifetime.count()));
   }
-  Identity identity{principal, GenerateSerial(), std::time(nullptr) + lifetime.count()};
+  Identity identity{principal, GenerateSerial(principal.role),
+                    std::time(nullptr) + lifetime.count()};
   for (Grant& grant : identity.principal.grants) {
     Result<std::string> prefix = NormalizePath(grant.prefix);
     if (!prefix.ok()) return prefix.status();
@@ -120,10 +116,6 @@ Result<Identity> CreateIdentity(const Principal& principal, std::chrono::seconds
 }
 
 }  // namespace
-
-bool IsPossibleSerial(SerialNumber serial) {
-  return serial % 2 == 1 && serial > UINT32_MAX && serial <= INT64_MAX;
-}
 
 Result<CertificateAuthority> CertificateAuthority::Create() {
   const ForkGuard fork_guard;

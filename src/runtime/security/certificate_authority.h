@@ -11,10 +11,6 @@ namespace ridgeway {
 
 inline constexpr std::chrono::seconds kDefaultCredentialLifetime = std::chrono::days(3650);
 
-// False for a number that no authority issues. Serial numbers are odd and have 33 to 63 bits, so
-// this detects one that was rounded to a double, and a small number such as a node id.
-bool IsPossibleSerial(SerialNumber serial);
-
 // A cluster's certificate authority. Only the issuer of credentials needs it; nodes do not.
 // Revocation is by serial number: see NodeEndpoint::SetRevokedSerials.
 class CertificateAuthority {

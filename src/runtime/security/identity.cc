@@ -36,6 +36,8 @@ std::optional<Identity> DecodeIdentity(std::string_view bytes) {
   Identity identity;
   identity.serial = reader.ReadFixed<SerialNumber>();
   identity.expires_at_s = reader.ReadFixed<int64_t>();
+  identity.principal.serial = identity.serial;
+  identity.principal.expires_at_s = identity.expires_at_s;
   identity.principal.role =
       static_cast<Role>(reader.ReadBoundedVarint(static_cast<uint64_t>(Role::kNode)));
   identity.principal.name = reader.ReadBytes();

@@ -14,6 +14,10 @@ class RevocationTest : public ClusterFixture {
          }});
   }
 
+  const pb::ClusterSettings& GetSettings() {
+    return cluster_->FindMember(0)->map_copy().map().settings();
+  }
+
   Status RevokeNode(size_t index) {
     pb::ControlRequest request;
     request.mutable_revoke_credential()->set_serial(kFirstSerial + index);
@@ -27,6 +31,42 @@ TEST_P(RevocationTest, IsRefusedWhileAnotherVoterIsDown) {
   simulator_.RunFor(5s);
   EXPECT_THAT(RevokeNode(1).message(), testing::HasSubstr("with 1 of 3 replicas"));
   EXPECT_TRUE(RevokeNode(2).ok());
+}
+
+TEST_P(RevocationTest, IsRefusedRightAfterAnotherVoterHasCrashed) {
+  StartNodes(3);
+  const size_t leader_index = GetLeaderIndex(kControllerGroup);
+  cluster_->GetMachine((leader_index + 1) % 3).Kill();
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(RevokeNode((leader_index + 2) % 3).message(),
+              testing::HasSubstr("with 1 of 3 replicas"));
+}
+
+TEST_P(RevocationTest, SerialOfARemovedNodeReplacesTheTicketKeys) {
+  StartNodes(4);
+  pb::ControlRequest request;
+  request.mutable_remove_node()->set_node(GetId(3));
+  cluster_->GetMachine(3).Kill();
+  simulator_.RunFor(30s);
+  ASSERT_TRUE(cluster_->Control(request).ok());
+  const uint32_t exposed_key_id = GetSettings().issuing_key_id();
+  ASSERT_TRUE(RevokeNode(3).ok());
+  simulator_.RunFor(1s);
+  EXPECT_GT(GetSettings().ticket_keys(0).id(), exposed_key_id);
+}
+
+TEST_P(RevocationTest, RoutineRotationsDropNoRecentKey) {
+  StartNodes(3);
+  simulator_.RunFor(6s);
+  const uint32_t key_id = GetSettings().issuing_key_id();
+  pb::ControlRequest request;
+  request.mutable_rotate_ticket_keys();
+  int rotation_count = 0;
+  for (; rotation_count < 20 && cluster_->Control(request).ok(); ++rotation_count) {
+    simulator_.RunFor(6s);
+  }
+  EXPECT_EQ(rotation_count, 14);
+  EXPECT_LE(GetSettings().ticket_keys(0).id(), key_id);
 }
 
 TEST_P(RevocationTest, CountsAnEarlierRevocationAndCanBeRepeated) {

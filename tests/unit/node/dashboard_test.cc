@@ -38,7 +38,8 @@ TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
     return dashboard.Serve(request).value_or(HttpResponse{404}).status_code;
   };
   const auto get_token = [](const Dashboard& owner) {
-    const std::string url = owner.GetUrl(*Address::Parse("127.0.0.1:7001"));
+    const std::string url = Dashboard::BindUrl(owner.GetUrl(*Address::Parse("127.0.0.1:7001")),
+                                               {.serial = 7, .expires_at_s = 100});
     return url.substr(url.find('#') + 1);
   };
   EXPECT_EQ(get_status_code("Bearer " + get_token(dashboard)), 200);
@@ -46,6 +47,9 @@ TEST(DashboardTest, ServesDataOnlyWithItsOwnToken) {
   EXPECT_EQ(get_status_code("Bearer " + get_token(Dashboard(source, "secret"))), 200);
   EXPECT_EQ(get_status_code("Bearer "), 403);
   EXPECT_EQ(get_status_code(""), 403);
+  EXPECT_EQ(get_status_code("Bearer 8" + get_token(dashboard).substr(1)), 403);
+  dashboard.SetWallTime(100s);
+  EXPECT_EQ(get_status_code("Bearer " + get_token(dashboard)), 403);
 }
 
 TEST(DashboardTest, UnmeasuredPartitionsShareTheRestOfTheShard) {

@@ -1,0 +1,86 @@
+"""What `credentials revoke` confirms, and what must not give the access back."""
+
+import http.client
+import json
+import signal
+from urllib.parse import urlsplit
+
+from local_cluster import run_program
+
+
+def map_ids_to_numbers(cluster):
+    return {node["id"]: number for node in cluster.get_status()["nodes"]
+            for number in cluster.get_node_numbers()
+            if node["address"].endswith(f":{cluster.get_node_port(number)}")}
+
+
+def fetch_dashboard_status_code(url):
+    parts = urlsplit(url)
+    connection = http.client.HTTPConnection("127.0.0.1", parts.port, timeout=30)
+    try:
+        connection.request("GET", "/dashboard.json",
+                           headers={"Authorization": f"Bearer {parts.fragment}"})
+        return connection.getresponse().status
+    finally:
+        connection.close()
+
+
+def test_revoke_names_silent_nodes_and_fails_if_they_are_a_majority(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5)
+    cluster.run("admin", "balancer", "off")
+    cluster.run("status", "--wait")
+    status, numbers = cluster.get_status(), map_ids_to_numbers(cluster)
+    controller_ids = set(status["controller"]["replicas"])
+    shard = min(status["shards"], key=lambda shard: len(controller_ids & set(shard["replicas"])))
+    stopped_ids = sorted(shard["replicas"], key=controller_ids.__contains__)[:2]
+    path = cluster.issue_config(tmp_path, "leaked", "--write", "/").with_suffix(".pem")
+    assert cluster.run("credentials", "rotate-ticket-keys", "--retire-previous").stderr == ""
+
+    cluster.stop_nodes(numbers[stopped_ids[0]], signal_number=signal.SIGTERM)
+    assert f"nodes [{stopped_ids[0]}] have not" in cluster.run("credentials", "revoke", path).stderr
+    cluster.stop_nodes(numbers[stopped_ids[1]], signal_number=signal.SIGTERM)
+    error = cluster.run("credentials", "revoke", path, expected_status=1).stderr
+    assert f"nodes {sorted(stopped_ids)} have not" in error and "majority of shard" in error
+
+
+def test_administrator_can_revoke_its_own_credentials(cluster, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "leaving", "--role", "admin")
+    assert run_program("ridgeway", "--config", config_path, "credentials", "revoke",
+                       config_path.with_suffix(".pem")).stderr == ""
+
+
+def test_dashboard_url_ends_with_the_credentials_that_fetched_it(cluster, tmp_path):
+    config_path = cluster.issue_config(tmp_path, "former", "--role", "admin")
+    status = json.loads(run_program("ridgeway", "--config", config_path, "status", "--json").stdout)
+    revoked_url = status["nodes"][0]["dashboard_url"]
+    valid_url = cluster.get_status()["nodes"][0]["dashboard_url"]
+    assert fetch_dashboard_status_code(revoked_url) != 403
+    cluster.run("credentials", "revoke", config_path.with_suffix(".pem"))
+    assert fetch_dashboard_status_code(revoked_url) == 403
+    assert fetch_dashboard_status_code(valid_url) != 403
+
+
+def test_mistyped_serial_is_refused(cluster, tmp_path):
+    path = cluster.issue_config(tmp_path, "leaked", "--write", "/").with_suffix(".pem")
+    serial = cluster.run_json("credentials", "show", path)["serial"]
+    mistakes = {str(int(float(serial)))}
+    for index, digit in enumerate(serial):
+        start, end = serial[:index], serial[index + 1:]
+        mistakes |= {start + str((int(digit) + 1) % 10) + end, start + end,
+                     start + end[:1] + digit + end[1:]}
+    for mistake in mistakes - {serial}:
+        assert cluster.run("credentials", "revoke", "--serial", mistake,
+                           expected_status=None).returncode != 0, mistake
+    assert cluster.run("credentials", "revoke", "--serial", serial).stderr == ""
+    assert "cannot confirm" in cluster.run("credentials", "revoke", "--serial", 2**62 + 1).stderr
+
+
+def test_backup_without_the_controller_warns_about_revocations(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5)
+    cluster.run("status", "--wait")
+    assert "revocation" not in cluster.run("backup", tmp_path / "complete").stderr
+    numbers = map_ids_to_numbers(cluster)
+    cluster.stop_nodes(*map(numbers.get, cluster.get_status()["controller"]["replicas"][:2]))
+    backup_path = tmp_path / "unconfirmed"
+    assert "revocation" in cluster.run("backup", backup_path, "--skip-unavailable").stderr
+    assert "revocation" in create_cluster(node_count=1).run("restore", backup_path).stderr
