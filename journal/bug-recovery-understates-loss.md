@@ -6,9 +6,6 @@
 write of the whole log as the time of loss, 13 s after the first lost write. The first command now carries the newest issue time of the state that the
 survivor had applied, which is committed.
 
-The uncommitted end of the log is still kept, because it can hold acknowledged writes, and the survivor cannot tell those from writes that a later
-leader has refused. So a write that failed after the reported time can take effect.
-
 **Lost findings.** They were in the command's memory, and a repair destroys their evidence. After Ctrl-C, no run printed `entries_lost`. An offline
 shard now stores each finding before its repair. The command prints the report, acknowledges it to the shards, and only then resumes the delivery
 of garbage, whose suspension tells a second run that work remains.

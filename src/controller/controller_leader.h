@@ -65,7 +65,7 @@ class ControllerLeader {
   SlowdownRecorder slowdowns_{editor_};
   CommandSequencer sequencer_{state_, editor_};
   absl::flat_hash_set<uint64_t> event_ids_;
-  std::deque<uint64_t> event_id_order_;  // `event_ids_`, oldest first.
+  std::deque<uint64_t> event_id_order_;                          // `event_ids_`, oldest first.
   std::deque<std::pair<TimePoint, Task>> deferred_revocations_;  // With the time of arrival.
   PacedQueue queries_;
   Timer periodic_timer_;

@@ -27,6 +27,15 @@ void RememberCertificateSerial(pb::NodeRecord& node) {
   serials.Add(node.process().certificate_serial());
 }
 
+void AddTermStart(const pb::GroupReport& report, pb::GroupRecord& group) {
+  constexpr int kMaxTermCount = 4;
+  if (report.term_start_index() == 0) return;
+  if (group.term_starts_size() == kMaxTermCount) group.mutable_term_starts()->DeleteSubrange(0, 1);
+  pb::TermStart& start = *group.add_term_starts();
+  start.set_term(report.observation().term());
+  start.set_index(report.term_start_index());
+}
+
 bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
   return absl::c_equal(left.voters(), right.voters()) &&
          absl::c_equal(left.learners(), right.learners());
@@ -234,6 +243,7 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   }
   pb::GroupRecord group = *known;
   *group.mutable_observed() = current;
+  if (current.term() > previous.term()) AddTermStart(report, group);
   editor_.PutGroup(std::move(group));
   return true;
 }

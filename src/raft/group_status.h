@@ -19,6 +19,7 @@ struct GroupStatus {
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
   LogIndex snapshot_index = 0;
+  LogIndex term_start_index = 0;  // On the leader: that of its first entry.
 
   // The replica is new or may have lost state, and neither votes nor confirms reads yet.
   bool is_recovering = false;

@@ -33,9 +33,10 @@ class HostImpl final : public Host, private HostContext, private SharedLog::Hand
                       const LogStart& start) override {
     if (!has_failed_) directory_.Bootstrap(id, voters, start);
   }
-  Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) override {
+  Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command,
+                     LogIndex first_overwritten_index) override {
     if (has_failed_) return Status(ErrorCode::kUnavailable, "the log of this node has failed");
-    return directory_.Reform(id, incarnation, first_command);
+    return directory_.Reform(id, incarnation, first_command, first_overwritten_index);
   }
   void HandleMessage(NodeId sender, std::string_view message) override;
   void HandlePeerDisconnected(NodeId peer) override;

@@ -80,7 +80,11 @@ class Host {
   // replica, which is created if there is none, becomes the only voter, and commits its whole log
   // and then `first_command`. Does nothing if it has reached `incarnation`. Fails with unavailable
   // if its snapshot is not loaded.
-  virtual Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command) = 0;
+  //
+  // Unless `first_overwritten_index` is 0, a later leader has committed other entries from there
+  // on, and the replica first discards its own.
+  virtual Status ReformGroup(GroupId id, uint64_t incarnation, std::string_view first_command,
+                             LogIndex first_overwritten_index) = 0;
 
   // Accepts any bytes, of any priority.
   virtual void HandleMessage(NodeId sender, std::string_view message) = 0;

@@ -76,9 +76,22 @@ bool HasLeader(const ProbesByNode& probes) {
                              [](const auto& item) { return item.second.replica().is_leader(); });
 }
 
+Status CheckNoDataIsFreed(const pb::ReformGroupRequest& request, const ProbesByNode& probes) {
+  const auto has_settings = [](const auto& item) { return item.second.has_garbage_settings(); };
+  if (request.group() == kControllerGroup || !request.is_former_voter() ||
+      std::ranges::none_of(probes, has_settings)) {
+    return {};
+  }
+  return MakeArgumentError(
+      "the newest replica of shard {} is on node {}, which is none of its voters, so a collector "
+      "may "
+      "have freed the data of its files; start a voter, or pass --accept-freed-data",
+      request.group(), request.node());
+}
+
 // Changes no replica. A leader that has lost its followers steps down during the discovery.
 Result<ReformationPlan> PlanReformation(ClusterAccess& cluster, const std::set<GroupId>& groups,
-                                        bool allows_empty) {
+                                        bool allows_empty, bool accepts_freed_data) {
   RIDGEWAY_ASSIGN_OR_RETURN(nodes, AnsweringNodes::Discover(cluster));
   for (const GroupId group : groups) {
     RIDGEWAY_RETURN_IF_ERROR(WaitForStep(nodes, group, "loaded its replica", [](const auto& probe) {
@@ -94,6 +107,7 @@ Result<ReformationPlan> PlanReformation(ClusterAccess& cluster, const std::set<G
     RIDGEWAY_ASSIGN_OR_RETURN(probes, nodes.Probe(group));
     if (HasLeader(probes)) continue;
     RIDGEWAY_ASSIGN_OR_RETURN(request, SelectSurvivor(group, probes, allows_empty));
+    if (!accepts_freed_data) RIDGEWAY_RETURN_IF_ERROR(CheckNoDataIsFreed(request, probes));
     requests.push_back(std::move(request));
   }
   if (!requests.empty() && !status.controller_available() && !groups.contains(kControllerGroup)) {
@@ -106,10 +120,13 @@ Result<ReformationPlan> PlanReformation(ClusterAccess& cluster, const std::set<G
 
 Result<std::vector<pb::ReformGroupRequest>> ReformGroups(ClusterAccess& cluster,
                                                          const std::set<GroupId>& groups,
-                                                         bool allows_empty) {
+                                                         bool allows_empty,
+                                                         bool accepts_freed_data) {
   Result<ReformationPlan> plan = Status(ErrorCode::kUnavailable, "no plan exists yet");
   RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
-      [&] { return (plan = PlanReformation(cluster, groups, allows_empty)).status(); },
+      [&] {
+        return (plan = PlanReformation(cluster, groups, allows_empty, accepts_freed_data)).status();
+      },
       kPlanningTimeout));
   for (const pb::ReformGroupRequest& request : plan->requests) {
     RIDGEWAY_RETURN_IF_ERROR(ReformGroup(cluster, plan->nodes, request));

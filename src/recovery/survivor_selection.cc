@@ -74,6 +74,10 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
   request.set_incarnation(raft::GetIncarnation(get_term(FindMaximum(probes, get_term))) + 1);
   request.set_is_former_voter(survivor.replica().has_state() &&
                               std::ranges::count(voters, survivor.node()) == 0);
+  const auto later_term = std::ranges::upper_bound(
+      newest_map.term_starts(), survivor.replica().last_term(), {}, &pb::TermStart::term);
+  if (later_term != newest_map.term_starts().end())
+    request.set_first_overwritten_index(later_term->index());
   request.set_min_map_version(newest_map.map_version());
   request.set_map_holder(newest_map.node());
   for (const NodeId member : members) {

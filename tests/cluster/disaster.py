@@ -5,9 +5,19 @@ from __future__ import annotations
 from pathlib import Path
 
 import ridgeway
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
 
 FILE_COUNT = 200
+
+
+def remove_nodes_and_start_others(cluster: LocalCluster, node_numbers: list[int]) -> None:
+    """Moves the nodes' directories away, so that `cluster start` does not start them."""
+    cluster.stop_nodes(*node_numbers)
+    for number in node_numbers:
+        directory = cluster.get_node_directory(number)
+        directory.rename(directory.with_suffix(".lost"))
+    cluster.run("cluster", "start", "--directory", cluster.directory, "--timeout", 2,
+                expected_status=1)
 
 
 class Disaster:
@@ -43,13 +53,28 @@ class Disaster:
         self.cluster.stop_nodes(self.survivor)
 
     def lose_majority(self) -> None:
-        """Moves the lost nodes' directories away, so that `cluster start` does not start them."""
-        self.cluster.stop_nodes(*self.lost_nodes)
-        for number in self.lost_nodes:
-            directory = self.cluster.get_node_directory(number)
-            directory.rename(directory.with_suffix(".lost"))
-        self.cluster.run("cluster", "start", "--directory", self.cluster.directory,
-                         "--timeout", 2, expected_status=1)
+        remove_nodes_and_start_others(self.cluster, self.lost_nodes)
+
+    def lose_rename_of_collected_file(self) -> None:
+        """The survivor keeps /lost/freed, which another shard has deleted and delivered."""
+        client = self.client
+        self.cluster.run("garbage", "enable")
+        client.create("/lost/freed", locations=[(7, 1)])
+        client.create("/lost/intact", locations=[(7, 2)])
+        status = self.cluster.get_status()
+        self.stop_survivor()
+        (survivor_id,) = [node["id"] for node in status["nodes"]
+                          if f"/node-{self.survivor}/" in node["data_directory"]]
+        # A shard delivers nothing while one of its voters is down.
+        complete_shard = next(shard["id"] for shard in status["shards"]
+                              if survivor_id not in shard["replicas"])
+        client.mkdir("/published")
+        self.cluster.run("admin", "migrate", "/published", "--to", complete_shard)
+        client.rename("/lost/freed", "/published/freed")
+        client.delete("/published/freed")
+        batch = wait_until(lambda: (batch := client.read_garbage()).locations and batch, "garbage")
+        client.acknowledge_garbage(batch)
+        self.lose_majority()
 
     def return_lost_nodes(self) -> None:
         for number in self.lost_nodes:

@@ -18,25 +18,7 @@ def recover_shards(disaster, groups, expected_status=0):
 
 
 def test_revived_file_with_freed_data_is_named(disaster):
-    client = disaster.client
-    disaster.cluster.run("garbage", "enable")
-    client.create("/lost/freed", locations=[(7, 1)])
-    client.create("/lost/intact", locations=[(7, 2)])
-    status = disaster.cluster.get_status()
-    disaster.stop_survivor()
-    (survivor_id,) = [node["id"] for node in status["nodes"]
-                      if f"/node-{disaster.survivor}/" in node["data_directory"]]
-    # A shard delivers nothing while one of its voters is down.
-    complete_shard = next(shard["id"] for shard in status["shards"]
-                          if survivor_id not in shard["replicas"])
-    client.mkdir("/published")
-    disaster.cluster.run("admin", "migrate", "/published", "--to", complete_shard)
-    client.rename("/lost/freed", "/published/freed")
-    client.delete("/published/freed")
-    batch = wait_until(lambda: (batch := client.read_garbage()).locations and batch, "garbage")
-    client.acknowledge_garbage(batch)
-    disaster.lose_majority()
-
+    disaster.lose_rename_of_collected_file()
     findings = recover_shards(disaster, disaster.get_groups_without_majority())
     assert findings == [("data_freed", "/lost/freed")]
 

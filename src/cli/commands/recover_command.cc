@@ -24,6 +24,7 @@ struct RecoverArguments {
   std::set<GroupId> groups;
   bool accepts_data_loss = false;
   bool allows_empty = false;
+  bool accepts_freed_data = false;
 };
 
 struct RecoveryResult {
@@ -230,7 +231,8 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   }
   RIDGEWAY_ASSIGN_OR_RETURN(cluster, RemoteCluster::Open(session));
   RIDGEWAY_ASSIGN_OR_RETURN(
-      requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty));
+      requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty,
+                                       arguments.accepts_freed_data));
   RecoveryResult result;
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
@@ -270,6 +272,8 @@ void AddRecoverCommand(Command& admin) {
                      Presence::kRequired)
       .AddFlag("--accept-data-loss", arguments->accepts_data_loss,
                "Give up the writes that only the lost nodes have")
+      .AddFlag("--accept-freed-data", arguments->accepts_freed_data,
+               "Accept a replaced replica, whose files' data a collector may have freed")
       .AddFlag("--allow-empty", arguments->allows_empty,
                "Start an empty shard if no replica survives");
 }

@@ -44,6 +44,11 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
   }
   const LocalReplicas& replicas = dependencies_.replicas;
   for (const raft::GroupStatus& status : replicas.host().GetGroupStatuses()) {
+    const Replica* replica = replicas.FindReplica(status.group);
+    if (replica != nullptr &&
+        replica->state().name_space.store().garbage_queue().header().settings().version() > 0) {
+      probe.set_has_garbage_settings(true);
+    }
     if (status.group != group) continue;
     *probe.mutable_replica() =
         DescribeReplica(status, replicas.FindLeaderHandler(group) != nullptr);
@@ -61,6 +66,7 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
     probe.set_observed_term(record->observed().term());
     probe.set_observed_index(record->observed().applied_index());
     *probe.mutable_observed_voters() = record->observed().voters();
+    *probe.mutable_term_starts() = record->term_starts();
     for (const NodeId node : GetReplicaNodes(*record)) probe.add_replica_nodes(node);
   }
   std::set<NodeId> nodes(probe.replica().members().begin(), probe.replica().members().end());
@@ -97,8 +103,8 @@ Result<pb::ControlReply> GroupReformer::ReformGroup(const pb::ReformGroupRequest
     return MakeArgumentError("the log entry has {} bytes; the limit is {}", command.size(),
                              raft::kMaxCommandBytes);
   }
-  RIDGEWAY_RETURN_IF_ERROR(
-      dependencies_.replicas.host().ReformGroup(request.group(), request.incarnation(), command));
+  RIDGEWAY_RETURN_IF_ERROR(dependencies_.replicas.host().ReformGroup(
+      request.group(), request.incarnation(), command, request.first_overwritten_index()));
   spdlog::warn("event=group_reformed node={} group={} incarnation={}", local_node_, request.group(),
                request.incarnation());
   return pb::ControlReply();

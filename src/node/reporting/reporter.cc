@@ -61,6 +61,15 @@ void AddReplicaProblems(const raft::GroupStatus& status, pb::NodeReport& report)
   }
 }
 
+void AddTermStart(const ClusterMap& map, const raft::GroupStatus& status, pb::NodeReport& report) {
+  const pb::GroupRecord* record = map.FindGroup(status.group);
+  if (record == nullptr || !record->has_observed() || record->observed().term() >= status.term)
+    return;
+  for (pb::GroupReport& group : *report.mutable_groups()) {
+    if (group.group() == status.group) group.set_term_start_index(status.term_start_index);
+  }
+}
+
 pb::RouteDelta CreateRouteDelta(const ClusterMap& map, const Replica& replica) {
   const Namespace& name_space = replica.state().name_space;
   if (auto delta = DiffChangedRoutes(map, name_space)) return std::move(*delta);
@@ -127,6 +136,7 @@ pb::NodeReport Reporter::CreateReport() const {
   }
   for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {
     AddReplicaProblems(status, report);
+    AddTermStart(dependencies_.map, status, report);
   }
   report.set_map_version(dependencies_.map.version());
   return report;

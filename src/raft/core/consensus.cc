@@ -23,11 +23,19 @@ void Consensus::Bootstrap(const std::vector<NodeId>& voters, const LogStart& sta
   election_.RestartTimeout();
 }
 
-void Consensus::Reform(uint64_t incarnation, std::string_view first_command) {
+void Consensus::Reform(uint64_t incarnation, std::string_view first_command,
+                       LogIndex first_overwritten_index) {
   if (GetIncarnation(state_.term) >= incarnation) return;
   RIDGEWAY_COVER("raft.group_reformed");
   state_.BecomeFollower(GetFirstTerm(incarnation));
   UpdateLeader();
+  // After a divergence, the overwritten entries may be the acknowledged ones.
+  if (first_overwritten_index > state_.commit_index &&
+      first_overwritten_index <= state_.log.GetLastIndex() &&
+      state_.metadata.divergence == Divergence::kNone) {
+    RIDGEWAY_COVER("raft.overwritten_entries_discarded");
+    state_.log.TruncateFrom(first_overwritten_index);
+  }
   // The command comes first, so that no crash leaves a voter that can lead without it.
   state_.AppendEntry({state_.term, EntryType::kCommand, first_command});
   state_.AppendEntry(

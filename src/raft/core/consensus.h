@@ -40,7 +40,8 @@ class Consensus {
   void Bootstrap(const std::vector<NodeId>& voters, const LogStart& start = {});
 
   // See Host::ReformGroup.
-  void Reform(uint64_t incarnation, std::string_view first_command);
+  void Reform(uint64_t incarnation, std::string_view first_command,
+              LogIndex first_overwritten_index);
 
   // Ignores the types that concern the host or the snapshots.
   void HandleMessage(NodeId sender, const Message& message);

@@ -28,6 +28,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .commit_index = state.commit_index,
           .applied_index = state.conditions.applied_index,
           .snapshot_index = state.log.GetBase().index,
+          .term_start_index = leader == nullptr ? 0 : leader->GetTermStartIndex(),
           .is_recovering = state.is_recovering || !snapshots_.HasState(),
           .has_state = snapshots_.HasState(),
           .is_loading = snapshots_.IsLoading(),

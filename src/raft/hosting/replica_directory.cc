@@ -69,7 +69,8 @@ void ReplicaDirectory::Bootstrap(GroupId id, const std::vector<NodeId>& voters,
       .Bootstrap(voters, start);
 }
 
-Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_view first_command) {
+Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_view first_command,
+                                LogIndex first_overwritten_index) {
   RIDGEWAY_CHECK(id <= kMaxShard && incarnation <= kMaxIncarnation);
   HostedReplica* replica = FindReplica(id);
   if (replica == nullptr) replica = &CreateReplica(id, kNoNode);
@@ -77,7 +78,7 @@ Status ReplicaDirectory::Reform(GroupId id, uint64_t incarnation, std::string_vi
     return Status(ErrorCode::kUnavailable,
                   fmt::format("the snapshot of group {} is not loaded on this node", id));
   }
-  replica->UpdateConsensus().Reform(incarnation, first_command);
+  replica->UpdateConsensus().Reform(incarnation, first_command, first_overwritten_index);
   return Status();
 }
 

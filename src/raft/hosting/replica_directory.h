@@ -27,7 +27,8 @@ class ReplicaDirectory {
   void Bootstrap(GroupId id, const std::vector<NodeId>& voters, const LogStart& start);
 
   // See Host::ReformGroup.
-  Status Reform(GroupId id, uint64_t incarnation, std::string_view first_command);
+  Status Reform(GroupId id, uint64_t incarnation, std::string_view first_command,
+                LogIndex first_overwritten_index);
 
   // `disk_version` is from the packet that carried `message`.
   void HandleMessage(NodeId sender, const DiskVersion& disk_version, const Message& message);

@@ -399,9 +399,12 @@ TEST_F(LostMajorityTest, DeposedLeaderKeepsThePartitionOfAnUncommittedHandover) 
   });
   simulator().RunFor(50ms);
   cluster().GetMachine(survivor_index_).LosePower();
-  UnblockCalls();
+  BlockCallsTo(kControllerGroup);  // No map then shows that the commit was overwritten.
   simulator().RunFor(1s);
-  LoseMajorityAndRecover();
+  WaitForState(other_, [](const ShardState& state) { return state.intents.imports().empty(); });
+  LoseMajority();
+  UnblockCalls();
+  Recover();
   EXPECT_THAT(recovery_.report().findings, ElementsAre(Pair(Finding::kIncomplete, "/lost")));
   EXPECT_EQ(Walk("/"), paths);
 }

@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "client/client_factory.h"
+#include "node/rpc/peer_envelope.h"
+#include "recovery/reformation.h"
 #include "simulation/scenarios/lost_majority_scenario.h"
 
 // What a recovery must keep, skip and report.
@@ -42,6 +46,37 @@ class RecoveryLastCopyTest : public testing::Test, public LostMajorityScenario {
     pb::ControlRequest request;
     *request.mutable_garbage()->mutable_command() = command;
     EXPECT_EQ(Wait(StartControl(request)), ErrorCode::kOk);
+  }
+
+  // `is_delivered` filters the messages after the survivor has stopped.
+  void FailDeleteThatSurvivorHasLogged(const std::function<bool(const Message&)>& is_delivered) {
+    Create("/lost/file");
+    WaitUntilQuiescent();
+    lost_indexes_ = GetReplicaIndexes(lost_);
+    survivor_index_ = lost_indexes_.extract(GetLeaderIndex(lost_)).value();
+    Machine& survivor = cluster().GetMachine(survivor_index_);
+    // The deposed leader logs the delete, and neither replicates it nor receives another request.
+    simulator().GetNetwork().SetFilter([&](const Message& message) {
+      return message.source != survivor.GetAddress() ||
+             FindGroup(survivor_index_, lost_)->GetUnappliedBytes() == 0;
+    });
+    const Future deletion = StartDelete("/lost/file");
+    simulator().RunFor(50ms);
+    ASSERT_GT(FindGroup(survivor_index_, lost_)->GetUnappliedBytes(), 0);
+    survivor.Kill();
+    simulator().GetNetwork().SetFilter([&](const Message& message) {
+      return message.source != client_address() && is_delivered(message);
+    });
+    Process& process = simulator().AddMachine().Start();
+    AsyncClient& other_client = process.Adopt(CreateAsyncClient(
+        process.GetLoop(), process.CreateClientTransport(), {cluster().GetAddresses()}, {}));
+    bool is_renamed = false;
+    other_client.Rename("/lost/file", "/lost/renamed", {},
+                        [&](const auto& result) { is_renamed = result.ok(); });
+    ASSERT_TRUE(simulator().RunUntil([&] { return is_renamed; }, 5s));
+    simulator().GetNetwork().SetFilter(is_delivered);
+    ASSERT_EQ(Wait(deletion), ErrorCode::kNotFound);
+    simulator().RunFor(1s);
   }
 
   const pb::GarbageQueueHeader& GetQueueHeader() {
@@ -162,6 +197,49 @@ TEST_F(RecoveryLastCopyTest, TimeOfLossIgnoresTheUncommittedWritesOfADeposedLead
   Recover();
   ASSERT_EQ(Lookup("/lost/uncommitted"), ErrorCode::kOk);
   EXPECT_NEAR(recovery_.report().shards.at(lost_).last_write_time_us, committed_time_us, 100'000);
+}
+
+TEST_F(RecoveryLastCopyTest, WriteThatALaterLeaderHasRefusedIsNotApplied) {
+  FailDeleteThatSurvivorHasLogged([](const Message&) { return true; });
+  LoseMajorityAndRecover();
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
+// A known issue: without the next term in any map, the survivor must take the write as committed.
+TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedWithoutTheController) {
+  FailDeleteThatSurvivorHasLogged([](const Message& message) {
+    if (message.kind != MessageKind::kUrgentPeer && message.kind != MessageKind::kBulkPeer) {
+      return true;
+    }
+    std::string_view body = message.bytes;
+    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+    return !envelope || envelope->channel == PeerChannel::kRaft;
+  });
+  LoseMajority();
+  UnblockCalls();
+  simulator().RunFor(2s);
+  Recover();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk), "/lost/file");
+}
+
+TEST_F(RecoveryLastCopyTest, FormerVoterIsRefusedWhileGarbageIsCollected) {
+  pb::GarbageCommand command;
+  command.mutable_configure()->set_version(1);
+  command.mutable_configure()->set_enabled(true);
+  RunGarbageCommand(command);
+  Create("/lost/file");
+  StopSurvivor();
+  simulator().RunFor(40s);
+  lost_indexes_ = GetReplicaIndexes(lost_);
+  LoseMajority();
+  EXPECT_THAT(recovery_.RecoverAll(/*allows_empty=*/true).message(),
+              testing::HasSubstr("--accept-freed-data"));
+  ASSERT_TRUE(recovery::ReformGroups(recovery_, recovery_.ListLeaderlessGroups(),
+                                     /*allows_empty=*/true, /*accepts_freed_data=*/true)
+                  .ok());
+  Recover();
+  EXPECT_TRUE(recovery_.report().shards.at(lost_).is_former_voter);
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
 }
 
 }  // namespace

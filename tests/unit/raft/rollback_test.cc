@@ -121,7 +121,7 @@ TEST_F(RollbackTest, SnapshotOfAnEarlierIncarnationIsNotLoaded) {
   history = surviving_history;
   StartNode(3);
   RunFor(100ms);
-  ASSERT_TRUE(cluster.FindHost(3)->ReformGroup(kGroup, 1, "first").ok());
+  ASSERT_TRUE(cluster.FindHost(3)->ReformGroup(kGroup, 1, "first", 0).ok());
   StartNode(2);
   ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3}));
   ASSERT_EQ(GetIncarnation(cluster.GetStatus(2, kGroup).last_term), 1);
@@ -257,7 +257,7 @@ TEST_F(UnwitnessedRollbackTest, GroupCanBeReformedFromTheWitness) {
   RestartWitness();
   for (const NodeId node : {2, 3}) cluster.GetMachine(node).Kill();
   cluster.GetHistory(kGroup) = {};
-  ASSERT_TRUE(cluster.FindHost(1)->ReformGroup(kGroup, 1, "first").ok());
+  ASSERT_TRUE(cluster.FindHost(1)->ReformGroup(kGroup, 1, "first", 0).ok());
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 2));
   EXPECT_GT(cluster.GetStatus(1, kGroup).applied_index, witness_status_.last_index);
 }
