@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "base/host_resources.h"
 #include "base/standard_descriptors.h"
 #include "cli/errors.h"
 #include "cli/output.h"
@@ -127,6 +128,7 @@ Command& Command::AddParsed(const std::string& name, const std::string& type_nam
 
 int RunCommandLine(const Program& program, int argument_count, const char* const* arguments) {
   ReserveStandardDescriptors();
+  RaiseFileLimit();  // A backup or a check connects to every node.
   CLI::App app(program.description, program.name);
   app.set_version_flag("--version", program.name + " " RIDGEWAY_VERSION);
   app.require_subcommand(1);

@@ -5,6 +5,7 @@
 #include <toml++/toml.h>
 
 #include <array>
+#include <charconv>
 #include <filesystem>
 
 #include "base/check.h"
@@ -32,9 +33,10 @@ Status ReadText(std::string_view key, const toml::node& value, std::string& outp
 Status ReadAddress(std::string_view key, const toml::node& value, std::string& output) {
   RIDGEWAY_RETURN_IF_ERROR(ReadText(key, value, output));
   const size_t colon = output.rfind(':');
-  if (colon != std::string::npos && colon > 0 && colon + 1 < output.size() &&
-      output.find_first_not_of("0123456789", colon + 1) == std::string::npos) {
-    return {};
+  if (colon != std::string::npos && colon > 0) {
+    uint16_t port = 0;
+    const auto [end, error] = std::from_chars(&output[colon + 1], &output[output.size()], port);
+    if (error == std::errc() && *end == '\0') return {};
   }
   return CreateKeyError(key, fmt::format("must be HOST:PORT, not {}", QuoteText(output)));
 }

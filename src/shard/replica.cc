@@ -141,7 +141,7 @@ struct Replica::Components {
     StartLeader();
   }
 
-  void ApplyShardCommand(std::string_view entry, std::string_view bytes) {
+  void ApplyShardCommand(LogIndex index, std::string_view entry, std::string_view bytes) {
     pb::ShardCommand command;
     RIDGEWAY_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     if (command.kind_case() == pb::ShardCommand::KIND_NOT_SET) return ReportUnknownEntry();
@@ -152,9 +152,10 @@ struct Replica::Components {
       const auto record = state.transactions.find(command.decide().number());
       if (record != state.transactions.end()) load.ObserveMigration(record->second.migration());
     }
-    if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN &&
-        state.last_intent_id != last_intent_id) {
-      cuts.Pin(state.last_intent_id, state);
+    if (command.prepare().subtree().action() == pb::SubtreeIntent::PIN) {
+      const bool is_pinned = state.last_intent_id != last_intent_id;
+      if (is_pinned) cuts.Pin(state.last_intent_id, state);
+      cuts.RecordPinResult(index, is_pinned ? state.last_intent_id : 0);
     }
     if (command.has_watermark_us()) watermark_clock.OnWatermarkChanged();
     if (offline_leader) return CompleteOfflineCommand(result);
@@ -317,7 +318,7 @@ TrashIndex& Replica::trash_index() const { return components_->trash_index; }
 
 const ShardState& Replica::state() const { return components_->state; }
 
-void Replica::Apply(LogIndex /*index*/, std::string_view command) {
+void Replica::Apply(LogIndex index, std::string_view command) {
   Components& components = *components_;
   const uint64_t version_clock = components.state.name_space.version_clock();
   ByteReader reader(DecompressLogEntry(command, components.decompressed_entry));
@@ -325,7 +326,7 @@ void Replica::Apply(LogIndex /*index*/, std::string_view command) {
   if (kind == LogEntryKind::kWriteBatch) {
     components.ApplyWriteBatch(reader);
   } else if (kind == LogEntryKind::kCommand) {
-    components.ApplyShardCommand(command, reader.remaining());
+    components.ApplyShardCommand(index, command, reader.remaining());
   } else {
     return components.ReportUnknownEntry();
   }

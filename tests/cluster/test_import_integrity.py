@@ -132,3 +132,12 @@ def test_keep_going_reports_all_lines_that_it_omits(cluster):
     record_count, errors = run_dry_import(cluster, "size,path")
     assert record_count == 10
     assert "any later line may be missing" in errors and "lines were not imported" not in errors
+
+
+def test_empty_version_only_creates(cluster, directory):
+    for size, expected_status in ((1, 0), (2, 1)):
+        for lines in (f"path,size,version\n{directory}/file,{size},\n",
+                      json.dumps({"path": f"{directory}/file", "size": size, "version": None})):
+            cluster.run("import", "--update", "-", stdin=lines.encode(),
+                        expected_status=expected_status)
+    assert cluster.run_json("lookup", f"{directory}/file")["size"] == 1

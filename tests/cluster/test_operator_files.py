@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from disaster import Disaster
-from local_cluster import get_program_path
+from local_cluster import get_program_path, run_program
 
 
 def start_with_redirection(cluster, redirection, *arguments):
@@ -61,3 +61,22 @@ def test_partial_backup_does_not_replace_a_complete_one(create_cluster, tmp_path
     assert "more complete" in cluster.run("backup", tmp_path / "complete", "--skip-unavailable",
                                           expected_status=1).stderr
     assert (tmp_path / "complete").read_bytes() == contents
+
+
+def test_key_behind_a_symbolic_link_is_replaced_in_the_linked_file(cluster, tmp_path):
+    issue = ["credentials", "issue", "--ca", tmp_path / "ca.pem", "--role", "admin", "--name",
+             "operator", "--overwrite", "--output"]
+    cluster.run("credentials", "create-ca", "--ca", tmp_path / "ca.pem")
+    cluster.run(*issue, tmp_path / "admin.pem")
+    for command, path in ((["credentials", "rotate-ca", "--ca"], tmp_path / "ca.pem"),
+                          (issue, tmp_path / "admin.pem")):
+        link, old_contents = path.with_suffix(".link"), path.read_bytes()
+        link.symlink_to(path)
+        cluster.run(*command, link)
+        assert link.is_symlink() and path.read_bytes() != old_contents
+
+
+def test_seed_with_an_impossible_port_is_a_configuration_error(tmp_path):
+    (tmp_path / "node.toml").write_text('seeds = ["127.0.0.1:99999"]\n')
+    assert "127.0.0.1:99999" in run_program("ridgewayd", "--config", tmp_path / "node.toml",
+                                            expected_status=2).stderr

@@ -254,3 +254,12 @@ def test_partial_backup_names_the_destination_of_undecided_renames(create_cluste
     assert ('"/other/destination"' in warning
             or set(acknowledged_paths) <= set(target.export_entries("/other/destination")))
     assert '"/other"' not in warning
+
+
+def test_disabled_queue_keeps_its_delay(create_cluster, tmp_path):
+    source, _ = create_source(create_cluster)
+    source.run("garbage", "disable")
+    source.run("backup", tmp_path / "backup")
+    target = create_cluster(node_count=1)
+    target.run("restore", tmp_path / "backup")
+    assert target.run_json("garbage", "enable")["delay_s"] == DELAY_S

@@ -135,3 +135,21 @@ def test_tables_write_exact_names_into_a_pipe(create_cluster):
         assert path in cluster.run(*command).stdout
     cluster.run("rm", "-r", path)
     assert path in cluster.run("trash", "ls").stdout
+
+
+def test_find_searches_the_trash_for_a_path_that_has_gone(cluster, client, directory):
+    client.create(f"{directory}/file", locations=[(17, 1)])
+    client.remove_tree(directory)
+    for path in (directory, f"{directory}/file"):
+        assert len(cluster.run_json("find", path, "--server", 17)) == 1
+    cluster.run("find", f"{directory}/missing", "--server", 17, expected_status=1)
+    client.create(directory, locations=[(17, 2)])
+    assert len(cluster.run_json("find", directory, "--server", 17)) == 2
+
+
+def test_du_by_depth_reaches_long_paths(cluster, client, directory):
+    chain = ("/" + "c" * 255) * 10
+    for name in ("outer", "inner"):
+        client.mkdir(f"{directory}/{name}{chain}", parents=True)
+    client.rename(f"{directory}/inner", f"{directory}/outer{chain}/inner")
+    assert len(cluster.run_json("du", directory, "--depth", 21)) == 22

@@ -35,7 +35,9 @@ Result<CheckResult> TryAuditNewCut(Session& session) {
     }
   }
   cut->WaitForReplies();
+  cut->DetectDivergedReplicas();
 
+  std::vector<std::string> divergences;
   CheckResult result{.shard_count = audits.size()};
   for (const ClusterCut::Shard& shard : cut->shards()) {
     std::vector<ReplicaAudit>& shard_audits = audits[shard.id - kFirstShard];
@@ -43,10 +45,16 @@ Result<CheckResult> TryAuditNewCut(Session& session) {
     std::ranges::sort(shard_audits, {}, &ReplicaAudit::node);
     for (const ClusterCut::Replica& replica : shard.replicas) {
       if (std::ranges::count(shard_audits, replica.node, &ReplicaAudit::node) > 0) continue;
-      result.unchecked_replicas.push_back(replica);
+      if (replica.failure.code() == ErrorCode::kCorruption) {
+        divergences.push_back(fmt::format("shard {}: the replicas differ: on node {}, {}", shard.id,
+                                          replica.node, replica.failure.message()));
+      } else {
+        result.unchecked_replicas.push_back(replica);
+      }
     }
   }
   result.report = EvaluateAudits(audits);
+  std::ranges::move(divergences, std::back_inserter(result.report.problems));
   return result;
 }
 

@@ -112,7 +112,8 @@ Status RunIssue(Session& session, const CredentialArguments& arguments) {
                                             ? std::chrono::days(*arguments.lifetime_days)
                                             : kDefaultCredentialLifetime;
   RIDGEWAY_ASSIGN_OR_RETURN(credentials, authority.Issue(principal, lifetime));
-  RIDGEWAY_RETURN_IF_ERROR(SaveCredentials(credentials, arguments.credentials_path));
+  RIDGEWAY_RETURN_IF_ERROR(
+      SaveCredentials(credentials, fs::weakly_canonical(arguments.credentials_path)));
   if (!arguments.client_config_path.empty()) {
     // Relative, so that the two files can be copied to another host together.
     const fs::path credential_path = fs::relative(
@@ -203,7 +204,8 @@ Status RunRotateAuthority(Session& session, const CredentialArguments& arguments
   } else {
     RIDGEWAY_RETURN_IF_ERROR(authority.Rotate());
   }
-  RIDGEWAY_RETURN_IF_ERROR(authority.Save(arguments.authority_path));
+  // Saving would otherwise replace a symbolic link, and leave the old key in the linked file.
+  RIDGEWAY_RETURN_IF_ERROR(authority.Save(fs::canonical(arguments.authority_path)));
   return session.PrintResult();
 }
 

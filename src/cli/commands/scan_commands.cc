@@ -102,37 +102,67 @@ Status ScanTrash(Client& client, std::string_view path,
   return Status();
 }
 
+Status PrintFile(std::string_view path, const Entry& file, std::optional<uint32_t> server,
+                 const EntryPrinter& printer) {
+  std::string output;
+  if (MatchesServer(file, server)) printer.format_entry(path, file, output);
+  return printer.write_output(output);
+}
+
+// Prints the files at or below `path` that have a location on `server`, and those in the trash that
+// were there. `top_entry` is the result of the lookup of `path`.
+Status PrintFilesOnServer(Client& client, const std::string& path, const Result<Entry>& top_entry,
+                          uint32_t server, DirectoryChangeDetector& detector,
+                          const EntryPrinter& printer) {
+  RIDGEWAY_RETURN_IF_ERROR(IgnoreMissingDirectory(top_entry.status()));
+  RIDGEWAY_RETURN_IF_ERROR(ScanTrash(client, path, [&](const std::string& root) {
+    return detector.RecordDirectories(client, root, /*root_id=*/0);
+  }));
+  const auto print_tree = [&](const std::string& root, EntryId root_id) {
+    return PrintScan(client, root,
+                     {.filter = WalkFilter::kDirectoriesAndFilesOnServer,
+                      .server = server,
+                      .root_id = root_id,
+                      .observer = &detector},
+                     printer);
+  };
+  if (top_entry.ok() && top_entry->is_directory()) {
+    RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(client, path, top_entry->id));
+    RIDGEWAY_RETURN_IF_ERROR(print_tree(path, top_entry->id));
+  } else if (top_entry.ok()) {
+    RIDGEWAY_RETURN_IF_ERROR(PrintFile(path, *top_entry, server, printer));
+  }
+  bool is_in_trash = false;
+  RIDGEWAY_RETURN_IF_ERROR(ScanTrash(client, path, [&](const std::string& root) -> Status {
+    Status status = print_tree(root, /*root_id=*/0);
+    if (status.code() == ErrorCode::kNotDirectory) {
+      RIDGEWAY_ASSIGN_OR_RETURN(file, client.Lookup(root));
+      status = PrintFile(root, file, server, printer);
+    }
+    is_in_trash |= status.ok();
+    return status;
+  }));
+  return is_in_trash ? Status() : top_entry.status();
+}
+
 // Prints the entries below the path of `arguments`, or the entry itself if it is a file.
 Status PrintEntries(Session& session, const ScanArguments& arguments, ScanDepth depth,
                     DirectoryChangeDetector& detector, const EntryPrinter& printer) {
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   RIDGEWAY_ASSIGN_OR_RETURN(path, NormalizePath(arguments.path));
-  RIDGEWAY_ASSIGN_OR_RETURN(top_entry, client->Lookup(arguments.path));
-  if (!top_entry.is_directory()) {
-    std::string output;
-    if (MatchesServer(top_entry, arguments.walk.server))
-      printer.format_entry(path, top_entry, output);
-    return printer.write_output(output);
+  const Result<Entry> top_entry = client->Lookup(arguments.path);
+  if (const std::optional<uint32_t> server = arguments.walk.server) {
+    return PrintFilesOnServer(*client, path, top_entry, *server, detector, printer);
   }
+  RIDGEWAY_RETURN_IF_ERROR(top_entry.status());
+  if (!top_entry->is_directory()) return PrintFile(path, *top_entry, std::nullopt, printer);
   if (depth == ScanDepth::kChildren) {
     return PrintScan(*client, path, {.operation = Operation::kList, .limit = arguments.list.limit},
                      printer);
   }
   RIDGEWAY_RETURN_IF_ERROR(printer.write_output({}));
-  RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(*client, path, top_entry.id));
-  ScanRequest request{.root_id = top_entry.id, .observer = &detector};
-  if (!arguments.walk.server) return PrintScan(*client, path, request, printer);
-
-  RIDGEWAY_RETURN_IF_ERROR(ScanTrash(*client, path, [&](const std::string& root) {
-    return detector.RecordDirectories(*client, root, /*root_id=*/0);
-  }));
-  request.filter = WalkFilter::kDirectoriesAndFilesOnServer;
-  request.server = arguments.walk.server.value_or(0);
-  RIDGEWAY_RETURN_IF_ERROR(PrintScan(*client, path, request, printer));
-  request.root_id = 0;
-  return ScanTrash(*client, path, [&](const std::string& root) {
-    return PrintScan(*client, root, request, printer);
-  });
+  RIDGEWAY_RETURN_IF_ERROR(detector.RecordDirectories(*client, path, top_entry->id));
+  return PrintScan(*client, path, {.root_id = top_entry->id, .observer = &detector}, printer);
 }
 
 void AppendListingLine(const ScanArguments& arguments, std::string_view name, const Entry& entry,

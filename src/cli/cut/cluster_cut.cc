@@ -23,6 +23,7 @@ constexpr Duration kKeepAliveInterval = 1s;
 // A replica holds few cuts, and replaces those of killed commands after three missed keep-alives.
 constexpr int kMaxPinCount = 6;
 constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kComparisonTimeout = 3s;
 // An audit may take minutes. It is the keep-alive requests that detect a failed replica.
 constexpr Duration kRequestTimeout = 1h;
 
@@ -179,11 +180,29 @@ void ClusterCut::DescribeShards() {
         shard.partitions.assign(reply->partitions().begin(), reply->partitions().end());
         shard.ids = reply->ids();
         shard.has_quotas = reply->has_quotas();
+        shard.log_index = reply->log_index();
         ScheduleKeepAlive(replica);
       });
     }
   }
   WaitForReplies();
+}
+
+void ClusterCut::DetectDivergedReplicas() {
+  std::map<Replica*, Status> failures;
+  for (Shard& shard : shards_) {
+    pb::CutRequest request;
+    request.set_compare_log_index(shard.log_index);
+    for (Replica& replica : shard.replicas) {
+      if (replica.failure.ok() || !clients_.contains(replica.node)) continue;
+      failures[&replica] = std::exchange(replica.failure, Status());
+      SendWithTimeout(replica, request, kComparisonTimeout, [](auto) {});
+    }
+  }
+  WaitForReplies();
+  for (auto& [replica, failure] : failures) {
+    if (replica->failure.code() != ErrorCode::kCorruption) replica->failure = std::move(failure);
+  }
 }
 
 Status ClusterCut::CheckShardsAreReadable() const {

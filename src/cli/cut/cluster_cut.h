@@ -35,6 +35,7 @@ class ClusterCut {
     std::vector<pb::Route> partitions;
     pb::IdUsage ids;
     bool has_quotas = false;
+    uint64_t log_index = 0;  // Of the entry that pinned the cut.
   };
 
   using ReplyCallback = std::function<void(Result<pb::CutReply>)>;
@@ -66,6 +67,10 @@ class ClusterCut {
   void RequestAudit(Replica& replica, AuditCallback done) {
     RequestAuditPart(replica, {}, std::move(done));
   }
+
+  // Sets Replica::failure to corruption for each failed replica that lacks the cut although it has
+  // applied its log entry.
+  void DetectDivergedReplicas();
 
   // Returns when no request is pending. Callbacks may send further requests.
   void WaitForReplies();

@@ -56,6 +56,7 @@ void AppendRecordJson(const EntryRecord& record, std::string& output) {
     if (!record.keeps_size) AppendInteger(R"(, "size": )", record.size, output);
     if (!record.keeps_locations) AppendLocationsJson(record.locations, output);
     if (record.if_version) AppendInteger(R"(, "version": )", *record.if_version, output);
+    if (record.has_empty_version) output += R"(, "version": null)";
   }
   if (record.mtime_ns) AppendInteger(R"(, "mtime_ns": )", *record.mtime_ns, output);
   output += '}';

@@ -26,6 +26,7 @@ struct EntryRecord {
   bool keeps_size = false;
   bool keeps_locations = false;
   std::optional<uint64_t> if_version;
+  bool has_empty_version = false;  // The file is new, or the input has lost its version.
 
   bool operator==(const EntryRecord&) const = default;
 };

@@ -57,6 +57,7 @@ Status CheckIdentical(const EntryRecord& record, const Entry& entry) {
                   fmt::format("{} has version {} instead of {}", QuoteText(record.path),
                               entry.version, *record.if_version));
   }
+  if (record.has_empty_version) difference += ", and a line with an empty version changes no file";
   return Status(ErrorCode::kExists,
                 fmt::format("{} already exists {}", QuoteText(record.path), difference));
 }
@@ -135,7 +136,11 @@ std::vector<const EntryRecord*> RejectRoundedIds(Client& client,
 // A record with a version never creates a file, which would undo a concurrent delete.
 void UpdateFiles(Client& client, std::span<const EntryRecord* const> all_records,
                  const ImportOptions& options, ImportTracker& tracker) {
-  const std::vector<const EntryRecord*> records = RejectRoundedIds(client, all_records, tracker);
+  std::vector<const EntryRecord*> missing_records;
+  std::vector<const EntryRecord*> records;
+  for (const EntryRecord* record : RejectRoundedIds(client, all_records, tracker)) {
+    (record->has_empty_version ? missing_records : records).push_back(record);
+  }
   std::vector<FileUpdate> updates;
   updates.reserve(records.size());
   for (const EntryRecord* record : records) {
@@ -145,7 +150,6 @@ void UpdateFiles(Client& client, std::span<const EntryRecord* const> all_records
     if (!record->keeps_locations) updates.back().options.locations = record->locations;
   }
   const std::vector<Result<Entry>> results = client.UpdateMany(std::move(updates));
-  std::vector<const EntryRecord*> missing_records;
   std::vector<const EntryRecord*> changed_records;  // Perhaps by an earlier run of this import.
   uint64_t updated_count = 0;
   for (size_t index = 0; index < records.size(); ++index) {

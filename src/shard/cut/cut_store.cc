@@ -15,6 +15,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxCutCount = 4;
+constexpr size_t kMaxPinResultCount = 64;
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;
 // A running backup or check sends a keep-alive request every second.
@@ -64,6 +65,20 @@ void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   SetExpiry(cut_id, kUnusedTimeout);
 }
 
+void CutStore::RecordPinResult(uint64_t log_index, uint64_t cut_id) {
+  pin_results_[log_index] = cut_id;
+  if (pin_results_.size() > kMaxPinResultCount) pin_results_.erase(pin_results_.begin());
+}
+
+// A cut's id comes from the replicated state, so a replica that has diverged may give it another.
+Result<pb::CutReply> CutStore::ComparePinResult(const pb::CutRequest& request) const {
+  const auto result = pin_results_.find(request.compare_log_index());
+  if (result == pin_results_.end() || result->second == request.cut_id()) return pb::CutReply();
+  return Status(ErrorCode::kCorruption,
+                fmt::format("log entry {} pinned cut {} instead of cut {}", result->first,
+                            result->second, request.cut_id()));
+}
+
 void CutStore::DropLargeCuts(uint64_t max_bytes) {
   std::erase_if(cuts_,
                 [&](const auto& item) { return item.second.pinned_pages.ExceedsLimit(max_bytes); });
@@ -75,6 +90,7 @@ void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
 
 void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& state,
                              CutCallback respond) {
+  if (request.has_compare_log_index()) return respond(ComparePinResult(request));
   if (request.has_release()) {
     cuts_.erase(request.cut_id());
     return respond(pb::CutReply());
@@ -88,10 +104,14 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
   const auto found = cuts_.find(request.cut_id());
   if (found == cuts_.end()) {
     const bool is_pending = request.cut_id() > state.last_intent_id;
-    return respond(
-        Status(is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
-               fmt::format("this replica of shard {} {} cut {}", request.shard(),
-                           is_pending ? "has not applied" : "does not hold", request.cut_id())));
+    return respond(Status(
+        is_pending ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+        fmt::format(
+            "this replica of shard {} {} cut {}{}", request.shard(),
+            is_pending ? "has not applied" : "does not hold", request.cut_id(),
+            is_pending
+                ? ""
+                : "; it drops a cut when it restarts, is short of memory or holds four others")));
   }
   Cut& cut = found->second;
   cut.last_request_time = loop_.Now();
@@ -107,6 +127,9 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     for (const Partition* partition : quota_partitions)
       *reply.add_quotas() = partition->DescribeQuota();
     return respond(std::move(reply));
+  }
+  for (const auto& [log_index, cut_id] : pin_results_) {
+    if (cut_id == request.cut_id()) reply.set_log_index(log_index);
   }
   reply.set_has_quotas(!quota_partitions.empty());
   reply.mutable_ids()->set_id_base(cut.name_space.id_base());

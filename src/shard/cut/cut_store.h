@@ -17,6 +17,10 @@ class CutStore {
   explicit CutStore(EventLoop& loop) : loop_(loop) {}
 
   void Pin(uint64_t cut_id, const ShardState& state);
+
+  // Notes that the entry `log_index` asked for a pin. `cut_id` is 0 if it made none.
+  void RecordPinResult(uint64_t log_index, uint64_t cut_id);
+
   void DropLargeCuts(uint64_t max_bytes);
 
   // Fails with unavailable if the replica has not applied the cut yet, and with not_found if it
@@ -41,11 +45,13 @@ class CutStore {
     TimePoint last_request_time = TimePoint::min();
   };
 
+  Result<pb::CutReply> ComparePinResult(const pb::CutRequest& request) const;
   void SetExpiry(uint64_t cut_id, Duration delay);
   void ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond);
 
   EventLoop& loop_;
   std::map<uint64_t, Cut> cuts_;
+  std::map<uint64_t, uint64_t> pin_results_;  // The cut ids of the latest log indexes.
 };
 
 }  // namespace ridgeway

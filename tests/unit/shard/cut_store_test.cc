@@ -39,5 +39,25 @@ TEST(CutStoreTest, DropsOnlyTheCutsThatKeepManyOldPages) {
   }
 }
 
+TEST(CutStoreTest, AnotherIdForTheSameLogEntryIsCorruption) {
+  const std::unique_ptr<LinuxEventLoop> loop = *LinuxEventLoop::Create();
+  const ShardState state(kFirstShard, 7);
+  CutStore cuts(*loop);
+  cuts.RecordPinResult(/*log_index=*/100, /*cut_id=*/5);
+  const auto compare_result = [&](uint64_t log_index, uint64_t cut_id) {
+    pb::CutRequest request;
+    request.set_cut_id(cut_id);
+    request.set_compare_log_index(log_index);
+    ErrorCode code = ErrorCode::kIoError;
+    cuts.HandleRequest(request, state,
+                       [&](const Result<pb::CutReply>& reply) { code = reply.code(); });
+    return code;
+  };
+  EXPECT_EQ(compare_result(100, 4), ErrorCode::kCorruption);
+  EXPECT_EQ(compare_result(100, 5), ErrorCode::kOk);
+  EXPECT_EQ(compare_result(100, 6), ErrorCode::kCorruption);
+  EXPECT_EQ(compare_result(101, 6), ErrorCode::kOk);  // The replica lags.
+}
+
 }  // namespace
 }  // namespace ridgeway
