@@ -10,7 +10,10 @@
 | At a thread limit, an outage aborted or hung the client | The resolver's thread could not start, and the exception left the blocking client locked | The failure is an error of that resolution. An exception of the interrupt check now abandons the call too |
 | After `--retire-previous` and a restart, each command with `--timeout 1` failed | The nodes dropped the cached ticket's datagrams, and the diagnosis takes over 1 s | A ticket from the cache is replaced when its first request has had no reply for 100 ms |
 
-**Tests.** `test_silent_seeds.py` and `HostCacheTest.TicketOfAnUnknownKeyIsReplacedWithoutAProbe`.
+**A mistake in the fix.** At first a seed that had missed the survey got only a random ninth of the retries, even after it had answered. With the two other
+seeds dead, `recover-shard` timed out in one run of four. Every second retry now goes to such a seed, and an answer clears it.
+
+**Tests.** `ClientSeedsTest`, `test_silent_seeds.py` and `HostCacheTest.TicketOfAnUnknownKeyIsReplacedWithoutAProbe`.
 
 **Cost.** A seed whose name resolves more than 250 ms after the first has no vote in a new client's choice. A worker whose first request goes to a paused
 node may make a needless handshake. If all seeds are host names, opening the first client of a process still waits for the name server, up to its timeout.

@@ -9,7 +9,9 @@ def test_lost_nodes_acknowledge_no_write_of_an_isolated_client(create_cluster, m
     cluster = create_cluster()
 
     def run_setup(*arguments):
-        cluster.run(*arguments, expected_status=None).check_returncode()
+        result = cluster.run(*arguments, expected_status=None)
+        if result.returncode != 0:
+            raise RuntimeError(result.stderr)
 
     cluster.stop_nodes(1, 2)
     run_setup("admin", "recover-shard", 0, 1, 2, 3, "--accept-data-loss")

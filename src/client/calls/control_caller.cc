@@ -19,7 +19,6 @@ constexpr size_t kTicketSourceCount = 3;
 constexpr size_t kFinalRejectionCount = 16;
 
 constexpr Duration kPreferenceLifetime = 10ms;
-constexpr uint32_t kSilentSeedRetryPeriod = 3;  // In attempts.
 
 // After this many failed attempts, all known nodes may have been replaced.
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
@@ -137,13 +136,15 @@ void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
+  // A silent seed may have returned, and be the only node left. So every second retry goes to one,
+  // and both groups are tried in rotation.
+  const bool tries_silent_seed = !silent_seeds_.empty() && request.attempt_count % 2 == 0;
+  if (silent_seeds_.contains(nodes_[request.node_index]) != tries_silent_seed) {
+    std::swap(request.node_index, request.other_group_index);
+  }
   for (size_t step = 0; step < nodes_.size(); ++step) {
     request.node_index = (request.node_index + kPrimeStride) % nodes_.size();
-    if (!silent_seeds_.contains(nodes_[request.node_index])) break;
-  }
-  // A silent seed may have returned.
-  if (!silent_seeds_.empty() && request.attempt_count % kSilentSeedRetryPeriod == 0) {
-    request.node_index = loop_.GenerateRandom() % nodes_.size();
+    if (silent_seeds_.contains(nodes_[request.node_index]) == tries_silent_seed) break;
   }
   if (!untried_seed_indexes_.empty()) {
     request.node_index = untried_seed_indexes_.back();
@@ -257,6 +258,7 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
     return;
   }
   last_failure_.clear();
+  silent_seeds_.erase(node);
   if (const auto responder = std::ranges::find(nodes_, node); responder != nodes_.end()) {
     preferred_index_ = responder - nodes_.begin();
     preference_expiry_ = loop_.Now() + kPreferenceLifetime;

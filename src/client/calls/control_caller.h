@@ -70,6 +70,7 @@ class ControlCaller {
     TimePoint deadline;
     uint32_t attempt_count = 0;
     size_t node_index = 0;
+    size_t other_group_index = 0;  // See RetryAtNextNode.
     bool is_in_flight = false;
     absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
     AbandonmentFlag abandonment;
@@ -93,7 +94,8 @@ class ControlCaller {
   ClientStatistics& statistics_;
   std::vector<Address> nodes_;
   absl::flat_hash_set<Address> known_nodes_;
-  // The seeds that did not answer the transport's survey, and that the cluster has not named since.
+  // The seeds that did not answer the transport's survey, until they answer or the cluster names
+  // them.
   absl::flat_hash_set<Address> silent_seeds_;
   bool has_responsive_seed_ = false;
   size_t preferred_index_ = 0;  // Of the node that answered last, or that AvoidNodes chose.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "client/client_core.h"
 #include "client/client_factory.h"
 #include "client/control.h"
 #include "unit/client/fake_cluster.h"
@@ -116,6 +117,23 @@ TEST_F(ClientSeedsTest, ResolvesTheSeedsAgainWhileNoNodeAnswers) {
   simulator_.RunFor(1min);
   EXPECT_EQ(Lookup("/file").code(), ErrorCode::kOk);
   EXPECT_EQ(resolution_count, 2);
+}
+
+TEST_F(ClientSeedsTest, SeedThatMissedTheSurveyIsEnoughWhenTheOthersPause) {
+  const std::vector<Address> addresses = cluster_.GetAddresses();
+  const std::vector<Address> seeds(addresses.begin(), addresses.begin() + 3);
+  cluster_.GetMachine(2).Pause();
+  cluster_.GetMachine(3).Pause();
+  pb::ControlRequest request;
+  request.mutable_status();
+  for (int count = 0; count < 20; ++count) {
+    client_ = CreateAsyncClient(client_process_.GetLoop(), client_process_.CreateClientTransport(),
+                                {seeds}, {});
+    client_->core().dispatcher().control().OnClusterChosen(
+        {.seeds = seeds, .responsive_seeds = {seeds[1], seeds[2]}});
+    const auto send_request = [&](auto done) { SendControlRequest(*client_, request, 5s, done); };
+    ASSERT_NE(Await<Result<pb::ControlReply>>(send_request).code(), ErrorCode::kUnavailable);
+  }
 }
 
 }  // namespace
