@@ -12,6 +12,9 @@ which frees that block. Where extents cannot be listed, a change time that diffe
 **Rejected.** The change time everywhere: `chown -R` on a moved disk would count as a copy, and a majority would then not resume without the third
 node. It also misses `cp` without `-a`. A time in each batch: a torn or refused write changes the file's time without a batch.
 
-**Tests.** `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
+**Regression.** A tester of the fixes, a model, showed that `chown -R` then blocks an honest majority on tmpfs. There the file's block count now shows
+the mark. On ZFS nothing tells `chown` from `cp -a`, and the node prefers waiting for the third voter to a loss.
+
+**Tests.** `OriginalMarkTest`, `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
 
 **Cost.** One block and one sync for each segment file. `dd conv=notrunc` remains a block-level rollback.

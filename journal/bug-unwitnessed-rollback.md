@@ -24,6 +24,9 @@ delivered its evidence of a restored copy long after the recovery. The notice no
 Skipping terms only if no peer named a leader missed a paused leader, which claims to lead for 80 ms after it resumes.
 With random terms alone, a witness with a higher term and a compacted log won the election, and overwrote the newer history.
 
+A tester of the fixes, a model, then had the witness replaced and the rolled-back node restarted. The witness deleted its log without a warning,
+because the absent voters were known only in memory. They are now stored with the boot, and a replica without a leader delays its removal by one election timeout.
+
 **Still open.** The loss itself. With five voters, a paused leader can keep its term with the rolled-back node, and no term is skipped. If the rolled-back
 node is down, the witness gets no notice, and may accept a snapshot or its removal.
 

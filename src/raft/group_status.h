@@ -34,7 +34,7 @@ struct GroupStatus {
 
   // The group may lack entries that this replica has committed, so it keeps them and stays out.
   bool has_diverged = false;
-  // The replica had ended its recovery before a peer showed that the node's disk was rolled back.
+  // A replica had ended its recovery before a peer showed that the node's disk was rolled back.
   bool has_resumed_from_old_disk = false;
 
   // Counted since the replica object was created.

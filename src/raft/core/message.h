@@ -60,7 +60,7 @@ enum class MessageType : uint8_t {
   kMemoryReport = 19,
   kDiskEvidence = 20,       // For the node. `payload` is from RollbackDetector::EncodeEvidence.
   kDiskEvidenceReply = 21,  // Echoes `payload`, once the result of its check is durable.
-  // The sender's disk was rolled back, and its replica had resumed without asking the receiver.
+  // For the node. The sender had resumed from a rolled-back disk without asking the receiver.
   kRollbackNotice = 22,
   // The sender has a damaged snapshot and no leader. `position` is the base of its log.
   kSnapshotRequest = 23,

@@ -109,12 +109,13 @@ void Recovery::SendQueries() {
 // equal.
 void Recovery::TrustDisk(const std::vector<NodeId>& peers) {
   state_.is_recovering = false;
+  bool has_absent_voter = false;
   for (const NodeId peer : peers) {
-    if (peer != state_.self && !ContainsNode(responders_, peer)) {
-      InsertNode(state_.absent_voters, peer);
-    }
+    if (peer == state_.self || ContainsNode(responders_, peer)) continue;
+    has_absent_voter = true;
+    state_.environment.RecordAbsentVoter(peer);
   }
-  if (state_.absent_voters.empty()) return;
+  if (!has_absent_voter) return;
   RIDGEWAY_COVER("raft.terms_skipped");
   state_.last_skipped_term =
       ChooseLastSkippedTerm(std::max(state_.term, max_term_), state_.environment);

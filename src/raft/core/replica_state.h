@@ -118,7 +118,6 @@ class ReplicaState {
   Conditions conditions;
 
   bool is_recovering = true;
-  std::vector<NodeId> absent_voters;  // Those without whose reply the disk was trusted.
   // This replica supports no pre-vote up to this term, unless a leader lasts until the expiry.
   uint64_t last_skipped_term = 0;
   TimePoint term_skip_expiry;

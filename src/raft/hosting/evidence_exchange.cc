@@ -32,6 +32,15 @@ bool EvidenceExchange::ConsumeEvidence(NodeId sender, const DiskVersion& disk_ve
       message.payload = reader.remaining();
       return !reader.ok();
     }
+    case MessageType::kRollbackNotice:
+      for (auto& [id, replica] : directory_.GetReplicas()) {
+        if (ContainsNode(replica.GetState().GetVoters(), sender)) {
+          replica.HandleMessage(sender, message);
+        }
+      }
+      return true;
+    case MessageType::kRemoval:
+      return ShouldDelayRemoval(sender, message.group);  // The replica keeps asking.
     default:
       return false;
   }
@@ -44,17 +53,26 @@ void EvidenceExchange::CheckEvidence(NodeId witness, std::string_view evidence) 
                  host_.node, witness);
     for (auto& [id, replica] : directory_.GetReplicas()) {
       replica.UpdateConsensus().RestartRecovery();
-      if (replica.GetState().absent_voters.empty()) continue;
-      spdlog::error(
-          "event=resumed_from_old_disk node={} group={} message=[acknowledged writes may be lost]",
-          host_.node, id);
+    }
+    if (host_.rollback_detector.HasResumedFromOldDisk()) {
+      spdlog::error("event=resumed_from_old_disk node={} message=[acknowledged writes may be lost]",
+                    host_.node);
     }
   }
-  if (evidence.empty() || !host_.rollback_detector.HasBootedFromOldDisk()) return;
-  for (const auto& [id, replica] : directory_.GetReplicas()) {
-    if (!ContainsNode(replica.GetState().absent_voters, witness)) continue;
-    host_.outbox.Add(witness, {.type = MessageType::kRollbackNotice, .group = id});
+  if (!evidence.empty() && host_.rollback_detector.HasResumedWithout(witness)) {
+    host_.outbox.Add(witness, {.type = MessageType::kRollbackNotice});
   }
+}
+
+// A replica that has been out of contact may be about to get a kRollbackNotice.
+bool EvidenceExchange::ShouldDelayRemoval(NodeId sender, GroupId group) {
+  const HostedReplica* replica = directory_.FindReplica(group);
+  if (replica == nullptr || replica->GetLeader() == sender) return false;
+  const TimePoint now = host_.loop.Now();
+  const auto first_removal = first_removal_times_.try_emplace(group, now).first;
+  if (now < first_removal->second + host_.options.election_timeout) return true;
+  first_removal_times_.erase(first_removal);
+  return false;
 }
 
 }  // namespace ridgeway::raft

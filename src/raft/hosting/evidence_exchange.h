@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "raft/hosting/replica_directory.h"
 
 namespace ridgeway::raft {
@@ -20,9 +22,11 @@ class EvidenceExchange {
 
  private:
   void CheckEvidence(NodeId witness, std::string_view evidence);
+  bool ShouldDelayRemoval(NodeId sender, GroupId group);
 
   HostContext& host_;
   ReplicaDirectory& directory_;
+  std::map<GroupId, TimePoint> first_removal_times_;
 };
 
 }  // namespace ridgeway::raft

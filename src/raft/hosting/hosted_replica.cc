@@ -37,8 +37,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .is_behind_in_apply = snapshots_.HasState() && state.IsBehindInApply(),
           .lagging_voters = leader == nullptr ? std::vector<NodeId>() : leader->ListLaggingVoters(),
           .has_diverged = state.HasDiverged(),
-          .has_resumed_from_old_disk =
-              GetHost().rollback_detector.HasBootedFromOldDisk() && !state.absent_voters.empty(),
+          .has_resumed_from_old_disk = GetHost().rollback_detector.HasResumedFromOldDisk(),
           .election_count = state.election_count,
           .snapshot_count = snapshots_.GetSnapshotCount(),
           .read_round_count = state.read_round_count};

@@ -39,6 +39,7 @@ class ReplicaEnvironment : public Environment {
   void SyncWritesNow() final { host_.log->CommitNow(); }
 
   uint64_t GetDiskEpoch() const final { return host_.rollback_detector.GetEpoch(); }
+  void RecordAbsentVoter(NodeId voter) final { host_.rollback_detector.RecordAbsentPeer(voter); }
 
  protected:
   HostContext& GetHost() const { return host_; }

@@ -201,7 +201,10 @@ uint64_t ReplicaSnapshots::GetReservedBytes() const {
 
 bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
   const uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
-  const uint64_t max_bytes = std::min(host_.options.max_state_bytes, host_.max_state_bytes);
+  // The lower limit waits for a leader to shrink the state, and a repair may have to precede one.
+  const bool is_repair = state_.conditions.needs_snapshot && state_.leader == kNoNode;
+  const uint64_t max_bytes =
+      std::min(host_.options.max_state_bytes, is_repair ? UINT64_MAX : host_.max_state_bytes);
   if (state_bytes <= GetReservedBytes() || other_bytes + state_bytes <= max_bytes) {
     return true;
   }

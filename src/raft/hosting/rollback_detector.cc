@@ -45,15 +45,17 @@ void RollbackDetector::AppendBoot(const Boot& boot, std::string& output) {
   AppendVarint(boot.position, output);
 }
 
-RollbackDetector::Boot RollbackDetector::ReadBoot(ByteReader& reader) {
-  return {reader.ReadFixed<uint64_t>(), reader.ReadVarint()};
+std::string RollbackDetector::EncodeBoots(const std::vector<Boot>& boots) {
+  std::string bytes;
+  for (const Boot& boot : boots) AppendBoot(boot, bytes);
+  return bytes;
 }
 
 // Malformed `bytes` give no boots.
 std::vector<RollbackDetector::Boot> RollbackDetector::DecodeBoots(std::string_view bytes) {
   std::vector<Boot> boots;
   ByteReader reader(bytes);
-  while (!reader.empty()) boots.push_back(ReadBoot(reader));
+  while (!reader.empty()) boots.push_back({reader.ReadFixed<uint64_t>(), reader.ReadVarint()});
   if (!reader.ok()) boots.clear();
   return boots;
 }
@@ -109,7 +111,7 @@ void RollbackDetector::RestoreBoots(ByteReader& reader, const RecoveredLog& reco
   }
   while (!reader.empty()) {
     const NodeId peer = ReadNodeId(reader);
-    peers_[peer].boots.push_back(ReadBoot(reader));
+    peers_[peer] = {DecodeBoots(reader.ReadBytes()), reader.ReadVarint()};
   }
 }
 
@@ -119,22 +121,24 @@ void RollbackDetector::AddToHistory(const Boot& boot) {
   history_.push_back(boot);
 }
 
+RollbackDetector::Peer& RollbackDetector::FindOrAddPeer(NodeId peer) {
+  if (peers_.size() >= kMaxPeerCount && !peers_.contains(peer)) peers_.erase(peers_.begin());
+  return peers_[peer];
+}
+
 void RollbackDetector::Save() {
   std::string bytes;
   AppendFixed(kFormatVersion, bytes);
   AppendFixed(first_epoch_, bytes);
   AppendVarint(rollback_count_, bytes);
   AppendFixed(has_detected_rollback_ ? boot_nonce_ : epoch_boot_nonce_, bytes);
-  std::string history;
-  for (const Boot& boot : history_) AppendBoot(boot, history);
-  AppendBytes(history, bytes);
+  AppendBytes(EncodeBoots(history_), bytes);
   AppendFixed(boot_nonce_, bytes);
   AppendVarint(is_boot_recorded_ ? boot_count_ : 0, bytes);
   for (const auto& [peer, record] : peers_) {
-    for (const Boot& boot : record.boots) {
-      AppendVarint(peer, bytes);
-      AppendBoot(boot, bytes);
-    }
+    AppendVarint(peer, bytes);
+    AppendBytes(EncodeBoots(record.boots), bytes);
+    AppendVarint(record.absent_boot_nonce, bytes);
   }
   save_sequence_ = log_.SetNodeMetadata(bytes);
   has_unsaved_boots_ = has_unsaved_positions_ = false;
@@ -168,8 +172,7 @@ void RollbackDetector::RecordDiskVersion(NodeId peer, const DiskVersion& disk_ve
     boot_sequence_ = history_sequence_ = save_sequence_;
   }
   if (disk_version.position == 0) return;
-  if (peers_.size() >= kMaxPeerCount && !peers_.contains(peer)) peers_.erase(peers_.begin());
-  std::vector<Boot>& boots = peers_[peer].boots;
+  std::vector<Boot>& boots = FindOrAddPeer(peer).boots;
   const auto boot = std::ranges::find(boots, disk_version.boot_nonce, &Boot::nonce);
   if (boot == boots.end()) {
     // The first is the last boot that lasted long enough to check its predecessors.
@@ -209,7 +212,9 @@ bool RollbackDetector::CheckEvidence(std::string_view evidence) {
       continue;
     }
     shows_rollback = true;
-    has_booted_from_old_disk_ |= witnessed.nonce >= epoch_boot_nonce_;
+    if (witnessed.nonce >= epoch_boot_nonce_) {
+      lost_boot_nonce_ = std::min(lost_boot_nonce_, witnessed.nonce);
+    }
     // The recoveries of the new epoch cover all that the boot did.
     AddToHistory({witnessed.nonce, std::numeric_limits<uint64_t>::max()});
   }
@@ -219,6 +224,24 @@ bool RollbackDetector::CheckEvidence(std::string_view evidence) {
   Save();
   history_sequence_ = save_sequence_;
   return is_new;
+}
+
+void RollbackDetector::RecordAbsentPeer(NodeId peer) {
+  if (std::exchange(FindOrAddPeer(peer).absent_boot_nonce, boot_nonce_) != boot_nonce_) Save();
+}
+
+bool RollbackDetector::HasResumedWithout(NodeId peer) const {
+  const auto record = peers_.find(peer);
+  if (record == peers_.end() || lost_boot_nonce_ == UINT64_MAX) return false;
+  // This boot is the latest, even if the rollback has set the clock back.
+  const uint64_t nonce = record->second.absent_boot_nonce;
+  return nonce == boot_nonce_ || nonce > lost_boot_nonce_;
+}
+
+bool RollbackDetector::HasResumedFromOldDisk() const {
+  return has_detected_rollback_ && std::ranges::any_of(peers_, [this](const auto& peer) {
+           return HasResumedWithout(peer.first);
+         });
 }
 
 void RollbackDetector::DropEvidence(NodeId peer, const DiskVersion& disk_version,

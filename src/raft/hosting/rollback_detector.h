@@ -64,9 +64,13 @@ class RollbackDetector {
   // returns true, once for each boot. The same evidence then shows none until the next rollback.
   bool CheckEvidence(std::string_view evidence);
 
-  // True if evidence has shown a rollback that followed the last change of the epoch before this
-  // boot. This compares wall times, so only reports may depend on it.
-  bool HasBootedFromOldDisk() const { return has_booted_from_old_disk_; }
+  // Stores that a replica has trusted the disk in this boot without a reply from `peer`.
+  void RecordAbsentPeer(NodeId peer);
+
+  // True if this boot has detected a rollback after which a replica had trusted the disk, without
+  // `peer` or any peer. These compare wall times, so no vote may depend on them.
+  bool HasResumedWithout(NodeId peer) const;
+  bool HasResumedFromOldDisk() const;
 
   // True if the record of this boot and all effects of CheckEvidence are durable.
   bool IsHistoryDurable() const {
@@ -85,17 +89,19 @@ class RollbackDetector {
   };
 
   struct Peer {
-    std::vector<Boot> boots;  // The newest, and those that the peer has not checked.
+    std::vector<Boot> boots;         // The newest, and those that the peer has not checked.
+    uint64_t absent_boot_nonce = 0;  // Of the last local boot that called RecordAbsentPeer.
     TimePoint next_send_time;
   };
 
   static void AppendBoot(const Boot& boot, std::string& output);
-  static Boot ReadBoot(ByteReader& reader);
+  static std::string EncodeBoots(const std::vector<Boot>& boots);
   static std::vector<Boot> DecodeBoots(std::string_view bytes);
 
   void RestoreFirstFormat(ByteReader& reader, const RecoveredLog& recovered);
   void RestoreBoots(ByteReader& reader, const RecoveredLog& recovered);
   void AddToHistory(const Boot& boot);
+  Peer& FindOrAddPeer(NodeId peer);
 
   EventLoop& loop_;
   SharedLog& log_;
@@ -104,7 +110,8 @@ class RollbackDetector {
   uint64_t first_epoch_ = 0;
   uint64_t epoch_boot_nonce_ = 0;  // Of the boot that began the epoch in which this one started.
   bool has_detected_rollback_ = false;
-  bool has_booted_from_old_disk_ = false;
+  // Of the first boot in that epoch that the detected rollback has undone, in whole or in part.
+  uint64_t lost_boot_nonce_ = UINT64_MAX;
 
   uint64_t boot_nonce_ = 0;
   uint64_t boot_count_ = 0;

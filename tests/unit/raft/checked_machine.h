@@ -37,6 +37,9 @@ class CheckedMachine final : public StateMachine {
   size_t GetPendingProposalCount() const { return proposals_.size(); }
   size_t GetPendingReadCount() const { return reads_.size(); }
 
+  void SetEstimatedBytes(uint64_t byte_count) { estimated_bytes_ = byte_count; }
+
+  uint64_t EstimateSnapshotBytes() const override { return estimated_bytes_; }
   void Apply(LogIndex index, std::string_view command) override;
   std::unique_ptr<SnapshotSource> PinSnapshot() override;
   std::unique_ptr<SnapshotLoader> CreateLoader() override;
@@ -67,6 +70,7 @@ class CheckedMachine final : public StateMachine {
   Group& group_;
   GroupHistory& history_;
   State state_;
+  uint64_t estimated_bytes_ = 0;
   bool is_leading_ = false;
   std::deque<std::string> proposals_;
   std::deque<Read> reads_;

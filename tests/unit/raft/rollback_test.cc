@@ -95,6 +95,19 @@ TEST_F(RollbackTest, RestartsWithAnIntactDiskAreNoRollback) {
   EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
 }
 
+TEST_F(RollbackTest, ResumptionBeforeTheImageIsNotReported) {
+  for (const NodeId node : {2, 3}) cluster.GetMachine(node).Kill();
+  StartNode(2);
+  ASSERT_TRUE(cluster.CommitCommands(kGroup, 1));
+  StartNode(3);
+  const simulation::DiskImage image = CopyWitnessedImage(5);
+  cluster.GetMachine(2).LosePower();
+  GetDisk(2).RollBack(image);
+  StartNode(2);
+  ASSERT_TRUE(cluster.ConfirmRead(2, kGroup));
+  EXPECT_FALSE(cluster.GetStatus(2, kGroup).has_resumed_from_old_disk);
+}
+
 TEST_F(RollbackTest, CompletedRecoverySpendsTheEvidence) {
   const simulation::DiskImage image = CopyWitnessedImage(20);
   cluster.GetMachine(2).LosePower();
@@ -249,6 +262,21 @@ TEST_F(UnwitnessedRollbackTest, WitnessRefusesItsRemoval) {
   ForkHistory(5, 5);
   ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
   RunFor(1s);
+  ExpectWitnessToKeepItsLog();
+}
+
+TEST_F(UnwitnessedRollbackTest, ReplacedWitnessKeepsItsLogAfterTheOldDiskHasRestarted) {
+  ForkHistory(5, 5);
+  ASSERT_TRUE(cluster.ChangeVoters(kGroup, {2, 3, 4}));
+  cluster.GetMachine(2).Kill();
+  StartNode(2);
+  RunFor(1s);
+  // The first node that the witness reaches tells it only of its removal.
+  cluster.GetNetwork().SetFilter(
+      [this, end = cluster.GetSimulator().Now() + 330ms](const simulation::Message& message) {
+        return message.source != cluster.GetAddress(2) ||
+               message.destination != cluster.GetAddress(1) || cluster.GetSimulator().Now() >= end;
+      });
   ExpectWitnessToKeepItsLog();
 }
 

@@ -26,6 +26,13 @@ TEST_F(SnapshotRepairTest, ReplicaWithTheLongestLogFetchesASnapshotFromAFollower
   EXPECT_TRUE(cluster.ConfirmRead(3, kGroup));
 }
 
+TEST_F(SnapshotRepairTest, RepairDoesNotWaitForALeaderToShrinkTheState) {
+  for (const NodeId node : {2, 3}) StartNode(node);
+  cluster.FindStateMachine(3, kGroup)->SetEstimatedBytes(1000);
+  cluster.FindHost(2)->LimitStateBytes(999);
+  EXPECT_TRUE(cluster.CommitCommands(kGroup, 1));
+}
+
 TEST_F(SnapshotRepairTest, OneIntactSnapshotRepairsBothOthers) {
   for (const NodeId node : {1, 2, 3}) StartNode(node);
   for (const NodeId node : {1, 2, 3}) EXPECT_TRUE(cluster.ConfirmRead(node, kGroup));

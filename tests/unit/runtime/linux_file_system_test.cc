@@ -1,10 +1,14 @@
 #include "runtime/linux/files/linux_file_system.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <filesystem>
+#include <thread>
 
+#include "base/descriptor.h"
 #include "runtime/linux/files/device_lease.h"
+#include "runtime/linux/files/original_mark.h"
 #include "runtime/linux/loop/linux_event_loop.h"
 #include "unit/runtime/io_support.h"
 #include "unit/runtime/temporary_directory.h"
@@ -49,6 +53,18 @@ TEST_F(LinuxFileSystemTest, IdentityOfAMarkedFileChangesWhenACopyOverwritesIt) {
                              std::filesystem::copy_options::overwrite_existing);
   std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) - 1h);
   EXPECT_NE(*file->GetIdentity(), identity);
+}
+
+TEST(OriginalMarkTest, OnTmpfsOnlyATruncationChangesTheMark) {
+  const Descriptor file(memfd_create("log", MFD_CLOEXEC));
+  ASSERT_EQ(write(file.get(), "a", 1), 1);
+  SetOriginalMark(file.get());
+  const int64_t mark = ReadOriginalMark(file.get());
+  std::this_thread::sleep_for(20ms);  // The resolution of the change time.
+  ASSERT_EQ(fchown(file.get(), getuid(), getgid()), 0);
+  EXPECT_EQ(ReadOriginalMark(file.get()), mark);
+  ASSERT_EQ(ftruncate(file.get(), 0), 0);
+  EXPECT_NE(ReadOriginalMark(file.get()), mark);
 }
 
 TEST_F(LinuxFileSystemTest, DirectIoAcceptsAnyOffsetAndSize) {

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -20,7 +23,22 @@ constexpr int64_t kMinMarkOffset = int64_t{1} << 39;  // No marked file grows to
 constexpr int64_t kMarkAlignment = 64 << 10;
 constexpr int64_t kMarkOffsetCount = 1 << 20;
 
-// Returns 0 if the file has no mark, and nothing if its extents cannot be listed.
+// tmpfs lists no extents, but the mark is all that a file there has beyond its size. Unlike other
+// file systems, it applies RLIMIT_FSIZE to the mark.
+std::optional<int64_t> FindMarkOnTmpfs(int descriptor) {
+  struct statfs file_system {};
+  struct stat attributes {};
+  rlimit size_limit{};
+  if (fstatfs(descriptor, &file_system) != 0 || file_system.f_type != TMPFS_MAGIC ||
+      getrlimit(RLIMIT_FSIZE, &size_limit) != 0 || size_limit.rlim_cur != RLIM_INFINITY ||
+      fstat(descriptor, &attributes) != 0) {
+    return std::nullopt;
+  }
+  const int64_t excess_bytes = attributes.st_blocks * S_BLKSIZE - attributes.st_size;
+  return excess_bytes >= file_system.f_bsize ? kMinMarkOffset : 0;
+}
+
+// Returns 0 if the file has no mark, and nothing if the file system cannot show that.
 std::optional<int64_t> FindMarkOffset(int descriptor) {
   alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
   auto* request = reinterpret_cast<fiemap*>(buffer.data());
@@ -28,7 +46,7 @@ std::optional<int64_t> FindMarkOffset(int descriptor) {
   request->fm_length = kMarkOffsetCount * kMarkAlignment;
   request->fm_extent_count = 1;
   if (RetryOnInterrupt([&] { return ioctl(descriptor, FS_IOC_FIEMAP, request); }) != 0) {
-    return std::nullopt;
+    return FindMarkOnTmpfs(descriptor);
   }
   return request->fm_mapped_extents == 0 ? 0 : request->fm_extents[0].fe_logical;
 }

@@ -5,7 +5,7 @@
 // A program that restores a copy over a file keeps its inode and its birth time. But it truncates
 // the file, which frees the blocks beyond its end. So a block that is allocated there, at an
 // arbitrary offset, marks the original. Unlike the change time, it is not affected by chown, chmod
-// or a new link. The change time is used only on a file system that cannot list extents.
+// or a new link. The change time is used only on a file system that cannot show that block.
 namespace ridgeway {
 
 // Durably marks the open file `descriptor`, unless it has a mark. A full disk leaves it unmarked.
