@@ -32,7 +32,16 @@ paths, so removals outran it.
   credits the state's shrinkage. Its first version kept the whole earlier capacity, and so missed a shortage that buffers caused.
 - A migration could announce its size to the destination's nodes. That is a forecast, and the size is unknown with the balancer off.
 - With the garbage queue on, a purge frees no location until a collector acknowledges it. Counting them as freed, or as kept, both purge too much.
-  They count as freed only while the delay is 0 and the queue shrinks, and the backlog is then subtracted from the need.
+  They count as freed only while the delay is at most 5 s and the queue shrinks, and the backlog is then subtracted from the need.
+
+## Regressions
+
+A tester of the fixes, a model, found that any garbage delay made the trash of wide files look useless to purge, so creates failed until it expired.
+A short delay now counts as prompt. With a long one, enough trees are purged to cover the need once their locations are collected.
+Creates still fail during that delay. Only a purge ahead of the need would prevent it, and that is the forecast which this fix removed.
+`CreateSucceedsDuringALongDelay` is expected to fail.
+
+A tree with a part on an unavailable shard was selected again and again. It is now skipped after 3 s.
 
 ## Test
 

@@ -20,7 +20,11 @@ constexpr double kSnapshotReserveFraction = 0.15;
 constexpr size_t kMaxSelectedCount = 1024;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kFailureLifetime = 2s;
+// A tree with a part on an unavailable shard cannot be purged, and must not shield the later ones.
+constexpr Duration kPurgeTimeout = 3s;
+constexpr Duration kPurgeRetryInterval = 30s;
 constexpr Duration kConfirmationLifetime = 1s;
+constexpr std::string_view kShortageReason = "a node is short of memory";
 
 }  // namespace
 
@@ -38,6 +42,9 @@ void TrashLimiter::EnforceLimits(const std::vector<raft::GroupStatus>& groups, i
   const auto has_expired = [now = loop_.Now()](const auto& item) { return item.second <= now; };
   std::erase_if(current_shards_, has_expired);
   std::erase_if(failed_shards_, has_expired);
+  std::erase_if(selection_times_, [now = loop_.Now()](const auto& item) {
+    return item.second + kPurgeRetryInterval <= now;
+  });
   for (const auto& [id, member] : replicas_.members()) {
     const Replica* replica = member->replica.get();
     if (replica == nullptr) continue;
@@ -99,15 +106,30 @@ void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_byt
     purgeable_bytes_ = 0;
   }
   if (!snapshot) may_exceed_capacity_ = false;
-  if (shortages_.is_near_shortage() && (is_purge_useful || snapshot)) ConfirmReplicas();
+  if (shortages_.is_near_shortage() && (survey.purgeable_bytes > 0 || snapshot)) ConfirmReplicas();
 
   if (needed_bytes <= survey.transient_bytes || survey.is_loading || survey.is_reclaiming) return;
   if (is_purge_useful) {
-    SelectByMemory(survey.current_replicas, needed_bytes - survey.transient_bytes,
-                   "a node is short of memory");
-  } else if (snapshot) {
-    RequestSmallerSnapshot(*snapshot, needed_bytes - survey.transient_bytes);
+    SelectByMemory(survey.current_replicas, needed_bytes - survey.transient_bytes, kShortageReason);
+    return;
   }
+  SelectForCollection(survey.current_replicas, needed_bytes - survey.transient_bytes);
+  if (snapshot) RequestSmallerSnapshot(*snapshot, needed_bytes - survey.transient_bytes);
+}
+
+// No purge frees memory promptly, but without one the delay of the locations would never start.
+void TrashLimiter::SelectForCollection(const std::vector<const Replica*>& replicas,
+                                       uint64_t needed_bytes) {
+  constexpr PurgeHorizon kHorizon = PurgeHorizon::kAfterCollection;
+  uint64_t purgeable_bytes = 0;
+  uint64_t queued_bytes = 0;
+  for (const Replica* replica : replicas) {
+    const TrashIndex& index = replica->trash_index();
+    purgeable_bytes += index.GetPurgeableBytes(kHorizon);
+    queued_bytes += index.GetDrainingBytes(kHorizon) - index.GetDrainingBytes();
+  }
+  if (purgeable_bytes < GetMinPurgeBytes() || needed_bytes <= queued_bytes) return;
+  SelectByMemory(replicas, needed_bytes - queued_bytes, kShortageReason, kHorizon);
 }
 
 void TrashLimiter::ConfirmReplicas() {
@@ -175,12 +197,21 @@ void TrashLimiter::SelectByRequestedSize(const Replica& replica, uint64_t max_st
 }
 
 void TrashLimiter::SelectByMemory(const std::vector<const Replica*>& replicas,
-                                  uint64_t needed_bytes, std::string_view reason) {
+                                  uint64_t needed_bytes, std::string_view reason,
+                                  PurgeHorizon horizon) {
   std::vector<const TrashIndex*> indexes;
   indexes.reserve(replicas.size());
   for (const Replica* replica : replicas) indexes.push_back(&replica->trash_index());
-  const auto can_purge = [this](ShardId shard) { return !failed_shards_.contains(shard); };
-  for (const TrashId id : SelectTreesToPurge(indexes, needed_bytes, can_purge)) {
+  const auto has_leader = [this](TrashId id) { return !failed_shards_.contains(id.shard); };
+  const auto can_purge = [&, now = loop_.Now()](TrashId id) {
+    const auto selection = selection_times_.find(id);
+    return has_leader(id) &&
+           (selection == selection_times_.end() || now < selection->second + kPurgeTimeout);
+  };
+  std::vector<TrashId> ids = SelectTreesToPurge(indexes, needed_bytes, horizon, can_purge);
+  if (ids.empty()) ids = SelectTreesToPurge(indexes, needed_bytes, horizon, has_leader);
+  if (!ids.empty()) selection_times_.try_emplace(ids.front(), loop_.Now());
+  for (const TrashId id : ids) {
     RIDGEWAY_COVER("trash.over_memory_limit");
     SelectTree(id, reason);
   }

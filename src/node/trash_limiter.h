@@ -8,6 +8,7 @@
 #include "node/local_replicas.h"
 #include "node/shortage_detector.h"
 #include "protocol/shard.pb.h"
+#include "shard/trash/trash_index.h"
 
 namespace ridgeway {
 
@@ -48,7 +49,8 @@ class TrashLimiter {
   void SelectByPartitionCount(const Replica& replica);
   void SelectByRequestedSize(const Replica& replica, uint64_t max_state_bytes);
   void SelectByMemory(const std::vector<const Replica*>& replicas, uint64_t needed_bytes,
-                      std::string_view reason);
+                      std::string_view reason, PurgeHorizon horizon = PurgeHorizon::kPrompt);
+  void SelectForCollection(const std::vector<const Replica*>& replicas, uint64_t needed_bytes);
   void SelectTree(TrashId id, std::string_view reason);
   void SendRequest(ShardId shard, pb::PurgeTrashRequest request,
                    std::function<void(const pb::ShardReply&)> on_reply = nullptr);
@@ -62,8 +64,9 @@ class TrashLimiter {
   uint64_t purgeable_bytes_ = 0;
   bool may_exceed_capacity_ = false;  // No purge makes the refused snapshot fit.
   // Each with the time at which that expires.
-  std::map<ShardId, TimePoint> current_shards_;  // The local replica has caught up.
-  std::map<ShardId, TimePoint> failed_shards_;   // The leader could not purge.
+  std::map<ShardId, TimePoint> current_shards_;   // The local replica has caught up.
+  std::map<ShardId, TimePoint> failed_shards_;    // The leader could not purge.
+  std::map<TrashId, TimePoint> selection_times_;  // Of the oldest tree of each recent selection.
   std::map<ShardId, pb::PurgeTrashRequest> unsent_requests_;
   std::set<ShardId> called_shards_;  // At most one call to each is pending.
   CallbackGuard guard_;

@@ -22,8 +22,8 @@ struct Cursor {
 }  // namespace
 
 std::vector<TrashId> SelectTreesToPurge(std::span<const TrashIndex* const> indexes,
-                                        uint64_t needed_bytes,
-                                        absl::FunctionRef<bool(ShardId)> can_purge) {
+                                        uint64_t needed_bytes, PurgeHorizon horizon,
+                                        absl::FunctionRef<bool(TrashId)> can_purge) {
   std::vector<Cursor> cursors;
   for (const TrashIndex* index : indexes) {
     if (!index->trees().empty()) cursors.push_back({index, index->trees().begin()});
@@ -35,9 +35,9 @@ std::vector<TrashId> SelectTreesToPurge(std::span<const TrashIndex* const> index
     const auto& [id, usage] = *oldest->position;
     const bool is_new_tree = candidates.empty() || candidates.back().id != id;
     if (is_new_tree && total_bytes >= needed_bytes) break;
-    if (can_purge(id.shard)) {
+    if (can_purge(id)) {
       if (is_new_tree) candidates.push_back({id});
-      const uint64_t freed_bytes = oldest->index->GetFreedBytes(usage);
+      const uint64_t freed_bytes = oldest->index->GetFreedBytes(usage, horizon);
       candidates.back().freed_bytes += freed_bytes;
       total_bytes += freed_bytes;
     }

@@ -20,6 +20,7 @@ constexpr uint64_t kPartitionBytes = 512;
 constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
 // A garbage queue that has not shrunk for this long has no running collector.
 constexpr Duration kCollectorTimeout = 3s;
+constexpr Duration kMaxPromptDelay = 5s;
 
 TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
   TrashUsage usage;
@@ -41,25 +42,27 @@ uint64_t EstimateRemovalBytes(std::string_view path) {
   return kItemUsage.memory_bytes + directory_count * kDirectoryBytes + path.size();
 }
 
-uint64_t TrashIndex::GetDrainingBytes() const {
-  return is_queue_draining_ ? queued_location_count_ * kLocationBytes : 0;
+uint64_t TrashIndex::GetDrainingBytes(PurgeHorizon horizon) const {
+  const bool is_drained = is_queue_draining_ || horizon == PurgeHorizon::kAfterCollection;
+  return is_drained ? queued_location_count_ * kLocationBytes : 0;
 }
 
-uint64_t TrashIndex::GetFreedBytes(const TrashUsage& usage) const {
-  const bool keeps_locations =
-      name_space_.store().garbage_queue().is_enabled() && !is_queue_draining_;
+uint64_t TrashIndex::GetFreedBytes(const TrashUsage& usage, PurgeHorizon horizon) const {
+  const bool keeps_locations = name_space_.store().garbage_queue().is_enabled() &&
+                               !is_queue_draining_ && horizon == PurgeHorizon::kPrompt;
   return usage.memory_bytes - (keeps_locations ? usage.location_bytes : 0);
 }
 
 void TrashIndex::ObserveGarbageQueue() {
   const GarbageQueue& queue = name_space_.store().garbage_queue();
   const uint64_t location_count = queue.header().location_count();
+  const std::chrono::seconds delay(queue.header().settings().delay_s());
   if (location_count == 0 || location_count < queued_location_count_) {
-    collector_deadline_ = loop_.Now() + kCollectorTimeout;
+    collector_deadline_ = loop_.Now() + delay + kCollectorTimeout;
   }
   queued_location_count_ = location_count;
-  is_queue_draining_ = queue.header().settings().delay_s() == 0 && !queue.is_suspended() &&
-                       loop_.Now() < collector_deadline_;
+  is_queue_draining_ =
+      delay <= kMaxPromptDelay && !queue.is_suspended() && loop_.Now() < collector_deadline_;
 }
 
 struct TrashIndex::Measurement {

@@ -14,6 +14,12 @@ struct TrashUsage {
   uint64_t location_bytes = 0;  // A part of `memory_bytes`.
 };
 
+// A purged tree's locations keep their memory until they leave the garbage queue.
+enum class PurgeHorizon : uint8_t {
+  kPrompt,  // The few seconds for which a write can wait.
+  kAfterCollection,
+};
+
 // Returns the memory that the removal of the directory `path` to the trash adds.
 uint64_t EstimateRemovalBytes(std::string_view path);
 
@@ -34,13 +40,14 @@ class TrashIndex {
   const TreeMap& trees() const { return contents_.trees; }
   const TrashUsage& total() const { return contents_.total; }
 
-  // The memory that a purge of `usage`, or of all trees, frees promptly. That excludes locations
-  // which would stay in the garbage queue.
-  uint64_t GetFreedBytes(const TrashUsage& usage) const;
-  uint64_t GetPurgeableBytes() const { return GetFreedBytes(total()); }
+  // The memory that a purge of `usage`, or of all trees, frees within `horizon`.
+  uint64_t GetFreedBytes(const TrashUsage& usage, PurgeHorizon horizon) const;
+  uint64_t GetPurgeableBytes(PurgeHorizon horizon = PurgeHorizon::kPrompt) const {
+    return GetFreedBytes(total(), horizon);
+  }
 
-  // The memory of the queued locations that collectors are about to free.
-  uint64_t GetDrainingBytes() const;
+  // The memory of the queued locations that collectors free within `horizon`.
+  uint64_t GetDrainingBytes(PurgeHorizon horizon = PurgeHorizon::kPrompt) const;
 
  private:
   struct Contents {

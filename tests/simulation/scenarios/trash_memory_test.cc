@@ -1,5 +1,7 @@
 // The trash is purged early only when its memory is needed, and then it blocks nothing.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/coverage.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/trash_fixture.h"
@@ -203,6 +205,69 @@ TEST_F(TrashMemoryTest, FullTrashDoesNotBlockAMigration) {
   EXPECT_EQ(test_.Wait(test_.StartMigrate("/1/live", 2)), kOk);
   EXPECT_GT(GetCoverageCounts()["trash.entries_wait_for_purge"], wait_count);
   EXPECT_GE(test_.ListTrash().size(), 30);
+}
+
+TEST_F(TrashMemoryTest, TreeOnAnUnavailableShardDoesNotShieldLaterOnes) {
+  extra_bytes = kLimitBytes / 2;
+  test_.simulator().RunFor(1s);
+  test_.MkdirOnShard("/spanning/remote", 2);
+  TrashLargeTree("/spanning", 300);
+  TrashLargeTree("/local", 300);
+  test_.BlockCallsTo(2);
+  EXPECT_EQ(CreateLargeFiles("/live", 850), 0);
+  EXPECT_THAT(ListTrashedPaths(), ElementsAre("/spanning"));
+  test_.UnblockCalls();
+}
+
+// Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
+class DelayedGarbageTest : public TrashMemoryTest {
+ protected:
+  // Leaves the nodes of the first shard full.
+  void FillNodes(Duration delay) {
+    pb::ControlRequest request;
+    pb::GarbageSettings& settings =
+        *request.mutable_garbage()->mutable_command()->mutable_configure();
+    settings.set_version(1);
+    settings.set_enabled(true);
+    settings.set_delay_s(delay / 1s);
+    ASSERT_EQ(test_.Wait(test_.StartControl(request)), kOk);
+    for (int index = 0; index < 6; ++index) TrashLargeTree("/tree", 150);
+    extra_bytes = kLimitBytes * 86 / 100 - MeasureFullestNode();
+  }
+
+  void RunCollector(Duration duration) {
+    for (const TimePoint end = test_.simulator().Now() + duration; test_.simulator().Now() < end;) {
+      pb::ControlRequest request;
+      request.set_read_garbage(100'000);
+      const pb::GarbageReceipt receipt = cluster->Control(request)->garbage_batch().receipt();
+      *request.mutable_acknowledge_garbage() = receipt;
+      ASSERT_TRUE(cluster->Control(request).ok());
+      test_.simulator().RunFor(200ms);
+    }
+  }
+};
+
+TEST_F(DelayedGarbageTest, CreateWaitsForAShortDelay) {
+  FillNodes(2s);
+  RunCollector(1s);
+  const Future create = test_.StartCreate("/file");
+  RunCollector(15s);
+  EXPECT_EQ(test_.Wait(create), kOk);
+  EXPECT_EQ(test_.ListTrash().size(), 5);
+}
+
+TEST_F(DelayedGarbageTest, CreatesResumeAfterALongDelay) {
+  FillNodes(60s);
+  RunCollector(70s);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/file")), kOk);
+  EXPECT_EQ(test_.ListTrash().size(), 5);
+}
+
+// A known issue: only a purge on a forecast would start the delay early enough.
+TEST_F(DelayedGarbageTest, CreateSucceedsDuringALongDelay) {
+  FillNodes(60s);
+  RunCollector(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.Wait(test_.StartCreate("/file")), kOk), "StartCreate");
 }
 
 // Each removal adds one directory for each component of its path.
