@@ -39,7 +39,7 @@ paths, so removals outran it.
 A tester of the fixes, a model, found that any garbage delay made the trash of wide files look useless to purge, so creates failed until it expired.
 A short delay now counts as prompt. With a long one, enough trees are purged to cover the need once their locations are collected.
 Creates still fail during that delay. Only a purge ahead of the need would prevent it, and that is the forecast which this fix removed.
-`CreateSucceedsDuringALongDelay` is expected to fail.
+`CreateSucceedsDuringALongDelay` is expected to fail, and the tester's script with a delay of 10 s still fails 3 of 150 steps.
 
 A tree with a part on an unavailable shard was selected again and again. It is now skipped after 3 s.
 

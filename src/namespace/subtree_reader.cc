@@ -28,4 +28,24 @@ void SubtreeReader::Read(EntryVisitor visitor) {
   if (stack_.empty()) tree_.reset();  // While it is pinned, each write copies a page.
 }
 
+void SubtreeReader::ReadAll(absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor,
+                            absl::FunctionRef<void()> between_slices) {
+  constexpr size_t kSliceDirectoryCount = 256;
+  while (!done()) {
+    size_t directory_count = 0;
+    Read([&](const EntryKey& key, const StoredEntry& entry) {
+      visitor(key, entry);
+      return !entry.attributes.is_directory() || ++directory_count < kSliceDirectoryCount;
+    });
+    between_slices();
+  }
+}
+
+std::vector<DirectoryKey> SubtreeReader::ListPendingDirectories() const {
+  std::vector<DirectoryKey> directories;
+  directories.reserve(stack_.size());
+  for (const Position& position : stack_) directories.push_back(position.remaining.directory);
+  return directories;
+}
+
 }  // namespace ridgeway

@@ -20,6 +20,14 @@ class SubtreeReader {
   // that entry.
   void Read(EntryVisitor visitor);
 
+  // Reads to the end in slices, so that the memory does not grow with the width of a directory.
+  void ReadAll(
+      absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor,
+      absl::FunctionRef<void()> between_slices = [] {});
+
+  // The directories that have entries left to visit.
+  std::vector<DirectoryKey> ListPendingDirectories() const;
+
  private:
   struct Position {
     EntryRange remaining;

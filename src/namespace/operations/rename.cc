@@ -48,6 +48,10 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     const ErrorCode quota_error = CheckRenameQuota(request.path, source_.entry.attributes,
                                                    destination_, environment.is_before_version_5);
     if (quota_error != ErrorCode::kOk) return Finish(quota_error);
+    if (environment.refuses_longer_names && !destination_.exists &&
+        destination_.key.name.size() > source_.key.name.size()) {
+      return Finish(ErrorCode::kNoSpace);
+    }
     // An export forwards only effects, which do not show that children changed their partition.
     const bool children_can_follow =
         !has_local_children ||

@@ -3,8 +3,10 @@
 namespace ridgeway::raft {
 namespace {
 
-// A node that is down limits no shard.
+// A node that is down limits no shard, unless it was full: it could not apply the creates when it
+// returns. By default it has been replaced before that report expires.
 constexpr Duration kReportLifetime = 1s;
+constexpr Duration kFullReportLifetime = 30s;
 
 }  // namespace
 
@@ -37,10 +39,11 @@ MemoryBudget MemoryReports::GetMemoryBudget(GroupId id) const {
 }
 
 void MemoryReports::HandleReport(NodeId sender, const Message& report) {
+  const bool is_full = report.index + report.commit_index == 0;
   reports_[sender] = {{.growth_bytes = report.index,
                        .rename_bytes = report.sequence,
                        .eventual_growth_bytes = report.index + report.commit_index},
-                      host_.loop.Now() + kReportLifetime};
+                      host_.loop.Now() + (is_full ? kFullReportLifetime : kReportLifetime)};
 }
 
 }  // namespace ridgeway::raft

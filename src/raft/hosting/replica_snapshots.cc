@@ -67,11 +67,14 @@ ReplicaSnapshots::Urgency ReplicaSnapshots::GetWriteUrgency(bool is_pinning) con
     return Urgency::kNone;
   }
   const uint64_t state_bytes = GetStateBytes();
-  if (is_pinning || (host_.log->IsDiskNearlyFull() && state_bytes < saved_state_bytes_ / 8 * 7)) {
-    return Urgency::kOverdue;
-  }
+  const bool has_shrunk = state_bytes < saved_state_bytes_ / 8 * 7;
+  if (is_pinning || (host_.log->IsDiskNearlyFull() && has_shrunk)) return Urgency::kOverdue;
   double allowed_bytes = static_cast<double>(state_bytes) * host_.options.snapshot_log_ratio;
   if (GetLogFillRatio(allowed_bytes) >= kOverdueFactor) return Urgency::kOverdue;
+  // A restart would load the larger state into memory that other replicas may have taken since.
+  if (has_shrunk && saved_state_bytes_ - state_bytes > host_.options.min_snapshot_log_bytes / 4) {
+    return Urgency::kDue;
+  }
   if (host_.log->IsIdle() && !state_.IsBehindInApply()) allowed_bytes /= kIdleRatioDivisor;
   // Growth of the state counts too, because compressed entries understate the work of a replay.
   allowed_bytes -= static_cast<double>(state_bytes - std::min(state_bytes, saved_state_bytes_));

@@ -47,9 +47,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
 
   void CountAppliedBytes(size_t byte_count) { log_bytes_ += byte_count; }
 
-  // A snapshot is due if the log has grown enough, and earlier on an idle node. It is overdue at a
-  // multiple of that size, if the group `is_pinning` the shared log, or if the disk is nearly full
-  // and the state has shrunk.
+  // A snapshot is due if the state has shrunk or the log has grown enough, and earlier on an idle
+  // node. It is overdue at a multiple of that size, if the group `is_pinning` the shared log, or if
+  // the disk is nearly full and the state has shrunk.
   enum class Urgency : uint8_t { kNone, kDue, kOverdue };
   Urgency GetWriteUrgency(bool is_pinning) const;
 

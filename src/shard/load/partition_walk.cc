@@ -9,6 +9,7 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxSampleCount = 1024;
+constexpr size_t kMinPrunedLinkCount = 4096;
 
 struct DirectoryLink {
   DirectoryKey parent = 0;
@@ -35,6 +36,18 @@ WeightedKey MakeSample(const DirectoryLinks& links, std::string_view prefix, Dir
   return {std::move(path), hash};
 }
 
+// Returns the links of `directories` and of their ancestors.
+DirectoryLinks SelectLinks(DirectoryLinks links, const std::vector<DirectoryKey>& directories) {
+  DirectoryLinks selected;
+  for (DirectoryKey directory : directories) {
+    while (auto link = links.extract(directory)) {
+      directory = link.mapped().parent;
+      selected.insert(std::move(link));
+    }
+  }
+  return selected;
+}
+
 }  // namespace
 
 PartitionWalk WalkPartition(const EntryTree& tree, const EntryRange& root,
@@ -43,18 +56,26 @@ PartitionWalk WalkPartition(const EntryTree& tree, const EntryRange& root,
   DirectoryLinks links;
   std::vector<std::pair<DirectoryKey, NameHash>> keys;
   uint64_t stride = 1;  // A power of two.
-  SubtreeReader(tree, root).Read([&](const EntryKey& key, const StoredEntry& entry) {
+  const auto visit_entry = [&](const EntryKey& key, const StoredEntry& entry) {
     if (entry.attributes.is_directory() && !entry.delegated) {
       links[entry.children_key] = {key.directory, key.hash, std::string(key.name)};
     }
-    if ((walk.entry_count++ & (stride - 1)) != 0) return true;
+    if ((walk.entry_count++ & (stride - 1)) != 0) return;
     keys.emplace_back(key.directory, key.hash);
     if (keys.size() == kMaxSampleCount) {
       for (size_t index = 0; index < kMaxSampleCount / 2; ++index) keys[index] = keys[2 * index];
       keys.resize(kMaxSampleCount / 2);
       stride *= 2;
     }
-    return true;
+  };
+  SubtreeReader reader(tree, root);
+  size_t max_link_count = kMinPrunedLinkCount;
+  reader.ReadAll(visit_entry, [&] {
+    if (links.size() < max_link_count) return;
+    std::vector<DirectoryKey> directories = reader.ListPendingDirectories();
+    for (const auto& [directory, hash] : keys) directories.push_back(directory);
+    links = SelectLinks(std::move(links), directories);
+    max_link_count = 2 * links.size() + kMinPrunedLinkCount;
   });
   if (prefix.size() > kMaxPathBytes) return walk;
   for (const auto& [directory, hash] : keys) {

@@ -49,7 +49,8 @@ bool RefusesGrowth(const ReplicaContext& node) {
   return node.space_level != SpaceLevel::kAllWrites && !node.delays_growth;
 }
 
-bool MayNeedMemory(const Request& request) {
+bool MayNeedMemory(const Request& request, const MemoryBudget& budget) {
+  if (request.operation == Operation::kRename) return budget.rename_bytes == 0;
   return request.operation == Operation::kCreate || request.operation == Operation::kMkdir ||
          (request.operation == Operation::kUpdate && !request.locations.empty());
 }
@@ -213,7 +214,7 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (!HasLogSpace(context_.node.space_level, request_.operation)) {
     RIDGEWAY_COVER("shard.write_waits_for_log_space");
     Answer(write, kWaitForSpaceResult, request_);
-  } else if (context_.node.delays_growth && MayNeedMemory(request_)) {
+  } else if (context_.node.delays_growth && MayNeedMemory(request_, context_.node.memory_budget)) {
     RIDGEWAY_COVER("trash.create_waits_for_purge");
     Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!TryReserveRemoval(request_)) {
@@ -310,6 +311,8 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
         has_destination,
         context_.node.max_retry_bytes};
     batch_header_.environment.has_remote_entries = has_remote_entries;
+    batch_header_.environment.refuses_longer_names =
+        RefusesGrowth(context_.node) && context_.node.memory_budget.rename_bytes == 0;
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
     context_.group.OpenProposalBatch();

@@ -21,7 +21,8 @@ struct WriteBatchHeader {
     kHasRetryLimit = 8,
     kIsVersion5 = 16,
     kHasRemoteEntries = 32,
-    kFirstUnknownFlag = 64
+    kRefusesLongerNames = 64,
+    kFirstUnknownFlag = 128
   };
 
   WriteEnvironment environment;
@@ -38,7 +39,8 @@ struct WriteBatchHeader {
         (refuse_on_conflict ? kRefuseOnConflict : 0) | (has_destinations ? kHasDestinations : 0) |
             (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0) |
             (environment.is_before_version_5 ? 0 : kIsVersion5) |
-            (environment.has_remote_entries ? kHasRemoteEntries : 0),
+            (environment.has_remote_entries ? kHasRemoteEntries : 0) |
+            (environment.refuses_longer_names ? kRefusesLongerNames : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
@@ -51,6 +53,7 @@ struct WriteBatchHeader {
     environment.is_legacy = (flags & kIsNotLegacy) == 0;
     environment.is_before_version_5 = (flags & kIsVersion5) == 0;
     environment.has_remote_entries = (flags & kHasRemoteEntries) != 0;
+    environment.refuses_longer_names = (flags & kRefusesLongerNames) != 0;
     return {environment, (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,
             (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX};

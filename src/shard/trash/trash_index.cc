@@ -24,13 +24,12 @@ constexpr Duration kMaxPromptDelay = 5s;
 
 TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
   TrashUsage usage;
-  SubtreeReader(tree, entries).Read([&](const EntryKey& key, const StoredEntry& entry) {
+  SubtreeReader(tree, entries).ReadAll([&](const EntryKey& key, const StoredEntry& entry) {
     ++usage.entry_count;
     const uint64_t location_bytes = kLocationBytes * entry.attributes.locations.size();
     usage.location_bytes += location_bytes;
     usage.memory_bytes += (entry.attributes.is_directory() ? kDirectoryBytes : kEntryBytes) +
                           key.name.size() / kNameCompressionRatio + location_bytes;
-    return true;
   });
   return usage;
 }

@@ -1,0 +1,31 @@
+"""Measuring a partition takes no memory for each of its directories."""
+
+import json
+import re
+from pathlib import Path
+
+from local_cluster import wait_until
+
+DIRECTORY_COUNT = 500_000
+MAX_GROWTH_MIB = 40
+
+
+def read_memory_mib(pid, field):
+    return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
+
+
+def test_size_walk_of_many_subdirectories(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("admin", "balancer", "off")
+    records = (json.dumps({"path": f"/parent/{index:040}/"}) for index in range(DIRECTORY_COUNT))
+    cluster.run("import", "-", stdin="\n".join(records).encode())
+    cluster.stop()
+    cluster.start()
+    pid = cluster.get_node_pid(1)
+    initial_mib = read_memory_mib(pid, "VmHWM")
+
+    cluster.run("admin", "balancer", "on")
+    wait_until(lambda: any((partition["entry_count"] or 0) >= DIRECTORY_COUNT
+                           for partition in cluster.run_json("top")["partitions"]),
+               "the partition is measured")
+    assert read_memory_mib(pid, "VmHWM") - initial_mib < MAX_GROWTH_MIB

@@ -1,0 +1,82 @@
+// Work other than a create on a running node must not exceed the memory limit either.
+
+#include <fmt/format.h>
+
+#include "simulation/scenarios/large_files.h"
+
+namespace ridgeway::simulation {
+namespace {
+
+using enum ErrorCode;
+
+uint64_t MeasureStates(Scenario& test, size_t node_index) {
+  uint64_t byte_count = 0;
+  VisitReplicas(test.cluster(), [&](size_t index, raft::Group&, const Replica& replica) {
+    if (index == node_index) byte_count += replica.state().GetBytes();
+  });
+  return byte_count;
+}
+
+TEST(MemoryLimitTest, RenamesToLongerNamesEndWithTheReserve) {
+  constexpr uint64_t kLimitBytes = 300'000;
+  constexpr int kFileCount = 3000;
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
+  for (int index = 0; index < kFileCount; ++index) test.Create(fmt::format("/{}", index));
+  ErrorCode code = kOk;
+  for (int index = 0; index < kFileCount - 1 && code == kOk; ++index) {
+    std::string path = "/";
+    while (path.size() < 200) path += fmt::format("{:x}", test.simulator().GetRandom().Generate());
+    code = test.Wait(test.StartRename(fmt::format("/{}", index), path));
+    test.simulator().RunFor(5ms);
+  }
+  EXPECT_EQ(code, kNoSpace);
+  EXPECT_LT(MeasureStates(test, test.GetLeaderIndex(kFirstShard)), kLimitBytes);
+  EXPECT_EQ(test.Wait(test.StartRename(fmt::format("/{}", kFileCount - 1), "/same")), kOk);
+}
+
+TEST(MemoryLimitTest, RestartDoesNotLoadARemovedTree) {
+  Scenario test(
+      1, [](size_t, NodeOptions& options) { options.raft.min_snapshot_log_bytes = 256 << 10; });
+  test.Mkdir("/tree");
+  CreateLargeFiles(test, "/tree", 200);
+  // Ends just after a snapshot, so that the size of the log causes no further one.
+  const size_t index = test.GetLeaderIndex(kFirstShard);
+  const auto count_snapshots = [&] {
+    const auto groups = test.cluster().FindMember(index)->replicas().host().GetGroupStatuses();
+    return std::ranges::find(groups, kFirstShard, &raft::GroupStatus::group)->snapshot_count;
+  };
+  const uint64_t snapshot_count = count_snapshots();
+  for (int number = 0; count_snapshots() == snapshot_count; ++number) {
+    CreateLargeFile(test, fmt::format("/tree/last-{}", number));
+  }
+  ASSERT_EQ(test.Wait(test.StartRemoveTree("/tree")), kOk);
+  test.simulator().RunFor(10s);
+  test.cluster().GetMachine(index).Kill();
+  test.cluster().StartNode(index);
+  EXPECT_FALSE(
+      test.simulator().RunUntil([&] { return MeasureStates(test, index) > 256 << 10; }, 5s));
+}
+
+TEST(MemoryLimitTest, FullFollowerStopsCreatesWhileItIsPaused) {
+  size_t full_index = SIZE_MAX;
+  Scenario test(1, [&full_index](size_t index, NodeOptions& options) {
+    // The other nodes are too full for the controller to move a replica there.
+    options.memory_limit_bytes = 100 << 20;
+    options.measure_usage = [&full_index, index] {
+      return ProcessUsage{uint64_t{index == full_index ? 86U : 70U} << 20};
+    };
+  });
+  VisitReplicas(test.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+    if (replica.state().shard() == kFirstShard && !group.IsLeader()) full_index = index;
+  });
+  test.simulator().RunFor(1s);
+  test.cluster().GetMachine(full_index).Pause();
+  test.simulator().RunFor(8s);
+  EXPECT_EQ(test.Wait(test.StartCreate("/file")), kNoSpace);
+  test.cluster().GetMachine(std::exchange(full_index, SIZE_MAX)).Resume();
+  test.simulator().RunFor(2s);
+  EXPECT_EQ(test.Wait(test.StartCreate("/other")), kOk);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
