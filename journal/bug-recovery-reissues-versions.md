@@ -13,8 +13,12 @@ so a second run continues it. A repair that moves entries starts it again; a fil
 A new hash key, or a floor for the next update, would cost no memory. But a file can move to any shard, so either would have to apply to the whole
 cluster, and would break the versions of files that lost nothing.
 
-**Test.** `RecoveryLastCopyTest.VersionsOfLostUpdatesAreNotIssuedAgain`.
+My first version stored the raised counter as it was, in 5 more bytes. I measured that 2M files grew from 59.6 to 70.4 MB, and wrongly accepted that. A
+tester of the fixes, a model, then took nodes from 79% of their limit to 300 of 256 MiB. The record's header has no free bit, but a directory never has
+location bits. That combination now marks a file whose counter omits 2^30, so the first recovery adds nothing.
 
-**Cost.** Up to 5 more bytes for each file of a recovered shard, and one commit for each 4,096 entries while it is offline.
-In one run with 2M files of one location, the shard grew from 59.6 to 70.4 MB, and the command took 9.3 s instead of 7.0 s. That growth is not
-reserved, so a full node comes close to its memory limit.
+**Not solved.** A second recovery of the same files still adds the 5 bytes, without a reservation.
+
+**Tests.** `RecoveryLastCopyTest.VersionsOfLostUpdatesAreNotIssuedAgain` and `RecoveredVersionTest`.
+
+**Cost.** One commit for each 4,096 entries while the shard is offline: in one run with 2M files, the command took 9.3 s instead of 7.0 s.

@@ -51,3 +51,13 @@ def test_locations_of_restored_files_on_other_shards_are_not_delivered(disaster,
     cluster.run("status", "--wait")
     cluster.run("garbage", "enable", "--delay", 0)
     assert wait_until(lambda: client.read_garbage().locations, "garbage") == [(7, 3)]
+
+
+def test_files_may_share_a_location_while_the_queue_is_off(disaster):
+    disaster.cluster.run("garbage", "enable")
+    disaster.cluster.run("garbage", "disable")
+    for path in ["/lost/original", "/other/copy"]:
+        disaster.client.create(path, locations=[(7, 1)])
+    disaster.stop_survivor()
+    disaster.lose_majority()
+    assert recover_shards(disaster, disaster.get_groups_without_majority()) == []

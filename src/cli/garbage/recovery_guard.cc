@@ -126,6 +126,8 @@ Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
   RIDGEWAY_RETURN_IF_ERROR(
       MarkFreedLocations(session_, queues, recovered, conflicts.is_incomplete));
   RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, recovered, conflicts));
+  if (!GetNewestSettings(queues).enabled())
+    conflicts.shared_paths.clear();  // Files may then share.
   return conflicts;
 }
 

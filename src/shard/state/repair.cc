@@ -7,6 +7,7 @@
 #include "namespace/repairs.h"
 #include "shard/recovery/suspension.h"
 #include "shard/state/apply_command.h"
+#include "storage/tree/record.h"
 
 // The commands of a recovery from a lost majority.
 namespace ridgeway {
@@ -14,8 +15,6 @@ namespace {
 
 // Exceeds the ids, intents and transactions that the lost part of the log may have numbered.
 constexpr uint32_t kSkippedNumberCount = UINT32_MAX;
-// The same for the updates of one file. The version then still takes 4 bytes.
-constexpr uint64_t kSkippedVersionCount = 1 << 30;
 
 // A record that is out of date may name an intent whose chunks or whose key range do not permit it.
 bool CanCommit(const Namespace& name_space, const pb::Intent& intent) {
@@ -244,7 +243,7 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     if (!begin.has_committed_issue_time_us() && !begin.is_new_shard()) continue;
     state.name_space.store().SkipGarbageSequences(kSkippedNumberCount);
     if (begin.is_new_shard()) continue;
-    recovery.set_version_increment(recovery.version_increment() + kSkippedVersionCount);
+    recovery.set_version_increment(recovery.version_increment() + tree::kRecoveredVersionIncrement);
     recovery.clear_unraised_ranges();
   }
   recovery.set_incarnation(begin.incarnation());

@@ -31,6 +31,10 @@ constexpr BitField kHasExtension{21, 1};
 constexpr BitField kIsDirectory{22, 1};
 constexpr BitField kIsSameShard{23, 1};  // The id has the low kShardBitCount bits of the base.
 
+// A directory has no locations, so these bits of its header are 0. With any of them, kIsDirectory
+// marks a file whose version is stored without kRecoveredVersionIncrement.
+constexpr BitField kLocationBits{kServerWidth.shift, 9};
+
 // The fields of the first byte of the extension.
 constexpr BitField kVersionWidth{0, 3};
 constexpr BitField kChildrenKeyWidth{3, 3};
@@ -55,7 +59,8 @@ uint64_t DecodeZigzag(uint64_t value) { return value >> 1 ^ -(value & 1); }
 uint32_t CountBytes(uint64_t value) { return (std::bit_width(value) + 7) / 8; }
 
 EntryType DecodeType(uint32_t header) {
-  return kIsDirectory.Decode(header) ? EntryType::kDirectory : EntryType::kFile;
+  return kIsDirectory.Decode(header) && kLocationBits.Decode(header) == 0 ? EntryType::kDirectory
+                                                                          : EntryType::kFile;
 }
 
 // Writes `value` and advances `output`. Returns the width, encoded as `field`.
@@ -81,14 +86,14 @@ uint32_t WriteId(uint64_t id, uint64_t base_id, char*& output) {
          WriteInteger(kIdWidth, EncodeZigzag(difference), output);
 }
 
-uint32_t WriteExtension(const StoredEntry& entry, char*& output) {
+uint32_t WriteExtension(const StoredEntry& entry, uint64_t version, char*& output) {
   const Entry& attributes = entry.attributes;
   const uint64_t key_bits = entry.children_key ^ (attributes.is_directory() ? attributes.id : 0);
   uint32_t fields =
       kIsDelegated.Encode(entry.delegated) | kHasNesting.Encode(entry.nesting_bytes != 0);
-  if (attributes.version == 1 && key_bits == 0 && fields == 0) return 0;
+  if (version == 1 && key_bits == 0 && fields == 0) return 0;
   char* descriptor = output++;
-  fields |= WriteInteger(kVersionWidth, attributes.version, output);
+  fields |= WriteInteger(kVersionWidth, version, output);
   fields |= WriteInteger(kChildrenKeyWidth, key_bits, output);
   if (entry.nesting_bytes != 0) output = StoreUnaligned(entry.nesting_bytes, output);
   *descriptor = static_cast<char>(fields);
@@ -133,7 +138,12 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   header |= WriteId(attributes.id, base.id, output);
   header |= WriteInteger(kMtimeWidth, EncodeZigzag(attributes.mtime_ns - base.mtime_ns), output);
   header |= WriteInteger(kSizeWidth, attributes.size, output);
-  header |= WriteExtension(entry, output);
+  uint64_t version = attributes.version;
+  if (version > kRecoveredVersionIncrement && !attributes.is_directory()) {
+    version -= kRecoveredVersionIncrement;
+    header |= kIsDirectory.Encode(true) | kServerWidth.Encode(attributes.locations.empty());
+  }
+  header |= WriteExtension(entry, version, output);
 
   const uint32_t location_count = attributes.locations.size();
   header |= kLocationCount.Encode(std::min(location_count, kLocationCount.GetMaxValue()));
@@ -164,7 +174,8 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
                    << (kIsSameShard.Decode(header) * kShardBitCount));
   mtime_ns_ = base.mtime_ns + DecodeZigzag(ReadInteger(kMtimeWidth.Decode(header), input));
   size_ = ReadInteger(kSizeWidth.Decode(header), input);
-  children_key_ = kIsDirectory.Decode(header) ? id_ : 0;
+  const bool is_directory = DecodeType(header) == EntryType::kDirectory;
+  children_key_ = is_directory ? id_ : 0;
   if (kHasExtension.Decode(header)) {
     const auto fields = static_cast<uint8_t>(*input++);
     delegated_ = kIsDelegated.Decode(fields);
@@ -172,6 +183,7 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
     children_key_ ^= ReadInteger(kChildrenKeyWidth.Decode(fields), input);
     nesting_bytes_ = ReadInteger(2 * kHasNesting.Decode(fields), input);
   }
+  if (kIsDirectory.Decode(header) && !is_directory) version_ += kRecoveredVersionIncrement;
   location_count_ = kLocationCount.Decode(header);
   if (location_count_ == kLocationCount.GetMaxValue()) location_count_ = ReadInteger(2, input);
   const uint64_t affix_lengths = ReadInteger(2 * kHasAffixes.Decode(header), input);

@@ -29,6 +29,9 @@ inline constexpr size_t kRecordPaddingBytes = 8;
 inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 17 + 2 + 2 + 2;
 inline constexpr size_t kMaxLocationBytes = 12;
 
+// A recovery adds this to the version of each file. The first addition takes no space in a record.
+inline constexpr uint64_t kRecoveredVersionIncrement = 1 << 30;
+
 // The values that the records of one directory in one leaf are encoded against.
 struct RunBase {
   DirectoryKey directory = 0;
@@ -37,7 +40,7 @@ struct RunBase {
   std::string_view name_template;
 };
 
-// Writes a record at `output`, and returns the end of it.
+// Writes a record at `output`, and returns the end of it. A directory must have no locations.
 char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry& entry,
                    char* output);
 
