@@ -16,4 +16,8 @@ all could have moved there for five minutes. Putting the records into the shards
 **What remains.** The event of `admin migrate` does not name the source. That record is lost if the controller's leader and the source's leader
 both restart, after a snapshot. A merged directory's records do not pass to its parent.
 
-**Tests.** `CooldownTest` in `balancer_test.cc`. **Cost.** About 25 bytes in an event for each record.
+**Tests.** `CooldownTest` in `balancer_test.cc`. Its `ManualDeparture` case is expected to fail. Two cases at first passed with the fix disabled, since
+no move was worth its cost. With more files, one then failed with the fix: a shard split a hot directory just after `balancer off`, which a node
+learns only with its next report, and hot splits ignore cooldowns. That delay remains, and the test's set-up waits for it.
+
+**Cost.** About 25 bytes in an event for each record.

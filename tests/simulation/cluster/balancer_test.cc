@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -310,18 +311,27 @@ TEST_P(CooldownTest, ManualMergeProtectsTheReceivingPartition) {
 }
 
 TEST_P(CooldownTest, SubdirectoriesDoNotReturnToTheShardThatTheirParentLeft) {
-  ExpectLayoutToStayForAMinute();
+  MakeDirectory("/data/large");
+  CreateFiles("/data/large", 12'000, 20'000);
+  SetBalancer(true);
+  simulator_.RunFor(90s);
+  ASSERT_GT(CountShardsOf("/data/large"), 1);
   EXPECT_LT(CountEntries(kFirstShard), 100);
 }
 
 TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
   ExpectLayoutToStayForAMinute();
   SetBalancer(false);
-  // Empties shard 2, and makes its replicas drop the migrations from their logs.
+  simulator_.RunFor(2s);  // The nodes learn of that with their next report.
+  // Fills the other shards, empties shard 2, and makes it drop the migrations from its logs.
   for (int index = 0; index < 8; ++index) {
     pb::ControlRequest request;
     request.mutable_locate()->set_path(fmt::format("/data/{}/0", index));
-    if (cluster_->Control(request)->locate().owner().shard() != 2) continue;
+    if (cluster_->Control(request)->locate().owner().shard() != 2) {
+      MakeDirectory(fmt::format("/data/{}/new", index));
+      CreateFiles(fmt::format("/data/{}/new", index), 5000, 20'000);
+      continue;
+    }
     SendAtRate(3000, 2000, [&](int, auto done) {
       client_->Update(request.locate().path(), {.size = 1}, done);
     });
@@ -336,6 +346,18 @@ TEST_P(CooldownTest, DeparturesSurviveSnapshotsAndARestartOfAllNodes) {
   SetBalancer(true);
   simulator_.RunFor(60s);
   EXPECT_LT(CountEntries(2), 100);
+}
+
+// A known issue: the event of a manual migration does not name its source.
+TEST_P(CooldownTest, ManualDepartureSurvivesSnapshotsAndARestartOfAllNodes) {
+  ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+  SendAtRate(10'000, 2000, [&](int, auto done) { client_->Update("/file", {.size = 1}, done); });
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->GetMachine(index).LosePower();
+  for (size_t index = 0; index < kNodeCount; ++index) cluster_->StartNode(index);
+  SetBalancer(true);
+  simulator_.RunFor(90s);
+  const uint64_t returned_count = CountEntries(kFirstShard);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(returned_count, 100), "returned_count");
 }
 
 TEST_P(CooldownTest, MigrationThatTimesOutHasAnEvent) {
