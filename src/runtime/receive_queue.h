@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/event_loop.h"
+#include "runtime/queue_class.h"
 
 namespace ridgeway {
 
@@ -28,14 +29,19 @@ class ReceiveQueue {
   // serving it, and keeps the queue of a slow node shorter than the clients' longest timeout.
   static constexpr Duration kMaxQueueDelay = 200ms;
 
-  ReceiveQueue(EventLoop& loop, DatagramSource& source, GroupId destination, bool is_write)
-      : source_(source),
-        job_(loop.GetScheduler(), is_write ? WorkClass::kWrite : WorkClass::kReceive, destination,
-             [this] { return ReceiveSlice(); }) {}
+  ReceiveQueue(EventLoop& loop, DatagramSource& source, GroupId destination, QueueClass queue_class)
+      : source_(source), job_(loop.GetScheduler(), GetWorkClass(queue_class), destination, [this] {
+          return ReceiveSlice();
+        }) {}
 
   void OnReadable() { job_.Wake(); }
 
  private:
+  static WorkClass GetWorkClass(QueueClass queue_class) {
+    if (queue_class == QueueClass::kRead) return WorkClass::kReceive;
+    return queue_class == QueueClass::kWrite ? WorkClass::kWrite : WorkClass::kOverdue;
+  }
+
   bool ReceiveSlice() {
     const DatagramSource::Batch batch = source_.ReadBatch(kBatchSize);
     // A batch that is not full has emptied the queue, and is served whatever its delay.

@@ -209,14 +209,19 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   ReadService& reads = is_scan ? components.scans : components.lookups;
   const TimePoint now = components.context.loop.Now();
   const Duration delay = now - arrival + (IsWrite(operation) ? 0ns : reads.GetBacklogDelay(now));
-  components.admission.ObserveFrame(frame, now, delay);
+  const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
+  if (is_overdue && IsWrite(operation)) {
+    components.admission.ObserveOverdueWrite(now);
+  } else {
+    components.admission.ObserveFrame(frame, now, delay);
+  }
   components.load.ObserveFrame(origin, frame,
                                components.admission.GetQueue(operation).GetOfferedRatio());
-  const bool is_overdue = (ByteReader(frame.substr(1)).ReadVarint() & kRequestIdOverdueFlag) != 0;
   if (!IsWrite(operation)) {
     (is_overdue ? components.overdue_reads : reads).Enqueue(origin, frame, arrival);
   } else if (components.leader && is_overdue) {
-    components.leader->write_backlog.Enqueue(origin, frame, arrival, delay);
+    components.leader->write_backlog.Enqueue(
+        origin, frame, arrival, components.admission.GetQueue(operation).GetStandingDelay(now));
   } else if (components.leader) {
     components.leader->splitter.ObserveFrame(origin, frame, arrival);
     components.leader->writes.Enqueue(origin, frame, arrival, delay);

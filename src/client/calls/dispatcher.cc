@@ -103,6 +103,7 @@ void Dispatcher::BindCall(Call& call) {
         !call.progress.has_confirmed_route && CanCreateCall()) {
       return ConfirmRoute(call);
     }
+    if (confirmations_.HasLeftShard(call)) ReconfirmSharingWrites(call);
     ShardChannel* const channel = router_.ResolveCall(call);
     if (channel != call.binding.channel) {
       sender_.ReleaseWindowSlot(call);
@@ -118,26 +119,31 @@ void Dispatcher::BindCall(Call& call) {
 }
 
 // A write that was sent cannot leave its shard, even if that has lost the path and is paused. A
-// lookup can, so a lookup of the path goes first. Its replies also update the other routes, so the
-// other writes to the same shard wait for it.
+// lookup can, so a lookup of the path goes first.
 void Dispatcher::ConfirmRoute(Call& write) {
-  const ShardId shard = write.progress.route.route.shard;
-  const auto [writes, is_first] = unconfirmed_writes_.try_emplace(shard);
-  writes->second.push_back(write);
   write.progress.state = State::kAwaitingRoute;
   scheduler_.timer().ScheduleCall(write, GetDeadline(write));
   write.progress.has_confirmed_route = true;
-  if (!is_first) return;
+  if (confirmations_.TryShareLookup(write)) return;
 
   RIDGEWAY_COVER("client.confirms_stale_route");
   Call& lookup = *CreateCall(Operation::kLookup);
+  confirmations_.AddLookup(lookup, write);
   lookup.path = write.path;
   lookup.request.path = lookup.path;
-  lookup.progress.started_at = loop_.Now();
-  lookup.done = [this, shard](const Call& /*lookup*/, const Reply& /*reply*/) {
-    DispatchCalls(unconfirmed_writes_.extract(shard).mapped());
+  lookup.progress.started_at = write.progress.started_at;
+  lookup.done = [this](const Call& lookup, const Reply& /*reply*/) {
+    CallQueue writes = confirmations_.RemoveLookup(lookup);
+    DispatchCalls(writes);
   };
   DispatchCall(lookup);
+}
+
+// For a lookup whose delay may concern only its own path.
+void Dispatcher::ReconfirmSharingWrites(const Call& lookup) {
+  CallQueue writes = confirmations_.TakeSharingWrites(lookup);
+  for (Call& write : writes) write.progress.has_confirmed_route = false;
+  DispatchCalls(writes);
 }
 
 // An expired call is left to its timer: a write that was sent now would be in doubt for nothing.
@@ -206,6 +212,8 @@ void Dispatcher::OnTimeout(Call& call) {
   RetryPolicy::Decision decision = policy_.OnTimeout(call, loop_.Now());
   decision.rechecks_route |= freshness_.IsStale();
   OnAttemptLost(call, decision);
+  // A shard does not reply while the path is in doubt.
+  if (call.binding.timeout_count == 2 && !outage_.IsOffline()) ReconfirmSharingWrites(call);
 }
 
 void Dispatcher::OnAttemptLost(Call& call, const RetryPolicy::Decision& decision) {
@@ -256,8 +264,10 @@ void Dispatcher::EndOutage(TimePoint now) {
   policy_.OnOutageEnded(now);
   for (Call& call : boost::adaptors::reverse(calls_)) {  // Each goes to the front of its queue.
     const State state = call.progress.state;
+    // An overdue attempt that timed out later would join a hold that ignores its deadline.
+    const bool is_lost = state == State::kInFlight && call.is_deferred;
     if (call.binding.attempt_count == 0 ||
-        (state != State::kQueued && state != State::kBackingOff)) {
+        (state != State::kQueued && state != State::kBackingOff && !is_lost)) {
       continue;
     }
     sender_.ReleaseWindowSlot(call);
@@ -309,6 +319,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
 void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
   ShardChannel& channel = *call.binding.channel;
   policy_.OnFinalReply(call, reply, now);
+  if (call.IsOverdue(now) && reply.send_interval_us == 0) sender_.OnOverdueCallAnswered();
   // A follower too redirects a fenced write.
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner &&
       channel.replicas.OnWriteAnswered(node)) {

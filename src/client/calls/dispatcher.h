@@ -1,12 +1,12 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
 #include "client/calls/call_scheduler.h"
 #include "client/calls/control_caller.h"
 #include "client/calls/frame_sender.h"
+#include "client/calls/route_confirmations.h"
 #include "client/flow/outage_detector.h"
 #include "client/flow/retry_policy.h"
 #include "client/routing/route_freshness.h"
@@ -76,6 +76,7 @@ class Dispatcher : private ClientTransport::Handler {
   void BindCall(Call& call);
   void OnQueryDone();
   void ConfirmRoute(Call& write);
+  void ReconfirmSharingWrites(const Call& lookup);
   void RerouteUnsentCalls();
   void RerouteUnsentCalls(CallQueue& calls);
   void OnTimeout(Call& call);
@@ -106,13 +107,13 @@ class Dispatcher : private ClientTransport::Handler {
   size_t call_count_ = 0;
   OutageDetector outage_;
   RouteFreshness freshness_;
+  RouteConfirmations confirmations_;
   RetryPolicy policy_;
   Router router_;
   FrameSender sender_;
   ControlCaller control_;  // This and the later members are not prefetched.
   uint32_t cluster_change_count_ = 0;
   CallQueue unrouted_calls_;
-  std::map<ShardId, CallQueue> unconfirmed_writes_;  // See ConfirmRoute.
 };
 
 }  // namespace ridgeway

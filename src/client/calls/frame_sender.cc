@@ -35,13 +35,22 @@ bool HasAtLeast(const CallQueue& calls, size_t min_count) {
   return min_count == 0;
 }
 
+TimePoint FindEarliestStart(const CallQueue& calls) {
+  TimePoint earliest = TimePoint::max();
+  for (const Call& call : calls) earliest = std::min(earliest, call.progress.started_at);
+  return earliest;
+}
+
 // A shard that is late with a write may have lost the partition, or its leader. Writes that are not
-// sent until it replies can still follow a new route, and otherwise share one frame.
-bool AwaitsLateReply(const ShardChannel& channel, bool has_send_interval) {
+// sent until it replies can still follow a new route, and otherwise share one frame. An attempt
+// from before `explained_until` was lost to an outage or an overload, or the shard has replied
+// since.
+bool AwaitsLateReply(const ShardChannel& channel, TimePoint explained_until) {
   if (channel.writes_in_doubt.empty()) return false;
   const Call& oldest = channel.writes_in_doubt.front();
-  // With a send interval, the frames of new writes carry the retries.
-  if (oldest.binding.timeout_count > 1 && !has_send_interval) return true;
+  // A shard without spare capacity drops overdue attempts, and still serves new writes.
+  if (oldest.binding.is_overdue && oldest.binding.first_sent_at < explained_until) return false;
+  if (oldest.binding.timeout_count > 1 && oldest.binding.sent_at >= explained_until) return true;
   return oldest.binding.timeout_count > 0 && oldest.binding.node != channel.replicas.GetLeader() &&
          oldest.progress.state == Call::State::kInFlight;
 }
@@ -117,7 +126,7 @@ void FrameSender::Resume(Duration arrival_period) {
     DeferOldCalls(queue, queue.unsent_calls, now - kMaxOutageProbeInterval);
     if (queue.overdue_calls.empty()) return;
     queue.is_backlog_held = true;
-    const Duration age = now - queue.overdue_calls.front().progress.started_at;
+    const Duration age = now - FindEarliestStart(queue.overdue_calls);
     const Duration max_delay =
         std::max(std::min(arrival_period, (call_timeout_ - age) * 2 / 3), 0ns);
     ReleaseBacklogAtAge(queue, age + max_delay / 2 + loop_.GenerateDuration(max_delay / 2));
@@ -129,7 +138,7 @@ void FrameSender::Resume(Duration arrival_period) {
 void FrameSender::ReleaseBacklogAtAge(SendQueue& queue, Duration max_age) {
   CallQueue& calls = queue.overdue_calls;
   if (queue.is_backlog_held && !calls.empty()) {
-    const Duration delay = calls.front().progress.started_at + max_age - loop_.Now();
+    const Duration delay = FindEarliestStart(calls) + max_age - loop_.Now();
     if (delay > Duration::zero()) {
       loop_.StartTimer(
           delay, guard_.Wrap([this, &queue, max_age] { ReleaseBacklogAtAge(queue, max_age); }));
@@ -242,7 +251,7 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
   if (flush.request_class == RequestClass::kWrite &&
-      AwaitsLateReply(flush.channel, flush.queue.IsOverloaded(flush.now)))
+      AwaitsLateReply(flush.channel, std::max(resumed_at_, flush.queue.send_interval_expiry)))
     return;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
@@ -308,7 +317,10 @@ void FrameSender::SendRetries(Flush& flush) {
       // Tokens only test whether a closed window can open.
       if (is_overdue && !has_window && queue.overdue_window.IsInUse()) return;
       has_tokens = !has_window && policy_.HasRetryTokens(node, is_overdue, flush.now);
-      if (!has_window && !has_tokens && !std::exchange(is_forced, false)) break;
+      if (!has_window && !has_tokens && !std::exchange(is_forced, false) &&
+          !(is_overdue && TryUseBacklogCredit(flush, node))) {
+        break;
+      }
       // A frame has the priority of its first request. Only lookups add little to it.
       if (is_overdue && flush.request_class != RequestClass::kLookup) {
         SendFrame(flush.channel.shard, flush.frame, scheduler_.frame_buffer().size());
@@ -330,6 +342,16 @@ void FrameSender::SendRetries(Flush& flush) {
   RIDGEWAY_COVER("client.retry_budget_exhausted");
   if (!queue.token_wait_hook.is_linked()) token_waiters_.push_back(queue);
   ScheduleForcedRetry(flush.now - queue.GetNextRetry().progress.started_at);
+}
+
+void FrameSender::OnOverdueCallAnswered() {
+  if (std::exchange(has_backlog_credit_, true)) return;
+  for (SendQueue& queue : token_waiters_) RequestFlush(queue);
+}
+
+bool FrameSender::TryUseBacklogCredit(const Flush& flush, const Address& node) {
+  return !flush.queue.IsOverloaded(flush.now) && !policy_.breakers().IsSuspected(node, flush.now) &&
+         std::exchange(has_backlog_credit_, false);
 }
 
 SendQueue* FrameSender::FlushNextTokenWaiter() {

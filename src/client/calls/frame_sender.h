@@ -49,6 +49,10 @@ class FrameSender {
     if (!token_waiters_.empty() && policy_.budget().HasTokens(now)) FlushNextTokenWaiter();
   }
 
+  // Call this if the reply states no overload. One more backlog may then test its closed window
+  // without tokens, so a client's backlogs open in turn for as long as the shards answer them.
+  void OnOverdueCallAnswered();
+
   // Visits the queues that have been unable to send all their calls. `visit` may remove and queue
   // calls.
   void VisitBlockedQueues(absl::FunctionRef<void(SendQueue&)> visit);
@@ -93,6 +97,7 @@ class FrameSender {
   void RemoveUnblockedQueues();
   void SendFirstAttempts(Flush& flush);
   void SendRetries(Flush& flush);
+  bool TryUseBacklogCredit(const Flush& flush, const Address& node);
   void ScheduleForcedRetry(Duration failure_duration);
 
   // Returns the queue whose flush it has requested, or nullptr if no retry waits.
@@ -117,6 +122,7 @@ class FrameSender {
   TimePoint resumed_at_ = TimePoint::min();
   bool is_paused_ = false;
   bool is_forced_retry_scheduled_ = false;
+  bool has_backlog_credit_ = false;  // See OnOverdueCallAnswered.
   QueueList<&SendQueue::blocked_hook> blocked_queues_;
   QueueList<&SendQueue::token_wait_hook> token_waiters_;
   CallbackGuard guard_;

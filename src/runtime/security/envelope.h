@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "protocol/frame.h"
 #include "runtime/cluster_label.h"
+#include "runtime/queue_class.h"
 #include "runtime/security/aead.h"
 
 // A datagram is a clear header, the encrypted payload and the tag. The tag covers the header. The
@@ -65,7 +66,7 @@ enum class DatagramType : uint8_t {
 struct RequestHeader {
   uint8_t version = kEnvelopeVersion;
   DatagramType type = DatagramType::kRequestFrame;
-  uint8_t is_write = 0;  // Selects the receive queue, together with `destination`.
+  QueueClass queue_class{};  // Selects the receive queue, together with `destination`.
   uint8_t feature_version = kFeatureVersion;  // That of the payload.
   GroupId destination = 0;
   Ticket ticket;

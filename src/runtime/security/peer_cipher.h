@@ -24,7 +24,7 @@ struct PeerHeader {
   Nonce nonce{};  // Starts with the sequence number, which counts from 1.
 };
 
-static_assert(offsetof(PeerHeader, unused) == offsetof(RequestHeader, is_write) &&
+static_assert(offsetof(PeerHeader, unused) == offsetof(RequestHeader, queue_class) &&
               offsetof(PeerHeader, destination) == offsetof(RequestHeader, destination));
 
 // Encrypts the datagrams between two nodes, and accepts each at most once.

@@ -38,6 +38,14 @@ class Admission {
                             kTargetDelay);
   }
 
+  // Overdue writes have a queue of their own, whose delay limits no new write. But the interval
+  // must also end if no other write arrives.
+  void ObserveOverdueWrite(TimePoint now) {
+    now_ = now;
+    SendIntervalController& controller = queues_[GetQueueIndex(Operation::kCreate)].controller;
+    if (now - controller.updated_at() > kMaxQueueDelay) controller.Update(now, 0ns, kTargetDelay);
+  }
+
   const QueueMonitor& GetQueue(Operation operation) const {
     return queues_[GetQueueIndex(operation)].monitor;
   }

@@ -14,7 +14,7 @@ class WriteBacklog {
  public:
   WriteBacklog(const ShardContext& context, Responder& responder, WriteService& writes);
 
-  // The arguments are those of WriteService::Enqueue.
+  // The arguments are those of WriteService::Enqueue, but `delay` is that of new writes.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                Duration delay);
 

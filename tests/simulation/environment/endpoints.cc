@@ -127,7 +127,7 @@ void SimulatedClientPort::Send(const ClientOrigin& origin, std::string_view fram
 void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origin,
                                   std::string frame) {
   SimulatedLoop& loop = process_.GetLoop();
-  const bool is_write = !frame.empty() && IsWrite(static_cast<Operation>(frame[0]));
+  const QueueClass queue_class = GetQueueClass(frame);
   Frame received{destination, origin, std::move(frame), loop.Now()};
   if (origin.connection_id != 0) {
     std::vector<Frame>& frames = unread_stream_frames_[origin.connection_id];
@@ -139,8 +139,8 @@ void SimulatedClientPort::Receive(GroupId destination, const ClientOrigin& origi
     }
     return stream_job_->Wake();
   }
-  Queue& queue =
-      queues_.try_emplace({destination, is_write}, *this, destination, is_write).first->second;
+  Queue& queue = queues_.try_emplace({destination, queue_class}, *this, destination, queue_class)
+                     .first->second;
   if (queue.frames.size() == kMaxQueuedDatagramCount) return;
   queue.frames.push_back(std::move(received));
   queue.reader.OnReadable();
@@ -163,8 +163,9 @@ void SimulatedClientPort::Deliver(const Frame& frame) {
   handler_->OnClientFrame(frame.destination, frame.origin, frame.bytes, frame.arrival);
 }
 
-SimulatedClientPort::Queue::Queue(SimulatedClientPort& owner, GroupId destination, bool is_write)
-    : port(owner), reader(owner.process_.GetLoop(), *this, destination, is_write) {}
+SimulatedClientPort::Queue::Queue(SimulatedClientPort& owner, GroupId destination,
+                                  QueueClass queue_class)
+    : port(owner), reader(owner.process_.GetLoop(), *this, destination, queue_class) {}
 
 DatagramSource::Batch SimulatedClientPort::Queue::ReadBatch(size_t max_count) {
   batch_size = std::min(max_count, frames.size());

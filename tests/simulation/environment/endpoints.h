@@ -70,7 +70,7 @@ class SimulatedClientPort final : public ClientPort {
   };
 
   struct Queue final : DatagramSource {
-    Queue(SimulatedClientPort& owner, GroupId destination, bool is_write);
+    Queue(SimulatedClientPort& owner, GroupId destination, QueueClass queue_class);
     Batch ReadBatch(size_t max_count) override;
     void DeliverBatch() override;
     void DiscardBatch() override { frames.erase(frames.begin(), frames.begin() + batch_size); }
@@ -87,7 +87,7 @@ class SimulatedClientPort final : public ClientPort {
   Process& process_;
   bool is_congested_ = false;
   Handler* handler_ = nullptr;
-  std::map<std::pair<GroupId, bool>, Queue> queues_;             // By destination and is_write.
+  std::map<std::pair<GroupId, QueueClass>, Queue> queues_;
   std::map<uint64_t, std::vector<Frame>> unread_stream_frames_;  // By connection id.
   std::deque<uint64_t> readable_connection_ids_;
   std::optional<Job> stream_job_;

@@ -352,6 +352,21 @@ TEST_F(AuthenticationTest, BlockedUdpFallsBackToTcpAndReturns) {
                           [&] { return node.last_origin.connection_id == 0; }));
 }
 
+TEST_F(AuthenticationTest, ClientReturnsFromTcpWithoutAHandshakeOnceDatagramsPass) {
+  TestNode& node = StartWildcardNode();
+  auto sink = std::make_unique<DatagramSink>(node.address.port);
+  const Address address = sink->GetAddress();
+  ClientNetworkOptions options = MakeClientOptions();
+  options.udp_retry_interval = 1h;
+  TestClient& client = StartClient(options);
+  ASSERT_TRUE(CallWithRetries(client, address));
+  const uint64_t handshake_count = node.endpoint->GetStatistics().handshake_count;
+  sink.reset();
+  EXPECT_TRUE(RepeatUntil([&] { client.SendDatagram(address, "again"); },
+                          [&] { return node.last_origin.connection_id == 0; }));
+  EXPECT_EQ(node.endpoint->GetStatistics().handshake_count, handshake_count);
+}
+
 // An overloaded node loses pings too. Replies to other transports show that UDP works.
 TEST_F(AuthenticationTest, RepliesDuringTheProbePreventTheChangeToTcp) {
   TestNode& node = StartWildcardNode();

@@ -30,7 +30,7 @@ struct ClientNetworkOptions {
   // the ticket is obsolete or UDP is blocked.
   Duration unresponsive_timeout = 1s;
 
-  // While UDP is blocked, it is tested again after one to two times this long.
+  // While UDP is blocked, it is tested with a new ticket after one to two times this long.
   Duration udp_retry_interval = 30s;
 };
 

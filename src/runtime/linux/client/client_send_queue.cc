@@ -13,7 +13,8 @@ char* ClientSendQueue::AddDatagram(const Descriptor& socket, const SocketAddress
   if (slot_count_ == kSlotCount || data_bytes_ + size_bytes > data_.size()) Flush();
   char* const data = &data_[data_bytes_];
   data_bytes_ += size_bytes;
-  const Slot slot{&socket, destination, {header.destination, header.is_write}, {data, size_bytes}};
+  const Slot slot{
+      &socket, destination, {header.destination, header.queue_class}, {data, size_bytes}};
   if (slot_count_ > 0 && CanAppendSegment(slots_[slot_count_ - 1], slot)) {
     slots_[slot_count_ - 1].data.iov_len += size_bytes;
   } else {

@@ -31,7 +31,7 @@ class ClientSendQueue final : private LinuxEventLoop::Flusher {
     const Descriptor* socket = nullptr;  // Null for a discarded datagram.
     SocketAddress destination{};
     // On loopback, the first segment selects the receive queue of all.
-    std::pair<GroupId, bool> receive_queue;
+    std::pair<GroupId, QueueClass> receive_queue;
     iovec data{};
   };
 

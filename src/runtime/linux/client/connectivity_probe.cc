@@ -20,8 +20,9 @@ ConnectivityProbe::ConnectivityProbe(DatagramChannel::Resources& resources, Tick
       timer_(resources.loop) {}
 
 void ConnectivityProbe::ReportUnresponsive(const Address& node, const IssuedTicket& ticket) {
-  if (step_ != Step::kIdle || resources_.loop.Now() < next_probe_time_ || CheckUdpBlocked(node))
-    return;
+  const bool is_busy = step_ != Step::kIdle && step_ != Step::kPingWhileBlocked;
+  if (is_busy || resources_.loop.Now() < next_probe_time_ || CheckUdpBlocked(node)) return;
+  channel_.reset();
   StartTest(node);
   step_ = Step::kConnect;
   old_ticket_ = ticket;
@@ -36,6 +37,9 @@ bool ConnectivityProbe::CheckUdpBlocked(const Address& node) {
   if (step_ == Step::kIdle && resources_.loop.Now() >= std::max(test_at, next_probe_time_)) {
     StartTest(node);
     FetchTicket();
+  } else if (step_ == Step::kIdle && resources_.loop.Now() >= next_ping_time_) {
+    StartTest(node);
+    StartPings(Step::kPingWhileBlocked, old_ticket_);
   }
   return true;
 }
@@ -72,6 +76,8 @@ void ConnectivityProbe::SendPing(int remaining_count) {
     timer_.Start(kPingInterval, [this, remaining_count] { SendPing(remaining_count - 1); });
   } else if (step_ == Step::kPingWithOldTicket) {
     FetchTicket();
+  } else if (step_ == Step::kPingWhileBlocked) {
+    StopTest();
   } else {
     RecordResult(/*is_blocked=*/true);
   }
@@ -118,12 +124,17 @@ void ConnectivityProbe::Reset() {
 }
 
 void ConnectivityProbe::Finish() {
+  StopTest();
+  next_probe_time_ = next_ping_time_;
+}
+
+void ConnectivityProbe::StopTest() {
   step_ = Step::kIdle;
   channel_.reset();
   dialer_.reset();
   timer_.Cancel();
-  next_probe_time_ = resources_.loop.Now() + unresponsive_timeout_ +
-                     resources_.loop.GenerateDuration(unresponsive_timeout_);
+  next_ping_time_ = resources_.loop.Now() + unresponsive_timeout_ +
+                    resources_.loop.GenerateDuration(unresponsive_timeout_);
 }
 
 }  // namespace ridgeway

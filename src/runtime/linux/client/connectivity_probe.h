@@ -34,7 +34,8 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
     (node == node_ ? has_reply_ : has_other_reply_) = true;
   }
 
-  // While UDP to `node` is blocked, occasionally tests it again.
+  // While UDP to `node` is blocked, pings it about once a second, and occasionally with a new
+  // ticket. Nodes have too few connections for all clients, so none may stay on TCP needlessly.
   bool CheckUdpBlocked(const Address& node);
 
   // Forgets what it has found out about the nodes of a previous cluster.
@@ -44,7 +45,14 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   uint32_t GetTicketGeneration() const { return ticket_generation_; }
 
  private:
-  enum class Step : uint8_t { kIdle, kConnect, kPingWithOldTicket, kFetch, kPingWithNewTicket };
+  enum class Step : uint8_t {
+    kIdle,
+    kConnect,
+    kPingWithOldTicket,
+    kFetch,
+    kPingWithNewTicket,
+    kPingWhileBlocked
+  };
 
   void OnReply(const Address& node, DatagramType type, std::string_view payload) override;
   void OnRefused(const Address& node) override;
@@ -55,6 +63,7 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   void FetchTicket();
   void RecordResult(bool is_blocked);
   void Finish();
+  void StopTest();
 
   DatagramChannel::Resources& resources_;
   TicketFetcher& fetcher_;
@@ -67,7 +76,8 @@ class ConnectivityProbe final : private DatagramChannel::Handler {
   std::optional<Dialer> dialer_;
   Timer timer_;
   TimePoint next_probe_time_;
-  bool has_reply_ = false;  // From `node_`, since the probe started.
+  TimePoint next_ping_time_;  // For Step::kPingWhileBlocked.
+  bool has_reply_ = false;    // From `node_`, since the probe started.
   bool has_other_reply_ = false;
   // The values are the times of the next tests.
   absl::flat_hash_map<Address, TimePoint> blocked_nodes_;

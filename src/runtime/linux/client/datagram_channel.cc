@@ -48,15 +48,15 @@ void DatagramChannel::Send(const Address& node, DatagramType type, GroupId desti
                            std::string_view payload) {
   RIDGEWAY_CHECK(session_key_ && payload.size() <= kMaxDatagramFrameBytes);
   if (!OpenSocketFor(node)) return;
-  const bool is_write = type == DatagramType::kRequestFrame && !payload.empty() &&
-                        IsWrite(static_cast<Operation>(payload.front()));
+  const QueueClass queue_class =
+      type == DatagramType::kRequestFrame ? GetQueueClass(payload) : QueueClass::kRead;
   PayloadBuffer buffer;
   if (type == DatagramType::kRequestFrame) {
     const std::string_view frame = std::exchange(payload, PadFrame(payload, buffer));
     if (payload.size() > frame.size()) type = DatagramType::kPaddedRequestFrame;
   }
   const RequestHeader header{.type = type,
-                             .is_write = is_write,
+                             .queue_class = queue_class,
                              .destination = destination,
                              .ticket = ticket_.ticket,
                              .salt = salt_,

@@ -33,7 +33,7 @@ Status DatagramQueues::Bind(const Address& address) {
   // The second socket forms the group. With the program attached, a foreign socket that joins the
   // group later receives nothing.
   RIDGEWAY_RETURN_IF_ERROR(AddSocket());
-  queues_[kPeerSocketIndex].Assign(kPeerQueue, /*is_for_writes=*/false);
+  queues_[kPeerSocketIndex].Assign(kPeerQueue, QueueClass::kRead);
   LogSteeringFailure(AttachSteeringProgram());
   while (queues_.size() < kReservedSocketCount) {
     RIDGEWAY_RETURN_IF_ERROR(AddSocket());
@@ -57,7 +57,10 @@ Status DatagramQueues::WatchPeerSocket(LinuxEventLoop::Watcher& watcher) {
 
 void DatagramQueues::OpenQueue(GroupId destination) {
   if (std::ranges::count(queues_, std::optional(destination), &Queue::destination) != 0) return;
-  for (const bool is_write : {false, true}) LogSteeringFailure(AssignSocket(destination, is_write));
+  for (const QueueClass queue_class :
+       {QueueClass::kRead, QueueClass::kWrite, QueueClass::kOverdueWrite}) {
+    LogSteeringFailure(AssignSocket(destination, queue_class));
+  }
   LogSteeringFailure(AttachSteeringProgram());
 }
 
@@ -68,12 +71,12 @@ void DatagramQueues::CloseQueue(GroupId destination) {
   LogSteeringFailure(AttachSteeringProgram());
 }
 
-Status DatagramQueues::AssignSocket(GroupId destination, bool is_write) {
+Status DatagramQueues::AssignSocket(GroupId destination, QueueClass queue_class) {
   size_t index = kReservedSocketCount;
   while (index < queues_.size() && queues_[index].destination) ++index;
   if (index == kMaxQueueCount) return {};
   if (index == queues_.size()) RIDGEWAY_RETURN_IF_ERROR(AddSocket());
-  queues_[index].Assign(destination, is_write);
+  queues_[index].Assign(destination, queue_class);
   return {};
 }
 
@@ -97,17 +100,17 @@ Status DatagramQueues::AddSocket() {
 }
 
 Status DatagramQueues::AttachSteeringProgram() {
-  // The program sees the UDP payload, and loads words as big-endian. It adds `is_write` to the byte
-  // that is most significant in the destination, and 0 in every group id.
+  // The program sees the UDP payload, and loads words as big-endian. It adds `queue_class` to the
+  // byte that is most significant in the destination, and 0 in every group id.
   std::vector<sock_filter> code = {
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(RequestHeader, is_write)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(RequestHeader, queue_class)),
       BPF_STMT(BPF_MISC | BPF_TAX, 0),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(RequestHeader, destination)),
       BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0)};
   for (uint32_t index = 1; index < queues_.size(); ++index) {
     const Queue& queue = queues_[index];
     if (queue.destination) {
-      const uint32_t key = ntohl(*queue.destination) | (queue.is_write ? 1 : 0);
+      const uint32_t key = ntohl(*queue.destination) | static_cast<uint32_t>(queue.queue_class);
       code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1));
       code.push_back(BPF_STMT(BPF_RET | BPF_K, index));
     }

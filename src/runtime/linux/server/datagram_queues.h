@@ -11,9 +11,9 @@
 namespace ridgeway {
 
 // UDP sockets on one port (SO_REUSEPORT). A classic BPF program picks the socket by the request
-// header: each destination has one for reads and one for writes, so that a flood of either does not
-// delay the other, and the first socket takes the rest. The kernel numbers the sockets in the
-// order of binding and renumbers them on close, so a socket is reused and never closed.
+// header: each destination has one for each QueueClass, and the first socket takes the rest. The
+// kernel numbers the sockets in the order of binding and renumbers them on close, so a socket is
+// reused and never closed.
 class DatagramQueues {
  public:
   // Holds one batch at a time, for all sockets. See DatagramSource.
@@ -56,13 +56,13 @@ class DatagramQueues {
   struct Queue final : LinuxEventLoop::Watcher, DatagramSource {
     Queue(DatagramQueues& queues, Descriptor descriptor)
         : owner(queues), socket(std::move(descriptor)) {
-      Assign(std::nullopt, false);
+      Assign(std::nullopt, QueueClass::kRead);
     }
 
-    void Assign(std::optional<GroupId> new_destination, bool is_for_writes) {
+    void Assign(std::optional<GroupId> new_destination, QueueClass new_class) {
       destination = new_destination;
-      is_write = is_for_writes;
-      reader.emplace(owner.loop_, *this, destination.value_or(kNodeService), is_write);
+      queue_class = new_class;
+      reader.emplace(owner.loop_, *this, destination.value_or(kNodeService), queue_class);
     }
 
     void OnReady(uint32_t /*events*/) override { reader->OnReadable(); }
@@ -75,12 +75,12 @@ class DatagramQueues {
     DatagramQueues& owner;
     Descriptor socket;
     std::optional<GroupId> destination;
-    bool is_write = false;
+    QueueClass queue_class{};
     std::optional<ReceiveQueue> reader;
   };
 
   const Descriptor& GetSharedSocket() const { return queues_.front().socket; }
-  Status AssignSocket(GroupId destination, bool is_write);
+  Status AssignSocket(GroupId destination, QueueClass queue_class);
   Status AddSocket();
   Status AttachSteeringProgram();
 
