@@ -62,6 +62,11 @@ constexpr bool IsWrite(Operation operation) {
   return operation >= Operation::kReleaseResults && operation <= Operation::kRemoveTree;
 }
 
+constexpr bool MayNeedTransaction(Operation operation) {
+  return operation == Operation::kRmdir || operation == Operation::kRename ||
+         operation == Operation::kRemoveTree;
+}
+
 constexpr bool IsRead(Operation operation) {
   return operation >= Operation::kLookup && operation <= Operation::kWalk;
 }

@@ -1,5 +1,7 @@
 #include "routing/route_cache.h"
 
+#include "base/path.h"
+
 namespace ridgeway {
 
 bool RouteCache::IsCovered(uint64_t hash_seed, const RouteKey& key) const {
@@ -34,6 +36,38 @@ void RouteCache::RemoveRoute(const RouteChoice& choice) {
   --route_count_;
 }
 
+void RouteCache::RemoveHidingRoutes(uint64_t hash_seed, const RouteKey& key,
+                                    const pb::Route& owner) {
+  if (!HasPathPrefix(key.directory, owner.prefix()) ||
+      !ToCompactRoute(owner).range.Contains(GetFragmentHash(hash_seed, key, owner.prefix()))) {
+    return;
+  }
+  const PrefixHash owner_hash = HashPrefix(owner.prefix());
+  const PathPrefixes prefixes = SplitPrefixes(key.directory);
+  for (const auto* prefix = std::ranges::find(prefixes, owner_hash, &PathPrefix::hash);
+       prefix != prefixes.end(); ++prefix) {
+    const NameHash hash = prefix->HashNextName(hash_seed, key.hash);
+    const FragmentList* const fragments = routes_.FindFragments(prefix->hash);
+    const CompactRoute* const route = fragments != nullptr ? fragments->Find(hash) : nullptr;
+    if (route != nullptr &&
+        (prefix->hash != owner_hash || route->directory_id != owner.directory_id())) {
+      RemoveRoute({prefix->hash, hash, *route});
+    }
+  }
+}
+
+void RouteCache::MarkWithdrawn(PrefixHash prefix_hash, const CompactRoute& withdrawn) {
+  const FragmentList* const fragments = routes_.FindFragments(prefix_hash);
+  if (fragments == nullptr) return;
+  if (withdrawn_routes_.size() >= max_route_count_) withdrawn_routes_.clear();
+  for (const CompactRoute& route : fragments->items()) {
+    if (route.version <= withdrawn.version && route.range.first <= withdrawn.range.last &&
+        route.range.last >= withdrawn.range.first) {
+      withdrawn_routes_.insert(GetRouteId({.prefix_hash = prefix_hash, .route = route}));
+    }
+  }
+}
+
 void RouteCache::AddScope(PrefixHash prefix_hash, HashRange range) {
   is_fully_covered_ |= prefix_hash == kRootPrefixHash && range.IsFull();
   auto& ranges = scopes_[prefix_hash];
@@ -49,6 +83,7 @@ void RouteCache::ClearIfFull() {
 void RouteCache::Clear() {
   routes_.Clear();
   scopes_.clear();
+  withdrawn_routes_.clear();
   is_fully_covered_ = false;
   route_count_ = scope_count_ = 0;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <tuple>
 
 #include "routing/route_search.h"
 
@@ -38,6 +40,18 @@ class RouteCache {
   // Removes the route of `choice`, unless it has been replaced.
   void RemoveRoute(const RouteChoice& choice);
 
+  // Removes the routes that hide `owner` from `key`: those with a longer prefix, and that of
+  // another directory with its prefix. Does nothing unless `owner` covers `key`.
+  void RemoveHidingRoutes(uint64_t hash_seed, const RouteKey& key, const pb::Route& owner);
+
+  // Marks the routes that overlap `withdrawn` and are no newer. They stay in use, because during a
+  // migration the former owner is a better guess than an ancestor's shard.
+  void MarkWithdrawn(PrefixHash prefix_hash, const CompactRoute& withdrawn);
+  void ClearWithdrawn(const RouteChoice& choice) { withdrawn_routes_.erase(GetRouteId(choice)); }
+  bool IsWithdrawn(const RouteChoice& choice) const {
+    return !withdrawn_routes_.empty() && withdrawn_routes_.contains(GetRouteId(choice));
+  }
+
   // Records that the routes of a pb::RouteScope were inserted.
   void AddScope(PrefixHash prefix_hash, HashRange range);
 
@@ -49,12 +63,20 @@ class RouteCache {
   size_t GetRouteCount() const { return route_count_; }
 
  private:
+  using RouteId = std::tuple<PrefixHash, EntryId, uint64_t, ShardId>;
+
+  static RouteId GetRouteId(const RouteChoice& choice) {
+    return {choice.prefix_hash, choice.route.directory_id, choice.route.version,
+            choice.route.shard};
+  }
+
   PrefixTable routes_;
   bool is_fully_covered_ = false;
   size_t max_route_count_;
   size_t route_count_ = 0;
   size_t scope_count_ = 0;
   absl::flat_hash_map<PrefixHash, absl::InlinedVector<HashRange, 1>> scopes_;
+  absl::flat_hash_set<RouteId> withdrawn_routes_;
 };
 
 }  // namespace ridgeway

@@ -12,6 +12,11 @@ namespace {
 // Of a directory's first route. Each further fragment takes about a quarter.
 constexpr size_t kMaxPackedRouteBytes = 32;
 
+bool Supersedes(const CompactRoute& route, const CompactRoute& other) {
+  return route.directory_id == other.directory_id && route.range == other.range &&
+         route.version > other.version;
+}
+
 }  // namespace
 
 // A version owns kMaxRouteCount positions. Its further routes are left to redirects.
@@ -28,11 +33,31 @@ void RouteFeed::AddRoute(const pb::Route& route) {
   announced_routes_.RemoveSuperseded(compact);
   if (next_position_ == version_end_position_) return;
   std::erase_if(changes_, [&](const Change& change) {
-    return change.route.directory_id == compact.directory_id &&
-           change.route.range == compact.range && change.route.version < compact.version;
+    return Supersedes(compact, change.route) &&
+           (!change.is_withdrawn || change.prefix == route.prefix());
   });
+  AppendChange({next_position_++, route.prefix(), HashPrefix(route.prefix()), compact});
+}
+
+void RouteFeed::WithdrawRoute(const pb::Route& route) {
+  const CompactRoute compact = ToCompactRoute(route);
+  if (!IsCanonicalPath(route.prefix()) || !IsValidRoute(compact) ||
+      next_position_ == version_end_position_) {
+    return;
+  }
+  // Later positions must not depend on the earlier changes that this node has.
+  const uint64_t position = next_position_++;
+  const bool has_new_owner = std::ranges::any_of(changes_, [&](const Change& change) {
+    return Supersedes(change.route, compact) && change.prefix == route.prefix();
+  });
+  if (has_new_owner) return;
+  AppendChange(
+      {position, route.prefix(), HashPrefix(route.prefix()), compact, /*is_withdrawn=*/true});
+}
+
+void RouteFeed::AppendChange(Change change) {
   if (changes_.size() == kMaxRouteCount) changes_.pop_front();
-  changes_.push_back({next_position_++, route.prefix(), HashPrefix(route.prefix()), compact});
+  changes_.push_back(std::move(change));
 }
 
 uint64_t RouteFeed::AppendChanges(uint64_t position, const Principal& principal,
@@ -48,6 +73,7 @@ uint64_t RouteFeed::AppendChanges(uint64_t position, const Principal& principal,
     absl::InlinedVector<CompactRoute, kMaxRoutesPerReply> fragments;
     for (; change != end && change->prefix_hash == first.prefix_hash; ++change) {
       fragments.push_back(change->route);
+      if (change->is_withdrawn) fragments.back().directory_id = kWithdrawnRouteId;
       position = change->position + 1;
     }
     if (principal.Permits(first.prefix, Access::kRead)) {

@@ -10,6 +10,10 @@
 
 namespace ridgeway {
 
+// A route of the feed with this directory id says that its shard no longer has the fragment under
+// that prefix. The partition is gone, or its new owner has not reported it yet.
+inline constexpr EntryId kWithdrawnRouteId = UINT64_MAX;
+
 // The latest changes of a node's route table, which ride on ordinary replies. Without them, each
 // client would pay a redirect for each moved partition, at the shard that shed it for being too
 // busy. Every node numbers the changes alike, so a client's position is valid on all of them, and
@@ -25,6 +29,10 @@ class RouteFeed {
 
   // Records a route that the current version adds. It replaces an earlier change of that fragment.
   void AddRoute(const pb::Route& route);
+
+  // Records a route that the current version removes. A later route of that fragment with the same
+  // prefix replaces this change.
+  void WithdrawRoute(const pb::Route& route);
 
   // The position of a client that has every change. Never 0.
   uint64_t GetEndPosition() const { return next_position_; }
@@ -48,7 +56,10 @@ class RouteFeed {
     std::string prefix;
     PrefixHash prefix_hash = 0;
     CompactRoute route;
+    bool is_withdrawn = false;
   };
+
+  void AppendChange(Change change);
 
   bool HasNumberedChanges(uint64_t position) const {
     return !changes_.empty() && position <= changes_.back().position;

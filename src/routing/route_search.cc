@@ -1,5 +1,8 @@
 #include "routing/route_search.h"
 
+#include "base/path.h"
+#include "base/trash_path.h"
+
 namespace ridgeway {
 
 RouteSearch::RouteSearch(const PrefixTable& table, uint64_t hash_seed, const RouteKey& key)
@@ -9,6 +12,8 @@ RouteSearch::RouteSearch(const PrefixTable& table, uint64_t hash_seed, const Rou
       prefixes_(SplitPrefixes(key.directory)),
       remaining_count_(prefixes_.size()) {
   for (const PathPrefix& prefix : prefixes_) table_.PrefetchSlot(prefix.hash);
+  if (!IsTrashPath(key.directory)) return;
+  if (const auto trashed = ParseTrashPath(key.directory)) trash_shard_ = trashed->id.shard;
 }
 
 void RouteSearch::PrefetchDirectory() {
@@ -23,7 +28,17 @@ void RouteSearch::PrefetchFragments() {
   PrefetchBytes(fragments.data(), fragments.size_bytes());
 }
 
+// The trash is not below the root: /../trash-SHARD names its owner.
 RouteChoice RouteSearch::FindRoute() {
+  const RouteChoice choice = FindLongestPrefix();
+  if (trash_shard_ == kControllerGroup || choice.prefix_hash != kRootPrefixHash) return choice;
+  const PathPrefix& trash_root = prefixes_[2];
+  return {trash_root.hash,
+          trash_root.HashNextName(hash_seed_, key_hash_),
+          {GetTrashRootId(trash_shard_), kTrashRootVersion, {}, trash_shard_}};
+}
+
+RouteChoice RouteSearch::FindLongestPrefix() {
   for (; fragments_ != nullptr || FindNextDirectory(); fragments_ = nullptr) {
     const PrefixHash prefix_hash = prefixes_[remaining_count_].hash;
     for (const CompactRoute& route : GetLikelyFragments()) {

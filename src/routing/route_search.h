@@ -29,6 +29,8 @@ class RouteSearch {
   RouteChoice FindRoute();
 
  private:
+  RouteChoice FindLongestPrefix();
+
   // Moves to the longest remaining prefix that is in the table. Returns false if there is none.
   bool FindNextDirectory();
 
@@ -38,6 +40,7 @@ class RouteSearch {
   const PrefixTable& table_;
   const uint64_t hash_seed_;
   const NameHash key_hash_;
+  ShardId trash_shard_ = kControllerGroup;  // Of a key in the trash.
   const PathPrefixes prefixes_;
   size_t remaining_count_;  // Of the shortest prefixes, which have not been looked up yet.
   const FragmentList* fragments_ = nullptr;  // Of prefixes_[remaining_count_].

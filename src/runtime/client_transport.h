@@ -73,6 +73,9 @@ class ClientTransport {
   // Loses the frames that wait for a ticket, a handshake or space in a socket.
   virtual void DropUnsentFrames() {}
 
+  // Returns false if a frame may have to wait for a handshake.
+  virtual bool CanSendDatagrams() const { return true; }
+
   // Names a node that was recently refused for its cluster or incarnation, if there is one.
   virtual std::string DescribeRefusedNode() const { return {}; }
 

@@ -18,6 +18,8 @@ constexpr size_t kTicketSourceCount = 3;
 // clock, and this many random nodes are not all on one host of three.
 constexpr size_t kFinalRejectionCount = 16;
 
+constexpr Duration kHedgeDelay = 10ms;
+constexpr Duration kMinHedgeInterval = 5s;
 constexpr Duration kPreferenceLifetime = 10ms;
 
 // After this many failed attempts, all known nodes may have been replaced.
@@ -120,6 +122,9 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
     stamp.set_id(loop_.GenerateRandom() | 1);
     pending.encoded_stamp = EncodeStamp(stamp);
   }
+  // No call waits for a probe of the cluster, or for a query with a short timeout.
+  pending.allows_hedge =
+      !request.route_query().directory().empty() && timeout > kMaxOutageProbeInterval;
   pending.deadline = loop_.Now() + timeout;
   pending.done = std::move(done);
   pending.abandonment = std::move(abandonment);
@@ -133,6 +138,7 @@ void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   if (request.attempt_count >= kAttemptCountBeforeResolution && resolve_seeds_) {
     AddSeeds(resolve_seeds_());
   }
+  if (request.allows_hedge) next_hedge_at_ = loop_.Now() + kMinHedgeInterval;
   // Neighbours in the list tend to be replicas of one shard, which may all be down.
   constexpr size_t kPrimeStride = 4099;
   static_assert(kPrimeStride > kMaxNodeCount);
@@ -206,8 +212,15 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
       nodes_[request.node_index], kNodeService, frame,
       is_route_query ? ClientTransport::Delivery::kDatagram : ClientTransport::Delivery::kStream);
   request.is_in_flight = true;
-  ScheduleAttempt(request_id, GetAttemptTimeout(request));
+  ScheduleAttempt(request_id, CanHedge(request) ? kHedgeDelay : GetAttemptTimeout(request));
   ++request.attempt_count;
+}
+
+// The first node is random, and may be paused. While a frame waits for a handshake, a hedge would
+// only add another.
+bool ControlCaller::CanHedge(const PendingRequest& request) const {
+  return request.allows_hedge && request.attempt_count == 0 && loop_.Now() >= next_hedge_at_ &&
+         transport_.CanSendDatagrams();
 }
 
 // A paused node keeps its connections open, so even a request over TCP needs a timeout.

@@ -72,6 +72,7 @@ class ControlCaller {
     size_t node_index = 0;
     size_t other_group_index = 0;  // See RetryAtNextNode.
     bool is_in_flight = false;
+    bool allows_hedge = false;
     absl::flat_hash_set<size_t> rejecting_indexes;  // Of the nodes that failed the authentication.
     AbandonmentFlag abandonment;
     Callback done;
@@ -85,6 +86,7 @@ class ControlCaller {
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);
+  bool CanHedge(const PendingRequest& request) const;
   Duration GetAttemptTimeout(const PendingRequest& request);
   void CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result);
 
@@ -100,6 +102,7 @@ class ControlCaller {
   bool has_responsive_seed_ = false;
   size_t preferred_index_ = 0;  // Of the node that answered last, or that AvoidNodes chose.
   TimePoint preference_expiry_;
+  TimePoint next_hedge_at_;
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;

@@ -99,7 +99,7 @@ void Dispatcher::DispatchCall(Call& call) {
 
 void Dispatcher::BindCall(Call& call) {
   if (!call.IsInDoubt()) {
-    if (freshness_.IsStale() && call.GetRequestClass() == RequestClass::kWrite &&
+    if (call.GetRequestClass() == RequestClass::kWrite && IsRouteStale(call) &&
         !call.progress.has_confirmed_route && CanCreateCall()) {
       return ConfirmRoute(call);
     }
@@ -132,7 +132,8 @@ void Dispatcher::ConfirmRoute(Call& write) {
   lookup.path = write.path;
   lookup.request.path = lookup.path;
   lookup.progress.started_at = write.progress.started_at;
-  lookup.done = [this](const Call& lookup, const Reply& /*reply*/) {
+  lookup.done = [this](const Call& lookup, const Reply& reply) {
+    if (reply.request_id != 0) router_.OnRouteConfirmed(lookup);  // A local failure has no id.
     CallQueue writes = confirmations_.RemoveLookup(lookup);
     DispatchCalls(writes);
   };
@@ -210,7 +211,7 @@ void Dispatcher::OnUnreachable(const Address& node) {
 void Dispatcher::OnTimeout(Call& call) {
   ++statistics_.timeout_count;
   RetryPolicy::Decision decision = policy_.OnTimeout(call, loop_.Now());
-  decision.rechecks_route |= freshness_.IsStale();
+  decision.rechecks_route |= IsRouteStale(call);
   OnAttemptLost(call, decision);
   // A shard does not reply while the path is in doubt.
   if (call.binding.timeout_count == 2 && !outage_.IsOffline()) ReconfirmSharingWrites(call);
@@ -305,7 +306,7 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   sender_.ReleaseWindowSlot(call);
   call.binding.waits_for_space = reply.error == ErrorCode::kNoSpace;
   if (call.binding.waits_for_space) {
-    call.binding.channel->has_waiting_writes = true;
+    call.binding.channel->GetSession(call).has_waiting_writes = true;
     ApplyDecision(call, policy_.OnNoSpace(call, now));
   } else if (reply.disposition == Disposition::kOverloaded) {
     ApplyDecision(call, policy_.OnOverloaded(call, reply, now));
@@ -323,9 +324,10 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   // A follower too redirects a fenced write.
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner &&
       channel.replicas.OnWriteAnswered(node)) {
-    ResendWritesToLeader(channel, call);
+    for (WriteSession& session : channel.sessions) ResendWritesToLeader(session, call);
   }
-  if (call.IsInDoubt()) channel.retained_result_bytes += kRetryRecordBytes + reply.entry.size();
+  if (call.IsInDoubt())
+    channel.GetSession(call).retained_result_bytes += kRetryRecordBytes + reply.entry.size();
   if (call.binding.checks_space) channel.is_out_of_space = reply.error == ErrorCode::kNoSpace;
 
   if (reply.disposition == Disposition::kAnswered) return CompleteCall(call, reply);
@@ -344,8 +346,9 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
 }
 
 // A new leader has not seen these writes, so they wait for neither their timeouts nor the budget.
-void Dispatcher::ResendWritesToLeader(ShardChannel& channel, const Call& answered_write) {
-  for (Call& write : channel.writes_in_doubt) {
+void Dispatcher::ResendWritesToLeader(WriteSession& session, const Call& answered_write) {
+  const ShardChannel& channel = *answered_write.binding.channel;
+  for (Call& write : session.writes_in_doubt) {
     if (&write == &answered_write || write.progress.state == State::kIdle ||
         (write.progress.state == State::kInFlight &&
          write.binding.node == channel.replicas.GetLeader())) {
@@ -362,16 +365,17 @@ void Dispatcher::ResendWritesToLeader(ShardChannel& channel, const Call& answere
 // A write that has ended frees the space of its result. Resending two waiting writes for it, oldest
 // first, lets the number in flight grow until it fills the client's quota.
 void Dispatcher::OnWriteEnded(ShardChannel& channel, const Call& call) {
-  if (channel.writes_in_doubt.empty()) return sender_.ReleaseResultsIfIdle(channel, call.path);
-  if (!channel.has_waiting_writes) return;
-  const uint64_t lowest_sequence = channel.writes_in_doubt.front().request.write_id.sequence;
+  WriteSession& session = channel.GetSession(call);
+  if (session.writes_in_doubt.empty()) return sender_.ReleaseResultsIfIdle(channel, call);
+  if (!session.has_waiting_writes) return;
+  const uint64_t lowest_sequence = session.writes_in_doubt.front().request.write_id.sequence;
   int resent_count = 0;
-  for (Call& write : channel.writes_in_doubt) {
+  for (Call& write : session.writes_in_doubt) {
     if (write.progress.state != State::kBackingOff || !write.binding.waits_for_space) continue;
     if (++resent_count > 2 || write.request.write_id.lowest_sequence == lowest_sequence) return;
     RetryCall(write, Duration::zero());
   }
-  channel.has_waiting_writes = false;
+  session.has_waiting_writes = false;
 }
 
 void Dispatcher::RetryCall(Call& call, Duration delay) {

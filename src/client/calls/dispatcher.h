@@ -71,6 +71,9 @@ class Dispatcher : private ClientTransport::Handler {
   std::vector<Address> GetKnownNodes() const override { return control_.nodes(); }
 
   bool CanCreateCall() { return call_count_ < kMaxCallCount && !scheduler_.pool().IsFull(); }
+  bool IsRouteStale(const Call& call) const {
+    return freshness_.IsStale() || router_.IsRouteWithdrawn(call);
+  }
   void DispatchCall(Call& call);
   void DispatchCalls(CallQueue& calls);
   void BindCall(Call& call);
@@ -85,7 +88,7 @@ class Dispatcher : private ClientTransport::Handler {
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
-  void ResendWritesToLeader(ShardChannel& channel, const Call& answered_write);
+  void ResendWritesToLeader(WriteSession& session, const Call& answered_write);
   void EndOutage(TimePoint now);
 
   void RetryCall(Call& call, Duration delay);

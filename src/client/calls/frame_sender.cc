@@ -45,9 +45,10 @@ TimePoint FindEarliestStart(const CallQueue& calls) {
 // sent until it replies can still follow a new route, and otherwise share one frame. An attempt
 // from before `explained_until` was lost to an outage or an overload, or the shard has replied
 // since.
-bool AwaitsLateReply(const ShardChannel& channel, TimePoint explained_until) {
-  if (channel.writes_in_doubt.empty()) return false;
-  const Call& oldest = channel.writes_in_doubt.front();
+bool AwaitsLateReply(const ShardChannel& channel, const WriteSession& session,
+                     TimePoint explained_until) {
+  if (session.writes_in_doubt.empty()) return false;
+  const Call& oldest = session.writes_in_doubt.front();
   // A shard without spare capacity drops overdue attempts, and still serves new writes.
   if (oldest.binding.is_overdue && oldest.binding.first_sent_at < explained_until) return false;
   if (oldest.binding.timeout_count > 1 && oldest.binding.sent_at >= explained_until) return true;
@@ -251,7 +252,10 @@ void FrameSender::SendFirstAttempts(Flush& flush) {
   CallQueue& calls = flush.queue.unsent_calls;
   if (calls.empty() || flush.queue.window.IsFull()) return;
   if (flush.request_class == RequestClass::kWrite &&
-      AwaitsLateReply(flush.channel, std::max(resumed_at_, flush.queue.send_interval_expiry)))
+      std::ranges::any_of(flush.channel.sessions, [&](const WriteSession& session) {
+        return AwaitsLateReply(flush.channel, session,
+                               std::max(resumed_at_, flush.queue.send_interval_expiry));
+      }))
     return;
   const bool is_bulk_work = HasAtLeast(calls, kMinStreamCallCount);
   const bool is_sustained = is_bulk_work && flush.queue.bulk_rate.IsSustained(flush.now);
@@ -422,7 +426,7 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
     request.hot_shard_digest = policy_.hot_shards().digest();
   } else if (call.IsInDoubt()) {
     request.write_id.lowest_sequence =
-        binding.channel->writes_in_doubt.front().request.write_id.sequence;
+        binding.channel->GetSession(call).writes_in_doubt.front().request.write_id.sequence;
   }
   const Operation operation = request.operation;
   if (binding.checks_space) request.operation = Operation::kCheckSpace;
@@ -443,33 +447,37 @@ void FrameSender::BindWrite(Call& call, TimePoint now) {
                               (operation == Operation::kCreate || operation == Operation::kMkdir) &&
                               !std::exchange(call.progress.has_checked_space, true);
   if (call.binding.checks_space) return;
-  if (channel.writes_in_doubt.empty()) channel.retained_result_bytes = 0;
+  WriteSession& session = channel.GetSession(call);
+  if (session.writes_in_doubt.empty()) session.retained_result_bytes = 0;
   AssignSequence(call, now);
 }
 
 // If the frame is lost, the client's next write or the shard's watermark frees the results.
-void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path) {
-  if (channel.retained_result_bytes <= kMinRetryQuotaBytes ||
+void FrameSender::ReleaseResultsIfIdle(ShardChannel& channel, const Call& ended_write) {
+  WriteSession& session = channel.GetSession(ended_write);
+  if (session.retained_result_bytes <= kMinRetryQuotaBytes ||
       !channel.GetQueue(RequestClass::kWrite).IsEmpty()) {
     return;
   }
-  channel.retained_result_bytes = 0;
+  session.retained_result_bytes = 0;
   std::string& buffer = scheduler_.frame_buffer();
-  AppendRequest({.operation = Operation::kReleaseResults,
-                 .path = path,
-                 .write_id = {client_id_, channel.next_sequence, channel.next_sequence}},
-                buffer);
+  AppendRequest(
+      {.operation = Operation::kReleaseResults,
+       .path = ended_write.path,
+       .write_id = {GetClientId(ended_write), session.next_sequence, session.next_sequence}},
+      buffer);
   SendFrame(channel.shard, {channel.replicas.GetLeader(), Delivery::kDatagram}, buffer.size());
 }
 
 void FrameSender::AssignSequence(Call& call, TimePoint now) {
   WriteId& id = call.request.write_id;
-  id.client = client_id_;
+  WriteSession& session = call.binding.channel->GetSession(call);
+  id.client = GetClientId(call);
   id.obeys_fences = call.progress.redirect_count == 0;
-  id.sequence = call.binding.channel->next_sequence++;
+  id.sequence = session.next_sequence++;
   const int64_t time_us = clock_.GetTimeUs(now);
   if (std::abs(time_us - id.issued_at_us) > kMaxInheritedAgeUs) id.issued_at_us = time_us;
-  call.binding.channel->writes_in_doubt.push_back(call);
+  session.writes_in_doubt.push_back(call);
 }
 
 void FrameSender::SendFrame(ShardId shard, const Frame& frame, size_t byte_count) {

@@ -2,8 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <string_view>
-
 #include "client/calls/call_scheduler.h"
 #include "client/calls/shard_channel.h"
 #include "client/cluster_clock.h"
@@ -35,9 +33,9 @@ class FrameSender {
   // For the scheduler, after RequestFlush.
   void FlushQueue(ShardChannel& channel, RequestClass request_class);
 
-  // Lets the shard free its results if they are many and no write is left that would do so. `path`
-  // is that of any earlier write. Requires that no write is in doubt.
-  void ReleaseResultsIfIdle(ShardChannel& channel, std::string_view path);
+  // Lets the shard free its results if they are many and no write is left that would do so.
+  // Requires that no write of the session of `ended_write` is in doubt.
+  void ReleaseResultsIfIdle(ShardChannel& channel, const Call& ended_write);
 
   // Replaces the send interval of the call's queue with that of `reply`.
   void ApplySendInterval(const Call& call, const Address& node, const Reply& reply, TimePoint now);
@@ -106,6 +104,9 @@ class FrameSender {
   // Returns the cost of the attempt in tokens.
   float AddAttempt(Flush& flush, Call& call, const Frame& frame);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
+  ClientId GetClientId(const Call& write) const {
+    return {client_id_.high ^ GetSessionIndex(write), client_id_.low};
+  }
   void BindWrite(Call& call, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);
   void SendFrame(ShardId shard, const Frame& frame, size_t byte_count);

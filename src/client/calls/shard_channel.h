@@ -46,6 +46,21 @@ struct alignas(kCacheLineBytes) SendQueue {
   BulkRateMeter bulk_rate;
 };
 
+// The writes to one shard that share a ClientId. The shard retains all their results from the
+// oldest write in doubt on, and refuses new writes when those fill a quota.
+struct WriteSession {
+  uint64_t next_sequence = 1;
+  uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
+  bool has_waiting_writes = false;     // Some write may have Binding::waits_for_space.
+  CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
+};
+
+// A write that may need another shard can stay in doubt while its own shard is healthy. It must not
+// make that shard retain the results of other kinds of writes.
+inline size_t GetSessionIndex(const Call& write) {
+  return MayNeedTransaction(write.request.operation) ? 1 : 0;
+}
+
 // All that a client keeps for one shard.
 struct ShardChannel {
   explicit ShardChannel(ShardId shard) : shard(shard) {}
@@ -53,6 +68,8 @@ struct ShardChannel {
   SendQueue& GetQueue(RequestClass request_class) {
     return queues[static_cast<size_t>(request_class)];
   }
+
+  WriteSession& GetSession(const Call& write) { return sessions[GetSessionIndex(write)]; }
 
   // Starts to load the members that a call of `request_class` uses.
   void PrefetchClassState(RequestClass request_class) {
@@ -63,12 +80,9 @@ struct ShardChannel {
   }
 
   const ShardId shard;
-  uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
+  bool is_out_of_space = false;  // A create sends kCheckSpace first.
   ReplicaSet replicas;
-  uint64_t next_sequence = 1;
-  bool is_out_of_space = false;                    // A create sends kCheckSpace first.
-  bool has_waiting_writes = false;                 // Some write may have Binding::waits_for_space.
-  CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
+  std::array<WriteSession, 2> sessions;
   // By RequestClass. A page is up to 64 KiB, so its window is small.
   std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),
                                                    SendQueue(8, 8)};

@@ -13,7 +13,7 @@ namespace {
 constexpr std::array<Duration, kRequestClassCount> kTimeoutSlack = {10ms, kWriteTimeoutSlack, 50ms};
 // TCP loses nothing and reports a killed node itself, but may need a handshake first.
 constexpr Duration kStreamTimeoutSlack = 250ms;
-constexpr Duration kUnmeasuredRoundTrip = 20ms;
+constexpr Duration kUnmeasuredRoundTrip = 15ms;
 constexpr Duration kMaxRetransmissionTimeout = 2s;
 
 // The least timeout of the attempt after a timeout. It doubles with each further one. A longer
@@ -356,7 +356,7 @@ RetryPolicy::Decision RetryPolicy::OnNoSpace(Call& call, TimePoint now) {
   budget_.OnAttemptAnswered(binding.cost);
   if (std::exchange(binding.earns_refund, false)) budget_.Deposit(binding.cost);
   const bool follows_older_write =
-      call.IsInDoubt() && &binding.channel->writes_in_doubt.front() != &call;
+      call.IsInDoubt() && &binding.channel->GetSession(call).writes_in_doubt.front() != &call;
   return {GenerateBackoff(now - binding.first_sent_at) +
           (follows_older_write ? kMaxCallBackoff : 0s)};
 }

@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "client/routing/shared_scopes.h"
 #include "routing/announced_routes.h"
+#include "routing/route_feed.h"
 #include "routing/route_table.h"
 
 namespace ridgeway {
@@ -229,9 +230,14 @@ void Router::SendQuery(pb::RouteQuery query, Call* waiting_call, Duration timeou
         if (feed_position_ == 0 || (update.has_scope() && IsWholeNamespace(update.scope()))) {
           feed_position_ = update.feed_position();
         }
+        // The shard of an obsolete route may be unable to correct it.
+        const pb::RouteQuery& query = request.route_query();
+        for (const pb::Route& owner : update.table_routes()) {
+          if (query.directory().empty() || !IsCanonicalPath(owner.prefix())) continue;
+          cache_.RemoveHidingRoutes(hash_seed_, {query.directory(), query.hash()}, owner);
+        }
         ApplyRoutes(update, kRootPrefixHash);
         // The call may have been reused. A call asks once, since a node may withhold the scope.
-        const pb::RouteQuery& query = request.route_query();
         if (call != nullptr && call->owner == owner &&
             call->progress.state == Call::State::kAwaitingRoute &&
             MakeQuery(*call).directory() == query.directory()) {
@@ -332,6 +338,8 @@ void Router::ApplyFeed(const Reply& reply) {
   DecodePackedRoutes(reply.feed_routes, [&](PrefixHash prefix_hash, const CompactRoute& route) {
     if (route.directory_id == kWriteHoldId) {
       write_holds_.Renew(prefix_hash, route.shard, loop_.Now(), route.version);
+    } else if (route.directory_id == kWithdrawnRouteId) {
+      cache_.MarkWithdrawn(prefix_hash, route);
     } else if (InsertTableRoute(prefix_hash, route) && !write_holds_.empty()) {
       release_task_.Schedule();
     }

@@ -43,6 +43,10 @@ class Router {
   // Returns the channel of the call's route, or nullptr if the call needs QueryRoute first.
   ShardChannel* ResolveCall(Call& call);
 
+  // Returns true if the route feed has withdrawn the call's route, and no lookup has confirmed it.
+  bool IsRouteWithdrawn(const Call& call) const { return cache_.IsWithdrawn(call.progress.route); }
+  void OnRouteConfirmed(const Call& lookup) { cache_.ClearWithdrawn(lookup.progress.route); }
+
   // Each does nothing while a query is in flight.
   void QueryRoute(Call& call);
   void ProbeCluster();

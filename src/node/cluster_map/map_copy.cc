@@ -10,9 +10,28 @@ namespace {
 // Keeps a reply within its frame. A client asks for the locations that are left out.
 constexpr int kMaxLocatedShardCount = 256;
 
+// Returns the routes of `map` that `delta` removes, or replaces with another prefix.
+std::vector<pb::Route> FindWithdrawnRoutes(const ClusterMap& map, const pb::MapDelta& delta) {
+  std::vector<pb::Route> withdrawn_routes;
+  for (const pb::MapChange& change : delta.changes()) {
+    const auto& known = map.GetShardRoutes(change.routes().shard()).routes;
+    for (const auto* routes : {&change.routes().removed(), &change.routes().added()}) {
+      for (const pb::Route& route : *routes) {
+        if (withdrawn_routes.size() == RouteFeed::kMaxRouteCount) return withdrawn_routes;
+        const auto found = known.find({route.directory_id(), route.first_hash()});
+        if (found != known.end() && found->second.prefix() != route.prefix()) {
+          withdrawn_routes.push_back(found->second);
+        }
+      }
+    }
+  }
+  return withdrawn_routes;
+}
+
 }  // namespace
 
 void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
+  const std::vector<pb::Route> withdrawn_routes = FindWithdrawnRoutes(map_, delta);
   map_.ApplyDelta(delta);
   if (absl::c_any_of(delta.changes(), std::mem_fn(&pb::MapChange::has_node))) IndexNodes();
   indexer_.OnDeltaApplied(delta);
@@ -20,6 +39,7 @@ void MapCopy::ApplyDelta(const pb::MapDelta& delta) {
   for (const pb::MapChange& change : delta.changes()) {
     for (const pb::Route& route : change.routes().added()) route_feed_.AddRoute(route);
   }
+  for (const pb::Route& route : withdrawn_routes) route_feed_.WithdrawRoute(route);
 }
 
 void MapCopy::InstallSnapshot(ClusterMap snapshot) {

@@ -32,11 +32,6 @@ constexpr size_t kMaxBulkBytes = 1 << 20;
 constexpr std::chrono::microseconds kMaxClockLead = 24h;
 constexpr Duration kUnreservedRemovalInterval = 50ms;
 
-bool MayNeedTransaction(Operation operation) {
-  return operation == Operation::kRmdir || operation == Operation::kRename ||
-         operation == Operation::kRemoveTree;
-}
-
 bool HasLogSpace(SpaceLevel level, Operation operation) {
   if (level < SpaceLevel::kRemovalsOnly) return true;
   return level == SpaceLevel::kRemovalsOnly &&

@@ -98,6 +98,10 @@ class LinuxClientTransport final : public ClientTransport,
     streams_.CloseConnectionsWithUnsentFrames();
   }
 
+  bool CanSendDatagrams() const override {
+    return !shared_.force_tcp && HasTicket(shared_.loop.Now());
+  }
+
   std::string DescribeRefusedNode() const override {
     return shared_.loop.Now() < refusal_time_ + kMaxRefusalAge ? refusal_ : std::string();
   }
