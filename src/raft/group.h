@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "raft/state_machine.h"
 
 namespace ridgeway::raft {
@@ -67,6 +68,10 @@ class Group {
 
   // Starts a handover to `target`, or to the most current voter if `target` is kNoNode.
   virtual void TransferLeadership(NodeId target) = 0;
+
+  // For at least `duration`, the replica declines transfers, and hands over any leadership to a
+  // voter that accepts it.
+  virtual void AvoidLeadership(Duration duration) = 0;
 };
 
 }  // namespace ridgeway::raft

@@ -14,6 +14,7 @@ struct Options {
 
   // A follower campaigns after this much silence from its leader, and a leader steps down after
   // this much silence from a majority. On a fast and steady network, a follower waits 5/8 of it.
+  // A leader whose majority had no spare voter waits eight times as long.
   Duration election_timeout = 240ms;
 
   // The delay between the campaigns of consecutive voters, which avoids split votes.

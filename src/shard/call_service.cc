@@ -117,6 +117,10 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
       (request.has_command() && request.command().kind_case() == pb::ShardCommand::KIND_NOT_SET)) {
     return respond(Status(ErrorCode::kInvalidArgument, "the shard request is malformed"));
   }
+  if (request.has_unanswered_writes_ms()) {
+    writes_.handover().OnReport(request.unanswered_writes_ms() * 1ms);
+    return respond(std::string_view());
+  }
   if (request.has_garbage()) return garbage_.HandleRequest(request.garbage(), std::move(respond));
   if (QuotaService::IsQuotaCall(request))
     return quotas_.HandleCall(request, ToReplyCallback(std::move(respond)));

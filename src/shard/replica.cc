@@ -183,6 +183,7 @@ struct Replica::Components {
   WatermarkClock watermark_clock;
   LoadTracker load;
   SlowdownDetector slowdowns{context.metrics};
+  UnansweredWriteReporter unanswered_writes{context};
   CutStore cuts;
   HeapCompactor compactor;
   TrashIndex trash_index{context.loop, state.name_space};
@@ -217,6 +218,9 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
   }
   components.load.ObserveFrame(origin, frame,
                                components.admission.GetQueue(operation).GetOfferedRatio());
+  if (components.leader && IsWrite(operation) && delay > kWriteTimeoutSlack / 2) {
+    components.leader->writes.handover().OnWriteDelayed();
+  }
   if (!IsWrite(operation)) {
     (is_overdue ? components.overdue_reads : reads).Enqueue(origin, frame, arrival);
   } else if (components.leader && is_overdue) {
@@ -226,6 +230,7 @@ void Replica::HandleFrame(const ClientOrigin& origin, std::string_view frame, Ti
     components.leader->splitter.ObserveFrame(origin, frame, arrival);
     components.leader->writes.Enqueue(origin, frame, arrival, delay);
   } else {
+    components.unanswered_writes.ObserveFrame(origin, frame);
     components.responder.RedirectWrites(origin, frame);
   }
 }

@@ -71,6 +71,7 @@ void LoadMonitor::TakeSample() {
 void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
   const double seconds = ToSeconds(runtime_.loop.Now() - window_start_);
   const ReplicaMetrics metrics = replicas_.GetTotalMetrics();
+  const Duration loop_cpu_time = usage.loop_cpu_time - window_usage_.loop_cpu_time;
   UpdateUtilization(usage, seconds);
   load_.set_lookups_per_second((metrics.lookup_count - window_metrics_.lookup_count) / seconds);
   load_.set_writes_per_second((metrics.write_count - window_metrics_.write_count) / seconds);
@@ -80,6 +81,7 @@ void LoadMonitor::UpdateRates(const ProcessUsage& usage) {
       (metrics.write_latency - window_metrics_.write_latency).EstimateQuantile(0.99)));
   window_start_ = runtime_.loop.Now();
   window_metrics_ = metrics;
+  starvation_detector_.ObserveWindow(load_, ToSeconds(loop_cpu_time) / seconds, replicas_);
 }
 
 void LoadMonitor::UpdateUtilization(const ProcessUsage& usage, double seconds) {

@@ -6,6 +6,7 @@
 #include "node/local_replicas.h"
 #include "node/memory_account.h"
 #include "node/node_options.h"
+#include "node/reporting/starvation_detector.h"
 #include "node/trash_limiter.h"
 #include "protocol/control.pb.h"
 
@@ -46,6 +47,7 @@ class LoadMonitor {
   bool is_blocked_locally_ = false;
 
   // At the start of the current rate window.
+  StarvationDetector starvation_detector_;
   TimePoint window_start_;
   ProcessUsage window_usage_;
   Duration window_busy_time_{};

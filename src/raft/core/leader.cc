@@ -5,6 +5,11 @@
 #include "raft/core/membership_change.h"
 
 namespace ridgeway::raft {
+namespace {
+
+constexpr int kMinimalQuorumTimeoutFactor = 8;
+
+}  // namespace
 
 Leader::Leader(ReplicaState& state, ReadQueue& local_reads)
     : state_(state),
@@ -13,6 +18,7 @@ Leader::Leader(ReplicaState& state, ReadQueue& local_reads)
       read_rounds_(state, replicator_, local_reads, term_start_.index) {
   state_.AppendEntry({state_.term, EntryType::kNoOp, {}});
   replicator_.UpdateFollowers();
+  start_time_ = state_.environment.Now();
 }
 
 void Leader::Propose(std::string_view command) {
@@ -132,10 +138,24 @@ bool Leader::Tick() {
     TransferLeadership(kNoNode);
   }
   if (state_.conditions.avoids_leadership) TransferLeadership(kNoNode);
-  return !may_suspect || HasQuorum(state_.GetVoters(), [&](NodeId voter) {
-    return voter == state_.self ||
-           replicator_.FindFollower(voter)->quorum_time >= unresponsive_since;
+  return !may_suspect || HasRecentQuorum(now);
+}
+
+// Stepping down helps only if the other voters can elect a leader. If the last quorum already had
+// no spare voter, they probably cannot, and an election would need the same slow follower.
+bool Leader::HasRecentQuorum(TimePoint now) {
+  const std::vector<NodeId>& voters = state_.GetVoters();
+  const auto get_contact_time = [&](NodeId voter) {
+    return voter == state_.self ? now : replicator_.FindFollower(voter)->quorum_time;
+  };
+  const TimePoint quorum_time = GetQuorumValue(voters, get_contact_time);
+  const Duration timeout = state_.options.election_timeout;
+  if (quorum_time >= now - timeout) return true;
+  const size_t responsive_count = std::ranges::count_if(voters, [&](NodeId voter) {
+    return get_contact_time(voter) > std::max(quorum_time - timeout, start_time_);
   });
+  return responsive_count <= voters.size() / 2 + 1 &&
+         quorum_time >= now - kMinimalQuorumTimeoutFactor * timeout;
 }
 
 void Leader::Flush() {

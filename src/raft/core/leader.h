@@ -46,6 +46,7 @@ class Leader {
   void Flush();
 
  private:
+  bool HasRecentQuorum(TimePoint now);
   bool IsCurrent(NodeId node);
   bool IsTransferTarget(const Progress& follower) const;
   const Progress* FindBestTransferTarget() const;
@@ -68,6 +69,7 @@ class Leader {
 
   NodeId removed_member_ = kNoNode;  // Is notified once its removal has committed.
 
+  TimePoint start_time_;  // No earlier than the initial Progress::quorum_time.
   NodeId transfer_target_ = kNoNode;
   TimePoint transfer_deadline_;
   bool is_timeout_now_sent_ = false;

@@ -26,7 +26,7 @@ struct Conditions {
   bool needs_snapshot = false;
   bool is_disk_stalled = false;
   bool is_append_buffer_full = false;  // The owner drops appends until the stalled disk syncs.
-  bool avoids_leadership = false;      // Clients cannot reach this node.
+  bool avoids_leadership = false;      // Clients cannot reach this node, or it lacks CPU time.
   bool declines_transfers = false;     // Also if a full or slow disk would delay the election.
   bool is_read_batch_open = false;     // More reads may join, so only retries are sent.
   bool is_append_batch_open = false;   // More proposals may join, so small appends wait.

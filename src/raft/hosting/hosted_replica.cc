@@ -170,6 +170,11 @@ void HostedReplica::TransferLeadership(NodeId target) {
   if (Leader* leader = UpdateConsensus().GetLeader()) leader->TransferLeadership(target);
 }
 
+void HostedReplica::AvoidLeadership(Duration duration) {
+  avoids_leadership_until_ = std::max(avoids_leadership_until_, GetHost().loop.Now() + duration);
+  TransferLeadership(kNoNode);
+}
+
 void HostedReplica::LoadEntries(NodeId peer, LogIndex first_index, LogIndex last_index) {
   const auto send_entries = [this, peer, term = GetTerm()](Result<std::vector<LogEntry>> entries) {
     Leader* leader = UpdateConsensus().GetLeader();
@@ -205,7 +210,8 @@ void HostedReplica::UpdateConditions() {
   conditions.can_lead = snapshots_.HasState() && !GetHost().is_stopping;
   conditions.is_disk_stalled = GetHost().is_disk_stalled;
   conditions.is_append_buffer_full = IsAppendBufferFull();
-  conditions.avoids_leadership = GetHost().avoids_leadership;
+  conditions.avoids_leadership =
+      GetHost().avoids_leadership || GetHost().loop.Now() < avoids_leadership_until_;
   conditions.declines_transfers = conditions.avoids_leadership || GetHost().is_disk_slow ||
                                   GetHost().log->GetSpaceLevel() == SpaceLevel::kNoWrites;
   conditions.suspicion_time = GetHost().suspicion_time;

@@ -52,6 +52,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   ReadTicket RequestRead() override;
   void StepTowardVoters(const std::vector<NodeId>& voters) override;
   void TransferLeadership(NodeId target) override;
+  void AvoidLeadership(Duration duration) override;
 
  private:
   void LoadEntries(NodeId peer, LogIndex first_index, LogIndex last_index) override;
@@ -73,6 +74,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   Consensus consensus_;
   Membership committed_membership_;
   uint64_t leading_term_ = 0;
+  TimePoint avoids_leadership_until_;
   NodeId reported_leader_ = kNoNode;
   bool is_flush_scheduled_ = false;
   bool is_divergence_reported_ = false;

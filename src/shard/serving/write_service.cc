@@ -152,6 +152,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   write.last_request_id = request_.request_id;
   if (!is_new) {
     RIDGEWAY_COVER("shard.retransmission_dropped");  // The earlier attempt will be answered.
+    handover_.OnWriteDelayed();
     if (write.IsOverdue()) RefuseLastAttempt(write);
     return nullptr;
   }

@@ -10,6 +10,7 @@
 #include "shard/coordination/emptiness_probe.h"
 #include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/participant_monitor.h"
+#include "shard/serving/leader_reachability.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
 #include "shard/serving/release_batcher.h"
@@ -73,6 +74,7 @@ class WriteService {
   Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
 
   ParticipantMonitor& participants() { return participants_; }
+  UnreachableLeaderHandover& handover() { return handover_; }
 
  private:
   bool IsLogBacklogged() const;
@@ -106,6 +108,7 @@ class WriteService {
 
   const ShardContext& context_;
   const int64_t leadership_start_us_ = context_.node.time.GetIssueTimeUs(context_.loop.Now());
+  UnreachableLeaderHandover handover_{context_};
   Responder& responder_;
   ConflictQueue& conflicts_;
   OptimisticRenames& renames_;

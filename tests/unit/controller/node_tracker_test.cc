@@ -24,6 +24,7 @@ class DiscardingGroup final : public raft::Group {
   raft::ReadTicket RequestRead() override { return 0; }
   void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}
   void TransferLeadership(NodeId /*target*/) override {}
+  void AvoidLeadership(Duration /*duration*/) override {}
 
  private:
   raft::Membership membership_;

@@ -1,0 +1,20 @@
+# A starved or unreachable leader kept its leadership
+
+**Found by** the overload tester and the history tester, both models. Beside 20 busy loops, a leader's write p99 was 3.4 s while its followers were idle. A leader that got no packets from
+clients failed all writes for 40 s, and `status` said settled.
+
+**Cause.** Only a stalled disk, or blocked datagrams of its peers, made a leader hand over.
+
+**Fix.** `Group::AvoidLeadership` hands over, and declines transfers for 10 s. Two detectors call it:
+
+- A node's loop is runnable for half of the time, runs for under a quarter of that, and has a write p99 of 50 ms, for two windows of 0.5 s. A follower that is as starved
+  declines, so a host-wide shortage moves little.
+- A follower sees the same write again after 90 ms, and such retries are at least an eighth of the applied writes. It tells the leader, which hands over unless it has itself delayed a write
+  meanwhile. Matching the write's id keeps the retries after a failover or an outage from counting. It covers lost replies too.
+
+**Tests.** `leader_handover_test.cc`.
+
+**Cost.** While the fault lasts, the controller returns the leadership after each such period, and writes wait for another handover.
+
+**Not fixed.** A few clients that cannot reach a leader which serves many others cannot write (`KnownLeaderIssueTest`). A handover for them could move the fault to other clients. Followers would
+have to forward writes.

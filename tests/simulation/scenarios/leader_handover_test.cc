@@ -1,0 +1,142 @@
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/open_loop_load.h"
+
+// A shard with a live, reachable majority takes writes.
+namespace ridgeway::simulation {
+namespace {
+
+constexpr ShardId kShard = 2;
+
+class LeaderHandoverTest : public testing::Test {
+ protected:
+  LeaderHandoverTest() {
+    test_.MkdirOnShard("/a", kShard);
+    test_.simulator().RunFor(1s);
+    for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+      if (index != leader_index_ &&
+          test_.cluster().FindMember(index)->replicas().FindReplica(kShard)) {
+        follower_indexes_.push_back(index);
+      }
+    }
+  }
+
+  OpenLoopLoad::Summary OfferCreates(OpenLoopLoad& load, double rate, Duration duration) {
+    return load.Summarize(load.OfferRequests(create_, rate, duration));
+  }
+
+  uint64_t GetTerm() {
+    return test_.cluster()
+        .FindMember(leader_index_)
+        ->replicas()
+        .host()
+        .FindGroup(kShard)
+        ->GetTerm();
+  }
+
+  // The node runs for 2 ms after each pause.
+  void OfferCreatesDuringPauses(OpenLoopLoad& load, double rate, size_t node_index,
+                                Duration pause_duration, int pause_count) {
+    for (int index = 0; index < pause_count; ++index) {
+      test_.cluster().GetMachine(node_index).Pause();
+      load.OfferRequests(create_, rate, pause_duration);
+      core_wait_times_[node_index] += pause_duration;
+      test_.cluster().GetMachine(node_index).Resume();
+      test_.simulator().RunFor(2ms);
+    }
+  }
+
+  std::array<Duration, Scenario::kShardCount> core_wait_times_{};
+  Scenario test_{1, [this](size_t index, NodeOptions& options) {
+                   options.measure_usage = [this, index] {
+                     return ProcessUsage{.loop_cpu_time = core_wait_times_[index] / 30,
+                                         .loop_core_wait_time = core_wait_times_[index]};
+                   };
+                 }};
+  Network& network_ = test_.simulator().GetNetwork();
+  const size_t leader_index_ = test_.GetLeaderIndex(kShard);
+  const Address leader_address_ = test_.GetLeaderMachine(kShard).GetAddress();
+  std::vector<size_t> follower_indexes_;
+  size_t file_count_ = 0;
+  const OpenLoopLoad::RequestStarter create_ = [this](AsyncClient& client, const auto& done) {
+    client.Create(fmt::format("/a/{}", ++file_count_), {},
+                  [done](const auto& result) { done(result.ok()); });
+  };
+};
+
+TEST_F(LeaderHandoverTest, LeaderWithADeadAndAStarvedFollowerKeepsCommitting) {
+  OpenLoopLoad load(test_, 10);
+  OfferCreates(load, 100, 1s);
+  test_.cluster().GetMachine(follower_indexes_[0]).Kill();
+  OfferCreates(load, 100, 1s);
+  const uint64_t term = GetTerm();
+  const TimePoint start = test_.simulator().Now();
+  OfferCreatesDuringPauses(load, 100, follower_indexes_[1], 400ms, 25);
+  EXPECT_EQ(GetTerm(), term);
+  EXPECT_GT(load.GetGoodput(start, start + 10s), 50);
+  test_.cluster().StartNode(follower_indexes_[0]);
+}
+
+TEST_F(LeaderHandoverTest, StarvedLeaderHandsOver) {
+  OpenLoopLoad load(test_, 100);
+  const TimePoint start = test_.simulator().Now();
+  OfferCreatesDuringPauses(load, 1000, leader_index_, 70ms, 60);
+  EXPECT_LT(load.Summarize(start + 2s).p99_ms, 100);
+}
+
+TEST_F(LeaderHandoverTest, SlowCommitsCauseNoHandover) {
+  OpenLoopLoad load(test_, 10);
+  OfferCreates(load, 100, 1s);
+  const uint64_t term = GetTerm();
+  for (const size_t index : follower_indexes_) {
+    DiskConditions& conditions = test_.cluster().GetMachine(index).GetDisk().GetConditions();
+    conditions.min_latency = conditions.max_latency = 200ms;
+  }
+  EXPECT_EQ(OfferCreates(load, 10, 3s).failed_count, 0);
+  EXPECT_EQ(GetTerm(), term);
+}
+
+// The parameter is the number of clients.
+class UnreachableLeaderTest : public LeaderHandoverTest,
+                              public testing::WithParamInterface<size_t> {
+ protected:
+  UnreachableLeaderTest() { OfferCreates(load_, rate_, 1s); }
+
+  void ExpectHandover() {
+    const OpenLoopLoad::Summary summary = OfferCreates(load_, rate_, 15s);
+    EXPECT_EQ(summary.failed_count, 0);
+    EXPECT_LT(summary.max_ms, 500);
+  }
+
+  OpenLoopLoad load_{test_, GetParam()};
+  const double rate_ = 10.0 * static_cast<double>(GetParam());
+};
+
+TEST_P(UnreachableLeaderTest, HandsOverIfRequestsAreLost) {
+  network_.BlockOneWay(load_.address(), leader_address_);
+  ExpectHandover();
+}
+
+TEST_P(UnreachableLeaderTest, HandsOverIfRepliesAreLost) {
+  network_.BlockOneWay(leader_address_, load_.address());
+  ExpectHandover();
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnreachableLeaderTest, testing::Values(1, 200));
+
+using KnownLeaderIssueTest = LeaderHandoverTest;
+
+// Followers do not forward writes.
+TEST_F(KnownLeaderIssueTest, ClientCannotWriteIfOnlyItIsCutOffFromABusyLeader) {
+  OpenLoopLoad load(test_, 10);
+  test_.Create("/a/first");
+  network_.BlockOneWay(test_.client_address(), leader_address_);
+  const Future write = test_.StartCreate("/a/second");
+  OfferCreates(load, 2000, 11s);
+  const ErrorCode code = test_.Wait(write);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
