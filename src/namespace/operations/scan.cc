@@ -17,6 +17,8 @@ constexpr size_t kMaxRelativePathBytes = 1024;
 constexpr size_t kContinuationOverheadBytes = kMaxNameBytes + 32;
 // In entries: the descent to a directory's first page.
 constexpr size_t kDirectoryCost = 4;
+// Decoding this many locations costs as much as an entry, even if the page omits them.
+constexpr size_t kLocationsPerEntryCost = 8;
 
 class PageScanner {
  public:
@@ -81,7 +83,7 @@ class PageScanner {
 
   // Returns true if the entry's name is needed: for the page, a subdirectory or a continuation.
   bool CountEntry(const Entry& entry) {
-    ++visited_count_;
+    visited_count_ += 1 + entry.locations.size() / kLocationsPerEntryCost;
     ++(entry.is_directory() ? totals_.directory_count : totals_.file_count);
     totals_.size_bytes += entry.size;
     return IsSelected(entry) || entry.is_directory() || IsFull();

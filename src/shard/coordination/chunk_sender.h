@@ -21,6 +21,13 @@ class ChunkSender {
   uint64_t GetUnacknowledgedCount() const { return sent_count_ - acknowledged_count_; }
   bool IsWindowFull() const { return GetUnacknowledgedCount() >= kWindowSize; }
 
+  // Returns true if the unacknowledged chunks and `queued_count` more take less than `duration`, at
+  // the mean rate so far.
+  bool CanDeliverWithin(uint64_t queued_count, Duration duration) const {
+    return (loop_.Now() - started_at_) * (GetUnacknowledgedCount() + queued_count) <
+           duration * acknowledged_count_;
+  }
+
   void Send(pb::ImportChunk chunk);
 
  private:
@@ -40,6 +47,7 @@ class ChunkSender {
   uint64_t sent_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   bool has_failed_ = false;
+  const TimePoint started_at_ = loop_.Now();
   TimePoint progress_time_ = loop_.Now();
   Timer progress_timer_;
   CallbackGuard guard_;

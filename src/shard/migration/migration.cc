@@ -118,9 +118,16 @@ void Migration::Advance() {
     boundaries_.PushChanges(partition->boundaries);
   }
   StreamChunks();
-  if (HasFullChunks()) return;
-  if (!is_hold_requested_ && sender_->GetUnacknowledgedCount() <= 1) RequestHold(*partition);
-  if (is_drained) SendLastChunk(*partition);
+  if (!is_hold_requested_ && IsReadyForHold()) RequestHold(*partition);
+  if (is_drained && !HasFullChunks()) SendLastChunk(*partition);
+}
+
+// Under steady writes the stream never drains, so it suffices that the rest fits well into the
+// hold.
+bool Migration::IsReadyForHold() const {
+  if (!reader_->done() || boundaries_.size_bytes() >= kChunkBytes) return false;
+  return (effect_chunks_.empty() && sender_->GetUnacknowledgedCount() <= 1) ||
+         sender_->CanDeliverWithin(effect_chunks_.size(), kMaxHoldTime / 5);
 }
 
 // Effects and boundaries that do not fill a chunk wait for the last chunk.

@@ -49,6 +49,7 @@ class Migration final : public Preparation {
   void QueueFullEffectChunk();
   void StreamChunks();
   bool HasFullChunks() const;
+  bool IsReadyForHold() const;
   void RequestHold(const Partition& partition);
   void StartHoldTimer();
   void RecordHandover(const Partition& partition);

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/open_loop_load.h"
 
@@ -104,18 +105,67 @@ class MigrationDelayTest : public testing::Test {
 
 // The parameter is the number of clients.
 class OverloadedMigrationTest : public MigrationDelayTest,
-                                public testing::WithParamInterface<size_t> {};
+                                public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    StartLoad(GetParam(), 3 * kWriteCapacity);
+    const Future migration = StartMigration();
+    RunUntil([&] { return migration->has_value(); });
+    RunFor(1s);
+    EXPECT_EQ(*migration, ErrorCode::kOk);
+  }
+};
 
 TEST_P(OverloadedMigrationTest, WriteIsAnsweredOrRefusedWithin500Milliseconds) {
-  StartLoad(GetParam(), 3 * kWriteCapacity);
-  const Future migration = StartMigration();
-  RunUntil([&] { return migration->has_value(); });
-  RunFor(1s);
-  EXPECT_EQ(*migration, ErrorCode::kOk);
   EXPECT_LE(max_delay_ / 1ms, 500);
 }
 
 INSTANTIATE_TEST_SUITE_P(, OverloadedMigrationTest, testing::Values(10, 300));
+
+using KnownOverloadedMigrationIssueTest = OverloadedMigrationTest;
+
+TEST_P(KnownOverloadedMigrationIssueTest, WriteWaitsOver500MillisecondsForItsSendInterval) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_delay_ / 1ms, 500), "max_delay_");
+}
+
+INSTANTIATE_TEST_SUITE_P(, KnownOverloadedMigrationIssueTest, testing::Values(3000));
+
+// Returns true if the migration of a directory ends within `timeout`, while its files get updates
+// of 1,024 locations.
+bool MigrateUnderUpdates(Duration network_latency, Duration timeout) {
+  constexpr double kUpdatesPerSecond = 2000;
+  constexpr size_t kFileCount = 100;
+  Scenario test;
+  test.MkdirOnShard("/a", kSource);
+  test.CreateFiles("/a", kFileCount);
+  Random& random = test.simulator().GetRandom();
+  std::vector<Location> locations(1024);
+  for (Location& location : locations) location = {1, random.GenerateBelow(uint64_t{1} << 60)};
+  const auto update = [&](AsyncClient& client, const OpenLoopLoad::Completion& done) {
+    client.Update(fmt::format("/a/file-{}", random.GenerateBelow(kFileCount)),
+                  {.locations = locations}, [done](const auto& result) { done(result.ok()); });
+  };
+  OpenLoopLoad load(test, 10);
+  test.simulator().GetNetwork().GetConditions() = {network_latency, network_latency};
+  load.OfferRequests(update, kUpdatesPerSecond, 200ms);
+  const Future migration = test.StartMigrate("/a", kDestination);
+  for (int step = 0; step < timeout / 100ms && !migration->has_value(); ++step) {
+    load.OfferRequests(update, kUpdatesPerSecond, 100ms);
+  }
+  const bool has_ended = migration->has_value();
+  EXPECT_EQ(load.Summarize({}).failed_count, 0);
+  EXPECT_EQ(test.Wait(migration), ErrorCode::kOk);
+  return has_ended;
+}
+
+TEST(MigrationUnderUpdatesTest, EndsAlthoughTheStreamNeverDrains) {
+  EXPECT_TRUE(MigrateUnderUpdates(1500us, 400ms));
+}
+
+TEST(KnownMigrationIssueTest, DoesNotEndWhileUpdatesExceedTheRateOfTheStream) {
+  const bool has_ended = MigrateUnderUpdates(5ms, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+}
 
 class FaultyDestinationTest : public MigrationDelayTest,
                               public testing::WithParamInterface<size_t> {

@@ -70,6 +70,24 @@ class NamespaceTest : public testing::Test {
   size_t page_count_ = 0;
 };
 
+TEST_F(NamespaceTest, PageOfTotalsVisitsFewFilesWithManyLocations) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(Write({.operation = Operation::kCreate,
+                     .path = "/" + std::to_string(index),
+                     .has_locations = true,
+                     .locations = std::vector<Location>(1024)}),
+              ErrorCode::kOk);
+  }
+  const Resolution root = space_.Resolve({"/", 0});
+  std::string page;
+  ScanPage(space_, GetOwnedRange(root), root.directory_id,
+           {.operation = Operation::kWalk, .filter = WalkFilter::kTotalsOnly}, page);
+  ByteReader reader(page);
+  PageItem item;
+  ASSERT_TRUE(DecodePageItem(reader, item));
+  EXPECT_EQ(item.kind, PageItem::Kind::kContinuation);
+}
+
 TEST_F(NamespaceTest, WalkOfAChainRequestsNoEmptyPages) {
   for (std::string path = "/d"; path.size() < 2000; path += "/d") Add(Operation::kMkdir, path);
   ExpectWalkReturnsEachPathOnce();
