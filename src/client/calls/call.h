@@ -72,6 +72,7 @@ struct Call {
     bool has_queried_route = false;
     bool has_confirmed_route = false;
     bool has_checked_space = false;
+    uint8_t session_index = 0;  // In ShardChannel::sessions, for the last binding of a write.
     uint32_t redirect_count = 0;
     TimePoint started_at;
     TimePoint wake_at;

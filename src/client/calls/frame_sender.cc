@@ -56,6 +56,22 @@ bool AwaitsLateReply(const ShardChannel& channel, const WriteSession& session,
          oldest.progress.state == Call::State::kInFlight;
 }
 
+// A write that needs another shard can stay in doubt while its own shard is healthy. Once that
+// makes the shard retain many results, other kinds of writes use the second session. They do not
+// always, because each session takes space in the retry table.
+uint8_t ChooseSessionIndex(const Call& write, TimePoint now) {
+  constexpr uint64_t kMinRetainedResultCount = 256;
+  const WriteSession& first = write.binding.channel->sessions[0];
+  if (MayNeedTransaction(write.request.operation) || first.writes_in_doubt.empty()) return 0;
+  const Call& oldest = first.writes_in_doubt.front();
+  const bool is_blocked =
+      MayNeedTransaction(oldest.request.operation) &&
+      now - oldest.binding.first_sent_at > kWriteTimeoutSlack && !oldest.binding.waits_for_space &&
+      first.next_sequence - oldest.request.write_id.sequence > kMinRetainedResultCount &&
+      first.retained_result_bytes >= kMinRetainedResultCount * kRetryRecordBytes;
+  return is_blocked ? 1 : 0;
+}
+
 void ReleaseSlot(Call& call, SendQueue& queue) {
   if (std::exchange(call.binding.holds_window_slot, false)) queue.GetWindow(call.binding).Release();
 }
@@ -447,6 +463,7 @@ void FrameSender::BindWrite(Call& call, TimePoint now) {
                               (operation == Operation::kCreate || operation == Operation::kMkdir) &&
                               !std::exchange(call.progress.has_checked_space, true);
   if (call.binding.checks_space) return;
+  call.progress.session_index = ChooseSessionIndex(call, now);
   WriteSession& session = channel.GetSession(call);
   if (session.writes_in_doubt.empty()) session.retained_result_bytes = 0;
   AssignSequence(call, now);

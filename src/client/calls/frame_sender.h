@@ -105,7 +105,7 @@ class FrameSender {
   float AddAttempt(Flush& flush, Call& call, const Frame& frame);
   void AppendAttempt(Call& call, const Frame& frame, TimePoint now);
   ClientId GetClientId(const Call& write) const {
-    return {client_id_.high ^ GetSessionIndex(write), client_id_.low};
+    return {client_id_.high ^ write.progress.session_index, client_id_.low};
   }
   void BindWrite(Call& call, TimePoint now);
   void AssignSequence(Call& call, TimePoint now);

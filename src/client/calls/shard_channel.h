@@ -55,12 +55,6 @@ struct WriteSession {
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
 };
 
-// A write that may need another shard can stay in doubt while its own shard is healthy. It must not
-// make that shard retain the results of other kinds of writes.
-inline size_t GetSessionIndex(const Call& write) {
-  return MayNeedTransaction(write.request.operation) ? 1 : 0;
-}
-
 // All that a client keeps for one shard.
 struct ShardChannel {
   explicit ShardChannel(ShardId shard) : shard(shard) {}
@@ -69,7 +63,7 @@ struct ShardChannel {
     return queues[static_cast<size_t>(request_class)];
   }
 
-  WriteSession& GetSession(const Call& write) { return sessions[GetSessionIndex(write)]; }
+  WriteSession& GetSession(const Call& write) { return sessions[write.progress.session_index]; }
 
   // Starts to load the members that a call of `request_class` uses.
   void PrefetchClassState(RequestClass request_class) {

@@ -44,8 +44,8 @@ class PausedShardTest : public testing::Test {
     test_.simulator().RunFor(10ms);
   }
 
-  // A client's results may take about 2 KiB on a shard.
-  Scenario test_{1, [](size_t, NodeOptions& options) { options.max_retry_bytes = 64 << 10; }};
+  // A client's results may take about 24 KiB on a shard.
+  Scenario test_{1, [](size_t, NodeOptions& options) { options.max_retry_bytes = 768 << 10; }};
 };
 
 class ObsoleteRouteTest : public PausedShardTest, public testing::WithParamInterface<bool> {};
@@ -122,7 +122,7 @@ TEST_F(PausedShardTest, PausedSeedDelaysANewClientByOneHedge) {
 TEST_F(PausedShardTest, BlockedRenameDelaysNoCreateOfItsClient) {
   StartBlockedRename();
   int64_t max_latency_ms = 0;
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 2000; ++index) {
     max_latency_ms =
         std::max(max_latency_ms, MeasureLatencyMs(test_.StartCreate(fmt::format("/{}", index))));
   }
@@ -149,7 +149,7 @@ TEST_F(KnownPausedShardIssueTest, BlockedRenameDelaysLocalRenamesOfItsClient) {
   test_.Create("/0");
   StartBlockedRename();
   int64_t max_latency_ms = 0;
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 2000; ++index) {
     const Future rename =
         test_.StartRename(fmt::format("/{}", index), fmt::format("/{}", index + 1));
     max_latency_ms = std::max(max_latency_ms, MeasureLatencyMs(rename));
