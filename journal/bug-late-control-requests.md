@@ -33,6 +33,9 @@ as for writes, would have made the order depend on the clock of a cut-off node.
 
 The rows without a stamp were checked by reading the code.
 
+**A gap in the first version.** A tester of the fixes, a model, interrupted `admin migrate --to 2` during its copy. `--to 1` then found nothing to do, and
+the copy completed afterwards: a shard refused new steps, but not a migration that had begun. A command now waits until no fragment is migrating.
+
 **Tests.** `LateCopyTest` records what the production client sends, and delivers it again after a later command.
 
 **Cost.** One more round trip for each such request, and two commits of the controller for a migration. `admin migrate`, `split` and `merge`, and a

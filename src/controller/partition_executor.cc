@@ -90,6 +90,8 @@ class PartitionExecutor::Change {
   void ListFragments(ShardId shard, Task next) {
     pb::ShardAdminRequest request;
     request.mutable_describe()->set_path(path_);
+    // A migration that an earlier command has begun would move the fragment after this one's end.
+    request.mutable_describe()->set_requires_no_export(pending_migration_count_ == 0);
     RunStep(shard, request, [this, shard, next = std::move(next)](const auto& reply) mutable {
       std::erase_if(fragments_, [&](const auto& known) { return known.second.shard() == shard; });
       for (const pb::Route& route : reply.routes()) fragments_[route.first_hash()] = route;

@@ -47,11 +47,16 @@ Coordinator::AdminCallback ToAdminCallback(ShardReplyCallback respond) {
   };
 }
 
-pb::ShardReply AnswerDescribe(const Namespace& name_space, std::string_view path) {
+pb::ShardReply AnswerDescribe(const Namespace& name_space, const pb::DescribeRequest& request) {
+  const std::string& path = request.path();
   pb::ShardReply reply;
   RouteList& routes = *reply.mutable_admin()->mutable_routes();
   for (const Partition* partition : name_space.partitions().FindBelow(path)) {
-    if (partition->prefix == path) routes.Add(partition->GetRoute(name_space.shard()));
+    if (partition->prefix != path) continue;
+    if (request.requires_no_export() && partition->outgoing.transaction != 0) {
+      return MakeAdminError(ErrorCode::kUnavailable, "a migration of it is still running");
+    }
+    routes.Add(partition->GetRoute(name_space.shard()));
   }
   return reply;
 }
@@ -152,8 +157,7 @@ pb::ShardReply CallService::AnswerRead(const pb::ShardRequest& request) const {
     DescribeEmptiness(state, reply);
     return reply;
   }
-  if (request.has_admin())
-    return AnswerDescribe(state.name_space, request.admin().describe().path());
+  if (request.has_admin()) return AnswerDescribe(state.name_space, request.admin().describe());
   pb::ShardReply reply;
   DescribeSubtree(state.name_space, request.probe_prefix(), reply);
   if (const pb::Intent* lock =

@@ -204,6 +204,22 @@ TEST_P(LateCopyTest, ShardRefusesTheStepOfAReplacedMigration) {
   EXPECT_EQ(GetOwner(), 3);
 }
 
+TEST_P(LateCopyTest, RunningMigrationUndoesNoLaterOne) {
+  std::vector<NewFile> files(5000);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index].path = "/data/file-" + std::to_string(index);
+  }
+  client_->CreateMany(std::move(files), [](const auto&) {});
+  simulator_.RunFor(5s);
+  simulator_.GetNetwork().GetConditions().bulk_byte_time = 2us;
+  SendControlRequest(*client_, MakeMigrateRequest(2), 60s, [](const auto&) {});
+  simulator_.RunFor(50ms);
+  ASSERT_EQ(GetOwner(), 1);
+  ExpectSuccess(MakeMigrateRequest(1));
+  simulator_.RunFor(10s);
+  EXPECT_EQ(GetOwner(), 1);
+}
+
 TEST_P(LateCopyTest, ResumptionEndsNoLaterSuspension) {
   pb::ControlRequest request;
   request.mutable_garbage()->mutable_command()->set_resume("restore");
