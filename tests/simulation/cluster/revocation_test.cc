@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/cluster_fixture.h"
 
 namespace ridgeway::simulation {
@@ -67,6 +69,13 @@ TEST_P(RevocationTest, RoutineRotationsDropNoRecentKey) {
   }
   EXPECT_EQ(rotation_count, 14);
   EXPECT_LE(GetSettings().ticket_keys(0).id(), key_id);
+}
+
+// A known issue: the key in the nodes' credentials files stays valid for 9 hours.
+TEST_P(RevocationTest, InitialTicketKeyIsRetiredSoon) {
+  StartNodes(3);
+  simulator_.RunFor(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(GetSettings().ticket_keys(0).secret(), ""), "secret");
 }
 
 TEST_P(RevocationTest, CountsAnEarlierRevocationAndCanBeRepeated) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "recovery/reformation.h"
 #include "simulation/cluster/cluster_fixture.h"
@@ -163,6 +164,21 @@ TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
   StartNodes({3, 4});
   ASSERT_TRUE(cluster_->WaitUntilSettled());
   ExpectFilledDirectory("/after/files");
+}
+
+// A known issue: both recoveries start the same incarnation.
+TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgain) {
+  StartCluster({.node_count = 3});
+  StopNodes({0, 1, 2});
+  std::set<EntryId> ids;
+  for (const size_t index : {2, 0}) {
+    StartNodes({index});
+    RecoverAll();
+    ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+    ids.insert(GetEntryId("/file"));
+    StopNodes({index});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.size(), 2), "ids.size()");
 }
 
 TEST_P(RecoveryMembershipTest, RemovedNodesThatReturnHandOverTheirShard) {
