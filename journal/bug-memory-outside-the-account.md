@@ -18,6 +18,8 @@ removals it peaks at 195 of 256 MiB.
 
 ## What stays open
 
+`tests/simulation/scenarios/known_issues_memory_test.cc` shows each. No fix was tried for the last two.
+
 - A node that is nearly full, but not full, when it pauses can still be outgrown. Keeping every silent node's budget would let one dead node stop creates.
 - Random updates duplicate the pages that a snapshot pins. They can copy most of a tree between two samples, so a signal to the leaders would come too late.
 - Long route prefixes are stored in full, in each copy of the cluster map.
