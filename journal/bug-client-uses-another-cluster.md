@@ -30,6 +30,9 @@ thread. So only a tie is checked that way. A forged vote can delay a new client,
 **Mistakes on the way.** The node first answered only the first label of a connection. A client that had learned a later incarnation then waited
 on a connection that ignored it. The unit test found that. The first version also kept the results for `max_staleness` across a change of cluster.
 
+A tester of the fixes, a model, found that a forked Python client chose again, and took a drill at one seed while the other two were paused. It now
+inherits its parent's label. So does an unpickled client, but a majority of all seeds overrides that, because a stored pickle may outlive its cluster.
+
 **What remains.** Lost nodes that reach each other are an ordinary majority to a client that has not heard from any recovered node since the
 recovery. Neither side has the information, so only a lease on the whole cluster could prevent it, and no promise may depend on a clock.
 `test_known_issues_lost_nodes.py` shows it, and the find's script still reports this part.

@@ -25,6 +25,7 @@ class AsyncBackend : public Backend {
       PyErr_SetFromErrno(PyExc_OSError);
       throw py::error_already_set();
     }
+    SetTransport(client_->core().dispatcher().transport());
     context_->Start();
   }
 

@@ -9,6 +9,7 @@
 
 #include "base/fork_count.h"
 #include "ridgeway/async_client.h"
+#include "runtime/client_transport.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway::python {
@@ -36,7 +37,23 @@ class Backend {
   // True in a forked child, where the backend may be neither used nor destroyed.
   bool IsInherited() const { return GetForkCount() != fork_count_; }
 
+  // Returns the id and the incarnation of ClientTransport::GetConfirmedLabel, in a forked child
+  // too.
+  std::pair<uint64_t, uint64_t> GetCluster() const {
+    const ClusterLabel label = transport_->GetConfirmedLabel();
+    return {label.cluster_id, label.incarnation};
+  }
+
+  // Requires that no operation has started.
+  void InheritCluster(std::pair<uint64_t, uint64_t> cluster, bool is_final) {
+    transport_->InheritCluster({cluster.first, cluster.second}, is_final);
+  }
+
+ protected:
+  void SetTransport(ClientTransport& transport) { transport_ = &transport; }
+
  private:
+  ClientTransport* transport_ = nullptr;
   uint64_t fork_count_ = GetForkCount();
 };
 

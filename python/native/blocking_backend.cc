@@ -1,4 +1,5 @@
 #include "client/blocking_driver.h"
+#include "client/client_core.h"
 #include "native/backend.h"
 #include "native/conversion.h"
 
@@ -35,7 +36,10 @@ bool CheckSignals() {
 class BlockingBackend : public Backend {
  public:
   explicit BlockingBackend(const ClientConfig& config)
-      : client_(GetValueOrRaise(Client::Open(config, CheckSignals))) {}
+      : client_(GetValueOrRaise(Client::Open(config, CheckSignals))) {
+    client_->driver().RunExclusively(
+        [this](AsyncClient& client) { SetTransport(client.core().dispatcher().transport()); });
+  }
 
   py::object Execute(Starter start) override {
     std::optional<Outcome> outcome;

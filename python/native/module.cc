@@ -292,6 +292,8 @@ PYBIND11_MODULE(_native, module) {
   });
 
   py::class_<Backend, std::shared_ptr<Backend>>(module, "Backend")
+      .def("get_cluster", &Backend::GetCluster)
+      .def("inherit_cluster", &Backend::InheritCluster)
       .def("lookup", Lookup)
       .def("create", Create)
       .def("mkdir", Mkdir)

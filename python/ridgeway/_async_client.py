@@ -76,6 +76,9 @@ class AsyncClient(BaseClient[_Connection]):
     async def __aexit__(self, *exception: object) -> None:
         self.close()
 
+    def _get_backend(self, connection: _Connection) -> _native.Backend:
+        return connection.backend
+
     def _open_connection(self) -> _Connection:
         return _Connection(self._config)
 

@@ -30,8 +30,14 @@ class BaseClient(abc.ABC, Generic[Connection]):
         self._connection: Connection | None = self._open_connection()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """A pickle holds the path of the configuration, and no credentials."""
-        return type(self), (self._config_path, self._timeout)
+        """A pickle holds the path of the configuration and the cluster's id, no credentials."""
+        connection = self._connection
+        cluster = None if connection is None else self._get_backend(connection).get_cluster()
+        return type(self), (self._config_path, self._timeout), cluster
+
+    def __setstate__(self, cluster: tuple[int, int]) -> None:
+        # A stored pickle may outlive its cluster, so the seeds can still choose another.
+        self._get_backend(self._get_connection()).inherit_cluster(cluster, False)
 
     def __repr__(self) -> str:
         return f"ridgeway.{type(self).__name__}({self._config_path!r}, timeout={self._timeout})"
@@ -44,11 +50,18 @@ class BaseClient(abc.ABC, Generic[Connection]):
     def _open_connection(self) -> Connection:
         ...
 
+    @abc.abstractmethod
+    def _get_backend(self, connection: Connection) -> _native.Backend:
+        ...
+
     def _get_connection(self) -> Connection:
         # A child that kept its parent's identity would have its writes taken for retries.
         fork_count = _native.get_fork_count()
         if fork_count != self._fork_count and self._connection is not None:
-            self._connection = self._open_connection()
+            cluster = self._get_backend(self._connection).get_cluster()
+            child_connection = self._open_connection()
+            self._get_backend(child_connection).inherit_cluster(cluster, True)
+            self._connection = child_connection
             self._fork_count = fork_count
         connection = self._connection
         if connection is None:

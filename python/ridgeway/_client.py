@@ -26,6 +26,9 @@ class Client(BaseClient[_native.BlockingBackend]):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _get_backend(self, connection: _native.BlockingBackend) -> _native.Backend:
+        return connection
+
     def _open_connection(self) -> _native.BlockingBackend:
         return _native.BlockingBackend(self._config)
 

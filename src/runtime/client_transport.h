@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "ridgeway/status.h"
+#include "runtime/cluster_label.h"
 
 namespace ridgeway {
 
@@ -69,6 +70,14 @@ class ClientTransport {
   // `node` has not answered for some time, whatever other nodes do. If only its datagrams are
   // blocked, later frames to it use TCP.
   virtual void ReportUnresponsive(const Address& /*node*/) {}
+
+  // Returns kNoCluster until the choice of the cluster is final. Any thread may call it, and so may
+  // a forked child.
+  virtual ClusterLabel GetConfirmedLabel() const { return {}; }
+
+  // Before the first frame: continues in the cluster of another transport. Unless `is_final`, a
+  // majority of all seeds, the silent ones included, can choose another.
+  virtual void InheritCluster(const ClusterLabel& /*label*/, bool /*is_final*/) {}
 
   // Loses the frames that wait for a ticket, a handshake or space in a socket.
   virtual void DropUnsentFrames() {}

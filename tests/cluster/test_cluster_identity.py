@@ -1,6 +1,7 @@
 """A client belongs to one cluster, although others may have the same credentials."""
 
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -115,6 +116,23 @@ def test_client_follows_only_a_restore_of_its_cluster(create_cluster, start_othe
         list(scan)
     with pytest.raises(ridgeway.UnavailableError, match="only a new client"):
         client.read_garbage()
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_worker_keeps_the_cluster_of_its_parent(create_cluster, start_other_cluster, monkeypatch,
+                                                start_method):
+    monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", "")
+    cluster = create_cluster(node_count=1)
+    other_port = cluster.get_node_port(2)
+    client = ridgeway.Client(write_config(cluster, "job", [cluster.base_port, other_port]), 2)
+    wait_until(lambda: can_look_up(client, "/"), "the client has reached its cluster")
+    other_config = start_other_cluster(cluster, other_port)
+    cluster.kill_all_nodes()
+    worker = multiprocessing.get_context(start_method).Process(target=client.create, args=["/file"])
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 1
+    assert run_command(other_config, "ls", "/").stdout == ""
 
 
 def test_write_in_doubt_does_not_follow_a_restore(create_cluster, start_other_cluster):

@@ -48,6 +48,7 @@ class Dispatcher : private ClientTransport::Handler {
 
   Duration timeout() const { return timeout_; }
   ControlCaller& control() { return control_; }
+  ClientTransport& transport() { return *transport_; }
   HotShards& hot_shards() { return policy_.hot_shards(); }
 
   // The number of times that the client has followed its cluster to a restored one.

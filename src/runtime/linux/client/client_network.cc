@@ -93,6 +93,12 @@ class LinuxClientTransport final : public ClientTransport,
     if (ticket_expiry_ != TimePoint()) shared_.probe.ReportUnresponsive(node, channel_.GetTicket());
   }
 
+  ClusterLabel GetConfirmedLabel() const override { return binding_.GetConfirmedLabel(); }
+
+  void InheritCluster(const ClusterLabel& label, bool is_final) override {
+    binding_.InheritCluster(label, is_final);
+  }
+
   void DropUnsentFrames() override {
     held_frames_.clear();
     streams_.CloseConnectionsWithUnsentFrames();

@@ -67,6 +67,33 @@ ClusterBinding::ClusterBinding(SharedSurvey& survey, HostCache* host_cache, Hand
   }
 }
 
+ClusterLabel ClusterBinding::GetConfirmedLabel() const {
+  ClusterLabel label;
+  do {
+    label = {confirmed_cluster_id_, confirmed_incarnation_};
+  } while (label.cluster_id != confirmed_cluster_id_);
+  return label;
+}
+
+// No reader gets the incarnation of one cluster with the id of another.
+void ClusterBinding::PublishLabel() {
+  if (confirmed_cluster_id_ != label_.cluster_id) confirmed_incarnation_ = 0;
+  confirmed_cluster_id_ = label_.cluster_id;
+  confirmed_incarnation_ = label_.incarnation;
+}
+
+void ClusterBinding::InheritCluster(const ClusterLabel& label, bool is_final) {
+  if (label.cluster_id == ClusterLabel::kNoCluster) return;
+  label_ = inherited_label_ = label;
+  is_inherited_label_final_ = is_final;
+  if (is_final) PublishLabel();
+}
+
+uint64_t ClusterBinding::GetRequiredClusterId() const {
+  const uint64_t inherited_id = inherited_label_.cluster_id;
+  return inherited_id != ClusterLabel::kNoCluster ? inherited_id : process_cluster_id.load();
+}
+
 std::optional<HostCache::Record> ClusterBinding::Load(std::string_view name) {
   return host_cache_->Load(GetClusterRecordName(label_, name));
 }
@@ -88,7 +115,7 @@ std::optional<ClusterBinding::SharedChoice> ClusterBinding::LoadSharedChoice() c
   SharedChoice choice{.label = reader.ReadFixed<ClusterLabel>(), .age = record->age};
   choice.responsive_seeds.resize(reader.remaining().size() / sizeof(Address));
   for (Address& seed : choice.responsive_seeds) seed = reader.ReadFixed<Address>();
-  const uint64_t required_id = process_cluster_id;
+  const uint64_t required_id = GetRequiredClusterId();
   if (seed_hash != HashSeeds(shared_survey_.seeds()->GetAddresses()) ||
       (required_id != ClusterLabel::kNoCluster && required_id != choice.label.cluster_id)) {
     return std::nullopt;
@@ -143,9 +170,14 @@ void ClusterBinding::SurveySeeds() {
 
 void ClusterBinding::OnSeedsSurveyed(const SurveyResult& result) {
   if (result.labels.empty() && result.has_silent_node) return SurveySeeds();
-  const uint64_t required_id = process_cluster_id;
+  const Result<uint64_t> elected_id = result.ChooseCluster();
+  if (!is_inherited_label_final_ && elected_id.ok() && result.HasMajority(*elected_id) &&
+      *elected_id != inherited_label_.cluster_id) {
+    inherited_label_ = {};
+  }
+  const uint64_t required_id = GetRequiredClusterId();
   const Result<uint64_t> cluster_id =
-      required_id != ClusterLabel::kNoCluster ? required_id : result.ChooseCluster();
+      required_id != ClusterLabel::kNoCluster ? required_id : elected_id;
   if (!cluster_id.ok()) {
     state_ = State::kUnchosen;
     survey_lock_.reset();
@@ -157,7 +189,7 @@ void ClusterBinding::OnSeedsSurveyed(const SurveyResult& result) {
   // causes another survey.
   if (*cluster_id == ClusterLabel::kNoCluster) return Choose(label_, result.FindNodes({}));
   const ClusterLabel label = result.GetLatestLabel(*cluster_id);
-  if (required_id == ClusterLabel::kNoCluster) StoreSharedChoice(result, label);
+  if (elected_id.ok() && *elected_id == *cluster_id) StoreSharedChoice(result, label);
   Choose(label, result.FindNodes(label));
 }
 
@@ -171,8 +203,11 @@ void ClusterBinding::Choose(const ClusterLabel& label, std::vector<Address> resp
     choice.change = ClusterChoice::Change::kCorrection;
   }
   label_ = label;
+  if (label_.Accepts(inherited_label_)) label_ = inherited_label_;
   // A client with a history must not become a new one, which would take any cluster.
-  if (state_ != State::kConfirmed) state_ = State::kChosen;
+  const bool is_final = state_ == State::kConfirmed || is_inherited_label_final_;
+  state_ = is_final ? State::kConfirmed : State::kChosen;
+  if (is_final) PublishLabel();
   survey_lock_.reset();
   timer_.Cancel();
   DelayNextSurvey();
@@ -185,6 +220,7 @@ void ClusterBinding::Confirm() {
   if (std::exchange(state_, State::kConfirmed) == State::kChoosing) {
     timer_.Start(0s, [this] { handler_.OnClusterChosen(ClusterChoice()); });
   }
+  PublishLabel();
   uint64_t unset_id = ClusterLabel::kNoCluster;
   if (is_process_bound) process_cluster_id.compare_exchange_strong(unset_id, label_.cluster_id);
 }
@@ -192,6 +228,7 @@ void ClusterBinding::Confirm() {
 bool ClusterBinding::AdoptLabel(const ClusterLabel& node) {
   if (!label_.Accepts(node) || node.Accepts(label_)) return false;
   label_ = node;
+  if (state_ == State::kConfirmed) PublishLabel();
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -59,6 +60,10 @@ class ClusterBinding final : private HostCache {
 
   const ClusterLabel& label() const { return label_; }
 
+  // See ClientTransport.
+  ClusterLabel GetConfirmedLabel() const;
+  void InheritCluster(const ClusterLabel& label, bool is_final);
+
   // Returns false if frames must wait for Handler::OnClusterChosen.
   bool CheckChosen() {
     if (state_ == State::kUnchosen) StartChoice();
@@ -104,12 +109,18 @@ class ClusterBinding final : private HostCache {
   void OnSeedsSurveyed(const SurveyResult& result);
   void Choose(const ClusterLabel& label, std::vector<Address> responsive_seeds);
   void Confirm();
+  void PublishLabel();
+  uint64_t GetRequiredClusterId() const;
   void SurveySuccessor(uint64_t successor_id);
   void DelayNextSurvey();
 
   State state_ = State::kUnchosen;
   bool has_reply_ = false;  // Since OnOtherCluster last looked.
   ClusterLabel label_;      // Until the first choice, that of the host's cache.
+  ClusterLabel inherited_label_;
+  bool is_inherited_label_final_ = false;
+  std::atomic<uint64_t> confirmed_cluster_id_ = ClusterLabel::kNoCluster;
+  std::atomic<uint64_t> confirmed_incarnation_ = 0;
   SharedSurvey& shared_survey_;
   LinuxEventLoop& loop_;
   HostCache* const host_cache_;
