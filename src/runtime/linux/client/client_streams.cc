@@ -30,11 +30,16 @@ TlsConnection& ClientStreams::Connect(const Address& node) {
 
 void ClientStreams::SendFrame(const Address& node, GroupId destination, std::string_view frame) {
   TlsConnection& tls = Connect(node);
-  if (std::exchange(streams_.front().sent_label, expected_) != expected_) {
+  Stream& stream = streams_.front();
+  // The node needs no new label while both the old and the new one accept it.
+  const bool is_node_accepted = stream.sent_label &&
+                                stream.sent_label->Accepts(stream.node_label) &&
+                                expected_.Accepts(stream.node_label);
+  if (!is_node_accepted && std::exchange(stream.sent_label, expected_) != expected_) {
     SendClusterLabel(tls, expected_);
   }
   SendStreamMessage(tls, {StreamHeader::Type::kFrame, destination}, frame);
-  streams_.front().awaits_reply = true;
+  stream.awaits_reply = true;
 }
 
 void ClientStreams::ScheduleIdleCheck() {
