@@ -13,4 +13,8 @@ waits for the oldest of them.
 
 **Test.** `QuotaTest.ConcurrentRenamesAndCreatesStopAtTheLimitOfOnePartition`.
 
-**Cost.** Growth in a quota of one partition waits while a large directory is being renamed into it.
+**Cost.** Growth near the limit waits for pending renames.
+
+**A wrong first version.** It took a directory of over 256 entries for large enough to fill any quota. A tester of the fix, a model, showed
+that such a rename in doubt then stopped all creates of a nearly empty quota, and that a stream of them raised the median create from 4 to
+165 ms. Its contents now count only after the commit (`LargeDirectoryInDoubtDoesNotDelayCreatesFarBelowTheLimit`).

@@ -11,3 +11,6 @@ Found by the lifecycle tester, a model.
 **Test.** `QuotaTest.UsageOfASilentShardSurvivesAFailoverOfTheOwner`.
 
 **Cost.** Up to four log entries a second for each changing quota that spans partitions.
+
+**A wrong first version.** It kept the logged replies when the quota shrank to one partition. A tester of the fix, a model, showed that a
+removed tree then counted again (`LoggedUsageOfARemovedTreeDoesNotReturn`).

@@ -146,3 +146,14 @@ def test_quotas_survive_a_restart_and_a_restore(create_cluster, tmp_path):
 
     destination.run("restore", tmp_path / "backup", "--path", "/team/user", "--to", "/copy")
     assert list_limits(destination)["/copy"] == (None, 1000)
+
+
+def test_listing_does_not_call_the_last_poll_exact(cluster, directory):
+    client = ridgeway.Client(cluster.config_path)
+    cluster.run("admin", "split", directory, "--fragments", 2)
+    client.set_quota(directory, entries=100)
+    for entry_count in range(1, 6):
+        client.create(f"{directory}/{entry_count}")
+        quotas = map(json.loads, cluster.run("quota", "ls", "--json").stdout.splitlines())
+        quota, = (item for item in quotas if item["path"] == directory)
+        assert not quota["is_exact"] or quota["entry_count"] == entry_count

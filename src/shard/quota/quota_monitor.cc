@@ -59,7 +59,13 @@ void QuotaMonitor::StartRounds() {
     return true;
   });
   context_.state.name_space.partitions().VisitBelow("/", [&](const Partition& partition) {
-    if (!partition.HasQuotaLimits() || !needs_polls(partition)) return;
+    if (!partition.HasQuotaLimits()) return;
+    if (!needs_polls(partition)) {
+      if (partition.quota->shard_usages().empty()) return;
+      pb::ShardCommand removal;
+      removal.mutable_quota()->mutable_shard_usages()->set_directory_id(partition.directory_id);
+      return commands_.Run(removal, nullptr);
+    }
     const QuotaPointer& quota = TrackQuota(partition);
     LogUsages(quota, *partition.quota);
     RequestRound(quota);
@@ -91,8 +97,8 @@ pb::Quota QuotaMonitor::DescribeQuota(const Partition& partition) const {
   pb::Quota quota = partition.DescribeQuota();
   const auto polled = quotas_.find(partition.directory_id);
   if (polled != quotas_.end() && !HoldsWholeSubtree(partition)) {
+    // Not exact, because it lacks the writes since the last round.
     polled->second->aggregator.usage().CopyTo(*quota.mutable_usage());
-    quota.set_is_exact(polled->second->aggregator.is_exact());
   } else {
     *quota.mutable_usage() = partition.quota->usage();
     quota.set_is_exact(partition.quota->is_exact() && HoldsWholeSubtree(partition) &&

@@ -36,7 +36,9 @@ std::optional<Conflict> FindQuotaConflict(const ShardState& state, const Partiti
         const pb::DestinationIntent& destination = intent.destination();
         if (!destination.has_usage() || IsWithinQuota(destination.source_path(), partition.prefix))
           return;
-        usage += Usage::FromProto(destination.usage());
+        // A directory of unknown size counts only after its commit. It would delay all growth.
+        const bool is_counted = destination.usage().entry_count() <= kMaxInlineCountedEntries + 1;
+        usage += is_counted ? Usage::FromProto(destination.usage()) : Usage{1, 0};
         oldest_intent_id = std::min(oldest_intent_id, intent.id());
       });
   if (!RefusesGrowth(ComputeRestriction(limits, usage), growth)) return std::nullopt;

@@ -383,6 +383,32 @@ TEST_F(QuotaTest, UsageOfASilentShardSurvivesAFailoverOfTheOwner) {
   test_.cluster().StartNode(leader_index);
 }
 
+TEST_F(QuotaTest, LargeDirectoryInDoubtDoesNotDelayCreatesFarBelowTheLimit) {
+  test_.Mkdir("/other/d");
+  test_.CreateFiles("/other/d", 300);
+  ASSERT_EQ(SetQuota("/team/b/c", {.entry_count = 1000000}), kOk);
+  const Future rename = test_.StartRename("/other/d", "/team/b/c/d");
+  test_.WaitForState(3, [](const ShardState& state) { return state.intents.has_locks(); });
+  test_.BlockCallsTo({3, 4});
+  EXPECT_EQ(Create("/team/b/c/new"), kOk);
+  test_.UnblockCalls();
+  test_.Wait(rename);
+}
+
+TEST_F(QuotaTest, LoggedUsageOfARemovedTreeDoesNotReturn) {
+  test_.CreateFiles("/team/b/c", 50);
+  ASSERT_EQ(SetQuota("/team/b", {.entry_count = 60}), kOk);
+  WaitForEnforcement();
+  ASSERT_EQ(test_.Wait(test_.StartRemoveTree("/team/b/c")), kOk);
+  WaitForEnforcement();
+  test_.CreateFiles("/team/b", 20);
+  test_.BlockCallsTo(3);
+  test_.MkdirOnShard("/team/b/d", 2);
+  WaitForEnforcement();
+  EXPECT_EQ(Create("/team/b/new"), kOk);
+  test_.UnblockCalls();
+}
+
 TEST_F(QuotaTest, FullQuotaOfTheRootRefusesARestore) {
   test_.Mkdir("/other/d");
   ASSERT_EQ(test_.Wait(test_.StartTrashTree("/other/d")), kOk);

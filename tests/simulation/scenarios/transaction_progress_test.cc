@@ -2,6 +2,7 @@
 // requests that need it.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "node/rpc/call_messages.h"
 #include "node/rpc/peer_envelope.h"
@@ -140,6 +141,14 @@ TEST_F(TransactionProgressTest, RmdirOfADirectoryWithARemoteEntryTakesNoLock) {
   EXPECT_EQ(test_.FindLeaderState(1)->last_intent_id, last_intent_id);
   EXPECT_EQ(test_.Wait(test_.StartDelete("/project/b/file")), kOk);
   EXPECT_EQ(test_.Wait(test_.StartRmdir("/project/b")), kOk);
+}
+
+TEST_F(TransactionProgressTest, KnownIssueRenameThatMustFailTakesALock) {
+  const uint64_t last_intent_id = test_.FindLeaderState(1)->last_intent_id;
+  test_.Mkdir("/project/a/existing");
+  ASSERT_EQ(test_.Wait(test_.StartRename("/project/b", "/project/a/existing")), kExists);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.FindLeaderState(1)->last_intent_id, last_intent_id),
+                          "last_intent_id");
 }
 
 TEST_F(TransactionProgressTest, RenamesOntoOneNameStarveNeitherEachOtherNorOtherWrites) {
