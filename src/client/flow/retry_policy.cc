@@ -307,8 +307,14 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
   const bool was_hinted = binding.target == Call::Target::kLeader;
   RecordFailure(call, /*needs_token=*/false);
   const bool has_hint = names_leader && replicas.GetLeader() != binding.node;
-  // A relay forwards the reply of a replica.
-  if (!has_hint && !call.request.allows_relay) breakers_.OnFailure(binding.node, now);
+  // A relay forwards the reply of a replica. And new writes must go on asking the followers during
+  // an election: the writes that went to the old leader may have no tokens left to do so.
+  const bool is_write_at_follower = call.GetRequestClass() == RequestClass::kWrite &&
+                                    replicas.GetMask(binding.node) != 0 &&
+                                    binding.node != replicas.GetLeader();
+  if (!has_hint && !call.request.allows_relay && !is_write_at_follower) {
+    breakers_.OnFailure(binding.node, now);
+  }
 
   Decision decision{.rechecks_route = binding.failure_count > replicas.addresses().size() &&
                                       !(has_hint && follows_timeout)};
