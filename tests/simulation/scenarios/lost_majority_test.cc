@@ -16,7 +16,37 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
 
-class LostMajorityTest : public testing::Test, public LostMajorityScenario {};
+class LostMajorityTest : public testing::Test, public LostMajorityScenario {
+ protected:
+  // The survivor logs the commit of a migration that its successor will abort.
+  void StopLeaderWithUncommittedHandover() {
+    lost_indexes_ = GetReplicaIndexes(lost_);
+    survivor_index_ = lost_indexes_.extract(GetLeaderIndex(lost_)).value();
+    pb::ControlRequest request;
+    request.mutable_relay()->set_shard(lost_);
+    pb::MigrateRequest& migrate = *request.mutable_relay()->mutable_request()->mutable_migrate();
+    migrate.set_directory_id(
+        FindLeaderState(lost_)->name_space.partitions().FindBelow("/")[0]->directory_id);
+    migrate.set_last_hash(kMaxNameHash);
+    migrate.set_destination(other_);
+    StartOnLoop([&](AsyncClient& client, auto) {
+      SendControlRequest(client, request, 100ms, [](auto) {});
+    });
+    WaitForState(other_, [](const ShardState& state) {
+      return !state.intents.imports().empty() &&
+             state.intents.imports()[0]->staged().has_prepared();
+    });
+    const Address survivor = cluster().GetMachine(survivor_index_).GetAddress();
+    simulator().GetNetwork().SetFilter([this, survivor](const Message& message) {
+      std::string_view body = message.bytes;
+      const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+      return message.source != survivor || !envelope || envelope->channel != PeerChannel::kRaft ||
+             FindGroup(survivor_index_, lost_)->GetUnappliedBytes() == 0;
+    });
+    simulator().RunFor(50ms);
+    cluster().GetMachine(survivor_index_).LosePower();
+  }
+};
 
 TEST_F(LostMajorityTest, CurrentSurvivorLosesNothingAndIsReplicatedAgain) {
   CreateFiles("/lost", 100);
@@ -372,33 +402,10 @@ TEST(LostMajorityOfFiveTest, ContinuesFromTheMostAdvancedSurvivor) {
   EXPECT_EQ(test.Lookup("/file"), ErrorCode::kOk);
 }
 
-// The survivor has logged the commit of a migration that its successor has aborted.
 TEST_F(LostMajorityTest, DeposedLeaderKeepsThePartitionOfAnUncommittedHandover) {
   CreateFiles("/lost", 10);
   const std::multiset<std::string> paths = Walk("/");
-  lost_indexes_ = GetReplicaIndexes(lost_);
-  survivor_index_ = lost_indexes_.extract(GetLeaderIndex(lost_)).value();
-  pb::ControlRequest request;
-  request.mutable_relay()->set_shard(lost_);
-  pb::MigrateRequest& migrate = *request.mutable_relay()->mutable_request()->mutable_migrate();
-  migrate.set_directory_id(
-      FindLeaderState(lost_)->name_space.partitions().FindBelow("/")[0]->directory_id);
-  migrate.set_last_hash(kMaxNameHash);
-  migrate.set_destination(other_);
-  StartOnLoop(
-      [&](AsyncClient& client, auto) { SendControlRequest(client, request, 100ms, [](auto) {}); });
-  WaitForState(other_, [](const ShardState& state) {
-    return !state.intents.imports().empty() && state.intents.imports()[0]->staged().has_prepared();
-  });
-  const Address survivor = cluster().GetMachine(survivor_index_).GetAddress();
-  simulator().GetNetwork().SetFilter([&](const Message& message) {
-    std::string_view body = message.bytes;
-    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
-    return message.source != survivor || !envelope || envelope->channel != PeerChannel::kRaft ||
-           FindGroup(survivor_index_, lost_)->GetUnappliedBytes() == 0;
-  });
-  simulator().RunFor(50ms);
-  cluster().GetMachine(survivor_index_).LosePower();
+  StopLeaderWithUncommittedHandover();
   BlockCallsTo(kControllerGroup);  // No map then shows that the commit was overwritten.
   simulator().RunFor(1s);
   WaitForState(other_, [](const ShardState& state) { return state.intents.imports().empty(); });
@@ -406,6 +413,17 @@ TEST_F(LostMajorityTest, DeposedLeaderKeepsThePartitionOfAnUncommittedHandover) 
   UnblockCalls();
   Recover();
   EXPECT_THAT(recovery_.report().findings, ElementsAre(Pair(Finding::kIncomplete, "/lost")));
+  EXPECT_EQ(Walk("/"), paths);
+}
+
+TEST_F(LostMajorityTest, DeposedLeaderKeepsThePartitionIfAMapShowsALaterTerm) {
+  CreateFiles("/lost", 10);
+  const std::multiset<std::string> paths = Walk("/");
+  StopLeaderWithUncommittedHandover();
+  UnblockCalls();
+  simulator().RunFor(1s);
+  LoseMajorityAndRecover();
+  EXPECT_THAT(recovery_.report().findings, IsEmpty());
   EXPECT_EQ(Walk("/"), paths);
 }
 
