@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/request_id.h"
 #include "unit/client/fake_cluster.h"
@@ -351,6 +352,18 @@ TEST_F(ClientRetryTest, ReplyForAColdPathKeepsTheSendInterval) {
   std::ignore = Create("/2/cold");
   cluster_.script = nullptr;
   EXPECT_GT(MeasureCreate("/2/next"), 60ms);
+}
+
+// A known issue: a client shares one round-trip estimate among all shards.
+TEST_F(ClientRetryTest, QueueOfAnOverloadedShardDelaysNoHedgeToAnother) {
+  cluster_.send_interval = 100ms;
+  network_.GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(Lookup("/2").ok());
+  cluster_.send_interval = {};
+  network_.GetConditions() = {};
+  DropRequests(1);
+  const Duration hedged_latency = MeasureLookup("/3");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(hedged_latency, 6ms), "hedged_latency");
 }
 
 TEST_F(ClientRetryTest, UnsentCallFollowsARouteChange) {
