@@ -139,13 +139,23 @@ def test_leader_confirms_every_read_despite_the_obsolete_lease_key(create_cluste
         config_path.write_text("leader_leases = true\n" + config_path.read_text())
     cluster.start()
     cluster.run("create", "/file")
-    status = cluster.run_json("status", "--wait")
-    leader = next(node for node in status["nodes"] if node["id"] == status["shards"][0]["leader"])
-    with ridgeway.Client(cluster.config_path) as client:
-        for _ in range(1000):
-            client.lookup("/file")
-    # A follower may answer some, which needs no round.
-    assert read_metric(leader, 'ridgeway_raft_read_rounds_total{shard="1"}') > 200
+    nodes = cluster.run_json("status", "--wait")["nodes"]
+    lookup_count = 50
+
+    def count_rounds():
+        return sum(read_metric(node, 'ridgeway_raft_read_rounds_total{shard="1"}')
+                   for node in nodes)
+
+    def has_round_for_each_lookup():
+        with ridgeway.Client(cluster.config_path) as client:
+            initial_round_count = count_rounds()
+            for _ in range(lookup_count):
+                client.lookup("/file")
+            return count_rounds() - initial_round_count >= lookup_count
+
+    # After a slow reply a client reads from a follower, which needs no round. So this retries with
+    # new clients. Under a lease, no attempt has a round for each lookup.
+    wait_until(has_round_for_each_lookup, f"{lookup_count} lookups take {lookup_count} rounds")
 
 
 def test_node_starts_no_thread_after_its_start(create_cluster):
