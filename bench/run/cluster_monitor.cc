@@ -1,6 +1,7 @@
 #include "bench/run/cluster_monitor.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "base/address.h"
@@ -10,7 +11,9 @@
 namespace ridgeway::bench {
 namespace {
 
-constexpr Duration kRequestTimeout = 1s;
+// The client waits 2 s for an unresponsive node before it tries the next one.
+constexpr Duration kStatusTimeout = 3s;
+constexpr Duration kRouteTimeout = 1s;
 constexpr double kReturnWindowS = 300;
 
 struct ProcessUsage {
@@ -78,8 +81,11 @@ void ClusterMonitor::SampleNodes(ClusterInterval& interval) {
 void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
   pb::ControlRequest request;
   request.mutable_status();
-  const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
+  const auto send_time = std::chrono::steady_clock::now();
+  const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kStatusTimeout);
   if (!reply.ok()) return;
+  const double reply_time_s =
+      interval.end_s + ToSeconds(std::chrono::steady_clock::now() - send_time);
   status_ = reply->status();
   const pb::ShardCounters& counters = status_.counters();
   for (const auto& [name, value] : Counters{{"splits", counters.splits()},
@@ -92,7 +98,7 @@ void ClusterMonitor::SampleStatus(ClusterInterval& interval) {
   uint64_t entry_replica_count = 0;
   for (const pb::GroupStatus& shard : status_.shards()) {
     entry_replica_count += shard.summary().entry_count() * shard.replicas_size();
-    RecordPlacement(shard, interval.end_s);
+    RecordPlacement(shard, reply_time_s);
     if (shard.leader() == 0) continue;
     LocationHistory& history = leaders_by_shard_[shard.id()];
     if (history.location != 0 && history.location != shard.leader()) {
@@ -125,7 +131,7 @@ void ClusterMonitor::SampleRoutes(ClusterInterval& interval) {
   pb::ControlRequest request;
   pb::Route& previous = *request.mutable_list_routes()->mutable_previous();
   while (true) {
-    const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRequestTimeout);
+    const Result<pb::ControlReply> reply = SendControlRequest(client_, request, kRouteTimeout);
     if (!reply.ok() || reply->routes().table_routes().empty()) return;
     RecordRoutes(reply->routes(), interval);
     previous = *reply->routes().table_routes().rbegin();

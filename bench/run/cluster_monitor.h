@@ -23,7 +23,7 @@ class ClusterMonitor {
   // Learns the nodes. Call it once, before the run.
   void Initialize();
 
-  // `time_s` is the offset from the start of the run. May block for a second or two.
+  // `time_s` is the offset from the start of the run. May block for a few seconds.
   void Sample(double time_s);
 
   const ClusterObservation& observation() const { return observation_; }
