@@ -29,6 +29,13 @@ void InheritDepartures(PlanningRound& round, const Partition& partition) {
       !std::ranges::all_of(round.model().FindFragments(partition.path()), is_new)) {
     return;
   }
+  // A whole import descends from a few partitions of one shard, by size splits. If their pieces
+  // inherited the records, that shard would stay nearly empty.
+  if (std::ranges::any_of(round.history().moves, [&](const PlannedMove& move) {
+        return move.origin == PartitionOrigin::kSizeSplit && move.path == partition.path();
+      })) {
+    return;
+  }
   const Partition* parent = round.model().FindParent(partition.path());
   // Every boundary is new in the first round. One that has moved since its split has had an event.
   if (parent == nullptr ||
