@@ -9,6 +9,8 @@
 **Fix.** A join erases an earlier record with its address that has never reported. If that node reports after all, because the join request was
 an old one, it gets its record back.
 
+The first version kept one record for each address, and so gave a repeated request a new id, which `RepeatedJoinGetsTheSameId` caught. Two are kept.
+
 Giving the new process the old id was rejected: two disks could then hold one identity.
 
 **Tests.** `FailedJoinTest`.

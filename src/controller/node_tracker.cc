@@ -81,12 +81,15 @@ NodeId NodeTracker::AdmitNode(const pb::JoinRequest& request) {
   node.set_address(request.address());
   node.set_join_token(request.token());
   editor_.PutNode(std::move(node));
-  // A process that fails after its admission may be restarted every second.
-  const auto earlier = absl::c_find_if(nodes, [&](const auto& item) {
+  // A process that fails after its admission may be restarted every second. The previous record
+  // stays, because a delayed request must not change the id of a process that is still joining.
+  const auto is_earlier_join = [&](const auto& item) {
     return item.first != id && item.second.lifecycle() == pb::NodeRecord::JOINING &&
            item.second.address() == request.address() && !HasAnyReplica(editor_.map(), item.first);
-  });
-  if (earlier != nodes.end()) editor_.EraseNode(earlier->first);
+  };
+  if (absl::c_count_if(nodes, is_earlier_join) > 1) {
+    editor_.EraseNode(absl::c_find_if(nodes, is_earlier_join)->first);
+  }
   return id;
 }
 

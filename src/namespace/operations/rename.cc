@@ -48,7 +48,8 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     const ErrorCode quota_error = CheckRenameQuota(request.path, source_.entry.attributes,
                                                    destination_, environment.is_before_version_5);
     if (quota_error != ErrorCode::kOk) return Finish(quota_error);
-    if (environment.refuses_longer_names && !destination_.exists &&
+    // A restore frees the directories above the tree in the trash.
+    if (environment.refuses_longer_names && !destination_.exists && !IsTrashPath(request.path) &&
         destination_.key.name.size() > source_.key.name.size()) {
       return Finish(ErrorCode::kNoSpace);
     }

@@ -23,10 +23,10 @@ class FailedJoinTest : public ClusterFixture {
   const ClusterMap& GetMap() { return cluster_->FindMember(0)->map_copy().map(); }
 };
 
-TEST_P(FailedJoinTest, LeavesOneRecordForEachAddress) {
+TEST_P(FailedJoinTest, LeavesTwoRecordsForEachAddress) {
   StartCluster({.node_count = 3});
   for (uint64_t token = 1; token <= 50; ++token) SendJoinRequest("192.0.2.1:7000", token);
-  EXPECT_EQ(GetMap().nodes().size(), 4);
+  EXPECT_EQ(GetMap().nodes().size(), 5);
   EXPECT_EQ(GetMap().GetNextNodeId(), 54);
 }
 
@@ -36,7 +36,7 @@ TEST_P(FailedJoinTest, DelayedRequestDoesNotExcludeANodeThatHasItsId) {
   const Address address = cluster_->GetMachine(index).GetAddress();
   ASSERT_TRUE(simulator_.RunUntil([&] { return cluster_->FindMember(index) != nullptr; }, 10s));
   simulator_.GetNetwork().Isolate(address);
-  SendJoinRequest(address.ToString(), /*token=*/1);
+  for (const uint64_t token : {1, 2}) SendJoinRequest(address.ToString(), token);
   ASSERT_EQ(GetMap().FindNode(GetId(index)), nullptr);
   simulator_.GetNetwork().Heal();
   EXPECT_TRUE(cluster_->WaitUntilSettled());

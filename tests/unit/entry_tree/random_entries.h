@@ -59,6 +59,7 @@ class RandomEntries {
     for (Location& location : attributes.locations) {
       location = {static_cast<uint32_t>(random_() >> 32 >> shift / 2), random_() >> shift};
     }
+    if (attributes.is_directory()) attributes.locations.clear();  // See EncodeRecord.
     return entry;
   }
 
