@@ -52,6 +52,29 @@ std::vector<Duration> CollectVotes(const ValuesByClock& values_by_clock, Chooser
   return votes;
 }
 
+// The record of a joining or removed node has no host name, so it may share any node's clock.
+bool HasKnownClock(const ClusterMap& map, NodeId node) {
+  const pb::NodeRecord* record = map.FindNode(node);
+  return record != nullptr && IsClusterMember(*record);
+}
+
+bool CanCompareClocks(const ClusterMap& map, NodeId local_node, NodeId peer) {
+  return HasKnownClock(map, local_node) && HasKnownClock(map, peer);
+}
+
+// Returns true if there are several hosts, and one of them has members in two failure domains.
+bool HasHostInSeveralDomains(const ClusterMap& map) {
+  std::map<std::string_view, std::string_view> domains_by_host;
+  bool has_conflict = false;
+  for (const auto& [id, node] : map.nodes()) {
+    if (!IsClusterMember(node)) continue;
+    const std::string_view domain = node.failure_domain();
+    has_conflict |=
+        domains_by_host.try_emplace(node.process().host_name(), domain).first->second != domain;
+  }
+  return has_conflict && domains_by_host.size() > 1;
+}
+
 }  // namespace
 
 ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
@@ -73,6 +96,7 @@ Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
 }
 
 std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) const {
+  if (scope_ != FindClockScope()) return std::nullopt;  // The map changed after the last estimate.
   ValuesByClock earliest = {
       {GetClockName(messenger_.local_node()), {Duration(loop_.GetWallTimeNs())}}};
   ValuesByClock latest = earliest;
@@ -80,6 +104,7 @@ std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) co
     const Duration min_age = now - reading.received_at;
     const Duration max_age = min_age + reading.round_trip;
     if (min_age > kMaxBoundReadingAge) continue;
+    if (!CanCompareClocks(copy_.map(), messenger_.local_node(), node)) continue;
     const std::string_view name = GetClockName(node);
     earliest[name].push_back(reading.wall_time + min_age - min_age / kRateErrorDivisor);
     latest[name].push_back(reading.wall_time + max_age + max_age / kRateErrorDivisor);
@@ -218,9 +243,11 @@ void ClockSynchronizer::AddSuccessors(std::vector<NodeId>& peers) const {
 
 void ClockSynchronizer::EstimateWallTime() {
   const TimePoint now = loop_.Now();
+  scope_ = FindClockScope();
   ValuesByClock offsets_by_domain = {
       {GetClockName(messenger_.local_node()), {ReadLocalOffset(now)}}};
   for (const auto& [node, reading] : readings_) {
+    if (!CanCompareClocks(copy_.map(), messenger_.local_node(), node)) continue;
     offsets_by_domain[GetClockName(node)].push_back(reading.wall_offset);
   }
   const int64_t issue_time_us =
@@ -269,6 +296,7 @@ std::optional<Duration> ClockSynchronizer::FindConfirmedOffset() const {
 ClockSynchronizer::ClockScope ClockSynchronizer::FindClockScope() const {
   const pb::NodeRecord* local = copy_.map().FindNode(messenger_.local_node());
   if (local == nullptr) return ClockScope::kDomain;
+  if (HasHostInSeveralDomains(copy_.map())) return ClockScope::kHost;
   ClockScope scope = ClockScope::kOnlyNode;
   for (const auto& [id, node] : copy_.map().nodes()) {
     if (id == local->id() || !IsClusterMember(node)) continue;

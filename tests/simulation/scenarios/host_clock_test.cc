@@ -1,5 +1,7 @@
 // The nodes of a host share its clock, so they must not outvote or confirm each other.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
@@ -10,14 +12,24 @@ using testing::IsEmpty;
 
 constexpr Duration kGarbageDelay = 1h;
 
+// The names that the nodes report at their next start, with one character for each node.
+struct NodeLabels {
+  std::string domains;
+  std::string host_names;
+};
+
 class HostClockTest : public TrashTest {
  protected:
-  // `hosts` has the host of each node.
-  explicit HostClockTest(const std::string& hosts = "aabbcc")
-      : TrashTest([hosts](size_t index, NodeOptions& options) {
-          options.failure_domain = hosts.substr(index, 1);
+  // `hosts` has the host of each node. If `labels` is null, each host is a failure domain, and the
+  // nodes report no host name.
+  explicit HostClockTest(const std::string& hosts = "aabbcc",
+                         const std::shared_ptr<NodeLabels>& labels = nullptr)
+      : TrashTest([hosts, labels](size_t index, NodeOptions& options) {
+          options.failure_domain = (labels ? labels->domains : hosts).substr(index, 1);
+          if (labels) options.process.set_host_name(labels->host_names.substr(index, 1));
         }),
-        hosts_(hosts) {
+        hosts_(hosts),
+        labels_(labels) {
     for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
       test_.MkdirOnShard(fmt::format("/{}", shard), shard);
     }
@@ -99,7 +111,24 @@ class HostClockTest : public TrashTest {
     return test_.cluster().FindMember(index)->replicas().members().rbegin()->second->context->time;
   }
 
+  // Requires that the clock of machine 0 is correct.
+  void ExpectCorrectClusterTimeFor(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      test_.simulator().RunFor(100ms);
+      const Duration expected(GetMachine(0).GetProcess()->GetLoop().GetWallTimeNs());
+      for (size_t index = 0; index < test_.cluster().GetNodeCount(); ++index) {
+        ClusterMember* member = test_.cluster().FindMember(index);
+        if (member == nullptr || member->replicas().members().empty()) continue;
+        const TimePoint now = GetMachine(index).GetProcess()->GetLoop().Now();
+        const ClusterTime& time = GetClusterTime(index);
+        ASSERT_NEAR(ToSeconds(time.GetWallTime(now)), ToSeconds(expected), 60) << index;
+        ASSERT_NEAR(ToSeconds(time.GetIssueTimeUs(now) * 1us), ToSeconds(expected), 60) << index;
+      }
+    }
+  }
+
   const std::string hosts_;
+  const std::shared_ptr<NodeLabels> labels_;
 };
 
 TEST_F(HostClockTest, IsolatedHostKeepsTheConfirmedTime) {
@@ -218,6 +247,71 @@ TEST_F(TwoHostClockTest, RemovalsOfAHostThatRunsAloneAreDatedWhenTheOtherReturns
   test_.simulator().RunFor(20s);
   JumpHostClocks("a", 25h);
   ExpectExpiryOnlyAfterADay();
+}
+
+class WrongHostClockTest : public HostClockTest {
+ protected:
+  explicit WrongHostClockTest(const char* domains = "rrrrrr")
+      : HostClockTest("aaabbb", std::make_shared<NodeLabels>(NodeLabels{domains, "aaabbb"})) {
+    RemoveTreeAndFile("/1");
+    test_.simulator().RunFor(5s);
+    JumpHostClocks("b", 48h);
+    ExpectCorrectClusterTimeFor(35s);
+  }
+
+  void ChangeDomainOfLastNode() {
+    GetMachine(5).Kill();
+    labels_->domains.back() = 'x';
+    test_.cluster().StartNode(5);
+  }
+};
+
+TEST_F(WrongHostClockTest, RemovedNodeIsNotASecondClockOfItsHost) {
+  for (const size_t index : {4, 5}) {
+    NodeId node = 1;
+    while (test_.cluster().FindIndex(node) != index) ++node;
+    pb::ControlRequest request;
+    request.mutable_drain_node()->set_node(node);
+    ASSERT_TRUE(test_.cluster().Control(request).ok());
+    ExpectCorrectClusterTimeFor(10s);
+    request.mutable_remove_node()->set_node(node);
+    ASSERT_TRUE(test_.cluster().Control(request).ok());
+    ExpectCorrectClusterTimeFor(5s);
+  }
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+}
+
+class DomainPerHostClockTest : public WrongHostClockTest {
+ protected:
+  DomainPerHostClockTest() : WrongHostClockTest("aaabbb") {}
+};
+
+TEST_F(DomainPerHostClockTest, HostInTwoDomainsIsOneClock) {
+  ChangeDomainOfLastNode();
+  ExpectCorrectClusterTimeFor(10s);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+  ExpectExpiryOnlyAfterADay();
+}
+
+TEST_F(DomainPerHostClockTest, JoiningNodeIsNotASecondClockOfItsHost) {
+  JumpHostClocks("b", -48h);
+  test_.simulator().RunFor(5s);
+  for (int count = 0; count < 16; ++count) {
+    labels_->domains += 'c';
+    labels_->host_names += 'c';
+    GetMachine(test_.cluster().AddNode()).JumpWallClock(48h);
+  }
+  ExpectCorrectClusterTimeFor(10s);
+  EXPECT_EQ(CountDeliverableLocations(), 0);
+}
+
+// Known issue: the cluster map cannot show that two host names belong to one machine.
+TEST_F(DomainPerHostClockTest, KnownIssueRenamedHostCountsAsTwoClocks) {
+  labels_->host_names.back() = 'x';
+  ChangeDomainOfLastNode();
+  test_.simulator().RunFor(10s);
+  const int location_count = CountDeliverableLocations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(location_count, 0), "location_count");
 }
 
 }  // namespace

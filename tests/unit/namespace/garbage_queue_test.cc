@@ -5,6 +5,8 @@
 #include <map>
 #include <random>
 
+#include "namespace/timestamp_list.h"
+
 namespace ridgeway {
 namespace {
 
@@ -111,6 +113,21 @@ TEST(GarbageQueueTest, DelayMustPassOnBothClocks) {
   EXPECT_EQ(queue.GetDueEnd(5'999'999, 9'000'000), 0);
   EXPECT_EQ(queue.GetDueEnd(9'000'000, 2'999'999), 0);
   EXPECT_EQ(queue.GetDueEnd(6'000'000, 3'000'000), 1);
+}
+
+// Feature version 4 logged no `wall_time_us`, and one host's clock can advance the issue time.
+TEST(GarbageQueueTest, TimestampWithoutWallTimeDoesNotExpireByIssueTimeAlone) {
+  GarbageQueue queue;
+  queue.Configure(MakeSettings(/*version=*/1, /*delay_s=*/1));
+  pb::GarbageTimestamp timestamp;
+  timestamp.set_end_sequence(1);
+  timestamp.set_time_us(5'000'000);
+  queue.AddTimestamp(timestamp);
+  EXPECT_EQ(queue.GetDueEnd(9'000'000, 5'999'999), 0);
+  EXPECT_EQ(queue.GetDueEnd(9'000'000, 6'000'000), 1);
+  const TimestampList& list = queue.header().timestamps();
+  EXPECT_FALSE(NeedsTimestamp(list, /*end_sequence=*/1, /*latest_wall_time_us=*/5'000'000));
+  EXPECT_TRUE(NeedsTimestamp(list, /*end_sequence=*/1, /*latest_wall_time_us=*/1'000'000));
 }
 
 TEST(GarbageQueueTest, EachReasonSuspendsTheDeliveryByItself) {
