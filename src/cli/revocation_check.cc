@@ -19,13 +19,15 @@ constexpr Duration kPollInterval = 50ms;
 
 using NodesById = std::map<NodeId, pb::NodeStatus>;
 
-// Leaves out the nodes with `revoked_serial`, which exit.
-NodesById ListNodes(const pb::StatusReply& status, uint64_t revoked_serial = 0) {
+struct UnconfirmedNodes {
+  std::vector<NodeId> ids;  // Sorted.
+  // How many of them were up, have the revoked serial, and are silent, as after their exit.
+  size_t presumed_exit_count = 0;
+};
+
+NodesById ListNodes(const pb::StatusReply& status) {
   NodesById nodes;
-  for (const pb::NodeStatus& node : status.nodes()) {
-    if (revoked_serial == 0 || node.process().certificate_serial() != revoked_serial)
-      nodes[node.id()] = node;
-  }
+  for (const pb::NodeStatus& node : status.nodes()) nodes[node.id()] = node;
   return nodes;
 }
 
@@ -50,11 +52,12 @@ std::map<NodeId, Result<uint64_t>> FetchMapVersions(RemoteCluster& cluster, cons
   return versions;
 }
 
-// Returns those of `nodes` that do not confirm `map_version` in time.
-std::vector<NodeId> WaitForMapVersion(RemoteCluster& cluster, NodesById nodes, uint64_t map_version,
-                                      bool is_refusal_expected) {
-  std::vector<NodeId> unconfirmed_nodes;
+// Returns those of `nodes` that do not confirm in time that they have stored `map_version`.
+UnconfirmedNodes WaitForMapVersion(RemoteCluster& cluster, NodesById nodes, uint64_t map_version,
+                                   uint64_t revoked_serial, bool is_refusal_expected) {
+  UnconfirmedNodes unconfirmed_nodes;
   pb::ProbeReplicaRequest request;
+  request.set_group(kNodeService);
   for (const TimePoint deadline = cluster.Now() + kConfirmationTimeout; !nodes.empty();) {
     for (const auto& [id, version] : FetchMapVersions(cluster, nodes, request)) {
       const pb::NodeStatus& node = nodes.at(id);
@@ -64,19 +67,25 @@ std::vector<NodeId> WaitForMapVersion(RemoteCluster& cluster, NodesById nodes, u
         request.set_map_holder_address(node.address());
       } else if (!is_refusal_expected || version.code() != ErrorCode::kPermissionDenied) {
         const bool is_running = version.ok() || node.state() != pb::NODE_STATE_DOWN;
-        if (is_running && cluster.Now() < deadline) continue;
-        unconfirmed_nodes.push_back(id);
+        const bool is_revoked =
+            revoked_serial != 0 && node.process().certificate_serial() == revoked_serial;
+        if (is_running && is_revoked && !version.ok()) {
+          ++unconfirmed_nodes.presumed_exit_count;
+        } else if (is_running && cluster.Now() < deadline) {
+          continue;
+        }
+        unconfirmed_nodes.ids.push_back(id);
       }
       nodes.erase(id);
     }
     if (!nodes.empty()) cluster.Sleep(kPollInterval);
   }
-  std::ranges::sort(unconfirmed_nodes);
+  std::ranges::sort(unconfirmed_nodes.ids);
   return unconfirmed_nodes;
 }
 
-Status ReportUnconfirmedNodes(const pb::StatusReply& status, const std::vector<NodeId>& nodes) {
-  if (nodes.empty()) return {};
+Status ReportUnconfirmedNodes(const pb::StatusReply& status, const UnconfirmedNodes& unconfirmed) {
+  const std::vector<NodeId>& nodes = unconfirmed.ids;
   const std::string message = fmt::format(
       "nodes {} have not confirmed the change, and apply it only when they reach another node",
       nodes);
@@ -89,7 +98,7 @@ Status ReportUnconfirmedNodes(const pb::StatusReply& status, const std::vector<N
                               "it; reconnect them, and repeat the command",
                               message, shard.id()));
   }
-  PrintMessage("warning: " + message);
+  if (nodes.size() > unconfirmed.presumed_exit_count) PrintMessage("warning: " + message);
   return {};
 }
 
@@ -127,7 +136,7 @@ Status SendAndConfirmRevocation(Session& session, const pb::ControlRequest& requ
   const uint64_t serial = request.revoke_credential().serial();
   RIDGEWAY_RETURN_IF_ERROR(ReportUnconfirmedNodes(
       status,
-      WaitForMapVersion(*cluster, ListNodes(status, serial), reply->map_version(),
+      WaitForMapVersion(*cluster, ListNodes(status), reply->map_version(), serial,
                         /*is_refusal_expected=*/serial == own_credentials.identity.serial)));
   return session.PrintResult();
 }

@@ -1,11 +1,13 @@
 """What `credentials revoke` confirms, and what must not give the access back."""
 
+import contextlib
 import http.client
 import json
 import signal
 from urllib.parse import urlsplit
 
-from local_cluster import run_program
+from local_cluster import run_program, wait_until
+from test_faulty_node import set_node_credentials
 
 
 def map_ids_to_numbers(cluster):
@@ -25,6 +27,21 @@ def fetch_dashboard_status_code(url):
         connection.close()
 
 
+def block_map_writes(cluster, node_number):
+    """Creates a directory at the path of the cluster map's temporary file, and returns the path."""
+    node_directory = cluster.get_node_directory(node_number)
+    (map_path,) = wait_until(lambda: list(node_directory.rglob("cluster-map")), "the map is stored")
+    temporary_path = map_path.with_suffix(".tmp")
+
+    def create_directory():
+        with contextlib.suppress(FileExistsError):
+            temporary_path.mkdir()
+        return temporary_path.is_dir()
+
+    wait_until(create_directory, f"{temporary_path} is a directory")
+    return temporary_path
+
+
 def test_revoke_names_silent_nodes_and_fails_if_they_are_a_majority(create_cluster, tmp_path):
     cluster = create_cluster(node_count=5)
     cluster.run("admin", "balancer", "off")
@@ -41,6 +58,42 @@ def test_revoke_names_silent_nodes_and_fails_if_they_are_a_majority(create_clust
     cluster.stop_nodes(numbers[stopped_ids[1]], signal_number=signal.SIGTERM)
     error = cluster.run("credentials", "revoke", path, expected_status=1).stderr
     assert f"nodes {sorted(stopped_ids)} have not" in error and "majority of shard" in error
+
+
+def test_revoked_node_counts_toward_the_unconfirmed_majority(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5)
+    cluster.run("admin", "balancer", "off")
+    status, numbers = cluster.run_json("status", "--wait"), map_ids_to_numbers(cluster)
+    controller_ids = set(status["controller"]["replicas"])
+    shard = min(status["shards"], key=lambda shard: len(controller_ids & set(shard["replicas"])))
+    stopped_ids = sorted(shard["replicas"], key=controller_ids.__contains__)[:2]
+    path = cluster.issue_config(tmp_path, "host", "--role", "node").with_suffix(".pem")
+    serial = cluster.run_json("credentials", "show", path)["serial"]
+    set_node_credentials(cluster, numbers[stopped_ids[0]], path)
+    cluster.stop_nodes(numbers[stopped_ids[0]], signal_number=signal.SIGTERM)
+    cluster.start()
+    wait_until(lambda: any(node["certificate_serial"] == serial
+                           for node in cluster.get_status()["nodes"]), f"a node has {serial}")
+
+    cluster.stop_nodes(*map(numbers.get, stopped_ids), signal_number=signal.SIGTERM)
+
+    def revoke_node():
+        """Returns None while the controller counts a stopped node as up, and so refuses."""
+        result = cluster.run("credentials", "revoke", path, "--timeout", 60, expected_status=1)
+        return None if "would " in result.stderr else result.stderr
+
+    error = wait_until(revoke_node, "the controller accepts the revocation")
+    assert f"nodes {sorted(stopped_ids)} have not" in error and "majority of shard" in error
+
+
+def test_node_confirms_only_a_stored_revocation(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    path = cluster.issue_config(tmp_path, "leaked", "--write", "/").with_suffix(".pem")
+    temporary_path = block_map_writes(cluster, 1)
+    error = cluster.run("credentials", "revoke", path, expected_status=1).stderr
+    assert "nodes [1] have not" in error
+    temporary_path.rmdir()
+    assert cluster.run("credentials", "revoke", path).stderr == ""
 
 
 def test_administrator_can_revoke_its_own_credentials(cluster, tmp_path):

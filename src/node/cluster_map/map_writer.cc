@@ -43,8 +43,16 @@ void MapWriter::OnMapChanged(const pb::MapDelta& change, bool is_snapshot) {
   ScheduleWrite();
 }
 
+void MapWriter::ExpediteWrite() {
+  if (timer_.IsRunning()) timer_.Start(Duration(0), [this] { Write(); });
+}
+
+uint64_t MapWriter::GetStoredVersion() const {
+  return is_writing_ || HasUnsavedChanges() ? last_written_version_ : map_.version();
+}
+
 void MapWriter::ScheduleWrite() {
-  if (is_writing_ || timer_.IsRunning() || (!needs_snapshot_ && unsaved_deltas_.empty())) return;
+  if (is_writing_ || timer_.IsRunning() || !HasUnsavedChanges()) return;
   const Duration interval = has_failed_
                                 ? kMaxWriteInterval
                                 : std::clamp<Duration>(kWriteIntervalPerNode * map_.nodes().size(),
@@ -68,7 +76,7 @@ void MapWriter::Write() {
         deltas.clear();  // Otherwise the event loop would free them.
         if (status->ok() && identity) *status = SaveIdentity(file_system, *identity);
       },
-      guard_.Wrap([this, status] {
+      guard_.Wrap([this, status, version = map_.version()] {
         is_writing_ = false;
         has_failed_ = !status->ok();
         last_write_time_ = runtime_.loop.Now();
@@ -76,6 +84,7 @@ void MapWriter::Write() {
           spdlog::warn("event=map_write_failed error=[{}]", status->ToString());
           needs_snapshot_ = true;
         } else {
+          last_written_version_ = version;
           unsaved_identity_.reset();
         }
         ScheduleWrite();

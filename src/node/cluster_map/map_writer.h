@@ -19,7 +19,14 @@ class MapWriter {
 
   void OnMapChanged(const pb::MapDelta& change, bool is_snapshot);
 
+  // Starts a scheduled write without its delay.
+  void ExpediteWrite();
+
+  // Returns a lower bound of the map version that a restart would load.
+  uint64_t GetStoredVersion() const;
+
  private:
+  bool HasUnsavedChanges() const { return needs_snapshot_ || !unsaved_deltas_.empty(); }
   void ScheduleWrite();
   void Write();
 
@@ -28,6 +35,7 @@ class MapWriter {
   // On the first node: its identity without the permission to start the cluster, until it is saved.
   std::optional<pb::NodeIdentity> unsaved_identity_;
   std::vector<pb::MapDelta> unsaved_deltas_;
+  uint64_t last_written_version_ = 0;
   bool needs_snapshot_ = false;
   bool is_writing_ = false;
   bool has_failed_ = false;

@@ -60,6 +60,11 @@ Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaReque
   }
   const pb::NodeRecord* own_record = map.FindNode(local_node_);
   probe.set_is_active(own_record != nullptr && own_record->lifecycle() == pb::NodeRecord::ACTIVE);
+  if (group == kNodeService) {
+    dependencies_.map_writer.ExpediteWrite();
+    probe.set_map_version(dependencies_.map_writer.GetStoredVersion());
+    return reply;
+  }
   probe.set_map_version(map.version());
   probe.set_route_version(map.GetRouteVersion(group));
   if (const pb::GroupRecord* record = map.FindGroup(group)) {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "node/cluster_map/map_relay.h"
+#include "node/cluster_map/map_writer.h"
 #include "node/local_replicas.h"
 
 namespace ridgeway {
@@ -15,6 +16,7 @@ class GroupReformer {
     ClusterTime& time;
     const ClusterMap& map;
     MapRelay& map_relay;
+    MapWriter& map_writer;
     LocalReplicas& replicas;
     const PeerMessenger& messenger;
     const SeedList& seeds;
@@ -23,6 +25,7 @@ class GroupReformer {
   GroupReformer(NodeId local_node, const Dependencies& dependencies)
       : local_node_(local_node), dependencies_(dependencies) {}
 
+  // For the group kNodeService, the reply's map_version is the version on disk.
   Result<pb::ControlReply> ProbeReplica(const pb::ProbeReplicaRequest& request);
   Result<pb::ControlReply> ReformGroup(const pb::ReformGroupRequest& request);
 
