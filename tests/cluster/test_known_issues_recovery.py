@@ -24,7 +24,8 @@ def test_collected_file_does_not_come_back(recovered_client):
 @pytest.fixture
 def revoked_config_path(create_cluster, tmp_path):
     cluster = create_cluster()
-    config_path = cluster.issue_config(tmp_path, "leaked", "--write", "/")
+    config_path = cluster.issue_config(tmp_path, "leaked", "--write", "/",
+                                       "--seed", f"127.0.0.1:{cluster.get_node_port(3)}")
     cluster.run("admin", "check")
     cluster.stop_nodes(3)
     cluster.run("credentials", "revoke", config_path.with_suffix(".pem"), "--timeout", 60)
