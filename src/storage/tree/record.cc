@@ -100,19 +100,28 @@ uint32_t WriteExtension(const StoredEntry& entry, uint64_t version, char*& outpu
   return kHasExtension.Encode(true);
 }
 
-uint32_t WriteLocations(const std::vector<Location>& locations, char*& output) {
+struct LocationWidths {
+  uint32_t object_bytes = 0;
+  uint32_t server_width = 0;
+};
+
+LocationWidths ChooseLocationWidths(std::span<const Location> locations) {
   Location bit_union{.object = 1};
   for (const Location& location : locations) {
     bit_union.server |= location.server;
     bit_union.object |= location.object;
   }
-  const uint32_t object_bytes = CountBytes(bit_union.object);
+  uint32_t server_width = 0;
+  while (uint64_t{bit_union.server} >> kServerBitCounts[server_width] != 0) ++server_width;
+  return {CountBytes(bit_union.object), server_width};
+}
+
+uint32_t WriteLocations(const std::vector<Location>& locations, char*& output) {
+  const auto [object_bytes, server_width] = ChooseLocationWidths(locations);
   for (const Location& location : locations) {
     StoreUnaligned(location.object, output);
     output += object_bytes;
   }
-  uint32_t server_width = 0;
-  while (uint64_t{bit_union.server} >> kServerBitCounts[server_width] != 0) ++server_width;
   uint64_t pending_bits = 0;
   unsigned pending_bit_count = 0;
   for (const Location& location : locations) {
@@ -160,6 +169,11 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   header |= WriteLocations(attributes.locations, output);
   std::memcpy(record, &header, kHeaderBytes);
   return std::ranges::copy(packed.infix, output).out;
+}
+
+size_t CountLocationBits(std::span<const Location> locations) {
+  const auto [object_bytes, server_width] = ChooseLocationWidths(locations);
+  return locations.size() * (8 * object_bytes + kServerBitCounts[server_width]);
 }
 
 EntryType DecodeRecordType(std::string_view record) {

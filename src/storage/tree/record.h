@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "storage/stored_entry.h"
@@ -43,6 +44,9 @@ struct RunBase {
 // Writes a record at `output`, and returns the end of it. A directory must have no locations.
 char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry& entry,
                    char* output);
+
+// The size of the objects and servers of `locations` in a record.
+size_t CountLocationBits(std::span<const Location> locations);
 
 EntryType DecodeRecordType(std::string_view record);
 
