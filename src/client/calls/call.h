@@ -72,8 +72,10 @@ struct Call {
     bool has_queried_route = false;
     bool has_confirmed_route = false;
     bool has_checked_space = false;
-    uint8_t session_index = 0;  // In ShardChannel::sessions, for the last binding of a write.
+    bool is_redirect_deeper = false;  // The last one raised `max_redirect_prefix_bytes`.
+    uint8_t session_index = 0;        // In ShardChannel::sessions, for the last binding of a write.
     uint32_t redirect_count = 0;
+    uint32_t max_redirect_prefix_bytes = 0;
     TimePoint started_at;
     TimePoint wake_at;
     RouteChoice route;

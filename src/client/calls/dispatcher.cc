@@ -340,7 +340,10 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   if (call.GetRequestClass() == RequestClass::kWrite) OnWriteEnded(channel, call);
   const bool is_redirect = reply.disposition == Disposition::kNotOwner;
   if (is_redirect) ++statistics_.redirect_count;
-  const bool is_immediate = is_redirect && call.progress.redirect_count <= kImmediateRedirectCount;
+  // A path in the trash needs one redirect for each of its boundaries. A cycle gets no deeper.
+  const bool is_immediate =
+      is_redirect &&
+      (call.progress.is_redirect_deeper || call.progress.redirect_count <= kImmediateRedirectCount);
   RetryCall(call, is_immediate ? Duration::zero()
                                : policy_.GenerateBackoff(now - call.progress.started_at));
 }

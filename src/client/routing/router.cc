@@ -362,6 +362,12 @@ bool Router::ApplyReply(Call& call, const Reply& reply) {
   CorrectRoute(call, update, is_redirect);
   if (!is_redirect) return names_leader;
 
+  call.progress.is_redirect_deeper = false;
+  for (const pb::Route& route : update.shard_routes()) {
+    if (route.prefix().size() <= call.progress.max_redirect_prefix_bytes) continue;
+    call.progress.max_redirect_prefix_bytes = route.prefix().size();
+    call.progress.is_redirect_deeper = true;
+  }
   if (++call.progress.redirect_count >= kGuidedRedirectCount) {
     RIDGEWAY_COVER("client.guided_redirect");
     call.progress.route = FollowShardRoutes(call, update);

@@ -100,7 +100,7 @@ void FakeCluster::HandleRequest(NodeId node, GroupId destination, const Request&
   answer.reply.send_interval_us = send_interval / 1us;
   answer.reply.send_interval_lifetime_ms = 2 * send_interval / 1ms;
   answer.reply.entry = answer.entry;
-  answer.reply.routes = routes;
+  if (answer.reply.routes.empty()) answer.reply.routes = routes;
   answer.reply.payload = answer.payload;
   AppendReply(answer.reply, frame);
 }
