@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/output.h"
 #include "cli/remote_cluster.h"
+#include "controller/reported_quorum.h"
 #include "runtime/security/credentials.h"
 
 namespace ridgeway {
@@ -91,8 +92,7 @@ Status ReportUnconfirmedNodes(const pb::StatusReply& status, const UnconfirmedNo
       nodes);
   const auto is_unconfirmed = [&](NodeId node) { return std::ranges::binary_search(nodes, node); };
   for (const pb::GroupStatus& shard : status.shards()) {
-    if (2 * std::ranges::count_if(shard.replicas(), is_unconfirmed) <= shard.replicas_size())
-      continue;
+    if (!HasReportedQuorum(shard.replicas(), shard.replacement(), is_unconfirmed)) continue;
     return Status(ErrorCode::kOutcomeUnknown,
                   fmt::format("{}; they are a majority of shard {}, and may still grant access to "
                               "it; reconnect them, and repeat the command",

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/coverage.h"
+#include "controller/reported_quorum.h"
 #include "controller/security_state.h"
 
 namespace ridgeway {
@@ -88,9 +89,9 @@ Status CheckMajoritiesWithout(const ClusterMap& map, const std::vector<NodeId>& 
   };
   for (const auto& [id, group] : map.groups()) {
     const auto& voters = group.has_observed() ? group.observed().voters() : group.target_voters();
-    const auto remaining_count = absl::c_count_if(voters, keeps_running);
-    if (2 * remaining_count > voters.size() ||
-        2 * absl::c_count_if(voters, is_running) <= voters.size()) {
+    const pb::VoterReplacement& replacement = group.observed().replacement();
+    if (HasReportedQuorum(voters, replacement, keeps_running) ||
+        !HasReportedQuorum(voters, replacement, is_running)) {
       continue;
     }
     RIDGEWAY_COVER("controller.revocation_refused");
@@ -99,8 +100,8 @@ Status CheckMajoritiesWithout(const ClusterMap& map, const std::vector<NodeId>& 
         fmt::format(
             "nothing was revoked: the revocation would stop {} nodes and leave {} with {} of {} "
             "replicas; first restart them with other credentials, or start the nodes that are down",
-            absl::c_count_if(stopped_nodes, is_running), GetGroupName(id), remaining_count,
-            voters.size()));
+            absl::c_count_if(stopped_nodes, is_running), GetGroupName(id),
+            absl::c_count_if(voters, keeps_running), voters.size()));
   }
   return {};
 }

@@ -38,7 +38,9 @@ void AddTermStart(const pb::GroupReport& report, pb::GroupRecord& group) {
 
 bool HasSameMembers(const pb::GroupObservation& left, const pb::GroupObservation& right) {
   return absl::c_equal(left.voters(), right.voters()) &&
-         absl::c_equal(left.learners(), right.learners());
+         absl::c_equal(left.learners(), right.learners()) &&
+         left.replacement().outgoing() == right.replacement().outgoing() &&
+         left.replacement().incoming() == right.replacement().incoming();
 }
 
 }  // namespace

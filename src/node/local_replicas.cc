@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "raft/core/membership.h"
 #include "shard/state/command_entry.h"
 #include "shard/state/shard_state.h"
 
@@ -165,17 +166,25 @@ void LocalReplicas::ScheduleReconciliation() {
 // One replica without space stops growth, since it would run out of memory. Only a majority without
 // space stops other writes, since the others commit them.
 SpaceLevel LocalReplicas::GetSpaceLevel(const raft::Group& group) const {
-  std::vector<SpaceLevel> levels{local_space_level_};
-  const std::vector<NodeId>& voters = group.GetMembership().voters;
-  for (const NodeId voter : voters) {
-    if (voter == local_node_) continue;
+  const raft::Membership& membership = group.GetMembership();
+  std::map<NodeId, SpaceLevel> levels{{local_node_, local_space_level_}};
+  SpaceLevel max_level = local_space_level_;
+  for (const NodeId voter : membership.voters) {
     const pb::NodeRecord* node = dependencies_.map.FindNode(voter);
-    if (node == nullptr || !node->up()) continue;
-    levels.push_back(static_cast<SpaceLevel>(node->space_level()));
+    if (voter == local_node_ || node == nullptr || !node->up()) continue;
+    levels[voter] = static_cast<SpaceLevel>(node->space_level());
+    max_level = std::max(max_level, levels[voter]);
   }
-  absl::c_sort(levels);
-  const SpaceLevel majority_level = levels[std::min(voters.size() / 2, levels.size() - 1)];
-  return std::max(majority_level, std::min(levels.back(), SpaceLevel::kNoGrowth));
+  SpaceLevel quorum_level = max_level;
+  for (const auto& item : levels) {
+    const auto has_space = [&](NodeId voter) {
+      return levels.contains(voter) && levels.at(voter) <= item.second;
+    };
+    if (item.second < quorum_level && raft::HasQuorum(membership, has_space)) {
+      quorum_level = item.second;
+    }
+  }
+  return std::max(quorum_level, std::min(max_level, SpaceLevel::kNoGrowth));
 }
 
 void LocalReplicas::LimitPinnedPages(uint64_t max_total_bytes) {
@@ -237,7 +246,12 @@ Duration LocalReplicas::ReconcileMembership(raft::Group& group, const pb::GroupR
   if (group.GetLeader() == local_node_) {
     const std::vector<NodeId> target(record.target_voters().begin(), record.target_voters().end());
     if (group.GetMembership() == raft::Membership{.voters = target}) return Duration::max();
-    if (group.IsLeader()) group.StepTowardVoters(target);
+    raft::FailureDomains domains;
+    for (const NodeId member : raft::ListMembers(group.GetMembership())) {
+      const pb::NodeRecord* node = dependencies_.map.FindNode(member);
+      if (node != nullptr) domains[member] = node->failure_domain();
+    }
+    if (group.IsLeader()) group.StepTowardVoters(target, domains);
     return kMembershipPollInterval;
   }
   if (absl::c_linear_search(GetReplicaNodes(record), local_node_)) return Duration::max();

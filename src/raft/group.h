@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,12 +13,27 @@ namespace ridgeway::raft {
 
 inline constexpr size_t kMaxCommandBytes = 16 << 20;
 
+// Two voters, of which one is replacing the other by joint consensus. Both are kNoNode otherwise.
+struct VoterReplacement {
+  NodeId outgoing = kNoNode;
+  NodeId incoming = kNoNode;
+
+  bool operator==(const VoterReplacement&) const = default;
+};
+
+// Use HasQuorum of raft/core/membership.h to count its voters.
 struct Membership {
-  std::vector<NodeId> voters;  // Sorted.
+  std::vector<NodeId> voters;  // Sorted. Includes both nodes of `replacement`.
   std::vector<NodeId> learners;
+  VoterReplacement replacement;
+
+  bool IsJoint() const { return replacement.outgoing != kNoNode; }
 
   bool operator==(const Membership&) const = default;
 };
+
+// The failure domain of each node. A node without an entry shares none.
+using FailureDomains = std::map<NodeId, std::string>;
 
 // Which of a loaded node's batching delays a proposal skips. A quiet node has none.
 enum class ProposalPriority : uint8_t {
@@ -61,10 +78,12 @@ class Group {
   // followers, and takes constant time. Each ticket is eventually confirmed or failed.
   virtual ReadTicket RequestRead() = 0;
 
-  // Makes the leader move one single-server step toward `voters`: add a learner, promote it once it
-  // has caught up, hand over leadership, or remove a member. Adds before it removes. The caller
-  // repeats the call until GetMembership matches.
-  virtual void StepTowardVoters(const std::vector<NodeId>& voters) = 0;
+  // Makes the leader move one step toward `voters`: add a learner, promote it once it has caught
+  // up, hand over leadership, or remove a member. Adds before it removes. A new voter replaces one
+  // of its own failure domain, if that is leaving. The caller repeats the call until GetMembership
+  // matches.
+  virtual void StepTowardVoters(const std::vector<NodeId>& voters,
+                                const FailureDomains& domains) = 0;
 
   // Starts a handover to `target`, or to the most current voter if `target` is kNoNode.
   virtual void TransferLeadership(NodeId target) = 0;

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "controller/reported_quorum.h"
 #include "raft/incarnation.h"
 
 namespace ridgeway::recovery {
@@ -25,11 +26,12 @@ const pb::ReplicaProbe& FindMaximum(const ProbesByNode& probes, Projection proje
   return std::ranges::max_element(probes, {}, project_item)->second;
 }
 
-Status CheckMajorityIsLost(GroupId group, const NodeList& voters, const ProbesByNode& probes) {
+Status CheckMajorityIsLost(GroupId group, const NodeList& voters,
+                           const pb::VoterReplacement& replacement, const ProbesByNode& probes) {
+  const auto has_answered = [&](NodeId voter) { return probes.contains(voter); };
+  if (!HasReportedQuorum(voters, replacement, has_answered)) return {};
   std::vector<NodeId> answering_voters;
-  std::ranges::copy_if(voters, std::back_inserter(answering_voters),
-                       [&](NodeId voter) { return probes.contains(voter); });
-  if (2 * std::ssize(answering_voters) <= voters.size()) return {};
+  std::ranges::copy_if(voters, std::back_inserter(answering_voters), has_answered);
   return MakeArgumentError(
       "shard {} has not lost its majority: nodes {} of its voters [{}] answer; if it elects no "
       "leader, stop those whose disks are old or damaged",
@@ -52,7 +54,9 @@ Result<pb::ReformGroupRequest> SelectSurvivor(GroupId group, const ProbesByNode&
   }
   const NodeList& voters =
       has_newest_membership ? survivor.replica().voters() : newest_map.observed_voters();
-  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, probes));
+  const pb::VoterReplacement& replacement =
+      has_newest_membership ? survivor.replica().replacement() : newest_map.observed_replacement();
+  RIDGEWAY_RETURN_IF_ERROR(CheckMajorityIsLost(group, voters, replacement, probes));
   if (!survivor.replica().has_state() && !allows_empty) {
     return MakeArgumentError(
         "none of the nodes {} answers with a loaded replica of shard {}; start one, or pass "

@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "cli/parsing.h"
 #include "cli/remote_cluster.h"
+#include "controller/reported_quorum.h"
 #include "recovery/reconciliation.h"
 #include "recovery/reformation.h"
 
@@ -166,11 +167,10 @@ std::string FormatText(const RecoveryResult& result) {
 }
 
 bool HasRunningMajority(const pb::StatusReply& status, const pb::GroupStatus& group) {
-  const auto is_running_voter = [&](const pb::NodeStatus& node) {
-    return node.state() != pb::NODE_STATE_DOWN &&
-           std::ranges::count(group.replicas(), node.id()) > 0;
-  };
-  return 2 * std::ranges::count_if(status.nodes(), is_running_voter) > group.replicas_size();
+  return HasReportedQuorum(group.replicas(), group.replacement(), [&](NodeId voter) {
+    const auto node = std::ranges::find(status.nodes(), voter, &pb::NodeStatus::id);
+    return node != status.nodes().end() && node->state() != pb::NODE_STATE_DOWN;
+  });
 }
 
 // Fails with unavailable while a shard that has a majority elects its leader.

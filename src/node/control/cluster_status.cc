@@ -91,6 +91,7 @@ class StatusBuilder {
     *group.mutable_replicas() =
         observed.voters().empty() ? record.target_voters() : observed.voters();
     *group.mutable_learners() = observed.learners();
+    if (observed.has_replacement()) *group.mutable_replacement() = observed.replacement();
     for (const NodeId node : GetReplicaNodes(record)) roles_[node].has_any_replica = true;
     min_voter_count_ = std::min<size_t>(min_voter_count_, group.replicas_size());
     is_moving_ |= !HasTargetMembership(record, observed);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "controller/reported_quorum.h"
 #include "protocol/shard.pb.h"
 #include "raft/core/membership.h"
 #include "raft/incarnation.h"
@@ -24,6 +25,7 @@ pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool 
   replica.set_last_index(status.last_index);
   for (const NodeId voter : status.latest_membership.voters) replica.add_voters(voter);
   for (const NodeId node : raft::ListMembers(status.latest_membership)) replica.add_members(node);
+  SetVoterReplacement(status.latest_membership, replica);
   return replica;
 }
 

@@ -7,6 +7,7 @@
 
 #include "controller/balancer/hot_directories.h"
 #include "controller/report_table.h"
+#include "controller/reported_quorum.h"
 #include "node/reporting/route_changes.h"
 #include "shard/state/shard_state.h"
 
@@ -132,6 +133,7 @@ pb::NodeReport Reporter::CreateReport() const {
     const raft::Membership& membership = group.GetMembership();
     observation.mutable_voters()->Assign(membership.voters.begin(), membership.voters.end());
     observation.mutable_learners()->Assign(membership.learners.begin(), membership.learners.end());
+    SetVoterReplacement(membership, observation);
     if (member->replica != nullptr) *group_report.mutable_summary() = member->replica->GetSummary();
   }
   for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {

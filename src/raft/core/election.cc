@@ -182,7 +182,7 @@ void Election::SendVoteMessage(NodeId peer, Message message) {
 
 void Election::CountVotes() {
   const auto is_supporter = [&](NodeId voter) { return ContainsNode(supporters_, voter); };
-  if (!HasQuorum(state_.GetVoters(), is_supporter)) return;
+  if (!HasQuorum(state_.GetMembership(), is_supporter)) return;
   if (state_.role == Role::kPreCandidate) return StartVote();
   if (!state_.IsHardStateDurable()) return;
   state_.role = Role::kLeader;

@@ -27,22 +27,26 @@ void Leader::Propose(std::string_view command) {
   state_.AppendEntry({state_.term, EntryType::kCommand, command});
 }
 
-void Leader::StepTowardVoters(const std::vector<NodeId>& voters) {
-  // A single-server change is safe only after the last one and an entry of this term committed.
+void Leader::StepTowardVoters(const std::vector<NodeId>& voters, const FailureDomains& domains) {
+  // A change is safe only after the last one and an entry of this term committed.
   const MembershipRecord& latest = state_.log.GetLatestMembership();
   if (state_.commit_index < std::max(latest.position.index, term_start_.index) ||
       transfer_target_ != kNoNode) {
     return;
   }
-  const std::optional<Membership> next = PlanMembershipChange(
-      latest.membership, voters, state_.self, [&](NodeId node) { return IsCurrent(node); });
+  const std::optional<Membership> next =
+      PlanMembershipChange(latest.membership, voters, domains, state_.self,
+                           [&](NodeId node) { return IsCurrent(node); });
   if (!next) {
-    const bool is_last_surplus_voter = latest.membership.learners.empty() &&
-                                       !ContainsNode(voters, state_.self) &&
-                                       latest.membership.voters.size() == voters.size() + 1;
-    if (is_last_surplus_voter) TransferLeadership(kNoNode);
+    const Membership& current = latest.membership;
+    const auto [outgoing, incoming] = current.replacement;
+    const bool is_next_to_leave =
+        current.IsJoint() ? state_.self == outgoing || state_.self == incoming
+                          : current.learners.empty() && current.voters.size() == voters.size() + 1;
+    if (is_next_to_leave && !ContainsNode(voters, state_.self)) TransferLeadership(kNoNode);
     return;
   }
+  if (next->IsJoint()) RIDGEWAY_COVER("raft.joint_membership");
   for (const Progress& follower : replicator_.GetFollowers()) {
     if (!IsMember(*next, follower.node)) removed_member_ = follower.node;
   }
@@ -88,7 +92,7 @@ void Leader::AdvanceCommitIndex() {
   const LogIndex own_index = IsBugInjected("acknowledge_before_sync")
                                  ? state_.log.GetLastIndex()
                                  : state_.log.GetDurableIndex();
-  const LogIndex index = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) {
+  const LogIndex index = GetQuorumValue(state_.GetMembership(), [&](NodeId voter) {
     return voter == state_.self ? own_index : replicator_.FindFollower(voter)->quorum_index;
   });
   // A majority does not protect an entry of an earlier term from being overwritten.
@@ -144,18 +148,17 @@ bool Leader::Tick() {
 // Stepping down helps only if the other voters can elect a leader. If the last quorum already had
 // no spare voter, they probably cannot, and an election would need the same slow follower.
 bool Leader::HasRecentQuorum(TimePoint now) {
-  const std::vector<NodeId>& voters = state_.GetVoters();
   const auto get_contact_time = [&](NodeId voter) {
     return voter == state_.self ? now : replicator_.FindFollower(voter)->quorum_time;
   };
-  const TimePoint quorum_time = GetQuorumValue(voters, get_contact_time);
+  const TimePoint quorum_time = GetQuorumValue(state_.GetMembership(), get_contact_time);
   const Duration timeout = state_.options.election_timeout;
   if (quorum_time >= now - timeout) return true;
-  const size_t responsive_count = std::ranges::count_if(voters, [&](NodeId voter) {
-    return get_contact_time(voter) > std::max(quorum_time - timeout, start_time_);
+  const bool can_others_elect = HasQuorum(state_.GetMembership(), [&](NodeId voter) {
+    return voter != state_.self &&
+           get_contact_time(voter) > std::max(quorum_time - timeout, start_time_);
   });
-  return responsive_count <= voters.size() / 2 + 1 &&
-         quorum_time >= now - kMinimalQuorumTimeoutFactor * timeout;
+  return !can_others_elect && quorum_time >= now - kMinimalQuorumTimeoutFactor * timeout;
 }
 
 void Leader::Flush() {

@@ -33,7 +33,7 @@ class Leader {
 
   // These three have the contracts of Group.
   void Propose(std::string_view command);
-  void StepTowardVoters(const std::vector<NodeId>& voters);
+  void StepTowardVoters(const std::vector<NodeId>& voters, const FailureDomains& domains);
   void TransferLeadership(NodeId target);
 
   void HandleAppendReply(NodeId sender, const Message& reply);

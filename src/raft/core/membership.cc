@@ -5,8 +5,26 @@
 namespace ridgeway::raft {
 namespace {
 
+// Starts a joint membership. Any other starts with its voter count.
+constexpr char kJointMarker = 0x7f;
+static_assert(kJointMarker > kMaxMemberCount);
+
+NodeId ReadNode(ByteReader& reader) {
+  return reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
+}
+
 Membership ReadMembership(ByteReader& reader) {
-  return {.voters = ReadNodes(reader), .learners = ReadNodes(reader)};
+  const bool is_joint = reader.remaining().starts_with(kJointMarker);
+  if (is_joint) reader.ReadFixed<char>();
+  Membership membership{.voters = ReadNodes(reader), .learners = ReadNodes(reader)};
+  if (!is_joint) return membership;
+  membership.replacement = {.outgoing = ReadNode(reader), .incoming = ReadNode(reader)};
+  const auto [outgoing, incoming] = membership.replacement;
+  if (outgoing == incoming || !ContainsNode(membership.voters, outgoing) ||
+      !ContainsNode(membership.voters, incoming)) {
+    reader.Fail();
+  }
+  return membership;
 }
 
 }  // namespace
@@ -31,7 +49,7 @@ std::vector<NodeId> ReadNodes(ByteReader& reader) {
   std::vector<NodeId> nodes(reader.ReadBoundedVarint(kMaxMemberCount));
   NodeId previous_node = kNoNode;
   for (NodeId& node : nodes) {
-    node = reader.ReadBoundedVarint(std::numeric_limits<NodeId>::max());
+    node = ReadNode(reader);
     if (node <= previous_node) reader.Fail();
     previous_node = node;
   }
@@ -40,8 +58,13 @@ std::vector<NodeId> ReadNodes(ByteReader& reader) {
 
 std::string EncodeMembership(const Membership& membership) {
   std::string bytes;
+  if (membership.IsJoint()) bytes += kJointMarker;
   AppendNodes(membership.voters, bytes);
   AppendNodes(membership.learners, bytes);
+  if (membership.IsJoint()) {
+    AppendVarint(membership.replacement.outgoing, bytes);
+    AppendVarint(membership.replacement.incoming, bytes);
+  }
   return bytes;
 }
 

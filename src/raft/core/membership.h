@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/injected_bug.h"
 #include "raft/core/log_position.h"
 #include "raft/group.h"
 
@@ -36,19 +37,33 @@ void InsertNode(std::vector<NodeId>& nodes, NodeId node);
 // Returns the voters and the learners, sorted.
 std::vector<NodeId> ListMembers(const Membership& membership);
 
-// Returns the greatest value that `get_value` reaches or exceeds for a majority of `voters`, which
-// must not be empty.
+// Returns the greatest value that `get_value` reaches or exceeds for a majority of the `voters`
+// other than `excluded_node`, of which there must be one.
 template <typename Getter>
-auto GetQuorumValue(const std::vector<NodeId>& voters, Getter get_value) {
+auto GetMajorityValue(const std::vector<NodeId>& voters, NodeId excluded_node, Getter get_value) {
   absl::InlinedVector<decltype(get_value(kNoNode)), 8> values;
-  for (const NodeId voter : voters) values.push_back(get_value(voter));
+  for (const NodeId voter : voters) {
+    if (voter != excluded_node) values.push_back(get_value(voter));
+  }
   std::sort(values.begin(), values.end(), std::greater<>());
   return values[values.size() / 2];
 }
 
+// The same for a quorum. That of a joint membership has both a majority of the voters before the
+// replacement, and one of the voters after it.
+template <typename Getter>
+auto GetQuorumValue(const Membership& membership, Getter get_value) {
+  const auto [outgoing, incoming] = membership.replacement;
+  const auto old_value = GetMajorityValue(membership.voters, incoming, get_value);
+  if (!membership.IsJoint() || IsBugInjected("joint_quorum_ignores_new_voters")) return old_value;
+  const auto new_value = GetMajorityValue(membership.voters, outgoing, get_value);
+  if (IsBugInjected("joint_quorum_ignores_old_voters")) return new_value;
+  return std::min(old_value, new_value);
+}
+
 template <typename Predicate>
-bool HasQuorum(const std::vector<NodeId>& voters, Predicate predicate) {
-  return static_cast<size_t>(std::ranges::count_if(voters, predicate)) > voters.size() / 2;
+bool HasQuorum(const Membership& membership, Predicate predicate) {
+  return !membership.voters.empty() && GetQuorumValue(membership, predicate);
 }
 
 void AppendNodes(const std::vector<NodeId>& nodes, std::string& output);

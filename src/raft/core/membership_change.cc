@@ -22,7 +22,8 @@ std::optional<Membership> PlanVoterRemoval(const Membership& current,
 }  // namespace
 
 std::optional<Membership> PlanMembershipChange(const Membership& current,
-                                               const std::vector<NodeId>& target, NodeId leader,
+                                               const std::vector<NodeId>& target,
+                                               const FailureDomains& /*domains*/, NodeId leader,
                                                absl::FunctionRef<bool(NodeId)> is_current) {
   Membership next = current;
   for (const NodeId learner : current.learners) {

@@ -9,11 +9,13 @@
 
 namespace ridgeway::raft {
 
-// Returns the next single-server change from `current` toward the voters `target`, if one is
-// possible now. Promotes only a learner that `is_current`, keeps a quorum of such voters, removes
-// a voter only after every target is one, and never removes `leader`.
+// Returns the next change from `current` toward the voters `target`, if one is possible now. Each
+// quorum of the result intersects each one of `current`. Promotes only a learner that `is_current`,
+// and keeps a quorum of such voters. Removes a voter only after another has replaced it or every
+// target is one, and never removes `leader`.
 std::optional<Membership> PlanMembershipChange(const Membership& current,
-                                               const std::vector<NodeId>& target, NodeId leader,
+                                               const std::vector<NodeId>& target,
+                                               const FailureDomains& domains, NodeId leader,
                                                absl::FunctionRef<bool(NodeId)> is_current);
 
 }  // namespace ridgeway::raft

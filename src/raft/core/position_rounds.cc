@@ -107,7 +107,7 @@ void PositionRounds::HandleReply(NodeId sender, const Message& reply) {
 std::optional<ReadTicket> PositionRounds::TakeConfirmed() {
   const LogPosition last = state_.log.GetLast();
   if (reports_.empty() || !CanServeReads() || GetReportedPosition() > last) return std::nullopt;
-  const ReadTicket ticket = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) -> ReadTicket {
+  const ReadTicket ticket = GetQuorumValue(state_.GetMembership(), [&](NodeId voter) -> ReadTicket {
     if (voter == state_.self) return requested_ticket_;
     const auto found = reports_.find(voter);
     if (found == reports_.end()) return 0;

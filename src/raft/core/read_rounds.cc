@@ -37,7 +37,7 @@ void ReadRounds::HandleRequest(NodeId sender, const Message& request) {
 bool ReadRounds::IsConfirmedOnArrival(NodeId sender, const Message& request) const {
   if (IsBugInjected("skip_read_confirmation")) return true;
   const bool sender_counts = !request.HasFlag(kRecovering);
-  return HasQuorum(state_.GetVoters(), [&](NodeId voter) {
+  return HasQuorum(state_.GetMembership(), [&](NodeId voter) {
     return voter == state_.self || (voter == sender && sender_counts);
   });
 }
@@ -55,7 +55,7 @@ void ReadRounds::HandleConfirmReply(NodeId sender, const Message& reply) {
 // Answers the requests whose round a quorum of the latest membership has confirmed.
 void ReadRounds::ConfirmRounds() {
   if (confirmed_round_ == started_round_) return;
-  const uint64_t round = GetQuorumValue(state_.GetVoters(), [&](NodeId voter) {
+  const uint64_t round = GetQuorumValue(state_.GetMembership(), [&](NodeId voter) {
     return voter == state_.self ? started_round_ : replicator_.FindFollower(voter)->read_round;
   });
   if (round <= confirmed_round_) return;

@@ -18,6 +18,7 @@ void ReadTargetSelector::HandleRoundStart(uint64_t round, bool is_overdue) {
 }
 
 void ReadTargetSelector::HandleReply(Progress& follower) {
+  if (state_.GetMembership().IsJoint()) return;  // Its voters are not interchangeable.
   if (follower.is_read_target || follower.read_round < selection_round_ ||
       state_.environment.Now() > selection_time_ + kMaxExtraDelay) {
     return;

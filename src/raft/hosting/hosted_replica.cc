@@ -158,12 +158,13 @@ ReadTicket HostedReplica::RequestRead() {
   return consensus_.GetReads().RequestRead();
 }
 
-void HostedReplica::StepTowardVoters(const std::vector<NodeId>& voters) {
+void HostedReplica::StepTowardVoters(const std::vector<NodeId>& voters,
+                                     const FailureDomains& domains) {
   std::vector<NodeId> target;
   for (const NodeId voter : voters) InsertNode(target, voter);
   // During a change the group has the members of both the old and the new set.
   if (target.empty() || target.front() == kNoNode || target.size() > kMaxMemberCount / 2) return;
-  if (Leader* leader = UpdateConsensus().GetLeader()) leader->StepTowardVoters(target);
+  if (Leader* leader = UpdateConsensus().GetLeader()) leader->StepTowardVoters(target, domains);
 }
 
 void HostedReplica::TransferLeadership(NodeId target) {

@@ -50,7 +50,7 @@ class HostedReplica final : public Group, private ReplicaEnvironment {
   size_t GetUnappliedBytes() const override;
   LogIndex GetIndexOnAllVoters() const override;
   ReadTicket RequestRead() override;
-  void StepTowardVoters(const std::vector<NodeId>& voters) override;
+  void StepTowardVoters(const std::vector<NodeId>& voters, const FailureDomains& domains) override;
   void TransferLeadership(NodeId target) override;
   void AvoidLeadership(Duration duration) override;
 

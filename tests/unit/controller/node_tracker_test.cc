@@ -22,7 +22,8 @@ class DiscardingGroup final : public raft::Group {
   size_t GetUnappliedBytes() const override { return 0; }
   LogIndex GetIndexOnAllVoters() const override { return 0; }
   raft::ReadTicket RequestRead() override { return 0; }
-  void StepTowardVoters(const std::vector<NodeId>& /*voters*/) override {}
+  void StepTowardVoters(const std::vector<NodeId>& /*voters*/,
+                        const raft::FailureDomains& /*domains*/) override {}
   void TransferLeadership(NodeId /*target*/) override {}
   void AvoidLeadership(Duration /*duration*/) override {}
 

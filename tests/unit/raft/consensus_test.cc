@@ -230,7 +230,7 @@ TEST(ConsensusTest, SecondMembershipChangeWaitsForTheFirstToCommit) {
   CoreGroup group(5);
   HoldMessagesTo(group, 1);
   for (int count = 0; count < 2; ++count) {
-    group.GetLeader(1).StepTowardVoters({1, 2, 3});
+    group.GetLeader(1).StepTowardVoters({1, 2, 3}, {});
     group.Settle();
   }
   EXPECT_THAT(group.GetState(1).GetVoters(), testing::ElementsAre(1, 2, 3, 5));

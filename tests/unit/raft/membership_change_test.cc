@@ -8,7 +8,7 @@ namespace {
 // Node 1 leads.
 std::optional<Membership> PlanChange(const Membership& current, const std::vector<NodeId>& target,
                                      NodeId lagging_node = kNoNode) {
-  return PlanMembershipChange(current, target, 1,
+  return PlanMembershipChange(current, target, {}, 1,
                               [&](NodeId node) { return node != lagging_node; });
 }
 

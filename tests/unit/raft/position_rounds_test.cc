@@ -114,7 +114,7 @@ TEST(PositionRoundsTest, VoterWithAnOldDiskDoesNotHideAnEntryThatItAcknowledged)
 TEST(PositionRoundsTest, RemovedVoterDoesNotCount) {
   CoreGroup group(4);
   group.Connect({1, 2, 3});
-  group.GetLeader(1).StepTowardVoters({1, 2, 3});
+  group.GetLeader(1).StepTowardVoters({1, 2, 3}, {});
   group.Settle();
   ASSERT_THAT(group.GetState(2).GetVoters(), testing::ElementsAre(1, 2, 3));
   ProposeTo(group, 1, {1, 3});

@@ -35,10 +35,17 @@ Options GenerateOptions(uint64_t seed) {
   return options;
 }
 
+// What a run adds to the common faults.
+struct FaultProfile {
+  // Voters change all the time, and the network is partitioned as a replacement starts or ends.
+  bool interrupts_membership_changes = false;
+};
+
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed)
-      : cluster_(seed, kNodeCount, GenerateOptions(seed)),
+  explicit RandomFaultRun(uint64_t seed, FaultProfile profile = {})
+      : profile_(profile),
+        cluster_(seed, kNodeCount, GenerateOptions(seed)),
         random_(cluster_.GetSimulator().GetRandom()) {}
 
   // Returns the hash of the run's trace.
@@ -52,7 +59,12 @@ class RandomFaultRun {
     for (const TimePoint end = Now() + 12s; Now() < end;) {
       RunLoad(random_.GenerateDuration({}, 2 * mean_fault_gap));
       InjectFault();
+      if (profile_.interrupts_membership_changes) {
+        target_voters_[GenerateGroup()] = GenerateVoters();
+        if (random_.GenerateBool(0.2)) EndFaults();
+      }
     }
+    have_faults_ended_ = true;
     EndFaults();
     for (GroupId group = 0; group < kGroupCount; ++group) CheckProgress(group);
     EXPECT_THAT(cluster_.GetFatalErrors(), testing::IsEmpty());
@@ -85,10 +97,33 @@ class RandomFaultRun {
         if (machine == nullptr) continue;
         if (random_.GenerateBool(0.5)) machine->Propose(cluster_.MakeCommand());
         if (random_.GenerateBool(0.3)) machine->StartRead();
-        cluster_.FindGroup(node, group)->StepTowardVoters(target_voters_[group]);
+        StepTowardTarget(node, group);
       }
       cluster_.GetSimulator().RunFor(random_.GenerateDuration({}, 4ms));
     }
+  }
+
+  void StepTowardTarget(NodeId node, GroupId group) {
+    Group& replica = *cluster_.FindGroup(node, group);
+    if (!profile_.interrupts_membership_changes || have_faults_ended_ || !replica.IsLeader()) {
+      return replica.StepTowardVoters(target_voters_[group], {});
+    }
+    const auto is_joint = [&] {
+      return cluster_.GetStatus(node, group).latest_membership.IsJoint();
+    };
+    const bool was_joint = is_joint();
+    replica.StepTowardVoters(target_voters_[group], {{1, "a"}, {2, "a"}, {3, "b"}, {4, "b"}});
+    if (is_joint() != was_joint && random_.GenerateBool(0.4)) PartitionWithOnePeer(node);
+  }
+
+  void PartitionWithOnePeer(NodeId node) {
+    const NodeId peer = GenerateNode();
+    std::vector<Address> side;
+    std::vector<Address> other_side;
+    for (NodeId other = 1; other <= kNodeCount; ++other) {
+      (other == node || other == peer ? side : other_side).push_back(cluster_.GetAddress(other));
+    }
+    cluster_.GetNetwork().Partition(side, other_side);
   }
 
   void InjectFault() {
@@ -234,26 +269,37 @@ class RandomFaultRun {
            << status.term << ", last " << status.last_index << ", commit " << status.commit_index
            << ", applied " << status.applied_index << ", recovering " << status.is_recovering
            << ", voters " << testing::PrintToString(replica->GetMembership().voters)
-           << ", learners " << testing::PrintToString(replica->GetMembership().learners);
+           << ", learners " << testing::PrintToString(replica->GetMembership().learners)
+           << ", latest voters " << testing::PrintToString(status.latest_membership.voters)
+           << ", outgoing " << status.latest_membership.replacement.outgoing << ", incoming "
+           << status.latest_membership.replacement.incoming;
     }
     return text.str();
   }
 
+  const FaultProfile profile_;
   SimulatedCluster cluster_;
   simulation::Random& random_;
   std::vector<std::vector<NodeId>> initial_voters_;
   std::vector<std::vector<NodeId>> target_voters_;
+  bool have_faults_ended_ = false;
   NodeId damaged_node_ = kNoNode;
   std::optional<simulation::DiskImage> backup_;
 };
 
-TEST(RandomFaultsTest, GroupsStaySafeAndRecover) {
+void RunSeeds(FaultProfile profile) {
   const uint64_t first_seed = ReadSetting("RIDGEWAY_RAFT_FIRST_SEED", 1);
   const uint64_t seed_count = ReadSetting("RIDGEWAY_RAFT_SEED_COUNT", 30);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    RandomFaultRun(seed).Run();
+    RandomFaultRun(seed, profile).Run();
   }
+}
+
+TEST(RandomFaultsTest, GroupsStaySafeAndRecover) { RunSeeds({}); }
+
+TEST(RandomFaultsTest, InterruptedMembershipChangesAreSafe) {
+  RunSeeds({.interrupts_membership_changes = true});
 }
 
 TEST(RandomFaultsTest, OneSeedGivesOneTrace) {

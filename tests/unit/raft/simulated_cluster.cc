@@ -167,7 +167,7 @@ bool SimulatedCluster::ChangeVoters(GroupId group, const std::vector<NodeId>& vo
       [&] {
         Group* leader = FindGroup(FindLeader(group), group);
         if (leader == nullptr) return false;
-        leader->StepTowardVoters(voters);
+        leader->StepTowardVoters(voters, {});
         return leader->GetMembership() == Membership{voters, {}};
       },
       timeout);
