@@ -3,6 +3,7 @@
 
 Run any number of collectors, and kill them at any time: a batch that is not acknowledged is
 delivered again. Here, the files STORAGE_DIRECTORY/SERVER/OBJECT stand for the storage servers.
+STORAGE_DIRECTORY may also be the directory of the fsspec file system's object store.
 """
 
 import argparse
@@ -20,8 +21,10 @@ def collect_batch(client: ridgeway.Client, storage_directory: Path) -> int:
     """Frees one batch, and returns the number of its locations."""
     batch = client.read_garbage(limit=BATCH_SIZE)
     for server, object_id in batch.locations:
-        # Another collector may have freed the object already.
-        (storage_directory / str(server) / str(object_id)).unlink(missing_ok=True)
+        for path in (storage_directory / f"{server}/{object_id}",
+                     storage_directory / f"{server}/{object_id % 4096:03x}/{object_id}"):
+            if path.is_file():
+                path.unlink(missing_ok=True)  # Another collector may have freed the object already.
     client.acknowledge_garbage(batch)
     return len(batch.locations)
 

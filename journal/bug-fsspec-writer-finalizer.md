@@ -22,5 +22,10 @@ the stack's frames.
 
 **A wrong first version.** It discarded at any `close` below a failed block. A tester of the fix, a model, showed that a program's own
 context manager then lost its log. Only a `close` from a wrapper in C, or from one of a few packages, now counts. A closed generator
-discards, with a warning: its finalizer raises the same `GeneratorExit`. A pyarrow stream's finalizer still publishes, since nothing
-distinguishes its call of `close`.
+discards, with a warning: its finalizer raises the same `GeneratorExit`.
+
+**pyarrow's finalizers.** A buffered or compressed stream closes its file from a C++ destructor, and `ParquetWriter` from `__del__`. We first
+believed that nothing distinguishes the former from the program's own `close`. That is true of the Python stack: the caller's opcode is a call
+in both cases, if a function's return frees the stream. But the native stack has Arrow's `CloseFromDestructor`. Both calls are now ignored. It
+costs one `backtrace` for each `close` in a process that has imported pyarrow, and depends on that symbol, which
+`test_unclosed_pyarrow_stream_keeps_the_file` checks with the current pyarrow.

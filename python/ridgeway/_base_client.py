@@ -27,17 +27,17 @@ class BaseClient(abc.ABC, Generic[Connection]):
         self._timeout = timeout
         self._config = _native.load_config(self._config_path, timeout)
         self._fork_count = _native.get_fork_count()
+        self._pickled_cluster: tuple[int, int] | None = None
         self._connection: Connection | None = self._open_connection()
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle holds the path of the configuration and the cluster's id, no credentials."""
-        connection = self._connection
-        cluster = None if connection is None else self._get_backend(connection).get_cluster()
-        return type(self), (self._config_path, self._timeout), cluster
+        return type(self), (self._config_path, self._timeout), self._get_cluster()
 
     def __setstate__(self, cluster: tuple[int, int]) -> None:
         # A stored pickle may outlive its cluster, so the seeds can still choose another.
         self._get_backend(self._get_connection()).inherit_cluster(cluster, False)
+        self._pickled_cluster = cluster
 
     def __repr__(self) -> str:
         return f"ridgeway.{type(self).__name__}({self._config_path!r}, timeout={self._timeout})"
@@ -54,13 +54,23 @@ class BaseClient(abc.ABC, Generic[Connection]):
     def _get_backend(self, connection: Connection) -> _native.Backend:
         ...
 
+    def _get_cluster(self) -> tuple[int, int] | None:
+        """Returns the id and the incarnation of the client's cluster, if it has one yet."""
+        return self._get_confirmed_cluster() or self._pickled_cluster
+
+    def _get_confirmed_cluster(self) -> tuple[int, int] | None:
+        connection = self._connection
+        cluster = None if connection is None else self._get_backend(connection).get_cluster()
+        return cluster if cluster and cluster[0] != 0 else None
+
     def _get_connection(self) -> Connection:
         # A child that kept its parent's identity would have its writes taken for retries.
         fork_count = _native.get_fork_count()
         if fork_count != self._fork_count and self._connection is not None:
-            cluster = self._get_backend(self._connection).get_cluster()
             child_connection = self._open_connection()
-            self._get_backend(child_connection).inherit_cluster(cluster, True)
+            if cluster := self._get_cluster():
+                is_final = self._get_confirmed_cluster() is not None
+                self._get_backend(child_connection).inherit_cluster(cluster, is_final)
             self._connection = child_connection
             self._fork_count = fork_count
         connection = self._connection

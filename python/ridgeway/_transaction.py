@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import errno
 import threading
 import weakref
+from pathlib import PurePosixPath
 
 import fsspec.transaction
 
@@ -52,6 +54,15 @@ class Transaction(fsspec.transaction.Transaction):
         """Returns None outside a transaction."""
         pending = self._pending.get(self._find_key())
         return None if pending is None else pending.files
+
+    def check_no_pending_file(self, paths: list[str]) -> None:
+        """Raises if the commit would write a file at or below one of `paths`."""
+        checked_paths = {PurePosixPath(path.lstrip("/")) for path in paths}
+        for file in self.find_pending_files() or []:
+            file_path = PurePosixPath(file.path.lstrip("/"))
+            if file.is_pending() and not checked_paths.isdisjoint([file_path, *file_path.parents]):
+                raise OSError(errno.EBUSY, "the file exists only after its transaction, so move "
+                              "it then", file.path)
 
     def start(self) -> None:
         """Outside a `with` block, drops the files of a transaction that was never ended."""

@@ -4,21 +4,18 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
-import dis
 import io
 import os
 import posixpath
 import sys
-import traceback
 import warnings
 from collections.abc import Callable, Iterator
-from types import FrameType
 from typing import Any
 
-from fsspec.core import OpenFile
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
+from ridgeway._call_stack import count_failed_blocks, is_called_by_finalizer, is_called_by_wrapper
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
 from ridgeway._native import get_fork_count
@@ -33,31 +30,6 @@ def _leak_object_writers() -> None:
 
 
 os.register_at_fork(after_in_child=_leak_object_writers)
-
-
-# The context managers of these packages close their file however the block has ended.
-_WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
-
-
-def _is_failed_block(frame: FrameType) -> bool:
-    """True if `frame` is passing an exception to the __exit__ of a context manager."""
-    if frame.f_code is OpenFile.__exit__.__code__:
-        return any(value is not None for value in frame.f_locals.get("args", ()))
-    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
-
-
-def _count_failed_blocks() -> int:
-    if sys.exc_info()[1] is None:
-        return 0
-    return sum(_is_failed_block(frame) for frame, _ in traceback.walk_stack(sys._getframe()))
-
-
-def _is_called_by_wrapper() -> bool:
-    """False if the program itself called `close`. A wrapper in C has no frame of its own."""
-    caller = next(frame for frame, _ in traceback.walk_stack(sys._getframe())
-                  if frame.f_globals is not globals())
-    package = caller.f_globals.get("__name__", "").partition(".")[0]
-    return package in _WRAPPER_PACKAGES or _is_failed_block(caller)
 
 
 class _NewObject(io.RawIOBase):
@@ -130,12 +102,15 @@ class FileWriter(io.BufferedIOBase):
         self._appended_version: int | None = None
         self._is_finished = False  # Committed or discarded.
         self._error: BaseException | None = None
-        self._failed_block_count = _count_failed_blocks()
+        self._failed_block_count = count_failed_blocks()
         self._ignores_next_close = False
 
     @property
     def closed(self) -> bool:
         return super().closed or self._object.is_inherited()
+
+    def is_pending(self) -> bool:
+        return not self._is_finished and not self._object.is_inherited()
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         if exception_type is GeneratorExit and not self.closed:  # The program sees no exception.
@@ -144,7 +119,7 @@ class FileWriter(io.BufferedIOBase):
         self.close() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
-        is_unfinished = not self._is_finished and not self._object.is_inherited()
+        is_unfinished = self.is_pending()
         omitted_step = "committed" if self.closed else "closed"
         self.discard()
         if is_unfinished:
@@ -157,6 +132,12 @@ class FileWriter(io.BufferedIOBase):
 
     def writable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        """A new text wrapper decides on a byte order mark by `tell`, but only if this is True."""
+        caller = sys._getframe().f_back
+        return (caller is not None and caller.f_code.co_name == "__init__"
+                and isinstance(caller.f_locals.get("self"), io.TextIOWrapper))
 
     def tell(self) -> int:
         return self._offset
@@ -186,11 +167,11 @@ class FileWriter(io.BufferedIOBase):
 
     def close(self) -> None:
         """Raises unless the contents are stored, wait for a transaction, or had been discarded."""
-        if self._ignores_next_close:
+        if self._ignores_next_close or is_called_by_finalizer():
             self._ignores_next_close = False
             return
-        if (not self.closed and _count_failed_blocks() > self._failed_block_count
-                and _is_called_by_wrapper()):
+        if (not self.closed and count_failed_blocks() > self._failed_block_count
+                and is_called_by_wrapper()):
             self.__exit__(*sys.exc_info())
             raise  # The block's exception, because this call must not report success.
         self.commit() if self.autocommit else self._close_object()
@@ -198,7 +179,7 @@ class FileWriter(io.BufferedIOBase):
     def commit(self) -> None:
         """Creates or replaces the file. An fsspec transaction calls it at its end."""
         self._close_object()
-        if self._is_finished or self._object.is_inherited():
+        if not self.is_pending():
             return
         with self._discard_on_error():
             self._is_finished = True

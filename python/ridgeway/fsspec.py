@@ -5,6 +5,7 @@ As there, a returned path starts with the caller's spelling of the root, such as
 
 from __future__ import annotations
 
+import copy
 import datetime
 import errno
 import functools
@@ -13,6 +14,7 @@ import os
 import posixpath
 import re
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import PurePosixPath
 from typing import Any
 
 import fsspec
@@ -56,6 +58,11 @@ def _compile_glob(pattern: str) -> re.Pattern[str]:
 
 def _count_components(path: str) -> int:
     return sum(name not in ("", ".") for name in path.split("/"))
+
+
+def _omit_descendants(paths: list[str]) -> list[str]:
+    all_paths = set(map(PurePosixPath, paths))
+    return [path for path in paths if all_paths.isdisjoint(PurePosixPath(path).parents)]
 
 
 def _describe_entry(path: str, entry: Entry) -> dict[str, Any]:
@@ -115,7 +122,14 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         create_instance, (file_system_type, arguments, options) = super().__reduce__()
         if not isinstance(options["object_store"] or "", str):
             options = {**options, "skip_instance_cache": True}
-        return create_instance, (file_system_type, arguments, options)
+        return create_instance, (file_system_type, arguments, options), self.client._get_cluster()
+
+    def __setstate__(self, cluster: tuple[int, int]) -> None:
+        """The instance may come from fsspec's cache, with a client that has started to work."""
+        if self.client._get_cluster() is None:
+            client = copy.copy(self.client)
+            client.__setstate__(cluster)
+            self.client = client
 
     def start_transaction(self) -> Transaction:
         self._transaction.start()
@@ -510,7 +524,12 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         for path in path1 if has_many_sources else [path1]:
             is_pattern = self._is_pattern(path)
             has_many_sources |= is_pattern
-            sources += self._match_pattern(path) if is_pattern else [self._strip_protocol(path)]
+            if is_pattern:  # A final "**" would also match the directory before it.
+                sources += _omit_descendants(self._match_pattern(
+                    re.sub(r"/\*\*(/?)\Z", r"/*\1", str(path))))
+            else:
+                sources.append(self._strip_protocol(path))
+        self._transaction.check_no_pending_file(sources)
         target = self._strip_protocol(path2)
         if isinstance(path2, list):
             destinations = target

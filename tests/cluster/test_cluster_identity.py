@@ -3,12 +3,14 @@
 import json
 import multiprocessing
 import os
+import pickle
 import signal
 import subprocess
 from multiprocessing.pool import ThreadPool
 
 import pytest
 import ridgeway
+import ridgeway.fsspec
 
 from local_cluster import get_program_path, run_program, wait_until
 
@@ -116,6 +118,25 @@ def test_client_follows_only_a_restore_of_its_cluster(create_cluster, start_othe
         list(scan)
     with pytest.raises(ridgeway.UnavailableError, match="only a new client"):
         client.read_garbage()
+
+
+@pytest.mark.parametrize("pickle_count", [1, 2])
+def test_unpickled_file_system_keeps_its_cluster(create_cluster, start_other_cluster, monkeypatch,
+                                                 tmp_path, pickle_count):
+    monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", "")
+    cluster = create_cluster(node_count=1)
+    other_port = cluster.get_node_port(2)
+    file_system = ridgeway.fsspec.RidgewayFileSystem(
+        write_config(cluster, "job", [cluster.base_port, other_port]), 2, tmp_path / "objects")
+    wait_until(lambda: can_look_up(file_system.client, "/"), "the client has reached its cluster")
+    other_config = start_other_cluster(cluster, other_port)
+    cluster.kill_all_nodes()
+    for _ in range(pickle_count):
+        file_system.clear_instance_cache()
+        file_system = pickle.loads(pickle.dumps(file_system))
+    with pytest.raises(ridgeway.UnavailableError):
+        file_system.mkdir("/directory")
+    assert run_command(other_config, "ls", "/").stdout == ""
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])

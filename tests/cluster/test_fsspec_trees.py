@@ -60,6 +60,13 @@ def test_mv_with_trailing_slashes_renames_a_directory(file_system, directory):
     assert list_files(file_system, directory) - FILE_NAMES == {"step/model", "images/image1"}
 
 
+def test_mv_of_a_recursive_pattern_moves_each_entry_once(file_system, directory):
+    file_system.pipe({f"{directory}/from/{name}": b"" for name in ("a", "b/a", "b/c/d", "b.e")})
+    file_system.mv(f"{directory}/from/**", f"{directory}/to/")
+    assert list_files(file_system, directory) - FILE_NAMES == {"to/a", "to/b/a", "to/b/c/d",
+                                                               "to/b.e"}
+
+
 @for_each_scan
 def test_scan_fails_if_its_root_goes_between_two_pages(file_system, directory, scan):
     list_directory = file_system.client.list

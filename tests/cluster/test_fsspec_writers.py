@@ -287,10 +287,57 @@ def test_failed_asynchronous_stack_keeps_the_file(file_system, path):
     assert file_system.cat(path) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the finalizer of a pyarrow stream calls close like a program")
-def test_unclosed_pyarrow_stream_keeps_the_file(file_system, path):
+@pytest.mark.parametrize("options", [{"buffer_size": 64}, {"compression": "gzip"}])
+def test_unclosed_pyarrow_stream_keeps_the_file(file_system, path, options):
     pyarrow = pytest.importorskip("pyarrow")
-    pyarrow.output_stream(file_system.open(path, "wb"), buffer_size=64).write(b"partial")
-    gc.collect()
+    with pytest.warns(RuntimeWarning, match="was not closed"):
+        pyarrow.output_stream(file_system.open(path, "wb"), **options).write(b"partial")
+        gc.collect()
     assert file_system.cat(path) == b"old"
+
+    with file_system.open(path, "wb") as file:
+        pyarrow.output_stream(file, **options).write(b"closed file")
+    with pyarrow.output_stream(file_system.open(path, "ab"), **options) as stream:
+        stream.write(b", closed stream")
+    with file_system.open(path, compression=options.get("compression")) as reader:
+        assert reader.read() == b"closed file, closed stream"
+
+
+def test_unclosed_parquet_writer_keeps_the_file(file_system, path):
+    table = pytest.importorskip("pyarrow").table({"column": [1]})
+    parquet = pytest.importorskip("pyarrow.parquet")
+    with pytest.warns(RuntimeWarning, match="was not closed"):
+        parquet.ParquetWriter(path, table.schema, filesystem=file_system).write(table)
+        gc.collect()
+    assert file_system.cat(path) == b"old"
+
+
+def test_finalizer_of_the_program_stores_its_file(file_system, path):
+    class Log:
+        def __del__(self):
+            with fsspec.core.OpenFile(file_system, path, "w") as file:
+                file.write("new")
+
+    Log()
+    assert file_system.cat(path) == b"new"
+
+
+@for_each_opener
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+def test_text_has_one_byte_order_mark(file_system, path, open_file, encoding):
+    for mode in ("w", "a"):
+        with open_file(file_system, path, mode, encoding=encoding) as file:
+            file.write(mode)
+            assert not file.buffer.seekable()
+    assert file_system.cat(path) == "wa".encode(encoding)
+
+
+def test_mv_refuses_a_source_with_uncommitted_files(file_system, directory):
+    file_system.mkdir(f"{directory}/staging")
+    file_system.mkdir(f"{directory}/stag")
+    with file_system.transaction:
+        file_system.pipe(f"{directory}//staging/model", b"data")
+        with pytest.raises(OSError, match="transaction"):
+            file_system.mv(f"{directory}/staging", f"{directory}/step")
+        file_system.mv(f"{directory}/stag", f"{directory}/other")
+    assert file_system.ls(directory, detail=False) == [f"{directory}/other", f"{directory}/staging"]

@@ -9,6 +9,7 @@ import sys
 
 import pytest
 import ridgeway
+import ridgeway.fsspec
 
 from local_cluster import REPOSITORY_ROOT, wait_until
 
@@ -101,3 +102,15 @@ def test_failed_and_killed_checkpoints_leak_no_object(create_cluster, tmp_path):
                     for _, entry in ridgeway.Client(cluster.config_path).walk("/")
                     for server, object_id in entry.locations}
     assert set(tmp_path.glob("*/*")) == live_objects and len(live_objects) == 600
+
+
+def test_collector_example_frees_the_objects_of_an_fsspec_store(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    cluster.run("garbage", "enable", "--delay", 0)
+    store_directory = tmp_path / "objects"
+    file_system = ridgeway.fsspec.RidgewayFileSystem(cluster.config_path, None, store_directory)
+    for contents in (b"replaced", b"live"):
+        file_system.pipe("/file", contents)
+    assert start_example(cluster, "collect_garbage.py", store_directory,
+                         "--exit-when-empty").wait() == 0
+    assert [path.read_bytes() for path in store_directory.glob("*/*/*")] == [b"live"]

@@ -1,0 +1,77 @@
+"""Reads from the call stack whether the program itself closes a writer.
+
+Other libraries also call `close` after an error and from their finalizers, and pass no argument
+that says so.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import dis
+import itertools
+import sys
+import traceback
+from collections.abc import Iterator
+from types import FrameType
+
+from fsspec.core import OpenFile
+
+# The context managers of these packages close their file however the block has ended.
+_WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
+
+# arrow::io::internal::CloseFromDestructor, which Arrow's buffered and compressed streams call.
+_ARROW_DESTRUCTOR_SYMBOL = b"5arrow2io8internal19CloseFromDestructor"
+_MAX_NATIVE_FRAME_COUNT = 40
+
+_libc = ctypes.CDLL(None)
+_libc.backtrace_symbols.restype = ctypes.POINTER(ctypes.c_char_p)
+
+
+def _get_package(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def _walk_callers() -> Iterator[FrameType]:
+    """Yields the frames from the caller of the writer outwards."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(2)))
+    return itertools.dropwhile(
+        lambda frame: frame.f_globals.get("__name__") == "ridgeway._writers", frames)
+
+
+def _read_native_symbols() -> list[bytes]:
+    """Describes the innermost native frames of this thread."""
+    addresses = (ctypes.c_void_p * _MAX_NATIVE_FRAME_COUNT)()
+    frame_count = _libc.backtrace(addresses, len(addresses))
+    symbols = _libc.backtrace_symbols(addresses, frame_count)
+    try:
+        return symbols[:frame_count] if symbols else []
+    finally:
+        _libc.free(symbols)
+
+
+def _is_failed_block(frame: FrameType) -> bool:
+    """True if `frame` is passing an exception to the __exit__ of a context manager."""
+    if frame.f_code is OpenFile.__exit__.__code__:
+        return any(value is not None for value in frame.f_locals.get("args", ()))
+    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+
+
+def count_failed_blocks() -> int:
+    if sys.exc_info()[1] is None:
+        return 0
+    return sum(_is_failed_block(frame) for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def is_called_by_wrapper() -> bool:
+    """False if the program itself called `close`. A wrapper in C has no frame of its own."""
+    caller = next(_walk_callers())
+    return _get_package(caller) in _WRAPPER_PACKAGES or _is_failed_block(caller)
+
+
+def is_called_by_finalizer() -> bool:
+    """True if pyarrow calls `close` for a stream or a writer that nobody has closed."""
+    if "pyarrow" not in sys.modules:
+        return False
+    frames = itertools.takewhile(lambda frame: _get_package(frame) == "pyarrow", _walk_callers())
+    return (any(frame.f_code.co_name == "__del__" for frame in frames)
+            or any(_ARROW_DESTRUCTOR_SYMBOL in symbol for symbol in _read_native_symbols()))
