@@ -5,7 +5,7 @@
 **Cause.** All restored locations left the queue before the first create.
 
 **Fix.** The delivery stays suspended while the files are created. Afterwards the queue loses the locations of the files whose create
-succeeded or has an unknown outcome. SIGINT, SIGTERM and SIGHUP wait for that step. After SIGKILL the suspension stays, and whatever ends
+succeeded. SIGINT, SIGTERM and SIGHUP wait for that step. After SIGKILL the suspension stays, and whatever ends
 it, `garbage resume` or the next attempt, first removes the locations of all files in a cut from the queue.
 
 **Rejected.** Queueing the locations again after a failure. SIGKILL would still leak them, and a late duplicate of that command could queue
@@ -18,5 +18,9 @@ suspension. Only earlier entries are removed, and so is each that a later one re
 
 **Tests.** `test_file_deleted_during_a_restore_is_queued_once`, `test_failed_restore_leaks_nothing` and `test_interrupted_restore_leaks_and_frees_nothing`.
 
-**Cost.** No garbage is delivered during a restore whose locations are queued. A create with an unknown outcome that was not applied still
-leaks its objects unless the restore is resumed.
+**Cost.** No garbage is delivered during a restore whose locations are queued.
+
+**Creates in doubt.** The first fix took a create with an unknown outcome for applied, so its objects leaked if it was not. A lookup cannot
+decide that, since the shard has just failed to answer, and the file may be renamed. Such a restore now ends like a killed one: the suspension
+stays, and its error names the `garbage resume` that decides from a cut (`test_restore_with_creates_in_doubt_leaks_nothing`). The cost is that
+no garbage is delivered until the operator runs it, or resumes the restore.

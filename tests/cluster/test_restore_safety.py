@@ -78,6 +78,30 @@ def test_interrupted_restore_leaks_and_frees_nothing(create_cluster, tmp_path, s
     assert_each_object_is_live_or_delivered(cluster, client, range(file_count + 1))
 
 
+def test_restore_with_creates_in_doubt_leaks_nothing(create_cluster, tmp_path):
+    file_count = 100_000
+    cluster, client = create_source(create_cluster, file_count=file_count)
+    cluster.run("backup", tmp_path / "backup")
+    client.remove_tree("/team", permanent=True)
+    timeout_s = 5
+    process = signal_after_first_file(
+        cluster, client, ["restore", tmp_path / "backup", "--threads=1", f"--timeout={timeout_s}"],
+        signal.SIGSTOP)
+    # The node loses the creates in its socket, and returns only after their timeout.
+    os.kill(cluster.get_node_pid(1), signal.SIGSTOP)
+    process.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    process.send_signal(signal.SIGSTOP)
+    cluster.kill_all_nodes()
+    cluster.start()
+    time.sleep(timeout_s)
+    process.send_signal(signal.SIGCONT)
+    process.wait()
+    for reason in cluster.run_json("garbage", "status")["suspensions"]:
+        cluster.run("garbage", "resume", reason)
+    assert_each_object_is_live_or_delivered(cluster, client, range(file_count))
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
 def test_file_deleted_during_a_restore_is_queued_once(create_cluster, tmp_path, signal_number):
     file_count = 100_000

@@ -114,12 +114,14 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
 }
 
 Status CreateEntries(Session& session, RestoreSource& source, TrashStaging& trash,
-                     RestoredLocations& locations, ImportOptions options) {
+                     RestoredLocations& locations, ImportOptions options,
+                     std::atomic<bool>& has_unknown_outcome) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
-    if (exists || code == ErrorCode::kOutcomeUnknown) locations.MarkCreated(record);
+    if (exists) locations.MarkCreated(record);
+    if (code == ErrorCode::kOutcomeUnknown) has_unknown_outcome = true;
     if (!exists) trash.AddMissingFile(record.path);
   };
   RIDGEWAY_RETURN_IF_ERROR(trash.SpreadOverShards(session));
@@ -165,6 +167,7 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
       may_deliver ? locations.ObserveNamespace(session)
                   : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
 
+  std::atomic<bool> has_unknown_outcome = false;
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup) {
@@ -173,12 +176,14 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
     }
     RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
     TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees());
-    return AddContext("the restore is incomplete",
-                      CreateEntries(session, *source, trash, locations, request.import));
+    return AddContext(
+        "the restore is incomplete",
+        CreateEntries(session, *source, trash, locations, request.import, has_unknown_outcome));
   };
   RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
       scope.path, [&](const Location& location) { return locations.IsRestored(location); },
-      restore_entries, [&](const Location& location) { return locations.IsCreated(location); }));
+      restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
+      has_unknown_outcome));
   if (is_whole_backup && !is_same_cluster) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }

@@ -33,7 +33,7 @@ class RestoredLocations {
   // Returns true if a file whose path was not observed has `location`.
   bool IsRestored(const Location& location) const;
 
-  // Notes that the file may exist now. Thread-safe.
+  // Notes that the file exists now. Thread-safe.
   void MarkCreated(const EntryRecord& record);
 
   // Returns true if a file that MarkCreated has noted has `location`.

@@ -124,7 +124,8 @@ Result<QueueEnds> RestoreGuard::SuspendAndSearchQueues(std::string_view reason_p
 
 Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
                                  absl::FunctionRef<Status()> create_files,
-                                 LocationPredicate is_created) const {
+                                 LocationPredicate is_created,
+                                 const std::atomic<bool>& has_unknown_outcome) const {
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   if (GetNewestSettings(queues).version() == 0) return create_files();
   const std::string reason_prefix =
@@ -146,7 +147,9 @@ Status RestoreGuard::CreateFiles(std::string_view scope_name, LocationPredicate 
 
   Status status = create_files();
   // A restored file that is deleted meanwhile queues its locations again, beyond `ends`.
-  const Status cancellation = CancelLiveLocations(session_, is_created, *ends).status();
+  const Status cancellation = has_unknown_outcome
+                                  ? Status(ErrorCode::kOutcomeUnknown, "some creates got no reply")
+                                  : CancelLiveLocations(session_, is_created, *ends).status();
   if (cancellation.ok()) {
     if (status.ok()) status = CheckSuspensionHasLasted(session_, reason, *ends);
     resume_delivery();

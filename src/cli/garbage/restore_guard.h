@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -32,9 +33,11 @@ class RestoreGuard {
   // Runs `create_files` while no location that `is_restored` accepts is delivered. Whether or not
   // that fails, then removes those that `is_created` accepts from the queues. Call it when no live
   // or trashed file has a restored location. All attempts of one restore have the same
-  // `scope_name`.
+  // `scope_name`. If `create_files` sets `has_unknown_outcome`, the delivery stays suspended, for
+  // ResumeAfterInterruption.
   Status CreateFiles(std::string_view scope_name, LocationPredicate is_restored,
-                     absl::FunctionRef<Status()> create_files, LocationPredicate is_created) const;
+                     absl::FunctionRef<Status()> create_files, LocationPredicate is_created,
+                     const std::atomic<bool>& has_unknown_outcome) const;
 
  private:
   // Returns nothing if a restore keeps `settings`.
