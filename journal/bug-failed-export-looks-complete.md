@@ -6,7 +6,12 @@
 
 **Fix.** It now ends with a line of the type `incomplete`, which earlier versions of `import` refuse too. For a killed export, each write
 ends inside an object and is small enough to be atomic in a pipe. A header and a trailer, as the tester proposed, would have changed the
-output of every export. An export that is killed before its first entry still leaves an empty file.
+output of every export.
+
+**Before the first entry.** An export into an empty regular file writes the opening brace at its start, and truncates the file if there is no
+entry (`test_export_to_file.py`). The rest cannot be fixed. A pipe cannot take a byte back, and a process that is killed before it runs writes
+none. Both outputs are empty, as is the successful export of an empty directory, which must stay so and which `import` must accept.
+`test_known_issues_export.py` shows it.
 
 A missing root prints nothing, as before. At first that included a root that vanished before the first entry, as a tester of the fixes, a model, found.
 

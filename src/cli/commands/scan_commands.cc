@@ -213,6 +213,7 @@ Status RunExport(Session& session, const ScanArguments& arguments) {
     if (progress) progress->AddEntries(1);
   };
   ExportWriter writer;
+  RIDGEWAY_RETURN_IF_ERROR(writer.Begin());
   const auto write_lines = [&](std::string_view lines) { return writer.WriteLines(lines); };
   DirectoryChangeDetector detector;
   const Status status = PrintEntries(session, arguments, ScanDepth::kDescendants, detector,

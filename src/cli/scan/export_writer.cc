@@ -1,17 +1,44 @@
 #include "cli/scan/export_writer.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <climits>
+#include <cstdio>
 #include <utility>
 
 #include "base/check.h"
+#include "cli/errors.h"
 #include "cli/json_string.h"
 #include "cli/output.h"
 #include "cli/transfer/entry_record.h"
 
 namespace ridgeway {
+namespace {
+
+// Returns false if standard output is no regular file, or if standard error is the same file.
+bool HasOutputFileSize(off_t size_bytes) {
+  struct stat output = {};
+  struct stat errors = {};
+  return fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode) &&
+         output.st_size == size_bytes &&
+         (fstat(STDERR_FILENO, &errors) != 0 || errors.st_dev != output.st_dev ||
+          errors.st_ino != output.st_ino);
+}
+
+}  // namespace
+
+Status ExportWriter::Begin() {
+  has_only_opening_brace_ = HasOutputFileSize(0) && (fcntl(STDOUT_FILENO, F_GETFL) & O_APPEND) == 0;
+  if (!has_only_opening_brace_) return Status();
+  RIDGEWAY_RETURN_IF_ERROR(WriteOutput("{"));
+  return FlushOutput();
+}
 
 Status ExportWriter::WriteLines(std::string_view lines) {
   has_root_ = true;
+  if (!lines.empty() && std::exchange(has_only_opening_brace_, false)) lines.remove_prefix(1);
   const std::string buffer = std::exchange(unwritten_text_, {}).append(lines);
   std::string_view text = buffer;
   // A pipe takes PIPE_BUF bytes entirely or not at all.
@@ -25,6 +52,10 @@ Status ExportWriter::WriteLines(std::string_view lines) {
 }
 
 Status ExportWriter::Finish(std::string_view root_path, const Status& result) {
+  if (has_only_opening_brace_ && HasOutputFileSize(1) &&
+      (ftruncate(STDOUT_FILENO, 0) != 0 || std::fseek(stdout, 0, SEEK_SET) != 0)) {
+    return MakeFileError("truncate", "/dev/stdout", errno);
+  }
   if (result.ok()) return WriteOutput(unwritten_text_);
   const bool is_root_missing = result.code() == ErrorCode::kNotFound ||
                                result.code() == ErrorCode::kNotDirectory ||

@@ -12,6 +12,10 @@ namespace ridgeway {
 // killed.
 class ExportWriter {
  public:
+  // If the output is an empty regular file, writes the start of the first object, which Finish
+  // removes if there is none. A pipe cannot take it back.
+  Status Begin();
+
   // Call it, if only with no lines, as soon as the root is found.
   Status WriteLines(std::string_view lines);
 
@@ -21,6 +25,7 @@ class ExportWriter {
 
  private:
   bool has_root_ = false;
+  bool has_only_opening_brace_ = false;
   std::string unwritten_text_;
 };
 
