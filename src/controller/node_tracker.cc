@@ -197,14 +197,22 @@ bool NodeTracker::UpdateNode(const pb::NodeRecord& known, const pb::NodeReport& 
 }
 
 bool NodeTracker::UpdateSpace(const pb::NodeRecord& known, const pb::NodeLoad& load) {
-  if (known.space_level() == load.space_level()) return false;
+  const bool is_spare_memory_current =
+      known.has_spare_memory_bytes() == load.has_spare_memory_bytes() &&
+      known.spare_memory_bytes() <= load.spare_memory_bytes() &&
+      known.spare_memory_bytes() >= load.spare_memory_bytes() / 4;
+  if (known.space_level() == load.space_level() && is_spare_memory_current) return false;
   pb::NodeRecord node = known;
   node.set_space_level(load.space_level());
-  editor_.RecordEvent(
-      load.space_level() != 0 ? "space_exhausted" : "space_available",
-      fmt::format("node {}", node.id()),
-      fmt::format("{} of {} MiB of memory used, {} MiB of disk free", load.resident_bytes() >> 20,
-                  load.memory_limit_bytes() >> 20, load.free_disk_bytes() >> 20));
+  node.clear_spare_memory_bytes();
+  if (load.has_spare_memory_bytes()) node.set_spare_memory_bytes(load.spare_memory_bytes() / 2);
+  if (known.space_level() != load.space_level()) {
+    editor_.RecordEvent(
+        load.space_level() != 0 ? "space_exhausted" : "space_available",
+        fmt::format("node {}", node.id()),
+        fmt::format("{} of {} MiB of memory used, {} MiB of disk free", load.resident_bytes() >> 20,
+                    load.memory_limit_bytes() >> 20, load.free_disk_bytes() >> 20));
+  }
   editor_.PutNode(std::move(node));
   return true;
 }
