@@ -13,7 +13,7 @@ std::optional<Membership> PlanVoterRemoval(const Membership& current,
       if (is_current(voter) != removes_current_voter) continue;
       Membership next = current;
       std::erase(next.voters, voter);
-      if (HasQuorum(next.voters, is_current)) return next;
+      if (HasQuorum(next, is_current)) return next;
     }
   }
   return std::nullopt;
