@@ -69,6 +69,24 @@ TEST_P(FileDamageTest, DamageToBothCopiesOnEveryNodeLosesNothing) {
   }
 }
 
+TEST_P(FileDamageTest, OnlyNodeRestoresItsIdentityFromItsLog) {
+  StartCluster({.node_count = 1});
+  FillAllShards("/a");
+  RestartWithDamage([](Disk& disk) {
+    ASSERT_TRUE(disk.Remove("identity").ok() && disk.Remove("identity.copy").ok());
+  });
+  ExpectFilledDirectory("/a");
+}
+
+TEST_P(FileDamageTest, OnlyNodeKeepsACorruptLogWithoutAnIdentity) {
+  StartCluster({.node_count = 1});
+  RestartWithDamage([](Disk& disk) {
+    ASSERT_TRUE(disk.Remove("identity").ok() && disk.Remove("identity.copy").ok());
+    disk.FlipBit("log-0000000000000001", 50);
+  });
+  ExpectStartFailures(1, ErrorCode::kCorruption);
+}
+
 TEST_P(FileDamageTest, OnlyNodeKeepsACorruptLog) {
   StartCluster({.node_count = 1});
   RestartWithDamage([](Disk& disk) { disk.FlipBit("log-0000000000000001", 50); });
