@@ -37,6 +37,9 @@ counted as synchronized, and could log a write with its own clock.
 
 `tests/simulation/scenarios/host_clock_test.cc`.
 
+The random simulation had missed this bug: each node had its own clock, and nothing compared a delivery with the true time. `RandomExpiryTest` does
+both. Of its first 30 seeds, 2 catch the injected bug `expiry_trusts_one_clock`, and 5 `renamed_host_is_another_clock`. Without them, 300 seeds pass.
+
 ## Cost
 
 A location waits up to 0.25 s longer. Nothing expires while a leader hears no other host. Trees that an earlier release removed stay for

@@ -27,7 +27,24 @@ without the fix, because its seed does not reach the race.
 
 Each estimate and each computation of the bounds iterates over the node records. This was not measured.
 
-## Still open
+## Names do not identify a machine
 
-A host that changes its host name and its domain while some of its nodes keep running counts twice until they restart
-(`KnownIssueRenamedHostCountsAsTwoClocks`). A fix needs an identifier of the machine, such as the boot id, in `ClockAnswer`.
+The first fix missed a host that changes its name and its domain together. That is the usual case, since the domain defaults to the name.
+Containers of one machine had a vote each too, and so had each node of hosts that share one name.
+
+`ClockAttribution` now also groups the nodes by machine. If one machine has two clock names, each machine is one clock.
+
+| Identifier | Verdict |
+| --- | --- |
+| `/etc/machine-id` | Cloned images share it, and containers of one machine need not |
+| The boot id | Chosen: a kernel has one wall clock. Each `ClockAnswer` has it, because a record is stale without the controller |
+| The IP address | Used if the members have no two boot ids, as in test clusters. It is second, because a machine may have several |
+| Merging the domains that share a machine | Not built: containers of two domains on each machine would leave one clock, and nothing would expire |
+
+A boot id changes at a reboot. So a new one discards the readings that have the previous one, and a record with the local IP address counts as
+having the local boot id. Otherwise a one-machine cluster with a node that is down would wait for a second machine.
+
+Virtual machines that take their time from one hypervisor still count separately, unless they share a `failure_domain`.
+
+Tests: `BootIdClockTest`, `MisleadingHostNameTest`, `RandomExpiryTest` and `test_host_clocks.py`. Cost: 38 bytes in each answer, and two more
+passes over the node records.

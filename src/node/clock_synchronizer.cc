@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "base/injected_bug.h"
 
 namespace ridgeway {
 namespace {
@@ -52,39 +53,17 @@ std::vector<Duration> CollectVotes(const ValuesByClock& values_by_clock, Chooser
   return votes;
 }
 
-// The record of a joining or removed node has no host name, so it may share any node's clock.
-bool HasKnownClock(const ClusterMap& map, NodeId node) {
-  const pb::NodeRecord* record = map.FindNode(node);
-  return record != nullptr && IsClusterMember(*record);
-}
-
-bool CanCompareClocks(const ClusterMap& map, NodeId local_node, NodeId peer) {
-  return HasKnownClock(map, local_node) && HasKnownClock(map, peer);
-}
-
-// Returns true if there are several hosts, and one of them has members in two failure domains.
-bool HasHostInSeveralDomains(const ClusterMap& map) {
-  std::map<std::string_view, std::string_view> domains_by_host;
-  bool has_conflict = false;
-  for (const auto& [id, node] : map.nodes()) {
-    if (!IsClusterMember(node)) continue;
-    const std::string_view domain = node.failure_domain();
-    has_conflict |=
-        domains_by_host.try_emplace(node.process().host_name(), domain).first->second != domain;
-  }
-  return has_conflict && domains_by_host.size() > 1;
-}
-
 }  // namespace
 
 ClockSynchronizer::ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
-                                     const LocalReplicas& replicas,
+                                     const LocalReplicas& replicas, const std::string& boot_id,
                                      std::function<void(const ClusterTime&)> on_estimated)
     : loop_(loop),
       messenger_(messenger),
       copy_(copy),
       replicas_(replicas),
       on_estimated_(std::move(on_estimated)),
+      attribution_(copy, messenger.local_node(), boot_id),
       wall_offset_(ReadLocalOffset(loop.Now())),
       timer_(loop) {}
 
@@ -96,20 +75,23 @@ Duration ClockSynchronizer::GetWallTime(TimePoint now) const {
 }
 
 std::optional<TimeBounds> ClockSynchronizer::GetWallTimeBounds(TimePoint now) const {
-  if (scope_ != FindClockScope()) return std::nullopt;  // The map changed after the last estimate.
+  if (!attribution_.IsScopeCurrent()) return std::nullopt;  // The map changed after the estimate.
   ValuesByClock earliest = {
-      {GetClockName(messenger_.local_node()), {Duration(loop_.GetWallTimeNs())}}};
+      {attribution_.GetClockName(messenger_.local_node()), {Duration(loop_.GetWallTimeNs())}}};
   ValuesByClock latest = earliest;
   for (const auto& [node, reading] : readings_) {
     const Duration min_age = now - reading.received_at;
     const Duration max_age = min_age + reading.round_trip;
     if (min_age > kMaxBoundReadingAge) continue;
-    if (!CanCompareClocks(copy_.map(), messenger_.local_node(), node)) continue;
-    const std::string_view name = GetClockName(node);
+    if (!attribution_.CanCompareWith(node)) continue;
+    const std::string_view name = attribution_.GetClockName(node);
     earliest[name].push_back(reading.wall_time + min_age - min_age / kRateErrorDivisor);
     latest[name].push_back(reading.wall_time + max_age + max_age / kRateErrorDivisor);
   }
-  if (earliest.size() < 2 && scope_ != ClockScope::kOnlyNode) return std::nullopt;
+  if (earliest.size() < 2 && !attribution_.IsOnlyNode() &&
+      !IsBugInjected("expiry_trusts_one_clock")) {
+    return std::nullopt;
+  }
   // Of three or more clocks, either median lies between two right ones. Using the same one for both
   // bounds lets data expire even if several clocks stay wrong.
   const auto median = latest.size() > 2 ? &Medians::lower : &Medians::upper;
@@ -128,7 +110,7 @@ bool ClockSynchronizer::LeadsWithoutOtherClocks() const {
   return std::ranges::any_of(replicas_.members(), [this](const auto& item) {
     const raft::Group& group = *item.second->group;
     const std::vector<NodeId>& voters = group.GetMembership().voters;
-    const auto is_local = [this](NodeId voter) { return SharesLocalClock(voter); };
+    const auto is_local = [this](NodeId voter) { return attribution_.SharesLocalClock(voter); };
     return group.IsLeader() && 2 * std::ranges::count_if(voters, is_local) > std::ssize(voters);
   });
 }
@@ -138,10 +120,10 @@ void ClockSynchronizer::ExtendSynchronization(TimePoint end_time) {
 }
 
 void ClockSynchronizer::RunRound() {
-  std::erase_if(readings_, [now = loop_.Now()](const auto& item) {
-    return now - item.second.received_at > kReadingLifetime;
+  EraseReadings([this](NodeId node) {
+    return loop_.Now() - readings_.at(node).received_at > kReadingLifetime;
   });
-  scope_ = FindClockScope();
+  attribution_.UpdateScope();
   has_replayed_logs_ =
       has_replayed_logs_ ||
       std::ranges::none_of(replicas_.host().GetGroupStatuses(), &raft::GroupStatus::is_loading);
@@ -179,6 +161,7 @@ void ClockSynchronizer::AnswerQuery(NodeId sender, const pb::ClockQuery& query) 
   answer.set_query_sent_at_ns(query.sent_at_ns());
   answer.set_wall_time_ns(loop_.GetWallTimeNs());
   answer.set_issue_time_us(GetIssueTimeUs(loop_.Now()));
+  answer.set_boot_id(attribution_.local_boot_id());
   if (is_confirmed_) {
     answer.set_confirmed_time_ns((loop_.Now().time_since_epoch() + wall_offset_).count());
   }
@@ -194,13 +177,14 @@ void ClockSynchronizer::AddReading(NodeId sender, const pb::ClockAnswer& answer)
   const Duration round_trip = now.time_since_epoch() - Duration(answer.query_sent_at_ns());
   if (round_trip < 0s || round_trip > kMaxClockSkew) return;
   const Duration answer_time = now.time_since_epoch() - round_trip / 2;
+  UpdateBootId(sender, answer.boot_id());
   Reading& reading = readings_[sender];
   reading = {.wall_offset = Duration(answer.wall_time_ns()) - answer_time,
              .received_at = now,
              .wall_time = Duration(answer.wall_time_ns()),
              .round_trip = round_trip};
   // The nodes of a host that is cut off must not keep each other synchronized.
-  const bool is_independent = has_replayed_logs_ && !SharesLocalClock(sender);
+  const bool is_independent = has_replayed_logs_ && !attribution_.SharesLocalClock(sender);
   ExtendSynchronization(
       now - round_trip +
       (is_independent ? kReadingLifetime : Duration(answer.synchronization_lifetime_ns())));
@@ -208,6 +192,23 @@ void ClockSynchronizer::AddReading(NodeId sender, const pb::ClockAnswer& answer)
     reading.confirmed_offset = Duration(answer.confirmed_time_ns()) - answer_time;
   }
   EstimateWallTime();
+}
+
+// The readings from before a reboot would make the machine of `node` count as two clocks.
+void ClockSynchronizer::UpdateBootId(NodeId node, const std::string& boot_id) {
+  const std::string previous_id(attribution_.GetBootId(node));
+  if (previous_id != boot_id) {
+    EraseReadings([&](NodeId other) { return attribution_.GetBootId(other) == previous_id; });
+  }
+  attribution_.SetBootId(node, boot_id);
+}
+
+void ClockSynchronizer::EraseReadings(absl::FunctionRef<bool(NodeId)> predicate) {
+  std::erase_if(readings_, [&](const auto& item) {
+    if (!predicate(item.first)) return false;
+    attribution_.EraseBootId(item.first);
+    return true;
+  });
 }
 
 // The voters of the local replicas need no new connection, and one of them answers while any of
@@ -229,26 +230,27 @@ std::vector<NodeId> ClockSynchronizer::ChoosePeers() const {
 void ClockSynchronizer::AddSuccessors(std::vector<NodeId>& peers) const {
   const NodeId local_node = messenger_.local_node();
   const auto& nodes = copy_.map().nodes();
-  std::set<std::string_view> domains = {GetClockName(local_node)};
+  std::set<std::string_view> domains = {attribution_.GetClockName(local_node)};
   bool is_first = true;
   auto position = nodes.upper_bound(local_node);
   for (size_t count = 0; count < nodes.size() && domains.size() <= kSuccessorDomainCount; ++count) {
     if (position == nodes.end()) position = nodes.begin();
     const pb::NodeRecord& node = (position++)->second;
     if (!node.up() || node.id() == local_node) continue;
-    if (domains.insert(GetClockName(node.id())).second || is_first) peers.push_back(node.id());
+    if (domains.insert(attribution_.GetClockName(node.id())).second || is_first)
+      peers.push_back(node.id());
     is_first = false;
   }
 }
 
 void ClockSynchronizer::EstimateWallTime() {
   const TimePoint now = loop_.Now();
-  scope_ = FindClockScope();
+  attribution_.UpdateScope();
   ValuesByClock offsets_by_domain = {
-      {GetClockName(messenger_.local_node()), {ReadLocalOffset(now)}}};
+      {attribution_.GetClockName(messenger_.local_node()), {ReadLocalOffset(now)}}};
   for (const auto& [node, reading] : readings_) {
-    if (!CanCompareClocks(copy_.map(), messenger_.local_node(), node)) continue;
-    offsets_by_domain[GetClockName(node)].push_back(reading.wall_offset);
+    if (!attribution_.CanCompareWith(node)) continue;
+    offsets_by_domain[attribution_.GetClockName(node)].push_back(reading.wall_offset);
   }
   const int64_t issue_time_us =
       std::max(GetIssueTimeUs(now), copy_.map().settings().min_issue_time_us());
@@ -265,8 +267,7 @@ void ClockSynchronizer::EstimateWallTime() {
   const bool clocks_disagree = medians.upper - medians.lower > kMaxClockSkew;
   if (clocks_disagree) RIDGEWAY_COVER("clock.tie_broken");
   const bool has_other_clock = votes.size() >= 2;
-  const bool keeps_estimate =
-      confirmed_offset && !has_other_clock && scope_ != ClockScope::kOnlyNode;
+  const bool keeps_estimate = confirmed_offset && !has_other_clock && !attribution_.IsOnlyNode();
   wall_offset_ = keeps_estimate ? *confirmed_offset : break_tie(medians);
   const auto agrees = [this](Duration offset) {
     return abs(offset - wall_offset_) <= kMaxClockSkew;
@@ -293,33 +294,8 @@ std::optional<Duration> ClockSynchronizer::FindConfirmedOffset() const {
   return FindMedians(std::move(offsets)).lower;
 }
 
-ClockSynchronizer::ClockScope ClockSynchronizer::FindClockScope() const {
-  const pb::NodeRecord* local = copy_.map().FindNode(messenger_.local_node());
-  if (local == nullptr) return ClockScope::kDomain;
-  if (HasHostInSeveralDomains(copy_.map())) return ClockScope::kHost;
-  ClockScope scope = ClockScope::kOnlyNode;
-  for (const auto& [id, node] : copy_.map().nodes()) {
-    if (id == local->id() || !IsClusterMember(node)) continue;
-    if (node.failure_domain() != local->failure_domain()) return ClockScope::kDomain;
-    const bool is_same_host = node.process().host_name() == local->process().host_name();
-    scope = std::min(scope, is_same_host ? ClockScope::kNode : ClockScope::kHost);
-  }
-  return scope;
-}
-
 Duration ClockSynchronizer::ReadLocalOffset(TimePoint now) const {
   return Duration(loop_.GetWallTimeNs()) - now.time_since_epoch();
-}
-
-std::string_view ClockSynchronizer::GetClockName(NodeId node) const {
-  const pb::NodeRecord* record = copy_.map().FindNode(node);
-  if (record == nullptr) return {};
-  if (scope_ == ClockScope::kDomain) return record->failure_domain();
-  return scope_ == ClockScope::kHost ? record->process().host_name() : record->address();
-}
-
-bool ClockSynchronizer::SharesLocalClock(NodeId node) const {
-  return GetClockName(node) == GetClockName(messenger_.local_node());
 }
 
 }  // namespace ridgeway

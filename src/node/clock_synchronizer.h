@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "node/clock_attribution.h"
 #include "node/cluster_map/map_copy.h"
 #include "node/local_replicas.h"
 #include "node/rpc/peer_messenger.h"
@@ -22,7 +25,7 @@ class ClockSynchronizer final : public ClusterTime {
  public:
   // `on_estimated` may be null.
   ClockSynchronizer(EventLoop& loop, PeerMessenger& messenger, const MapCopy& copy,
-                    const LocalReplicas& replicas,
+                    const LocalReplicas& replicas, const std::string& boot_id,
                     std::function<void(const ClusterTime&)> on_estimated);
 
   // Requires that `replicas` is open.
@@ -47,9 +50,6 @@ class ClockSynchronizer final : public ClusterTime {
   bool IsSynchronized() const override { return loop_.Now() < synchronized_until_; }
 
  private:
-  // What counts as one clock: the largest unit of which the cluster has several.
-  enum class ClockScope : uint8_t { kDomain, kHost, kNode, kOnlyNode };
-
   // Here and below, an offset is a clock's time minus the local monotonic time.
   struct Reading {
     Duration wall_offset{};
@@ -63,22 +63,22 @@ class ClockSynchronizer final : public ClusterTime {
   void SendQueries();
   void AnswerQuery(NodeId sender, const pb::ClockQuery& query);
   void AddReading(NodeId sender, const pb::ClockAnswer& answer);
+  void UpdateBootId(NodeId node, const std::string& boot_id);
+  void EraseReadings(absl::FunctionRef<bool(NodeId)> predicate);
   std::vector<NodeId> ChoosePeers() const;
   void AddSuccessors(std::vector<NodeId>& peers) const;
   void EstimateWallTime();
   std::optional<Duration> FindConfirmedOffset() const;
-  ClockScope FindClockScope() const;
   bool LeadsWithoutOtherClocks() const;
   void ExtendSynchronization(TimePoint end_time);
   Duration ReadLocalOffset(TimePoint now) const;
-  std::string_view GetClockName(NodeId node) const;
-  bool SharesLocalClock(NodeId node) const;
 
   EventLoop& loop_;
   PeerMessenger& messenger_;
   const MapCopy& copy_;
   const LocalReplicas& replicas_;
   const std::function<void(const ClusterTime&)> on_estimated_;
+  ClockAttribution attribution_;
   std::map<NodeId, Reading> readings_;
   Duration wall_offset_;
   bool is_confirmed_ = false;  // Of `wall_offset_`.
@@ -86,7 +86,6 @@ class ClockSynchronizer final : public ClusterTime {
   bool is_tied_ = false;
   bool has_wall_time_ = false;
   bool has_replayed_logs_ = false;
-  ClockScope scope_ = ClockScope::kDomain;
   TimePoint synchronized_until_ = TimePoint::min();
   Timer timer_;
   CallbackGuard guard_;

@@ -7,6 +7,7 @@ import time
 import pytest
 import ridgeway
 
+from expected_failure import convert_setup_assertions
 from local_cluster import get_clock_environment, get_program_path
 
 OUTAGE_S = 7200
@@ -16,8 +17,9 @@ CLOCK_ERROR_S = -3600
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="two restarted domains cannot tell which of their clocks is wrong")
 def test_mtime_is_right_when_two_restarted_domains_disagree(create_cluster):
-    cluster = create_cluster()
-    cluster.kill_all_nodes()
+    with convert_setup_assertions():
+        cluster = create_cluster()
+        cluster.kill_all_nodes()
     with contextlib.ExitStack() as stack:
         for node_number, offset_s in ((1, OUTAGE_S), (2, OUTAGE_S + CLOCK_ERROR_S)):
             config_path = cluster.get_node_directory(node_number) / "node.toml"

@@ -45,6 +45,12 @@ pb::GarbageReply MakeErrorReply(uint32_t error, const std::string& message) {
   return reply;
 }
 
+pb::GarbageReply MakeNoTimeBoundsReply() {
+  return MakeErrorReply(
+      static_cast<uint32_t>(ErrorCode::kUnavailable),
+      "the leader cannot measure the garbage delay: no other host's clock answers");
+}
+
 void SendReply(const pb::GarbageReply& reply, raft::CallCallback& respond) {
   respond(std::string_view(reply.SerializeAsString()));
 }
@@ -93,6 +99,7 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
     return SendReply(reply, respond);
   }
   if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
+  if (LacksTimeBounds()) return SendReply(MakeNoTimeBoundsReply(), respond);
   if (request.read_limit() == 0) return StartProbe(std::move(respond));
 
   const pb::GarbageReply reply = ReadPage(FindDeliverablePage(), request.read_limit());
@@ -128,13 +135,19 @@ uint64_t GarbageService::GetDueEnd() const {
                            time.GetWallTimeBounds(now).value_or(TimeBounds()).earliest / 1us);
 }
 
+bool GarbageService::LacksTimeBounds() const {
+  const pb::GarbageQueueHeader& header = queue().header();
+  return header.location_count() > 0 && header.settings().delay_s() > 0 &&
+         !queue().is_suspended() && !context_.node.time.GetWallTimeBounds(context_.loop.Now());
+}
+
 void GarbageService::AnswerProbes() {
   UpdateReplicatedEnd();
   while (!probes_.empty() && (probes_.front().first <= replicated_end_ || IsVoterOverdue())) {
     if (IsVoterOverdue()) RIDGEWAY_COVER("garbage.delivery_waits_for_voter");
     raft::CallCallback respond = std::move(probes_.front().second);
     probes_.pop_front();
-    pb::GarbageReply reply;
+    pb::GarbageReply reply = LacksTimeBounds() ? MakeNoTimeBoundsReply() : pb::GarbageReply();
     reply.set_max_known_shard(FindMaxKnownShard(context_));
     reply.set_deliverable_count(GetSize(FindDeliverablePage()));
     SendReply(reply, respond);

@@ -37,6 +37,8 @@ class GarbageService {
   uint64_t GetDueEnd() const;
   // The delay may have been raised since a probe made locations deliverable.
   uint64_t GetReadableEnd() const { return std::min(replicated_end_, GetDueEnd()); }
+  // True if it is unknown whether a queued location is due.
+  bool LacksTimeBounds() const;
   void AnswerProbes();
   void UpdateReplicatedEnd();
   bool IsVoterOverdue() const { return pending_ && context_.loop.Now() >= pending_->deadline; }

@@ -235,6 +235,23 @@ TEST_P(LateCopyTest, ResumptionEndsNoLaterSuspension) {
   }
 }
 
+TEST_P(LateCopyTest, SuspensionOutlastsNoLaterResumption) {
+  pb::ControlRequest request;
+  request.mutable_garbage()->mutable_command()->set_suspend("restore");
+  const Copies acknowledged = ExpectSuccess(request);
+  const Copies timed_out = Execute(request, /*delivered_count=*/1);
+  request.mutable_garbage()->mutable_command()->set_resume("restore");
+  ExpectSuccess(request);
+  Deliver(acknowledged);
+  Deliver(timed_out);
+  request.mutable_garbage()->clear_command();
+  const Result<pb::ControlReply> reply = cluster_->Control(request);
+  ASSERT_EQ(reply->garbage().replies_size(), 4);
+  for (const pb::GarbageReply& queue : reply->garbage().replies()) {
+    EXPECT_THAT(queue.header().suspensions(), testing::IsEmpty());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LateCopyTest, GetTestSeeds());
 
 }  // namespace

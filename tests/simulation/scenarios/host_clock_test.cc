@@ -1,7 +1,5 @@
 // The nodes of a host share its clock, so they must not outvote or confirm each other.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/trash_fixture.h"
 
 namespace ridgeway::simulation {
@@ -16,6 +14,7 @@ constexpr Duration kGarbageDelay = 1h;
 struct NodeLabels {
   std::string domains;
   std::string host_names;
+  std::string boot_ids;  // If it is empty, the nodes report none.
 };
 
 class HostClockTest : public TrashTest {
@@ -27,6 +26,9 @@ class HostClockTest : public TrashTest {
       : TrashTest([hosts, labels](size_t index, NodeOptions& options) {
           options.failure_domain = (labels ? labels->domains : hosts).substr(index, 1);
           if (labels) options.process.set_host_name(labels->host_names.substr(index, 1));
+          if (labels && !labels->boot_ids.empty()) {
+            options.process.set_boot_id(labels->boot_ids.substr(index, 1));
+          }
         }),
         hosts_(hosts),
         labels_(labels) {
@@ -249,10 +251,30 @@ TEST_F(TwoHostClockTest, RemovalsOfAHostThatRunsAloneAreDatedWhenTheOtherReturns
   ExpectExpiryOnlyAfterADay();
 }
 
+TEST_F(TwoHostClockTest, LeaderWithoutTimeBoundsDoesNotReportAnEmptyQueue) {
+  const ShardId shard = FindShardWithMajorityOnFirstHost();
+  RemoveTreeAndFile(fmt::format("/{}", shard));
+  test_.simulator().RunFor(5s);
+  JumpHostClocks("ab", 2 * kGarbageDelay);
+  test_.simulator().RunFor(5s);
+  ASSERT_EQ(CountDeliverableLocations(), 1);
+  KillHosts("b");
+  test_.simulator().RunFor(5s);
+  pb::ControlRequest probe;
+  probe.mutable_garbage()->set_shard(shard);
+  probe.mutable_garbage()->set_read_limit(0);
+  const pb::GarbageReply reply = test_.cluster().Control(probe)->garbage().replies(0);
+  EXPECT_EQ(static_cast<ErrorCode>(reply.error()), kUnavailable);
+  EXPECT_THAT(reply.message(), testing::HasSubstr("clock"));
+  StartHosts("b");
+  HealAndSettle();
+  EXPECT_EQ(CountDeliverableLocations(), 1);
+}
+
 class WrongHostClockTest : public HostClockTest {
  protected:
-  explicit WrongHostClockTest(const char* domains = "rrrrrr")
-      : HostClockTest("aaabbb", std::make_shared<NodeLabels>(NodeLabels{domains, "aaabbb"})) {
+  explicit WrongHostClockTest(const NodeLabels& labels = {"rrrrrr", "aaabbb"})
+      : HostClockTest("aaabbb", std::make_shared<NodeLabels>(labels)) {
     RemoveTreeAndFile("/1");
     test_.simulator().RunFor(5s);
     JumpHostClocks("b", 48h);
@@ -283,7 +305,7 @@ TEST_F(WrongHostClockTest, RemovedNodeIsNotASecondClockOfItsHost) {
 
 class DomainPerHostClockTest : public WrongHostClockTest {
  protected:
-  DomainPerHostClockTest() : WrongHostClockTest("aaabbb") {}
+  DomainPerHostClockTest() : WrongHostClockTest({"aaabbb", "aaabbb"}) {}
 };
 
 TEST_F(DomainPerHostClockTest, HostInTwoDomainsIsOneClock) {
@@ -305,14 +327,35 @@ TEST_F(DomainPerHostClockTest, JoiningNodeIsNotASecondClockOfItsHost) {
   EXPECT_EQ(CountDeliverableLocations(), 0);
 }
 
-// Known issue: the cluster map cannot show that two host names belong to one machine.
-TEST_F(DomainPerHostClockTest, KnownIssueRenamedHostCountsAsTwoClocks) {
+class BootIdClockTest : public WrongHostClockTest {
+ protected:
+  explicit BootIdClockTest(const std::string& names = "aaabbb")
+      : WrongHostClockTest({names, names, "aaabbb"}) {}
+};
+
+TEST_F(BootIdClockTest, HostWithANewNameAndDomainIsOneClock) {
   labels_->host_names.back() = 'x';
   ChangeDomainOfLastNode();
-  test_.simulator().RunFor(10s);
-  const int location_count = CountDeliverableLocations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(location_count, 0), "location_count");
+  ExpectCorrectClusterTimeFor(10s);
+  ExpectExpiryOnlyAfterADay();
 }
+
+// The parameter has the host name of each node, which is also its failure domain.
+class MisleadingHostNameTest : public BootIdClockTest,
+                               public testing::WithParamInterface<std::string> {
+ protected:
+  MisleadingHostNameTest() : BootIdClockTest(GetParam()) {}
+};
+
+TEST_P(MisleadingHostNameTest, MachineIsOneClock) {
+  GetMachine(1).Kill();  // Most of the other nodes have the wrong clock.
+  ExpectCorrectClusterTimeFor(35s);
+  test_.cluster().StartNode(1);
+  ExpectExpiryOnlyAfterADay();
+}
+
+INSTANTIATE_TEST_SUITE_P(Containers, MisleadingHostNameTest, testing::Values("uvwxyz"));
+INSTANTIATE_TEST_SUITE_P(ClonedImages, MisleadingHostNameTest, testing::Values("hhhhhh"));
 
 }  // namespace
 }  // namespace ridgeway::simulation
