@@ -1,12 +1,14 @@
 """Each check passes a correct history, and reports a violation once it is doctored."""
 
+import subprocess
 from dataclasses import replace
+from pathlib import Path
 from typing import Any, Optional
 
 import pytest
 
 from promises.checking.catalog import CHECKS
-from promises.history import MILLISECOND_NS, Entry, Operation
+from promises.history import MILLISECOND_NS, Entry, HistoryWriter, Operation
 
 TOKEN = 71
 FILE = Entry(1, "file", TOKEN, TOKEN, 1, [[1, TOKEN]])
@@ -130,6 +132,11 @@ CASES: list[tuple[str, list[Operation], Operation, Operation]] = [
     ("P4 at most once", [], CREATE, replace(CREATE, result="exists", entry=None)),
     ("P4 at most once", [CREATE, UPDATE], make_lookup(PATH, 40, UPDATED_FILE),
      make_lookup(PATH, 40, UPDATED_FILE._replace(version=3))),
+    *[("P4 at most once", [CREATE, UPDATE, make_operation("recover_shard", "/", 50)],
+       make_lookup(PATH, 60, UPDATED_FILE._replace(version=1000)), doctored)
+      for doctored in (make_lookup(PATH, 40, UPDATED_FILE._replace(version=1000)),
+                       make_lookup(PATH, 60, UPDATED_FILE._replace(version=3)),
+                       make_lookup(PATH, 60, UPDATED_FILE._replace(id=9, version=1000)))],
     *[(name, [make_window(fault, False, 100)], make_window(fault, True, 200),
        make_window(fault, True, 201))
       for name, fault in (("P5 paused shard", "pause"), ("P5 overloaded shard", "overload"))],
@@ -300,7 +307,7 @@ def test_every_check_has_doctored_history() -> None:
 
 @pytest.mark.parametrize("name", CHECKS)
 def test_empty_history_is_inconclusive(name: str) -> None:
-    assert CHECKS[name]([]).status == "inconclusive"
+    assert CHECKS[name]([]).status == "INCONCLUSIVE"
 
 
 @pytest.mark.parametrize("name", REGISTER_CHECKS | FILE_CHECKS)
@@ -308,15 +315,24 @@ def test_unused_mechanism_is_inconclusive(name: str) -> None:
     workload, evidence = (REGISTER_CHECKS | FILE_CHECKS)[name]
     operations = assign_workload(workload, CREATE, make_scan("list", (PATH, FILE)))
     assert CHECKS[name](evidence + operations).status == "passed"
-    assert CHECKS[name](evidence[1:] + operations).status == "inconclusive"
+    assert CHECKS[name](evidence[1:] + operations).status == "INCONCLUSIVE"
 
 
-def test_slow_write_during_control_stall_is_inconclusive() -> None:
+def test_check_without_evidence_fails_the_run(tmp_path: Path) -> None:
+    (tmp_path / "core").mkdir()
+    HistoryWriter(tmp_path / "core", "history").append(CREATE)
+    result = subprocess.run([Path(__file__).with_name("run"), "--check", tmp_path], text=True,
+                            capture_output=True)
+    assert "INCONCLUSIVE" in result.stdout and "VIOLATED" not in result.stdout
+    assert result.returncode == 1
+
+
+def test_slow_write_during_control_stall_is_no_violation() -> None:
     history = [*MIGRATION, SLOW_WRITE, make_operation("stall", "", 100, 300)]
-    assert CHECKS["P4 write delay"](history).status == "inconclusive"
+    assert CHECKS["P4 write delay"](history).status == "host stalled"
 
 
 @pytest.mark.parametrize("lookup_us", [100, 5000])
-def test_isolation_with_stalled_control_is_inconclusive(lookup_us: int) -> None:
+def test_isolation_with_stalled_control_is_no_violation(lookup_us: int) -> None:
     history = [make_window("pause", False, 100), make_window("pause", True, lookup_us, 2000)]
-    assert CHECKS["P5 paused shard"](history).status == "inconclusive"
+    assert CHECKS["P5 paused shard"](history).status == "host stalled"

@@ -1,4 +1,7 @@
-"""Checks the documented promises on a cluster under faults. Exits with 1 on a violation."""
+"""Checks the documented promises on a cluster under faults.
+
+Exits with 1 on a violation, and if a check lacks evidence.
+"""
 
 import argparse
 import shutil
@@ -8,6 +11,8 @@ from pathlib import Path
 
 from .recording.scenario import record_histories
 from .report import print_report
+
+FAILING_STATUSES = {"VIOLATED", "INCONCLUSIVE"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,12 +31,11 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     if arguments.check:
-        return int("VIOLATED" in print_report(arguments.check))
+        return int(bool(FAILING_STATUSES & print_report(arguments.check)))
     directory = Path(tempfile.mkdtemp(prefix="ridgeway-promises-"))
     print(f"recording into {directory}", file=sys.stderr)
     record_histories(directory, arguments.duration, arguments.seed)
-    statuses = print_report(directory)
-    if "VIOLATED" in statuses:
+    if FAILING_STATUSES & print_report(directory):
         print(f"the history, the logs and the disks remain in {directory}")
         return 1
     for cluster_directory in directory.glob("*/*cluster"):

@@ -45,7 +45,8 @@ def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
     return replace(
         max(verdicts, key=lambda each: each.evidence_count),
         violations=[text for each in verdicts for text in each.violations],
-        inconclusive_reasons=[text for each in verdicts for text in each.inconclusive_reasons])
+        inconclusive_reasons=[text for each in verdicts for text in each.inconclusive_reasons],
+        control_stalls=[text for each in verdicts for text in each.control_stalls])
 
 
 def print_report(directory: Path) -> set[str]:
@@ -54,7 +55,7 @@ def print_report(directory: Path) -> set[str]:
     verdicts = [merge_verdicts(each) for each in zip(*map(check_history, scenario_directories))]
     for name, verdict in zip(CHECKS, verdicts):
         print(f"{verdict.status:12} {name:32} {verdict.evidence_count} {verdict.evidence_unit}")
-        findings = verdict.violations + verdict.inconclusive_reasons
+        findings = verdict.violations + verdict.inconclusive_reasons + verdict.control_stalls
         for finding in findings[:MAX_PRINTED_FINDING_COUNT]:
             print(f"    {finding}")
         if len(findings) > MAX_PRINTED_FINDING_COUNT:

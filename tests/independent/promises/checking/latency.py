@@ -1,4 +1,4 @@
-"""Checks the time limits. A result is inconclusive if the control shows a stalled machine."""
+"""Checks the time limits. A miss is no violation if the control shows a stalled machine."""
 
 import math
 
@@ -35,7 +35,7 @@ def judge_write_delays(history: list[Operation], migration_count: int,
         if get_duration_ns(write) > MAX_WRITE_DELAY_NS:
             stall_ns = max((get_duration_ns(each) for each in stalls if each.overlaps(write)),
                            default=0)
-            findings = (verdict.inconclusive_reasons if stall_ns > MAX_CONTROL_STALL_NS
+            findings = (verdict.control_stalls if stall_ns > MAX_CONTROL_STALL_NS
                         else verdict.violations)
             findings.append(f"{get_duration_ns(write) // MILLISECOND_NS} ms, with a control stall "
                             f"of {stall_ns // MILLISECOND_NS} ms: {write}")
@@ -61,7 +61,7 @@ def check_isolation(history: list[Operation], fault: str) -> Verdict:
     is_exceeded = faulty_ns > MAX_P99_RATIO * baseline_ns
     if (max(control_baseline_ns, control_faulty_ns) > MAX_CONTROL_P99_NS
             or is_exceeded and control_faulty_ns > MAX_P99_RATIO * control_baseline_ns):
-        verdict.inconclusive_reasons.append("the control stalled")
+        verdict.control_stalls.append("the control stalled")
     elif is_exceeded:
         verdict.violations.append(f"p99 rose by a factor of {faulty_ns / baseline_ns:.1f}")
     return verdict

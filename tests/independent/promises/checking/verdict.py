@@ -11,9 +11,13 @@ class Verdict:
     evidence_unit: str
     violations: list[str] = field(default_factory=list)
     inconclusive_reasons: list[str] = field(default_factory=list)
+    # Misses of a time limit that the control shared. Only these do not fail the run.
+    control_stalls: list[str] = field(default_factory=list)
 
     @property
     def status(self) -> str:
         if self.violations:
             return "VIOLATED"
-        return "inconclusive" if self.inconclusive_reasons or not self.evidence_count else "passed"
+        if self.inconclusive_reasons or not self.evidence_count:
+            return "INCONCLUSIVE"
+        return "host stalled" if self.control_stalls else "passed"

@@ -1,13 +1,21 @@
 """Checks what the results of writes mean, against every entry that any client observed."""
 
+from collections import defaultdict
+from itertools import groupby, pairwise
 from typing import Iterator
 
 from ..history import TIMEOUT_RESULTS, WRITE_KINDS, Entry, Operation
 from .scans import FLAT_ROOT
 from .verdict import Verdict
 
+Observation = tuple[Operation, Entry]
 
-def generate_observations(history: list[Operation]) -> Iterator[tuple[Operation, Entry]]:
+
+def get_effect(observation: Observation) -> tuple[int, int]:
+    return observation[1].id, observation[1].version
+
+
+def generate_observations(history: list[Operation]) -> Iterator[Observation]:
     for operation in history:
         if operation.entry:
             yield operation, operation.entry
@@ -31,12 +39,28 @@ def check_at_most_once(history: list[Operation]) -> Verdict:
     verdict = Verdict(len(writes), f"writes, {unknown_count} with outcome_unknown", [
         f"an uncontended write failed: {each}" for each in writes
         if each.path.startswith(FLAT_ROOT) and each.result not in TIMEOUT_RESULTS | {"ok"}])
-    effects: dict[int, tuple[int, int]] = {}
+    recoveries = [each for each in history if each.kind == "recover_shard"]
+
+    def is_renewed_by_recovery(earlier: Observation, later: Observation) -> bool:
+        """A recovery raises each file's version beyond all that the history's writes could give."""
+        return earlier[1].id == later[1].id and (
+            later[1].version > earlier[1].version + len(writes)) and any(
+            earlier[0].invoked_ns <= each.returned_ns and each.invoked_ns <= later[0].returned_ns
+            for each in recoveries)
+
+    observations: dict[int, list[Observation]] = defaultdict(list)
     for observer, entry in generate_observations(history):
-        effect = (entry.id, entry.version)
-        if entry.id and effects.setdefault(entry.write_token, effect) != effect:
-            verdict.violations.append(f"token {entry.write_token} has (id, version) "
-                                      f"{effects[entry.write_token]}, and {effect} in {observer}")
+        if entry.id:
+            observations[entry.write_token].append((observer, entry))
+    for token, token_observations in observations.items():
+        groups = [list(group) for _, group in groupby(sorted(token_observations, key=get_effect),
+                                                      key=get_effect)]
+        for earlier_group, later_group in pairwise(groups):
+            earlier = max(earlier_group, key=lambda each: each[0].invoked_ns)
+            later = min(later_group, key=lambda each: each[0].returned_ns)
+            if not is_renewed_by_recovery(earlier, later):
+                verdict.violations.append(f"token {token} has (id, version) {get_effect(earlier)}, "
+                                          f"and {get_effect(later)} in {later[0]}")
     return verdict
 
 

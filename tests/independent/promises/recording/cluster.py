@@ -86,6 +86,9 @@ class Cluster:
             path.write_text(f"{setting}\n{path.read_text()}")
         self.start_nodes(self.nodes)
 
+    def list_pids(self) -> list[int]:
+        return [self._processes[node].pid for node in self.nodes]
+
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}" / "data"
 

@@ -16,7 +16,8 @@ RENAME_WRITER_COUNT = 4
 class Context:
     """Created before the workers are forked. The counters are in shared memory."""
 
-    def __init__(self, directory: Path, cluster: Cluster) -> None:
+    def __init__(self, directory: Path, cluster: Cluster, spare_cores: list[int]) -> None:
+        self.spare_cores = spare_cores  # Those of no scenario.
         self.directory = directory
         self.cluster = cluster
         self.writer = HistoryWriter(directory, "history")

@@ -2,16 +2,19 @@
 
 Windows with and without the fault alternate. The control is a round trip to an echo process
 before each lookup: it has the machine's scheduling delays, and nothing of the cluster's.
+As in a deployment, each node has its own core, and the flood takes none of them if others are free.
 """
 
 import asyncio
+import itertools
 import multiprocessing
+import os
 import signal
 import socket
 import threading
 import time
-from contextlib import contextmanager, suppress
-from typing import Any, Callable, ContextManager, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from typing import Any, Callable, ContextManager, Iterable, Iterator
 
 import ridgeway
 
@@ -51,9 +54,25 @@ def flood_with_scans(context: Context, directory: str) -> None:
 
 
 @contextmanager
-def run_process(target: Callable[..., None], *arguments: Any) -> Iterator[None]:
+def restrict_cores(pid: int, cores: Iterable[int]) -> Iterator[None]:
+    def set_cores(new_cores: Iterable[int]) -> None:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), new_cores)
+
+    former_cores = os.sched_getaffinity(pid)
+    set_cores(cores)
+    try:
+        yield
+    finally:
+        set_cores(former_cores)
+
+
+@contextmanager
+def run_process(cores: list[int], target: Callable[..., None], *arguments: Any) -> Iterator[None]:
     process = multiprocessing.Process(target=target, args=arguments)
-    process.start()
+    with restrict_cores(os.getpid(), cores):
+        process.start()
     try:
         yield
     finally:
@@ -64,6 +83,7 @@ def run_process(target: Callable[..., None], *arguments: Any) -> Iterator[None]:
 class IsolationExperiment:
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._cores = sorted(os.sched_getaffinity(0))
         self._client = ridgeway.Client(context.cluster.config, timeout=5.0)
         placement = context.cluster.wait_until_settled()
         # The observed shard's leader has no replica of the faulty shard, and shares few followers.
@@ -75,6 +95,7 @@ class IsolationExperiment:
                               len(set(placement[pair[0]]) & set(placement[pair[1]]))))
         self._paused_nodes = sorted(placement[faulty_shard],
                                     key=lambda node: node in placement[observed_shard])[:2]
+        self._observed_core = self._cores[placement[observed_shard][0] % len(self._cores)]
         self._faulty_directory = pin_probe_directory(context, faulty_shard)
         self._observed_path = pin_probe_directory(context, observed_shard) + "/file"
         self._client.create_many([f"{self._faulty_directory}/{index}"
@@ -84,7 +105,11 @@ class IsolationExperiment:
         faults: dict[str, Callable[[], ContextManager[None]]] = {
             "overload": self._overload_shard, "pause": self._pause_shard}
         control, echo = socket.socketpair()
-        with control, echo, run_process(run_echo_server, echo):
+        with control, echo, ExitStack() as stack:
+            for pid, core in zip([os.getpid(), *self._context.cluster.list_pids()],
+                                 itertools.cycle(self._cores)):
+                stack.enter_context(restrict_cores(pid, [core]))
+            stack.enter_context(run_process([self._observed_core], run_echo_server, echo))
             for name, inject_fault in faults.items():
                 for _ in range(WINDOW_COUNT):
                     self._record_window(name, False, control)
@@ -94,8 +119,9 @@ class IsolationExperiment:
 
     @contextmanager
     def _overload_shard(self) -> Iterator[None]:
-        with (run_process(flood_with_lookups, self._context, self._faulty_directory),
-              run_process(flood_with_scans, self._context, self._faulty_directory)):
+        cores = self._context.spare_cores or self._cores
+        with (run_process(cores, flood_with_lookups, self._context, self._faulty_directory),
+              run_process(cores, flood_with_scans, self._context, self._faulty_directory)):
             time.sleep(0.3)
             yield
 

@@ -137,13 +137,14 @@ SCENARIOS: dict[str, Callable[[Context, PrivateNetwork, float, int], None]] = {
     "core": record_core_scenario, "features": record_feature_scenario}
 
 
-def record_history(directory: Path, cores: list[int], duration_s: float, seed: int) -> None:
+def record_history(directory: Path, cores: list[int], spare_cores: list[int], duration_s: float,
+                   seed: int) -> None:
     """Runs the scenario `directory.name`. A run that aborts is recorded as a failed recovery."""
     os.sched_setaffinity(0, cores)
     directory.mkdir(mode=0o700)
     os.environ["RIDGEWAY_CACHE_DIRECTORY"] = str(directory)
     network = PrivateNetwork(CLUSTER_SIZE)
-    context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE))
+    context = Context(directory, Cluster(directory / "cluster", CLUSTER_SIZE), spare_cores)
     with context.record_interval("run", workload="recovery", details=MUST_SUCCEED,
                                  result="aborted") as run:
         try:
@@ -156,11 +157,13 @@ def record_history(directory: Path, cores: list[int], duration_s: float, seed: i
 
 def record_histories(directory: Path, duration_s: float, seed: int) -> None:
     """Runs the scenarios in parallel, each with its own cluster and subdirectory."""
-    cores = sorted(os.sched_getaffinity(0))
-    core_cycle = itertools.cycle(random.sample(cores, len(cores)))
+    cores = list(os.sched_getaffinity(0))
+    random.shuffle(cores)
+    core_cycle = itertools.cycle(cores)
+    spare_cores = cores[len(SCENARIOS) * CORES_PER_SCENARIO:]
     processes = [multiprocessing.Process(target=record_history, args=(
-        directory / name, list(itertools.islice(core_cycle, CORES_PER_SCENARIO)), duration_s, seed))
-        for name in SCENARIOS]
+        directory / name, list(itertools.islice(core_cycle, CORES_PER_SCENARIO)), spare_cores,
+        duration_s, seed)) for name in SCENARIOS]
     for process in processes:
         process.start()
     for process in processes:
