@@ -45,6 +45,7 @@ def main() -> None:
             location_count = collect_batch(client, arguments.storage_directory)
         except (ridgeway.UnavailableError, ridgeway.OutcomeUnknownError) as error:
             logging.warning("retrying after: %s", error)
+            time.sleep(POLL_INTERVAL_S)
             continue
         freed_count += location_count
         if location_count == 0 and arguments.exit_when_empty:

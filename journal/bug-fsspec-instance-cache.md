@@ -11,3 +11,7 @@ Found by the client tester, a model.
 **Test.** `test_unpickled_file_systems_release_their_descriptors`.
 
 **Cost.** None: each such copy already opened its own client.
+
+**Store objects in a task's options** still leaked, as a second client tester, a model, found. The cache now keeps 16 instances
+with other store objects. A `repr` from the store's arguments would have let two subclass instances with different state share a
+file system. Test: `test_store_objects_do_not_accumulate_clients`.

@@ -14,3 +14,6 @@ existence of a path decided whether brackets were a pattern.
 
 **Cost.** `rm("part-[0-3]")` now needs `glob`. A missing name that contains `*` or `?` is still a pattern: nothing tells the two
 apart.
+
+With Debian's fsspec, whose `glob` has no `maxdepth`, `rm` of a pattern with `**` also deleted deeper files (a lead of a second
+client tester, a model). The matches are now filtered: `test_rm_of_a_recursive_pattern_obeys_maxdepth`.

@@ -14,3 +14,6 @@ with `open` on Arrow's wrapper. `autocommit=True` alone, and omitting the offset
 **Test.** The last tests of `test_fsspec_writers.py` and `test_fsspec_readers.py`. s3fs was not available, and is untested.
 
 **Cost.** None.
+
+The fix renamed an attribute, so a store that 95d95ac had pickled no longer worked (a lead of a second client tester, a model):
+`test_store_that_95d95ac_pickled_reads_its_objects`.

@@ -16,3 +16,11 @@ third case: a nested block drops the outer one's files.
 
 **A wrong first version.** It had one list of files and a depth. A tester of the fix, a model, showed that a new transaction then committed
 the files of one that was never ended, and that two threads' transactions became one. Each thread now has its own.
+
+**Overlapping transactions.** A second client tester, a model, lost files although their transaction had ended normally. A pool's
+threads joined the oldest transaction, two asyncio tasks counted as nested blocks, and a `with` block dropped the files of
+`start_transaction`. A commit also published a file that another thread had half written. Tasks now own transactions as threads
+do, a write that could belong to two is refused, and `end_transaction` raises if its files were dropped. A writer that is still in
+use leaves the transaction at its commit, and fails at its rollback. Nesting the `with` block inside `start_transaction` was
+rejected: after one transaction that is never ended, no later block would commit. Tests: `test_fsspec_wrapped_writers.py`.
+The tester's script now stops at that refusal, which its report names as a safe result.

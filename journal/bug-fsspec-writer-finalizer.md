@@ -29,3 +29,11 @@ believed that nothing distinguishes the former from the program's own `close`. T
 in both cases, if a function's return frees the stream. But the native stack has Arrow's `CloseFromDestructor`. Both calls are now ignored. It
 costs one `backtrace` for each `close` in a process that has imported pyarrow, and depends on that symbol, which
 `test_unclosed_pyarrow_stream_keeps_the_file` checks with the current pyarrow.
+
+**Three more cases,** from a second client tester, a model; the first two were bugs of the fix. `fsspec.open(...).open()` adds its
+own compressor, so a deliberate `close` never reached the writer, which then discarded. The values of fsspec's codec registry now
+hand the compressor to the writer. A block that handled its exception inside a generator was discarded, because an outer frame was
+in a failed exit; the arguments of the file's own `__exit__` now decide. And a program's own wrapper, or `simplecache`, still
+published after a failed block. A `close` from another `__exit__` now leaves the decision to the file's block, and an upload from
+a failed `__exit__` of fsspec is refused. `gzip.open(fs.open(...))` still stores nothing: its `close` cannot be told from its
+finalizer, and no error could reach the caller. Tests: `test_fsspec_wrapped_writers.py`.

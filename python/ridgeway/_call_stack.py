@@ -12,9 +12,7 @@ import itertools
 import sys
 import traceback
 from collections.abc import Iterator
-from types import FrameType
-
-from fsspec.core import OpenFile
+from types import CodeType, FrameType
 
 # The context managers of these packages close their file however the block has ended.
 _WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "pandas", "pyarrow", "torch"}
@@ -32,10 +30,16 @@ def _get_package(frame: FrameType) -> str:
 
 
 def _walk_callers() -> Iterator[FrameType]:
-    """Yields the frames from the caller of the writer outwards."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(2)))
-    return itertools.dropwhile(
-        lambda frame: frame.f_globals.get("__name__") == "ridgeway._writers", frames)
+    """Yields the frames from the caller of this package outwards."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    return itertools.dropwhile(lambda frame: _get_package(frame) == "ridgeway", frames)
+
+
+def _list_callers_in(package: str) -> list[FrameType]:
+    """Returns the frames of `package` between this package and the first other caller."""
+    frames = itertools.takewhile(lambda frame: _get_package(frame) in (package, "ridgeway"),
+                                 _walk_callers())
+    return [frame for frame in frames if _get_package(frame) == package]
 
 
 def _read_native_symbols() -> list[bytes]:
@@ -51,8 +55,6 @@ def _read_native_symbols() -> list[bytes]:
 
 def _is_failed_block(frame: FrameType) -> bool:
     """True if `frame` is passing an exception to the __exit__ of a context manager."""
-    if frame.f_code is OpenFile.__exit__.__code__:
-        return any(value is not None for value in frame.f_locals.get("args", ()))
     return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
 
 
@@ -68,10 +70,23 @@ def is_called_by_wrapper() -> bool:
     return _get_package(caller) in _WRAPPER_PACKAGES or _is_failed_block(caller)
 
 
+def list_fsspec_callers() -> list[CodeType]:
+    return [frame.f_code for frame in _list_callers_in("fsspec")]
+
+
+def find_fsspec_exception() -> BaseException | None:
+    """If the __exit__ of one of fsspec's files is the caller, returns the exception that it got."""
+    for frame in _list_callers_in("fsspec"):
+        if frame.f_code.co_name == "__exit__":
+            for value in (*frame.f_locals.values(), *frame.f_locals.get("args", ())):
+                if isinstance(value, BaseException):
+                    return value
+    return None
+
+
 def is_called_by_finalizer() -> bool:
     """True if pyarrow calls `close` for a stream or a writer that nobody has closed."""
     if "pyarrow" not in sys.modules:
         return False
-    frames = itertools.takewhile(lambda frame: _get_package(frame) == "pyarrow", _walk_callers())
-    return (any(frame.f_code.co_name == "__del__" for frame in frames)
+    return (any(frame.f_code.co_name == "__del__" for frame in _list_callers_in("pyarrow"))
             or any(_ARROW_DESTRUCTOR_SYMBOL in symbol for symbol in _read_native_symbols()))

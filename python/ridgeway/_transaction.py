@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import asyncio
 import errno
 import threading
 import weakref
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 import fsspec.transaction
 
@@ -13,68 +15,121 @@ from ridgeway._native import get_fork_count
 from ridgeway._writers import FileWriter
 
 
-class _PendingFiles:
+class _Owner(NamedTuple):
+    fork_count: int
+    thread: threading.Thread
+    task: object
+
+
+def _get_current_owner() -> _Owner:
+    try:
+        task = asyncio.current_task()
+    except RuntimeError:
+        task = None
+    return _Owner(get_fork_count(), threading.current_thread(), task)
+
+
+class PendingFiles:
     def __init__(self) -> None:
-        self.files: list[FileWriter] = []
+        self.files: list[tuple[FileWriter, _Owner]] = []
         self.first_file_indexes: list[int] = []  # For each open `with` block.
+        self._commits: bool | None = None  # Set at the end of the transaction.
+
+    def add_file(self, file: FileWriter) -> None:
+        self.files.append((file, _get_current_owner()))
+        if self._commits is not None:
+            file.end_transaction(self._commits, is_owner=False)
+
+    def complete(self, commits: bool) -> None:
+        self._commits = commits
+        files = iter(list(self.files))
+        try:
+            for file, owner in files:
+                file.end_transaction(commits, owner == _get_current_owner())
+        finally:
+            for file, _ in files:
+                file.end_transaction(commits=False, is_owner=False)
 
 
 class Transaction(fsspec.transaction.Transaction):
     """Unlike fsspec's, it ends even if a commit fails, nests, and does not exist in a child.
 
-    Each thread that starts it has its own. Other threads, such as a pool's, join the oldest.
+    Each thread or asyncio task that starts it has its own. Others, such as a pool's threads, join
+    the one that is open, and cannot write while several are.
     """
 
     def __init__(self, file_system: fsspec.AbstractFileSystem) -> None:
         super().__init__(weakref.proxy(file_system))  # A cycle would keep its sockets open.
-        self._pending: dict[tuple[int, int], _PendingFiles] = {}  # By fork count and thread.
+        self._pending: dict[_Owner, PendingFiles] = {}
+        self._superseded_owners: set[_Owner] = set()
 
     def __enter__(self) -> Transaction:
-        self.start()
-        pending = self._pending[self._find_key()]
+        owner = self._find_own_owner()
+        pending = self._pending.get(owner)
+        if pending is None or not pending.first_file_indexes:
+            self.start()
+            if pending is not None and pending.files:
+                self._superseded_owners.add(owner)
+            pending = self._pending[owner]
         pending.first_file_indexes.append(len(pending.files))
         return self
 
     def __exit__(self, exception_type: object, *details: object) -> None:
-        pending = self._pending.get((get_fork_count(), threading.get_ident()))
+        pending = self.find_pending_files()
         if pending is None:
             return
         if len(pending.first_file_indexes) <= 1:
             return self.complete(commit=exception_type is None)
         first_file_index = pending.first_file_indexes.pop()
         while exception_type is not None and len(pending.files) > first_file_index:
-            pending.files.pop().discard()
+            pending.files.pop()[0].end_transaction(commits=False, is_owner=False)
 
-    def _find_key(self) -> tuple[int, int]:
-        own_key = (get_fork_count(), threading.get_ident())
-        open_keys = [key for key in list(self._pending) if key[0] == own_key[0]]
-        return own_key if own_key in open_keys or not open_keys else open_keys[0]
+    def _find_own_owner(self) -> _Owner:
+        """A task is inside the transaction in which its event loop runs."""
+        owner = _get_current_owner()
+        thread_owner = owner._replace(task=None)
+        is_nested = owner not in self._pending and thread_owner in self._pending
+        return thread_owner if is_nested else owner
 
-    def find_pending_files(self) -> list[FileWriter] | None:
+    def _find_owner(self) -> _Owner:
+        owner = self._find_own_owner()
+        open_owners = [each for each in list(self._pending) if each.fork_count == owner.fork_count]
+        if owner in open_owners or not open_owners:
+            return owner
+        if len(open_owners) > 1:
+            raise OSError(errno.EBUSY, f"this call could belong to {len(open_owners)} transactions "
+                          "of other threads or tasks; give each its own file system, with "
+                          "skip_instance_cache=True")
+        return open_owners[0]
+
+    def is_open(self) -> bool:
+        return bool(self._pending)
+
+    def find_pending_files(self) -> PendingFiles | None:
         """Returns None outside a transaction."""
-        pending = self._pending.get(self._find_key())
-        return None if pending is None else pending.files
+        return self._pending.get(self._find_owner())
 
     def check_no_pending_file(self, paths: list[str]) -> None:
         """Raises if the commit would write a file at or below one of `paths`."""
         checked_paths = {PurePosixPath(path.lstrip("/")) for path in paths}
-        for file in self.find_pending_files() or []:
+        for file, _ in (self.find_pending_files() or PendingFiles()).files:
             file_path = PurePosixPath(file.path.lstrip("/"))
             if file.is_pending() and not checked_paths.isdisjoint([file_path, *file_path.parents]):
                 raise OSError(errno.EBUSY, "the file exists only after its transaction, so move "
                               "it then", file.path)
 
     def start(self) -> None:
-        """Outside a `with` block, drops the files of a transaction that was never ended."""
-        key = (get_fork_count(), threading.get_ident())
-        if key not in self._pending or not self._pending[key].first_file_indexes:
-            self._pending[key] = _PendingFiles()
+        """Outside a `with` block, discards the files of a transaction that was never ended."""
+        owner = self._find_own_owner()
+        former = self._pending.get(owner, PendingFiles())
+        if not former.first_file_indexes:
+            self._pending[owner] = PendingFiles()
+            former.complete(commits=False)
 
     def complete(self, commit: bool = True) -> None:
-        files = self._pending.pop(self._find_key(), _PendingFiles()).files
-        try:
-            for file in files if commit else []:
-                file.commit()
-        finally:
-            for file in files:
-                file.discard()  # Leaves a committed file alone.
+        owner = self._find_own_owner()
+        if commit and owner not in self._pending and owner in self._superseded_owners:
+            self._superseded_owners.remove(owner)
+            raise OSError(errno.ECANCELED, "the files of start_transaction were discarded when a "
+                          "`with` block started another transaction")
+        self._pending.pop(self._find_owner(), PendingFiles()).complete(commit)

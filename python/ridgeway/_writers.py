@@ -3,84 +3,45 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
+import errno
 import io
-import os
 import posixpath
 import sys
+import threading
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from fsspec.compression import compr
+from fsspec.core import OpenFile
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from ridgeway import Location
-from ridgeway._call_stack import count_failed_blocks, is_called_by_finalizer, is_called_by_wrapper
+from ridgeway._call_stack import (count_failed_blocks, find_fsspec_exception,
+                                  is_called_by_finalizer, is_called_by_wrapper, list_fsspec_callers)
 from ridgeway._contents import Contents
 from ridgeway._errors import is_refusal
-from ridgeway._native import get_fork_count
-from ridgeway.object_store import ObjectStore, ObjectWriter
-
-_open_object_writers: dict[int, ObjectWriter] = {}
+from ridgeway._new_object import NewObject
+from ridgeway.object_store import ObjectStore
 
 
-def _leak_object_writers() -> None:
-    """Their finalizers would write to the parent's objects when the child exits."""
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object(list(_open_object_writers.values())))
+class _Codec:
+    """A value of fsspec's registry of compressors that lets a FileWriter own its compressor."""
+
+    def __init__(self, create_compressor: Callable[..., Any]) -> None:
+        self._create_compressor = create_compressor
+
+    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(file, FileWriter) and list_fsspec_callers() and file.can_start_compression():
+            file.start_compression(self._create_compressor)
+            return file
+        return self._create_compressor(file, *arguments, **options)
 
 
-os.register_at_fork(after_in_child=_leak_object_writers)
-
-
-class _NewObject(io.RawIOBase):
-    """An object that is created by its first byte. A compressor may close it, to no effect."""
-
-    def __init__(self, store: ObjectStore) -> None:
-        self.locations: list[Location] = []
-        self._store = store
-        self._writer: ObjectWriter | None = None
-        self._size = 0
-        self._fork_count = get_fork_count()
-        self._is_complete = False
-
-    def is_inherited(self) -> bool:
-        return get_fork_count() != self._fork_count
-
-    def writable(self) -> bool:
-        return True
-
-    def tell(self) -> int:
-        return self._size
-
-    def write(self, data: Any) -> int:
-        data = data if isinstance(data, bytes) else memoryview(data).tobytes()
-        # The finalizer of a discarded or inherited compressor writes its trailer.
-        if data and not self._is_complete and not self.is_inherited():
-            if self._writer is None:
-                location, self._writer = self._store.create_object()
-                self.locations.append(location)
-                _open_object_writers[id(self)] = self._writer
-            self._writer.write(data)
-            self._size += len(data)
-        return len(data)
-
-    def complete_object(self) -> None:
-        """Returns when the object is durable."""
-        self._is_complete = True
-        writer, self._writer = self._writer, None
-        if writer is not None:
-            try:
-                writer.close()
-            finally:
-                _open_object_writers.pop(id(self), None)
-
-    def delete_object(self) -> None:
-        # An error here would hide the cause of the deletion, and leaves only an unused object.
-        with contextlib.suppress(Exception):
-            self.complete_object()
-        with contextlib.suppress(Exception):
-            while self.locations:
-                self._store.delete_object(self.locations.pop())
+def adapt_codecs() -> None:
+    """fsspec.open adds its compressor itself, whose `close` would not reach the FileWriter."""
+    compr.update({name: _Codec(codec) for name, codec in list(compr.items())
+                  if name is not None and not isinstance(codec, _Codec)})
 
 
 class FileWriter(io.BufferedIOBase):
@@ -96,7 +57,7 @@ class FileWriter(io.BufferedIOBase):
         self.path = path
         self.mode = mode
         self.autocommit = autocommit
-        self._object = _NewObject(store)
+        self._object = NewObject(store)
         self._output: Any = self._object  # Or a compressor that writes to it.
         self._offset = 0
         self._appended_version: int | None = None
@@ -104,6 +65,10 @@ class FileWriter(io.BufferedIOBase):
         self._error: BaseException | None = None
         self._failed_block_count = count_failed_blocks()
         self._ignores_next_close = False
+        callers = list_fsspec_callers()
+        self._is_in_open_file = OpenFile.__enter__.__code__ in callers
+        self._is_in_block = self._is_in_open_file and OpenFile.open.__code__ not in callers
+        self._lock = threading.RLock()  # Orders `close` with the end of a transaction.
 
     @property
     def closed(self) -> bool:
@@ -112,11 +77,15 @@ class FileWriter(io.BufferedIOBase):
     def is_pending(self) -> bool:
         return not self._is_finished and not self._object.is_inherited()
 
+    def __enter__(self) -> FileWriter:
+        self._is_in_block = True
+        return super().__enter__()
+
     def __exit__(self, exception_type: object, *details: object) -> None:
         if exception_type is GeneratorExit and not self.closed:  # The program sees no exception.
             warnings.warn(f"{self.path!r} was not written, because its generator was closed",
                           RuntimeWarning)
-        self.close() if exception_type is None else self.discard()
+        self._finish() if exception_type is None else self.discard()
 
     def __del__(self) -> None:
         is_unfinished = self.is_pending()
@@ -160,21 +129,48 @@ class FileWriter(io.BufferedIOBase):
         if self.mode == "ab":
             self._appended_version = contents.entry.version
 
+    def can_start_compression(self) -> bool:
+        return self._output is self._object
+
     def start_compression(self, create_compressor: Callable[..., Any]) -> None:
         """Compresses all later writes. `create_compressor` is a value of fsspec's registry."""
         self._output = create_compressor(self._object, mode="w")
         self._offset = 0
 
     def close(self) -> None:
-        """Raises unless the contents are stored, wait for a transaction, or had been discarded."""
+        """Raises unless the contents are stored, wait for a transaction, or had been discarded.
+
+        If another context manager calls it after an exception, the file's own block decides.
+        """
         if self._ignores_next_close or is_called_by_finalizer():
             self._ignores_next_close = False
-            return
-        if (not self.closed and count_failed_blocks() > self._failed_block_count
-                and is_called_by_wrapper()):
+        elif OpenFile.__exit__.__code__ in list_fsspec_callers():
+            error = find_fsspec_exception()
+            self.__exit__(None if error is None else type(error))
+        elif count_failed_blocks() <= self._failed_block_count:
+            self._finish()
+        elif self._is_in_block:
+            self._close_object()
+        elif not self.closed and is_called_by_wrapper():
             self.__exit__(*sys.exc_info())
             raise  # The block's exception, because this call must not report success.
-        self.commit() if self.autocommit else self._close_object()
+        else:
+            self._finish()
+
+    def end_transaction(self, commits: bool, is_owner: bool) -> None:
+        """`is_owner` is False for the transaction of another thread or task than the writer's."""
+        with self._lock:
+            is_in_use = self._is_in_block or (not self.closed
+                                              and (self._is_in_open_file or not is_owner))
+            if commits and is_in_use and self.is_pending():
+                self.autocommit = True
+            elif commits:
+                self.commit()
+            elif self.is_pending():
+                if is_in_use or not self.closed:
+                    self._error = OSError(errno.ECANCELED, "the file's transaction has failed",
+                                          self.path)
+                self.discard()
 
     def commit(self) -> None:
         """Creates or replaces the file. An fsspec transaction calls it at its end."""
@@ -201,6 +197,12 @@ class FileWriter(io.BufferedIOBase):
         self._object.delete_object()
         with contextlib.suppress(Exception):
             self._output.close()
+
+    def _finish(self) -> None:
+        if not self._object.is_inherited():
+            with self._lock:
+                self._is_in_block = False
+                self.commit() if self.autocommit else self._close_object()
 
     @contextlib.contextmanager
     def _discard_on_error(self) -> Iterator[None]:
@@ -245,8 +247,14 @@ class TextWriter(io.TextIOWrapper):
         super().__init__(writer, write_through=not writer.autocommit,  # type: ignore[arg-type]
                          **options)
 
+    def __enter__(self) -> TextWriter:
+        self._writer.__enter__()
+        return self
+
     def __exit__(self, exception_type: object, *details: object) -> None:
-        self.close() if exception_type is None else self._writer.__exit__(exception_type)
+        if exception_type is None and not self.closed:
+            self.flush()
+        self._writer.__exit__(exception_type)
 
     def __del__(self) -> None:
         """Unlike the base class's finalizer, leaves the FileWriter to its own."""

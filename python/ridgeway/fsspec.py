@@ -20,11 +20,12 @@ from typing import Any
 import fsspec
 
 from ridgeway import Client, Entry
+from ridgeway._call_stack import find_fsspec_exception
 from ridgeway._contents import Contents, FileReader
 from ridgeway._errors import is_refusal
 from ridgeway._transaction import Transaction
 from ridgeway._traversal import Traversal
-from ridgeway._writers import FileWriter, TextWriter
+from ridgeway._writers import FileWriter, TextWriter, adapt_codecs
 from ridgeway.object_store import FsspecObjectStore, ObjectStore
 
 # Before 2023.9, find omits its root, and expand_path may pass a maxdepth of 0 that stands for 1.
@@ -33,6 +34,8 @@ _IS_LEGACY_FSSPEC = [int(part) for part in re.findall(r"\d+", fsspec.__version__
 # The errors that prove that a path does not exist. The base class treats every OSError as one of
 # these, an unavailable shard included.
 _MISSING_PATH_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG)
+
+_MAX_CACHED_STORE_OBJECT_COUNT = 16
 
 _WILDCARD = re.compile(r"[*?[]")
 
@@ -95,8 +98,19 @@ class _ResolvingConfig(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
         elif isinstance(object_store, str):
             object_store = _RELATIVE_LOCAL_URL.sub(
                 lambda link: link[1] + os.path.join(os.getcwd(), ""), object_store)
+        if not isinstance(object_store or "", str):
+            cls._evict_instances(object_store)
         return super().__call__(config=config and os.path.abspath(config), timeout=timeout,
                                 object_store=object_store, **options)
+
+    def _evict_instances(cls, used_store: object) -> None:
+        """The cache would keep a client for each store object, such as each task's copy."""
+        tokens = [token for token, instance in list(cls._cache.items())
+                  if not isinstance(instance.storage_options["object_store"] or "", str)
+                  and instance.object_store is not used_store
+                  and not instance._transaction.is_open()]
+        for token in tokens[:-_MAX_CACHED_STORE_OBJECT_COUNT]:
+            cls._cache.pop(token, None)
 
 
 class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
@@ -388,7 +402,7 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         options.setdefault("autocommit", pending_files is None)
         writer = self._open(path, mode if "b" in mode else mode.replace("t", "") + "b", **options)
         if not writer.autocommit and pending_files is not None:
-            pending_files.append(writer)
+            pending_files.add_file(writer)
         try:
             if compression is not None:
                 writer.start_compression(fsspec.compression.compr[compression])
@@ -407,6 +421,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         store = self._check_writable(path)
         if mode not in ("wb", "xb", "ab"):
             raise ValueError(f"mode {mode!r} is not supported; use r, w, x or a")
+        if (error := find_fsspec_exception()) is not None:
+            raise error  # A caching file system uploads its file after a failed block too.
+        adapt_codecs()
         if mode == "xb" and self.exists(path):
             raise FileExistsError(errno.EEXIST, "File exists", path)
         contents = self._get_contents(path) if mode == "ab" and self.exists(path) else None
@@ -480,6 +497,9 @@ class RidgewayFileSystem(fsspec.AbstractFileSystem, metaclass=_ResolvingConfig):
         depth_options = {} if _IS_LEGACY_FSSPEC else {"maxdepth": maxdepth}
         matches = [name for name, item in self.glob(pattern, detail=True, **depth_options).items()
                    if item["type"] == "directory" or not str(path).endswith("/")]
+        if _IS_LEGACY_FSSPEC and maxdepth and "**" in pattern:
+            max_count = _count_components(pattern.partition("**")[0] + "*") + maxdepth - 1
+            matches = [name for name in matches if _count_components(name) <= max_count]
         if not matches:
             raise FileNotFoundError(errno.ENOENT, "No path matches the pattern", path)
         return matches

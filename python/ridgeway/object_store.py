@@ -8,6 +8,7 @@ import os
 import posixpath
 import secrets
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any, Protocol
 
 import fsspec
@@ -49,11 +50,14 @@ class ObjectStore(Protocol):
 class _SyncingWriter:
     """Writes a new local file, and syncs it and the directories that lead to it."""
 
+    # The ancestors of any other directory may be unsynced, if another writer has just created it.
+    _durable_directories: set[Path] = set()
+
     def __init__(self, path: str) -> None:
-        self._changed_directories = [os.path.dirname(path)]
-        while not os.path.isdir(self._changed_directories[-1]):
-            self._changed_directories.append(os.path.dirname(self._changed_directories[-1]))
-        os.makedirs(self._changed_directories[0], exist_ok=True)
+        self._directory = Path(path).parent.resolve()
+        if not self._directory.is_dir():
+            self._durable_directories.discard(self._directory)
+            os.makedirs(self._directory, exist_ok=True)
         self._file = open(path, "xb")
 
     def write(self, data: bytes) -> None:
@@ -63,12 +67,21 @@ class _SyncingWriter:
     def close(self) -> None:
         with self._file:
             os.fsync(self._file.fileno())
-        for directory in self._changed_directories:
-            descriptor = os.open(directory, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+        _sync_directory(self._directory)
+        if self._directory not in self._durable_directories:
+            for ancestor in self._directory.parents:
+                if (ancestor.stat().st_dev == self._directory.stat().st_dev
+                        and os.access(ancestor, os.R_OK, effective_ids=True)):
+                    _sync_directory(ancestor)
+            self._durable_directories.add(self._directory)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _find_local_path(file_system: fsspec.AbstractFileSystem, path: str) -> str | None:
@@ -100,6 +113,11 @@ class FsspecObjectStore:
             path = posixpath.join(directory, "{server}/{group:03x}/{object}")
         self._path_format: str = path
         self._get_path(Location(0, 0))  # Raises for a malformed format string.
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update({"_fork_count": get_fork_count()} | state)
+        if "_file_system" in state:  # A pickle of 95d95ac.
+            self._opened_file_system = vars(self).pop("_file_system")
 
     @property
     def _file_system(self) -> fsspec.AbstractFileSystem:

@@ -67,6 +67,11 @@ def test_mv_of_a_recursive_pattern_moves_each_entry_once(file_system, directory)
                                                                "to/b.e"}
 
 
+def test_rm_of_a_recursive_pattern_obeys_maxdepth(file_system, directory):
+    file_system.rm(f"{directory}/**", recursive=True, maxdepth=1)
+    assert list_files(file_system, directory) == {name for name in FILE_NAMES if "/" in name}
+
+
 @for_each_scan
 def test_scan_fails_if_its_root_goes_between_two_pages(file_system, directory, scan):
     list_directory = file_system.client.list

@@ -3,9 +3,11 @@
 import asyncio
 import os
 import pickle
+import runpy
 import signal
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 import ridgeway
@@ -114,3 +116,12 @@ def test_collector_example_frees_the_objects_of_an_fsspec_store(create_cluster, 
     assert start_example(cluster, "collect_garbage.py", store_directory,
                          "--exit-when-empty").wait() == 0
     assert [path.read_bytes() for path in store_directory.glob("*/*/*")] == [b"live"]
+
+
+def test_collector_example_waits_before_each_retry(tmp_path):
+    client = mock.Mock()
+    client.read_garbage.side_effect = [ridgeway.UnavailableError()] * 3 + [mock.Mock(locations=[])]
+    with (mock.patch("ridgeway.Client", return_value=client), mock.patch("time.sleep") as sleep,
+          mock.patch("sys.argv", ["collect_garbage.py", str(tmp_path), "--exit-when-empty"])):
+        runpy.run_path(str(REPOSITORY_ROOT / "examples/collect_garbage.py"), run_name="__main__")
+    assert sleep.call_count == 3

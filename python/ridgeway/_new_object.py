@@ -1,0 +1,86 @@
+"""The object that an fsspec writer fills."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import ctypes
+import io
+import os
+import sys
+from typing import Any
+
+from fsspec.spec import AbstractBufferedFile
+
+from ridgeway import Location
+from ridgeway._native import get_fork_count
+from ridgeway.object_store import ObjectStore, ObjectWriter
+
+_open_object_writers: dict[int, ObjectWriter] = {}
+
+
+def _leak_object_writers(writer_type: type = object) -> None:
+    """At the exit, their finalizers would write to a parent's objects, or wait for a thread."""
+    writers = [writer for writer in list(_open_object_writers.values())
+               if isinstance(writer, writer_type)]
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(writers))
+
+
+os.register_at_fork(after_in_child=_leak_object_writers)
+atexit.register(_leak_object_writers, AbstractBufferedFile)
+
+
+class NewObject(io.RawIOBase):
+    """An object that is created by its first byte. A compressor may close it, to no effect."""
+
+    def __init__(self, store: ObjectStore) -> None:
+        self.locations: list[Location] = []
+        self._store = store
+        self._writer: ObjectWriter | None = None
+        self._size = 0
+        self._fork_count = get_fork_count()
+        self._is_complete = False
+        self._is_remote = False
+
+    def is_inherited(self) -> bool:
+        return get_fork_count() != self._fork_count
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._size
+
+    def write(self, data: Any) -> int:
+        data = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        # The finalizer of a discarded or inherited compressor writes its trailer.
+        if data and not self._is_complete and not self.is_inherited():
+            if self._writer is None:
+                location, self._writer = self._store.create_object()
+                self.locations.append(location)
+                self._is_remote = isinstance(self._writer, AbstractBufferedFile)
+                _open_object_writers[id(self)] = self._writer
+            self._writer.write(data)
+            self._size += len(data)
+        return len(data)
+
+    def complete_object(self) -> None:
+        """Returns when the object is durable."""
+        self._is_complete = True
+        writer, self._writer = self._writer, None
+        if writer is not None:
+            try:
+                writer.close()
+            finally:
+                _open_object_writers.pop(id(self), None)
+
+    def delete_object(self) -> None:
+        if self._is_remote and sys.is_finalizing():  # fsspec's I/O thread no longer runs.
+            self._is_complete = True
+            return
+        # An error here would hide the cause of the deletion, and leaves only an unused object.
+        with contextlib.suppress(Exception):
+            self.complete_object()
+        with contextlib.suppress(Exception):
+            while self.locations:
+                self._store.delete_object(self.locations.pop())

@@ -1,0 +1,188 @@
+"""An fsspec writer below other libraries' wrappers, and beside other threads and tasks."""
+
+import asyncio
+import contextlib
+import os
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import fsspec
+import pytest
+
+from ridgeway.object_store import FsspecObjectStore
+from test_fsspec_writers import file_system, for_each_opener, for_each_wrapper, path
+
+__all__ = ["file_system", "path"]  # Fixtures.
+
+
+@for_each_wrapper
+def test_close_of_an_opened_open_file_stores_it_or_raises(file_system, directory, path, mode, data,
+                                                          compression):
+    def write_file(target):
+        file = fsspec.core.OpenFile(file_system, target, mode, compression=compression).open()
+        file.write(data)
+        file.close()
+
+    write_file(path)
+    with file_system.open(path, compression=compression) as reader:
+        assert reader.read() == b"new"
+    with pytest.raises(IsADirectoryError):
+        write_file(directory)
+
+
+@for_each_opener
+@pytest.mark.parametrize("mode, data", [("wb", b"new"), ("w", "new")])
+@pytest.mark.parametrize("suppresses", [False, True])
+def test_block_of_the_file_decides_after_a_wrapper_closed_it(file_system, path, open_file, mode,
+                                                             data, suppresses):
+    class Wrapper(contextlib.AbstractContextManager):
+        def __exit__(self, *details):
+            file.close()
+            return suppresses
+
+    with contextlib.suppress(KeyError), open_file(file_system, path, mode) as file, Wrapper():
+        file.write(data)
+        raise KeyError
+    assert file_system.cat(path) == (b"new" if suppresses else b"old")
+
+
+@for_each_opener
+def test_block_that_handles_its_exception_stores_the_file(file_system, path, open_file):
+    @contextlib.contextmanager
+    def log_errors():
+        with open_file(file_system, path, "w") as file:
+            try:
+                yield
+            except KeyError:
+                file.write("failed")
+
+    with log_errors():
+        raise KeyError
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(open_file(file_system, path, "ab")).write(b" twice")
+        stack.enter_context(contextlib.suppress(KeyError))
+        raise KeyError
+    assert file_system.cat(path) == b"failed twice"
+
+
+@pytest.mark.parametrize("open_file", [lambda cache, *arguments: cache.open(*arguments),
+                                       fsspec.core.OpenFile])
+def test_failed_block_of_a_caching_file_system_keeps_the_file(file_system, path, open_file):
+    cache = fsspec.filesystem("simplecache", fs=file_system, skip_instance_cache=True)
+    with pytest.raises(KeyError), open_file(cache, path, "wb") as file:
+        file.write(b"partial")
+        raise KeyError
+    assert file_system.cat(path) == b"old"
+    with open_file(cache, path, "wb") as file:
+        file.write(b"new")
+    assert file_system.cat(path) == b"new"
+
+
+def test_thread_that_could_join_two_transactions_is_refused(file_system, path):
+    with ThreadPoolExecutor(1) as owner, ThreadPoolExecutor(1) as pool, file_system.transaction:
+        owner.submit(file_system.start_transaction).result()
+        with pytest.raises(OSError, match="2 transactions"):
+            pool.submit(file_system.pipe, path, b"new").result()
+        owner.submit(file_system.end_transaction).result()
+
+
+def test_each_asyncio_task_has_its_own_transaction(file_system, directory, path):
+    async def write_file(target, fails):
+        with contextlib.suppress(KeyError), file_system.transaction:
+            file_system.pipe(target, b"new")
+            if fails:
+                await asyncio.sleep(0)
+                raise KeyError
+
+    async def run_tasks():
+        await asyncio.gather(write_file(path, True), write_file(f"{directory}/other", False))
+
+    asyncio.run(run_tasks())
+    assert (file_system.cat(path), file_system.cat(f"{directory}/other")) == (b"old", b"new")
+
+
+def test_end_of_a_superseded_transaction_raises(file_system, path):
+    file_system.start_transaction()
+    file_system.pipe(path, b"new")
+    with file_system.transaction:
+        pass
+    with pytest.raises(OSError, match="discarded"):
+        file_system.end_transaction()
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_transaction_publishes_no_file_that_another_thread_still_writes(file_system, path, fails):
+    with contextlib.suppress(KeyError), ThreadPoolExecutor(1) as pool, file_system.transaction:
+        file = pool.submit(file_system.open, path, "wb").result()
+        file.write(b"first half")
+        if fails:
+            raise KeyError
+    assert file_system.cat(path) == b"old"
+    if fails:
+        with pytest.raises(OSError, match="transaction"):
+            file.close()
+    else:
+        file.write(b", second half")
+        file.close()
+    assert file_system.cat(path) == (b"old" if fails else b"first half, second half")
+
+
+def test_transaction_publishes_no_file_whose_text_is_still_buffered(file_system, path):
+    with file_system.transaction:
+        file = fsspec.core.OpenFile(file_system, path, "w").open()
+        file.write("new")
+    assert file_system.cat(path) == b"old"
+    file.close()
+    assert file_system.cat(path) == b"new"
+
+
+def test_interpreter_exits_with_an_open_writer_of_an_asynchronous_store(cluster, path, tmp_path):
+    (tmp_path / "remote_store.py").write_text("""
+import asyncio, fsspec.asyn
+class RemoteFile(fsspec.spec.AbstractBufferedFile):
+    def close(self, sync=fsspec.asyn.sync, loop=fsspec.asyn.get_loop(), sleep=asyncio.sleep):
+        sync(loop, sleep, 0)
+class RemoteStore:
+    def create_object(self):
+        return (0, 1), RemoteFile(None, "object", "wb")
+""")
+    result = subprocess.run([sys.executable, "-c", """
+import sys, ridgeway.fsspec
+from remote_store import RemoteStore
+file = ridgeway.fsspec.RidgewayFileSystem(sys.argv[1], None, RemoteStore()).open(sys.argv[2], "wb")
+file.write(b"partial")
+""", cluster.config_path, path], check=True, timeout=60, capture_output=True, text=True,
+                            cwd=tmp_path,
+                            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    assert "was not closed" in result.stderr
+
+
+def test_store_objects_do_not_accumulate_clients(cluster, tmp_path):
+    descriptor_counts = []
+    for _ in range(2):
+        for _ in range(40):
+            assert fsspec.filesystem("ridgeway", config=cluster.config_path,
+                                     object_store=FsspecObjectStore(tmp_path)).exists("/")
+        descriptor_counts.append(len(os.listdir("/proc/self/fd")))
+    assert descriptor_counts[1] < descriptor_counts[0] + 40
+
+
+def test_writer_syncs_the_directories_that_another_has_just_created(tmp_path):
+    (tmp_path / "a" / "b").mkdir(parents=True)
+    _, writer = FsspecObjectStore(tmp_path / "a" / "b" / "{object}").create_object()
+    synced_paths = set()
+    with mock.patch("os.fsync", lambda descriptor: synced_paths.add(
+            os.readlink(f"/proc/self/fd/{descriptor}"))):
+        writer.close()
+    assert {str(tmp_path / name) for name in ("", "a", "a/b")} <= synced_paths
+
+
+def test_store_that_95d95ac_pickled_reads_its_objects(tmp_path):
+    (tmp_path / "7").write_bytes(b"data")
+    store = object.__new__(FsspecObjectStore)
+    vars(store).update(_servers=(0,), _file_system=fsspec.filesystem("file"),
+                       _path_format=f"{tmp_path}/{{object}}")
+    assert pickle.loads(pickle.dumps(store)).read_range((0, 7), 0, 4) == b"data"
