@@ -19,10 +19,15 @@ pb::QuotaRestriction ComputeOwnRestriction(const pb::QuotaState& state) {
 std::optional<Usage> CountUsage(const EntryTree& tree, const EntryRange& entries,
                                 int64_t max_entry_count) {
   Usage usage;
-  SubtreeReader(tree, entries).Read([&](const EntryKey&, const StoredEntry& entry) {
-    usage += Usage::FromEntry(entry.attributes);
-    return usage.entry_count <= max_entry_count;
-  });
+  // In slices, so that the reader's memory does not grow with the width of a directory.
+  constexpr int64_t kSliceEntryCount = 1024;
+  for (SubtreeReader reader(tree, entries);
+       !reader.done() && usage.entry_count <= max_entry_count;) {
+    reader.Read([&](const EntryKey&, const StoredEntry& entry) {
+      usage += Usage::FromEntry(entry.attributes);
+      return usage.entry_count <= max_entry_count && usage.entry_count % kSliceEntryCount != 0;
+    });
+  }
   return usage.entry_count <= max_entry_count ? std::optional(usage) : std::nullopt;
 }
 

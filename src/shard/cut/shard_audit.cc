@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/path.h"
 #include "namespace/effects.h"
 #include "namespace/quota.h"
@@ -12,6 +14,7 @@ namespace ridgeway {
 namespace {
 
 constexpr int kMaxProblemCount = 20;
+constexpr size_t kSliceDirectoryCount = 256;
 
 uint64_t ExtendDigest(uint64_t digest, std::string_view bytes) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);
@@ -34,6 +37,39 @@ uint64_t ComputeDigest(const ShardImage& image) {
   return digest;
 }
 
+// Returns the children keys that several directories have. Each pass over `tree` covers a range of
+// keys, so that their list takes at most 2% of the tree's memory.
+absl::flat_hash_set<DirectoryKey> FindSharedDirectoryKeys(const EntryTree& tree) {
+  const size_t max_key_count =
+      std::max<uint64_t>(tree.GetMemoryBytes() / 50, 256 << 10) / sizeof(DirectoryKey);
+  absl::flat_hash_set<DirectoryKey> shared_keys;
+  std::vector<DirectoryKey> keys;
+  keys.reserve(max_key_count);
+  const auto sort_keys = [&] {
+    std::ranges::sort(keys);
+    for (size_t index = 1; index < keys.size(); ++index) {
+      if (keys[index] == keys[index - 1]) shared_keys.insert(keys[index]);
+    }
+  };
+  for (DirectoryKey first_key = 0;; keys.clear()) {
+    DirectoryKey last_key = UINT64_MAX;
+    tree.ScanAll([&](const EntryKey&, const StoredEntry& entry) {
+      const DirectoryKey key = entry.children_key;
+      if (entry.attributes.is_directory() && first_key <= key && key <= last_key)
+        keys.push_back(key);
+      if (keys.size() == max_key_count) {
+        sort_keys();
+        keys.resize(max_key_count / 2);
+        last_key = keys.back();
+      }
+      return true;
+    });
+    sort_keys();
+    if (last_key == UINT64_MAX) return shared_keys;
+    first_key = last_key + 1;
+  }
+}
+
 class ShardAuditor {
  public:
   ShardAuditor(const ShardImage& image, pb::ShardAudit& audit) : image_(image), audit_(audit) {}
@@ -46,8 +82,15 @@ class ShardAuditor {
     while (!pending_.empty()) {
       const Subdirectory directory = std::move(pending_.back());
       pending_.pop_back();
+      if (directory.remaining_range) {
+        path_.resize(directory.parent_path_bytes);
+        ScanChildren(partition, {directory.children_key, *directory.remaining_range},
+                     directory.name);
+        continue;
+      }
       SetPath(directory.parent_path_bytes, directory.name);
-      if (!directory_keys_.insert(directory.children_key).second) {
+      if (shared_keys_.contains(directory.children_key) &&
+          !directory_keys_.insert(directory.children_key).second) {
         Report(partition, path_, "is reachable twice");
       } else if (!directory.delegated) {
         ScanChildren(partition, {directory.children_key});
@@ -69,10 +112,13 @@ class ShardAuditor {
   }
 
   void CountUnreachable(const pb::GarbageRange& root) {
-    SubtreeReader(image_.tree, {root.directory_key(), {root.first_hash(), root.last_hash()}})
-        .Read([&](const EntryKey&, const StoredEntry&) {
-          return ++unreachable_count_ <= image_.tree.entry_count();
-        });
+    SubtreeReader reader(image_.tree,
+                         {root.directory_key(), {root.first_hash(), root.last_hash()}});
+    while (!reader.done() && unreachable_count_ <= image_.tree.entry_count()) {
+      reader.Read([&](const EntryKey&, const StoredEntry&) {
+        return ++unreachable_count_ % kSliceDirectoryCount != 0;
+      });
+    }
   }
 
   void CheckEntryCount() {
@@ -92,6 +138,8 @@ class ShardAuditor {
     EntryId id = 0;
     DirectoryKey children_key = 0;
     bool delegated = false;
+    // If set, this is no subdirectory, but the children of `children_key` that follow `name`.
+    std::optional<HashRange> remaining_range;
   };
 
   void SetPath(size_t parent_path_bytes, std::string_view name) {
@@ -99,8 +147,10 @@ class ShardAuditor {
     path_.append(path_.empty() ? "" : "/").append(name);
   }
 
-  // `children` are those of the directory `path_`.
-  void ScanChildren(const Partition& partition, const EntryRange& children) {
+  // `children` are those of the directory `path_`. Scans one slice of those after `last_name`.
+  void ScanChildren(const Partition& partition, const EntryRange& children,
+                    std::string_view last_name = {}) {
+    const size_t first_index = pending_.size();
     const auto visit = [&, path_bytes = path_.size()](const EntryKey& key,
                                                       const StoredEntry& entry) {
       if (IsTrashPath(partition.prefix)) {
@@ -116,9 +166,16 @@ class ShardAuditor {
         pending_.push_back({path_bytes, std::string(key.name), entry.attributes.id,
                             entry.children_key, entry.delegated});
       }
-      return true;
+      if (pending_.size() < first_index + kSliceDirectoryCount) return true;
+      pending_.insert(pending_.begin() + static_cast<ptrdiff_t>(first_index),
+                      {.parent_path_bytes = path_bytes,
+                       .name = std::string(key.name),
+                       .children_key = key.directory,
+                       .remaining_range = HashRange{key.hash, children.range.last}});
+      return false;
     };
-    image_.tree.Scan({children.directory, children.range.first}, children.range.last, visit);
+    image_.tree.Scan({children.directory, children.range.first, last_name}, children.range.last,
+                     visit);
   }
 
   void Report(const Partition& partition, std::string_view path, std::string_view problem) {
@@ -132,7 +189,8 @@ class ShardAuditor {
   std::string path_;  // Relative to the partition. The walk is depth-first.
   Usage usage_;       // Of the partition.
   std::vector<Subdirectory> pending_;
-  absl::flat_hash_set<DirectoryKey> directory_keys_;
+  const absl::flat_hash_set<DirectoryKey> shared_keys_ = FindSharedDirectoryKeys(image_.tree);
+  absl::flat_hash_set<DirectoryKey> directory_keys_;  // The visited ones among `shared_keys_`.
   uint64_t unreachable_count_ = 0;
 };
 
