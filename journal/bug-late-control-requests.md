@@ -41,3 +41,6 @@ the copy completed afterwards: a shard refused new steps, but not a migration th
 **Cost.** One more round trip for each such request, and two commits of the controller for a migration. `admin migrate`, `split` and `merge`, and a
 `restore` with the garbage queue on, now need the controller. Of two different commands that run at once on one directory, the earlier can end with
 `outcome_unknown`.
+
+**A quota reached a new directory.** A lead of the same tester, reproduced in the simulator: a `quota set` timed out, its directory was removed and created again, and
+a late copy limited the new one. The stamp named only the partition. It now has the directory's id (`QuotaTest.LateChangeDoesNotApplyToANewDirectoryAtItsPath`).

@@ -20,3 +20,6 @@ keeps moving. Neither was built.
 
 **Cost.** `get` may take one or two more rounds of 20 ms. In a quota at its limit, renames between its shards pause up to a
 quarter of the time.
+
+**On a slow network.** No exact sum was wrong with random latencies of up to 60 ms. But from 20 ms on, none of 20 calls was exact, because three rounds
+outlasted the pause. It now grows with the round trip too (`ExactUsageIsCorrectDuringRenamesOnASlowNetwork`). At 60 ms its limit of 400 ms can still leave an estimate.

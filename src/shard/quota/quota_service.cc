@@ -11,9 +11,8 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 constexpr Duration kForwardTimeout = 4s;
 
-// `partition` has the directory of `request`.
 pb::ShardReply IssueStamp(const ShardState& state, const pb::QuotaRequest& request,
-                          const Partition& partition) {
+                          const Resolution& directory) {
   if (request.has_set() && !HasRoomForQuota(state.name_space, request.path())) {
     return CommandResult::FromError(ErrorCode::kNoSpace, "the shard has too many partitions").reply;
   }
@@ -21,8 +20,9 @@ pb::ShardReply IssueStamp(const ShardState& state, const pb::QuotaRequest& reque
   pb::ChangeStamp& stamp = *reply.mutable_stamp() = request.stamp();
   stamp.set_sequence(GetNextSequence(state.quota_changes));
   stamp.set_shard(state.shard());
-  stamp.set_partition_directory_id(partition.directory_id);
-  stamp.set_partition_version(partition.version);
+  stamp.set_partition_directory_id(directory.partition->directory_id);
+  stamp.set_partition_version(directory.partition->version);
+  stamp.set_directory_id(directory.directory_id);
   return reply;
 }
 
@@ -72,21 +72,23 @@ void QuotaService::Tick() {
 
 void QuotaService::HandleCall(const pb::ShardRequest& request, ShardReplyCallback respond) {
   if (request.has_quota()) return ForwardRequest(request.quota(), std::move(respond));
-  if (request.has_routed_quota() || request.has_quota_poll()) {
-    return read_barrier_.Wait(
-        guard_.Wrap([this, request, respond = std::move(respond)](bool is_confirmed) mutable {
-          // Without a reply, the caller looks for the leader again.
-          if (!is_confirmed) return;
-          request.has_quota_poll() ? ServePoll(request.quota_poll(), std::move(respond))
-                                   : ServeRequest(request, std::move(respond));
-        }));
-  }
+  read_barrier_.Wait(
+      guard_.Wrap([this, request, respond = std::move(respond)](bool is_confirmed) mutable {
+        // Without a reply, the caller looks for the leader again.
+        if (!is_confirmed) return;
+        if (request.has_admin()) return respond(ListQuotas(request.admin().list_quotas_after()));
+        request.has_quota_poll() ? ServePoll(request.quota_poll(), std::move(respond))
+                                 : ServeRequest(request, std::move(respond));
+      }));
+}
+
+pb::ShardReply QuotaService::ListQuotas(const std::string& previous_path) const {
   pb::ShardReply reply;
   for (const Partition* partition :
-       context_.state.name_space.partitions().ListQuotas(request.admin().list_quotas_after())) {
+       context_.state.name_space.partitions().ListQuotas(previous_path)) {
     *reply.mutable_admin()->add_quotas() = monitor_.DescribeQuota(*partition);
   }
-  respond(reply);
+  return reply;
 }
 
 void QuotaService::ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond) {
@@ -136,7 +138,7 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallb
     }
     return respond(reply);
   }
-  if (quota.has_stamp()) return respond(IssueStamp(context_.state, quota, *directory.partition));
+  if (quota.has_stamp()) return respond(IssueStamp(context_.state, quota, directory));
   if (!quota.has_set() && (!quota.has_clears() || FindQuotaPartition(quota.path()) == nullptr)) {
     return ReadQuota(quota.path(), std::move(respond));
   }

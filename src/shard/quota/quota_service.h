@@ -29,6 +29,7 @@ class QuotaService {
 
  private:
   void Tick();
+  pb::ShardReply ListQuotas(const std::string& previous_path) const;
   void ForwardRequest(const pb::QuotaRequest& request, ShardReplyCallback respond);
   void ServePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond);
   void ServeRequest(const pb::ShardRequest& request, ShardReplyCallback respond);

@@ -23,8 +23,8 @@ UsageReporter::PolledPath& UsageReporter::TrackPath(std::string_view path) {
 
 void UsageReporter::HandlePoll(const pb::QuotaPoll& poll, ShardReplyCallback respond) {
   const TimePoint now = context_.loop.Now();
-  const Duration pause =
-      std::min(kMinTransferPause + 8 * commands_.commit_latency(), kMaxPrepareTimeout);
+  const Duration step_latency = commands_.commit_latency() + context_.node.caller.GetRoundTrip();
+  const Duration pause = std::min(kMinTransferPause + 8 * step_latency, kMaxPrepareTimeout);
   PolledPath& polled = TrackPath(poll.path());
   polled.poll_time = now;
   if (poll.pauses_transfers() && now >= polled.next_pause_time) {

@@ -47,6 +47,7 @@ bool IsStampCurrent(const ShardState& state, const pb::QuotaRequest& request) {
   const Resolution directory = state.name_space.Resolve({request.path(), 0});
   return directory.found() && directory.partition->directory_id == stamp.partition_directory_id() &&
          directory.partition->version == stamp.partition_version() &&
+         (stamp.directory_id() == 0 || directory.directory_id == stamp.directory_id()) &&
          (!request.has_set() || HasRoomForQuota(state.name_space, request.path()));
 }
 

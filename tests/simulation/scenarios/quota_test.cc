@@ -354,6 +354,80 @@ TEST_F(QuotaTest, RenamesWithinTheQuotaNeitherChangeItsUsageNorLiftItsLimit) {
   for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
 }
 
+TEST_F(QuotaTest, ExactUsageIsCorrectDuringRenamesOnASlowNetwork) {
+  test_.CreateFiles("/team/a", 8);
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 12}), kOk);
+  bool is_stopped = false;
+  std::vector<Future> renamers(8);
+  for (size_t index = 0; index < renamers.size(); ++index) {
+    renamers[index] = test_.StartOnLoop([&, index](AsyncClient& client, const auto& done) {
+      RenameBackAndForth(client, fmt::format("/team/a/file-{}", index),
+                         fmt::format("/team/b/c/file-{}", index), is_stopped, done);
+    });
+  }
+  for (const Duration max_latency : {5ms, 20ms, 60ms}) {
+    test_.simulator().GetNetwork().GetConditions() = {max_latency / 10, max_latency};
+    int exact_count = 0;
+    for (int round = 0; round < 20; ++round) {
+      ExpectRefusals();
+      const Quota quota = GetQuota("/team").value_or(Quota());
+      EXPECT_TRUE(!quota.is_exact || quota.entry_count == 12) << quota.entry_count;
+      exact_count += quota.is_exact ? 1 : 0;
+    }
+    // At the highest latency, three rounds of polls outlast a pause of the renames.
+    EXPECT_TRUE(exact_count > 0 || max_latency == 60ms) << max_latency / 1ms;
+  }
+  is_stopped = true;
+  for (const Future& renamer : renamers) EXPECT_EQ(test_.Wait(renamer), kOk);
+}
+
+TEST_F(QuotaTest, LateChangeDoesNotApplyToANewDirectoryAtItsPath) {
+  test_.Mkdir("/other/project");
+  pb::ControlRequest request;
+  request.mutable_quota()->set_path("/other/project");
+  request.mutable_quota()->mutable_set()->set_entry_count(1);
+  request.mutable_stamp()->set_id(1);
+  *request.mutable_stamp() = test_.cluster().Control(request)->stamp();
+  ASSERT_EQ(test_.Wait(test_.StartRmdir("/other/project")), kOk);
+  test_.Mkdir("/other/project");
+  ASSERT_TRUE(test_.cluster().Control(request).ok());
+  EXPECT_FALSE(GetQuota("/other/project"));
+}
+
+TEST_F(QuotaTest, DeposedLeaderDoesNotReviveAClearedRestriction) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 4}), kOk);
+  Machine& leader = test_.GetLeaderMachine(1);
+  leader.Pause();
+  test_.simulator().RunFor(2s);
+  ASSERT_EQ(ClearQuota("/team"), kOk);
+  test_.simulator().RunFor(1s);
+  leader.Resume();
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(Create(fmt::format("/team/{}/{}", index % 2 == 0 ? "a" : "b/c", index)), kOk);
+    test_.simulator().RunFor(5ms);
+  }
+}
+
+TEST_F(QuotaTest, DeposedLeaderListsNoObsoleteUsage) {
+  ASSERT_EQ(SetQuota("/other", {.entry_count = 100}), kOk);
+  pb::ControlRequest request;
+  request.mutable_relay()->set_shard(4);
+  request.mutable_relay()->mutable_request()->set_list_quotas_after("");
+  const size_t leader_index = test_.GetLeaderIndex(4);
+  Machine& leader = test_.cluster().GetMachine(leader_index);
+  Network& network = test_.simulator().GetNetwork();
+  std::vector<Address> other_nodes = test_.cluster().GetAddresses();
+  std::erase(other_nodes, leader.GetAddress());
+  network.Partition({&leader.GetAddress(), 1}, other_nodes);
+  leader.Pause();
+  test_.Create("/other/file");
+  leader.Resume();
+  const auto reply = test_.cluster().ControlAt(leader_index, request, 1s);
+  EXPECT_EQ(reply.code(), kUnavailable) << reply->ShortDebugString();
+  network.Heal();
+  EXPECT_EQ(test_.cluster().Control(request)->relay().quotas(0).usage().entry_count(), 1);
+}
+
 TEST_F(QuotaTest, ConcurrentRenamesAndCreatesStopAtTheLimitOfOnePartition) {
   for (int index = 0; index < 100; ++index) test_.Create(fmt::format("/other/{}", index));
   ASSERT_EQ(SetQuota("/team/b/c", {.entry_count = 10}), kOk);
