@@ -10,4 +10,7 @@ Found by the core tester, a model.
 
 **Test.** `TransactionProgressTest.MigrationHoldsNoWritesWhileARenameIsInDoubt`.
 
-**Cost.** That migration still fails until the paused shard returns. A hot split still begins with its hold.
+**Cost.** That migration still fails until the paused shard returns.
+
+**Hot splits** begin with their hold, and repeated it a third of the time. After one timeout they now copy in chunks, and so wait for the intents too
+(`HotSplitHoldsWritesOnlyOnceWhileARenameIsInDoubt`). The balancer's moves always did.

@@ -8,5 +8,18 @@
 
 **Test.** `MigrationUnderUpdatesTest`.
 
-**Not fixed.** Nothing slows writes that exceed the stream's rate of eight chunks for each round trip (`KnownMigrationIssueTest`). With 3,000 clients on an overloaded shard, a write still
+## Writes that outrun the stream
+
+Above eight chunks for each round trip, the backlog grew to its memory limit, and the copy started again, for ever.
+
+**Fix.** `WriteThrottle` bounds the backlog, and after the copy lowers that bound by half of what is sent. Above it, the partition's writes wait in the leader's queue.
+
+**A failed first version.** With only the throttle, 2,000 updates/s of a partition of 40 MB at a round trip of 10 ms failed 13,823 calls by their timeout. A
+throttled stream now also has a window of 64 chunks, and none failed.
+
+**Tests.** `EndsAlthoughUpdatesExceedTheRateOfTheStream`. `QueuedEffectsStayWithinTheSourcesBudget` expected the abort, and now expects that the budget is never exceeded.
+
+**Cost.** Such writes get half of the stream's rate until the migration ends.
+
+**Not fixed.** With 3,000 clients on an overloaded shard, a write still
 waits for its send interval for over 500 ms (`KnownOverloadedMigrationIssueTest`); [the earlier attempts](write-deadline.md) stand, and no new one was made.

@@ -10,4 +10,17 @@ Found by the namespace tester, a model.
 
 **Test.** `TransactionProgressTest.SplitDirectoryIsRenamedWithSlowDisks`.
 
-**Cost.** One refused attempt in 30 s. A migration's hold stays at 250 ms, so such disks still prevent migrations.
+**Cost.** One refused attempt in 30 s.
+
+## Migrations
+
+With syncs of 300 ms, every hold timed out after 250 ms. With 1.2 s, so did the opening of the import, and the destination let it expire.
+
+**Fix.** After the 250 ms, a hold goes on while each step ends within three times its latency, which the same attempt has measured. The timeouts of the
+copy follow the commit latency. A hot split that has timed out is repeated in chunks, which gives it those measurements.
+
+**Rejected.** Doubling the limit after each failed attempt repeats a copy of minutes, and would also lengthen the holds for a destination that keeps pausing.
+
+**Tests.** `MigrationEndsWithSlowDisks`, `MigrationEndsWithSlowDisksAndIncomingRenames` and `HotSplitEndsWithSlowDisks`.
+
+**Cost.** A hold that used to be aborted can exceed 250 ms. Its writes get a retryable refusal after 450 ms, as P4 permits.

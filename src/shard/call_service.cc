@@ -137,6 +137,11 @@ void CallService::HandleCall(std::string_view bytes, raft::CallCallback respond)
           if (!confirmed || !context_.group.IsLeader()) {
             return respond(Status(ErrorCode::kUnavailable, "the leader changed"));
           }
+          if (request.has_rename_query()) {
+            return writes_.rename_probe().AnswerProbe(
+                request, context_.loop.Now() + GetPrepareTimeout(context_) / 4,
+                ToReplyCallback(std::move(respond)));
+          }
           respond(std::string_view(AnswerRead(request).SerializeAsString()));
         }));
   }
@@ -225,7 +230,7 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
       if (!is_admitted) return respond(MakeOverloadedReply());
       RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
     };
-    return writes_.AdmitCommand(bytes, std::move(resume));
+    return writes_.AdmitCommand(path, bytes, std::move(resume));
   }
   if (const auto refusal = ReserveMemory(context_, *request)) return respond(*refusal);
   auto on_applied = [this, request = std::move(request),
@@ -237,6 +242,9 @@ void CallService::RouteCommand(std::unique_ptr<pb::ShardRequest> request, bool n
     if (reply.outcome() == pb::ShardReply::CONFLICT &&
         FindAwaitedHandover(context_.state, request->command().prepare())) {
       return RouteCommand(std::move(request), /*needs_admission=*/false, std::move(respond));
+    }
+    if (reply.outcome() == pb::ShardReply::OK) {
+      writes_.rename_probe().RecordChange(GetRoutedPath(request->command()));
     }
     quotas_.reporter().RecordTransfer(request->command().prepare().destination());
     respond(reply);

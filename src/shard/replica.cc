@@ -31,7 +31,7 @@ struct Leader {
       : conflicts(context),
         commands(context, conflicts),
         renames(context, [this](ShardId shard) { coordinator.FlushCommits(shard); }),
-        writes(context, responder, conflicts, renames, commands),
+        writes(context, responder, read_barrier, conflicts, renames, commands),
         write_backlog(context, responder, writes),
         coordinator(context, commands, writes),
         boundary_merger(context, commands, coordinator),

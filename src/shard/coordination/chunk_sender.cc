@@ -31,7 +31,9 @@ void ChunkSender::Send(pb::ImportChunk chunk) {
 void ChunkSender::CallDestination(std::unique_ptr<pb::ShardRequest> request) {
   if (has_failed_) return;
   const pb::ShardRequest& sent_request = *request;
-  auto on_reply = [this, request = std::move(request)](const pb::ShardReply& reply) mutable {
+  auto on_reply = [this, request = std::move(request),
+                   send_time = loop_.Now()](const pb::ShardReply& reply) mutable {
+    if (reply.outcome() == pb::ShardReply::OK) latency_ = loop_.Now() - send_time;
     OnReply(std::move(request), reply);
   };
   caller_.Call(destination_, sent_request, progress_timeout_, std::move(on_reply),
@@ -63,6 +65,7 @@ void ChunkSender::OnReply(std::unique_ptr<pb::ShardRequest> request, const pb::S
 
 void ChunkSender::StartProgressTimer() {
   progress_timer_.Start(progress_timeout_, [this] {
+    has_timed_out_ = true;
     Fail(Status(ErrorCode::kUnavailable, "the destination stopped accepting entries"));
   });
 }

@@ -19,7 +19,10 @@ class ChunkSender {
               Duration progress_timeout, ProgressCallback on_progress);
 
   uint64_t GetUnacknowledgedCount() const { return sent_count_ - acknowledged_count_; }
-  bool IsWindowFull() const { return GetUnacknowledgedCount() >= kWindowSize; }
+  bool IsWindowFull() const { return GetUnacknowledgedCount() >= window_size_; }
+
+  // Lets the stream take as much of the destination's log as batches of writes may.
+  void EnlargeWindow() { window_size_ = kMaxWindowSize; }
 
   // Returns true if the unacknowledged chunks and `queued_count` more take less than `duration`, at
   // the mean rate so far.
@@ -28,10 +31,16 @@ class ChunkSender {
            duration * acknowledged_count_;
   }
 
+  // How long the last acknowledged chunk took, or Duration::max() before the first.
+  Duration latency() const { return latency_; }
+
+  bool has_timed_out() const { return has_timed_out_; }
+
   void Send(pb::ImportChunk chunk);
 
  private:
-  static constexpr uint64_t kWindowSize = 8;
+  static constexpr uint64_t kInitialWindowSize = 8;
+  static constexpr uint64_t kMaxWindowSize = 64;
 
   void CallDestination(std::unique_ptr<pb::ShardRequest> request);
   void OnReply(std::unique_ptr<pb::ShardRequest> request, const pb::ShardReply& reply);
@@ -44,9 +53,12 @@ class ChunkSender {
   const uint64_t intent_id_;
   const Duration progress_timeout_;
   ProgressCallback on_progress_;
+  uint64_t window_size_ = kInitialWindowSize;
   uint64_t sent_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   bool has_failed_ = false;
+  bool has_timed_out_ = false;
+  Duration latency_ = Duration::max();
   const TimePoint started_at_ = loop_.Now();
   TimePoint progress_time_ = loop_.Now();
   Timer progress_timer_;

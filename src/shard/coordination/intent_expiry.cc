@@ -27,7 +27,7 @@ void IntentExpiry::AbortExpiredIntents() {
   };
   const IntentTable& intents = context_.state.intents;
   if (const pb::Intent* import = intents.import(); import != nullptr && !HasAllChunks(*import)) {
-    check_intent(*import, kMaxChunkInterval);
+    check_intent(*import, kMaxChunkInterval + 4 * commands_.commit_latency());
   }
   intents.VisitLocks("/", LockScope::kPath, [&](const pb::Intent& intent, std::string_view) {
     if (intent.subtree().action() == pb::SubtreeIntent::PIN) {

@@ -16,12 +16,14 @@ Duration GetClientHoldTime(const ShardContext& context) {
 }  // namespace
 
 FragmentHandover::FragmentHandover(const Dependencies& dependencies, std::string path,
-                                   FragmentPlan plan, absl::AnyInvocable<void(const Outcome&)> done)
+                                   FragmentPlan plan, bool may_move_inline,
+                                   absl::AnyInvocable<void(const Outcome&)> done)
     : dependencies_(dependencies),
       loop_(dependencies.context.loop),
       path_(std::move(path)),
       start_(loop_.Now()),
-      is_inline_(CanMoveInline(dependencies.context.state.name_space, path_, plan.fragments)),
+      is_inline_(may_move_inline &&
+                 CanMoveInline(dependencies.context.state.name_space, path_, plan.fragments)),
       fallback_destinations_(std::move(plan.fallback_destinations)),
       done_(std::move(done)),
       pending_count_(plan.fragments.size()),

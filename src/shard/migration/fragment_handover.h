@@ -31,7 +31,7 @@ class FragmentHandover {
 
   // `done` runs once, after the last migration has ended. It must not destroy this object.
   FragmentHandover(const Dependencies& dependencies, std::string path, FragmentPlan plan,
-                   absl::AnyInvocable<void(const Outcome&)> done);
+                   bool may_move_inline, absl::AnyInvocable<void(const Outcome&)> done);
 
   static bool CanMoveInline(const Namespace& name_space, std::string_view path,
                             const std::vector<Fragment>& fragments);

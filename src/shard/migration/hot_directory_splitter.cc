@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxHandoverCount = 32;
 constexpr Duration kReplanDelay = 100ms;
+constexpr Duration kInlineRetryDelay = 30s;
 // Several reports and status requests fall into this time.
 constexpr Duration kReportLifetime = 4s;
 // From this multiple of the hot rate on, a directory overloads its node.
@@ -158,10 +159,14 @@ std::set<ShardId> HotDirectorySplitter::FindOwners(std::string_view path) const 
 void HotDirectorySplitter::SplitDirectory(const std::string& path, FragmentPlan plan,
                                           double writes_per_second) {
   if (plan.fragments.empty() || !CanStartHandover(path)) return;
-  AddHandover(path, std::make_unique<FragmentHandover>(
-                        dependencies_, path, std::move(plan),
-                        std::bind_front(&HotDirectorySplitter::OnHandoverDone, this, path,
-                                        writes_per_second)));
+  std::erase_if(timeout_times_, [this](const auto& item) {
+    return context_.loop.Now() - item.second > kInlineRetryDelay;
+  });
+  AddHandover(
+      path,
+      std::make_unique<FragmentHandover>(
+          dependencies_, path, std::move(plan), /*may_move_inline=*/!timeout_times_.contains(path),
+          std::bind_front(&HotDirectorySplitter::OnHandoverDone, this, path, writes_per_second)));
 }
 
 void HotDirectorySplitter::AddHandover(const std::string& path,
@@ -178,6 +183,9 @@ void HotDirectorySplitter::OnHandoverDone(const std::string& path, double writes
       context_.state.shard(), QuoteText(path), writes_per_second, outcome.moved_count,
       outcome.duration / 1ms, outcome.error);
   detector_.RecordSplit(path, context_.loop.Now());
+  if (!outcome.error.empty() && outcome.duration >= Migration::kMaxHoldTime) {
+    timeout_times_[path] = context_.loop.Now();
+  }
   // Attempts that keep failing hold the writes for a third of the time at most.
   AllowNextHandover(path, outcome.error.empty() ? kReplanDelay : 2 * outcome.duration);
   if (outcome.moved_count == 0) return ReportOverload(path, outcome.error);

@@ -61,6 +61,9 @@ class HotDirectorySplitter {
   WriteBurstDetector detector_;
   // By path. An entry stays for a while after a failure, and is null if there was no plan.
   std::map<std::string, std::unique_ptr<FragmentHandover>, std::less<>> handovers_;
+  // By path: when a handover last timed out. The next one copies its fragments in chunks, so it
+  // holds no writes until the destinations and the directory's transactions have proved to work.
+  std::map<std::string, TimePoint> timeout_times_;
   std::deque<std::pair<TimePoint, pb::HotDirectorySplit>> recent_splits_;
   std::string overload_;
   TimePoint overload_time_;

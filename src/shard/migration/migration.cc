@@ -13,17 +13,21 @@ constexpr size_t kChunkBytes = 16 << 10;
 // Between these sizes, queued effects may take as much memory as they leave free.
 constexpr uint64_t kMinEffectLimitBytes = 1 << 20;
 constexpr uint64_t kMaxEffectLimitBytes = 64 << 20;
-constexpr Duration kProgressTimeout = 1s;
+constexpr Duration kMinProgressTimeout = 1s;
 // By then a busy client has learnt the new route from the route feed.
 constexpr Duration kFenceDuration = 2s;
 
 }  // namespace
 
 Migration::Migration(const ShardContext& context, const pb::Transaction& record,
-                     CommandRunner& commands, DecideCallback decide)
+                     CommandRunner& commands, WriteService& writes, DecideCallback decide)
     : Preparation(context, record.id(), std::move(decide)),
       commands_(commands),
+      writes_(writes),
       destination_(record.migration().shard()),
+      progress_timeout_(std::max({kMinProgressTimeout, writes.participants().GetStepTimeout(),
+                                  4 * commands.commit_latency()})),
+      step_start_time_(context.loop.Now()),
       pacer_(context.loop, context.state.shard(), kChunkApplyTime),
       hold_timer_(context.loop) {
   const Partition& partition = *context.state.FindExportedPartition(id_.number());
@@ -35,7 +39,7 @@ Migration::Migration(const ShardContext& context, const pb::Transaction& record,
   }
   // On the connection of the chunks, so that no TLS handshake falls into the write hold.
   caller_.Call(
-      destination_, MakeImportRequest(partition), kProgressTimeout,
+      destination_, MakeImportRequest(partition), progress_timeout_,
       [this](const pb::ShardReply& reply) { OnImportOpened(reply); }, PeerPriority::kBulk);
 }
 
@@ -63,8 +67,10 @@ bool Migration::AcceptImportReply(const pb::ShardReply& reply) {
 }
 
 void Migration::OnImportOpened(const pb::ShardReply& reply) {
+  if (reply.timed_out()) writes_.participants().RecordTimeout(destination_);
   if (!AcceptImportReply(reply)) return;
-  sender_ = std::make_unique<ChunkSender>(context_, destination_, reply.id(), kProgressTimeout,
+  open_latency_ = context_.loop.Now() - step_start_time_;
+  sender_ = std::make_unique<ChunkSender>(context_, destination_, reply.id(), progress_timeout_,
                                           std::bind_front(&Migration::OnChunkProgress, this));
   pb::ShardCommand command;
   command.set_start_copy(id_.number());
@@ -104,8 +110,9 @@ void Migration::Advance() {
   if (is_inline_ && !context_.state.HasIntentOn(*partition)) return SendInline(*partition);
   if (!reader_) return;
   QueueFullEffectChunk();
-  if (queued_effect_bytes_ > std::clamp(context_.node.memory_budget.rename_bytes,
-                                        kMinEffectLimitBytes, kMaxEffectLimitBytes)) {
+  const uint64_t memory_limit_bytes = std::clamp(context_.node.memory_budget.rename_bytes,
+                                                 kMinEffectLimitBytes, kMaxEffectLimitBytes);
+  if (queued_effect_bytes_ > memory_limit_bytes) {
     RIDGEWAY_COVER("migration.effects_exceed_memory");
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
   }
@@ -116,10 +123,25 @@ void Migration::Advance() {
   const bool is_drained = held_at_ && !context_.state.HasIntentOn(*partition);
   if (is_drained && !std::exchange(are_boundaries_final_, true)) {
     boundaries_.PushChanges(partition->boundaries);
+    StartHoldTimer();
   }
   StreamChunks();
   if (!is_hold_requested_ && IsReadyForHold()) RequestHold(*partition);
   if (is_drained && !HasFullChunks()) SendLastChunk(*partition);
+  ThrottleWrites(memory_limit_bytes);
+}
+
+void Migration::ThrottleWrites(uint64_t memory_limit_bytes) {
+  uint64_t backlog_bytes = queued_effect_bytes_;
+  if (reader_->done()) {
+    backlog_bytes += sender_->GetUnacknowledgedCount() * kChunkBytes;
+    throttle_.FinishCopy(backlog_bytes);
+  }
+  // A backlog of one chunk permits the hold.
+  const uint64_t max_bytes =
+      std::max<uint64_t>(throttle_.GetMaxBacklogBytes(memory_limit_bytes), kChunkBytes);
+  if (backlog_bytes > max_bytes) sender_->EnlargeWindow();
+  writes_.ThrottleExport(id_.number(), !is_hold_requested_ && backlog_bytes > max_bytes);
 }
 
 // Under steady writes the stream never drains, so it suffices that the rest fits well into the
@@ -159,6 +181,7 @@ void Migration::StreamChunks() {
       chunk.set_effects(std::move(effect_chunks_.front()));
       effect_chunks_.pop_front();
     }
+    throttle_.RecordSentBytes(chunk.ByteSizeLong());
     sender_->Send(std::move(chunk));
   }
 }
@@ -166,13 +189,15 @@ void Migration::StreamChunks() {
 // The hold waits for all intents, so it starts only after the present ones have proved to end.
 void Migration::RequestHold(const Partition& partition) {
   if (!hold_timer_.IsRunning()) {
+    step_start_time_ = context_.loop.Now();
     last_awaited_intent_id_ = context_.state.last_intent_id;
-    hold_timer_.Start(kProgressTimeout, [this] {
+    hold_timer_.Start(progress_timeout_, [this] {
       Fail(ErrorCode::kUnavailable, "a transaction on the partition did not end");
     });
   }
   if (context_.state.HasIntentOn(partition, last_awaited_intent_id_)) return;
   hold_timer_.Cancel();
+  intent_wait_time_ = context_.loop.Now() - step_start_time_;
   is_hold_requested_ = true;
   pb::ShardCommand command;
   command.set_hold_export(id_.number());
@@ -182,9 +207,14 @@ void Migration::RequestHold(const Partition& partition) {
   }));
 }
 
+// Runs again after each step of the hold. The next step gets three times its measured latency.
 void Migration::StartHoldTimer() {
-  held_at_ = context_.loop.Now();
-  hold_timer_.Start(kMaxHoldTime, [this] {
+  const TimePoint now = context_.loop.Now();
+  if (!held_at_) held_at_ = now;
+  // One sample may include a pause or a failover.
+  Duration latency = sender_ ? std::min(open_latency_, sender_->latency()) : 0ns;
+  if (!are_boundaries_final_) latency = std::max(latency, intent_wait_time_);
+  hold_timer_.Start(std::max(*held_at_ + kMaxHoldTime - now, 3 * latency), [this] {
     RIDGEWAY_COVER("shard.hold_timed_out");
     const Partition* partition = context_.state.FindExportedPartition(id_.number());
     const bool has_intent = partition != nullptr && context_.state.HasIntentOn(*partition);
@@ -242,8 +272,10 @@ void Migration::SendLastChunk(const Partition& partition) {
 }
 
 void Migration::OnChunkProgress(const Status& status) {
+  if (sender_->has_timed_out()) writes_.participants().RecordTimeout(destination_);
   if (!status.ok()) return Fail(status.code(), status.message());
   if (handover_ && sender_->GetUnacknowledgedCount() == 0) return Commit(*handover_);
+  if (held_at_) StartHoldTimer();
   Advance();
 }
 

@@ -9,6 +9,8 @@
 #include "shard/coordination/command_runner.h"
 #include "shard/coordination/preparation.h"
 #include "shard/migration/boundary_queue.h"
+#include "shard/migration/write_throttle.h"
+#include "shard/serving/write_service.h"
 #include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
@@ -18,7 +20,7 @@ namespace ridgeway {
 //  2. A log entry proves that the source still owns the partition, and pins the tree. So a deposed
 //     leader, or an attempt that was delayed, never streams entries that the destination owns.
 //  3. The pinned entries stream to the destination, then the boundaries, then the effects of later
-//     writes.
+//     writes. Those are throttled if they outrun the stream.
 //  4. A hold bars mutations. Once the partition's intents have drained, the boundaries that
 //     have changed follow, and the last chunk prepares the partition.
 // A migration that begins with its hold is inline: once the intents have drained, one call carries
@@ -27,10 +29,12 @@ class Migration final : public Preparation {
  public:
   // Covers the drain of the partition's transactions and one commit on the destination, also when
   // the source is overloaded, which is when it has to shed the partition. See journal/scaling.md.
+  // Only a hold whose steps are too slow for it, and still make progress, lasts longer.
   static constexpr Duration kMaxHoldTime = 250ms;
 
   Migration(const ShardContext& context, const pb::Transaction& record, CommandRunner& commands,
-            DecideCallback decide);
+            WriteService& writes, DecideCallback decide);
+  ~Migration() override { writes_.ThrottleExport(id_.number(), /*is_throttled=*/false); }
 
   // The buffer for the effects of the write that is being applied, or null before step 2.
   std::string* GetEffectBuffer(bool may_start_chunk);
@@ -52,6 +56,7 @@ class Migration final : public Preparation {
   bool IsReadyForHold() const;
   void RequestHold(const Partition& partition);
   void StartHoldTimer();
+  void ThrottleWrites(uint64_t memory_limit_bytes);
   void RecordHandover(const Partition& partition);
   void SendInline(const Partition& partition);
   void SendLastChunk(const Partition& partition);
@@ -59,7 +64,12 @@ class Migration final : public Preparation {
   void Fail(ErrorCode code, std::string_view cause);
 
   CommandRunner& commands_;
+  WriteService& writes_;
   const ShardId destination_;
+  const Duration progress_timeout_;
+  TimePoint step_start_time_;
+  Duration open_latency_{};      // Of step 1.
+  Duration intent_wait_time_{};  // For the intents that preceded the hold.
   bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
@@ -67,6 +77,7 @@ class Migration final : public Preparation {
   std::string effects_;
   std::deque<std::string> effect_chunks_;
   uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.
+  WriteThrottle throttle_;
   BoundaryQueue boundaries_;
   bool are_boundaries_final_ = false;
   uint64_t last_awaited_intent_id_ = 0;

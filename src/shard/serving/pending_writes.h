@@ -33,7 +33,8 @@ struct PendingWrite
   bool is_latency_sample = false;
   bool is_bulk = false;
   bool has_met_lock = false;
-  bool has_tree_event = false;  // Such a write always has `encoded`.
+  bool has_passed_probe = false;  // See RenameProbe.
+  bool has_tree_event = false;    // Such a write always has `encoded`.
   bool is_in_use = false;
 };
 

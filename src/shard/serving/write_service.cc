@@ -59,12 +59,13 @@ size_t RetainRequest(PendingWrite& write, std::string_view encoded) {
 }  // namespace
 
 WriteService::WriteService(const ShardContext& context, Responder& responder,
-                           ConflictQueue& conflicts, OptimisticRenames& renames,
-                           CommandRunner& commands)
+                           ReadBarrier& read_barrier, ConflictQueue& conflicts,
+                           OptimisticRenames& renames, CommandRunner& commands)
     : context_(context),
       responder_(responder),
       conflicts_(conflicts),
       renames_(renames),
+      rename_probe_(context, read_barrier, conflicts, participants_),
       releases_(context.loop, commands),
       window_(context.loop),
       queue_(context.loop, context.state.shard(),
@@ -161,7 +162,7 @@ PendingWrite* WriteService::AcceptWrite(const ClientOrigin& origin, TimePoint ar
   write.operation = request_.operation;
   write.is_latency_sample =
       context_.metrics.write_count % ReplicaMetrics::kLatencySamplePeriod == 0;
-  write.has_met_lock = false;
+  write.has_met_lock = write.has_passed_probe = false;
   write.has_tree_event = HasTreeEvent(request_);
   if (!overdue_timer_.IsRunning()) RefuseOverdueWrites();
   return RedirectIfFenced(write) ? nullptr : &write;
@@ -174,8 +175,32 @@ bool WriteService::RedirectIfFenced(PendingWrite& write) {
   return true;
 }
 
+void WriteService::ThrottleExport(uint64_t number, bool is_throttled) {
+  if (is_throttled == throttled_flows_.contains(number)) return;
+  if (!is_throttled) return queue_.Resume(throttled_flows_.extract(number).mapped());
+  RIDGEWAY_COVER("migration.throttles_writes");
+  queue_.Freeze(throttled_flows_[number] = std::to_string(number));
+}
+
+const std::string* WriteService::FindThrottledFlow(std::string_view path) const {
+  if (throttled_flows_.empty() || IsRootPath(path)) return nullptr;
+  const Namespace& name_space = context_.state.name_space;
+  const Resolution parent = name_space.Resolve(GetEntryRouteKey(name_space.hash_seed(), path));
+  if (!parent.found()) return nullptr;
+  const auto flow = throttled_flows_.find(parent.partition->outgoing.transaction);
+  return flow == throttled_flows_.end() ? nullptr : &flow->second;
+}
+
+const std::string* WriteService::FindThrottledFlow(const Request& request) const {
+  const std::string* flow = FindThrottledFlow(request.path);
+  if (flow != nullptr || request.operation != Operation::kRename) return flow;
+  return FindThrottledFlow(request.destination);
+}
+
 void WriteService::AdmitWrite(PendingWrite& write, std::string_view encoded, TimePoint now) {
-  const std::string_view directory = GetParentPath(request_.path);
+  const std::string* throttled_flow = FindThrottledFlow(request_);
+  const std::string_view directory =
+      throttled_flow != nullptr ? *throttled_flow : GetParentPath(request_.path);
   if (write.is_bulk && !queue_.IsFrozen(directory)) {
     if (bulk_bytes_ < kMaxBulkBytes && !IsLogBacklogged()) return StartWrite(write, encoded);
     return Answer(write, {Disposition::kOverloaded}, request_);
@@ -187,16 +212,21 @@ void WriteService::AdmitWrite(PendingWrite& write, std::string_view encoded, Tim
               [this, &write](bool is_admitted) {
                 RestoreRequest(write);
                 if (RedirectIfFenced(write)) return;
+                if (is_admitted && FindThrottledFlow(request_) != nullptr) {
+                  return AdmitWrite(write, write.encoded, context_.loop.Now());
+                }
                 if (is_admitted) return StartWrite(write, write.encoded);
                 // An earlier attempt may have been applied, so this refusal must not be final.
                 Answer(write, {Disposition::kOverloaded}, request_);
               });
 }
 
-void WriteService::AdmitCommand(size_t bytes, WriteQueue::Callback done) {
-  if (queue_.CanBypass(kCommandFlow)) return done(/*is_admitted=*/true);
+void WriteService::AdmitCommand(std::string_view path, size_t bytes, WriteQueue::Callback done) {
+  const std::string* throttled_flow = FindThrottledFlow(path);
+  const std::string_view flow = throttled_flow != nullptr ? *throttled_flow : kCommandFlow;
+  if (queue_.CanBypass(flow)) return done(/*is_admitted=*/true);
   const TimePoint now = context_.loop.Now();
-  queue_.Push(kCommandFlow, sizeof(PendingWrite) + bytes, now, now + kMaxWaitTime, std::move(done));
+  queue_.Push(flow, sizeof(PendingWrite) + bytes, now, now + kMaxWaitTime, std::move(done));
 }
 
 void WriteService::RestoreRequest(const PendingWrite& write) {
@@ -271,8 +301,35 @@ void WriteService::ProposeRequest(PendingWrite& write, std::string_view encoded)
       if (!has_entries) FlushBatch(raft::ProposalPriority::kUrgent);
     });
   }
+  if (!write.has_passed_probe && rename_probe_.IsEligible(request_, source)) {
+    return ProbeRename(write, encoded, source);
+  }
   Propose(write, encoded, /*refuse_on_conflict=*/false);
   if (source.is_delegated()) FlushBatch(raft::ProposalPriority::kUrgent);
+}
+
+void WriteService::ProbeRename(PendingWrite& write, std::string_view encoded,
+                               const EntrySlot& source) {
+  if (auto conflict = FindLockConflict(context_.state, request_.path, LockScope::kPath)) {
+    return WaitForLock(write, encoded, std::move(conflict), request_);
+  }
+  if (lock_waiter_bytes_ >= kMaxLockWaiterBytes) {
+    return Answer(write, {Disposition::kOverloaded}, request_);
+  }
+  lock_waiter_bytes_ += RetainRequest(write, encoded);
+  rename_probe_.StartProbe(request_, source, [this, &write](std::optional<ErrorCode> error) {
+    lock_waiter_bytes_ -= sizeof(PendingWrite) + write.encoded.size();
+    if (error && *error != ErrorCode::kOk) {
+      return Propose(write, write.encoded, /*refuse_on_conflict=*/false, {},
+                     /*has_remote_entries=*/false, *error);
+    }
+    RestoreRequest(write);
+    write.has_passed_probe = error.has_value();
+    if (error || context_.loop.Now() < write.arrival + kMaxWaitTime) {
+      return StartWrite(write, write.encoded);
+    }
+    Answer(write, {Disposition::kOverloaded}, request_);
+  });
 }
 
 void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
@@ -291,12 +348,14 @@ void WriteService::StartRename(PendingWrite& write, std::string_view encoded) {
 }
 
 void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
-                           const PreparedDestination& destination, bool has_remote_entries) {
+                           const PreparedDestination& destination, bool has_remote_entries,
+                           ErrorCode probed_error) {
   const bool has_destination = destination.transaction != 0;
   if (batch_.size() >= kTargetBatchBytes ||
       refuse_on_conflict != batch_header_.refuse_on_conflict ||
       has_destination != batch_header_.has_destinations ||
-      has_remote_entries != batch_header_.environment.has_remote_entries) {
+      has_remote_entries != batch_header_.environment.has_remote_entries ||
+      probed_error != batch_header_.probed_error) {
     FlushBatch();
   }
   if (batch_.empty()) {
@@ -307,6 +366,7 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
         has_destination,
         context_.node.max_retry_bytes};
     batch_header_.environment.has_remote_entries = has_remote_entries;
+    batch_header_.probed_error = probed_error;
     batch_header_.environment.refuses_longer_names =
         RefusesGrowth(context_.node) && context_.node.memory_budget.rename_bytes == 0;
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
@@ -343,6 +403,10 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
     bulk_bytes_ -= encoded.size();
   } else {
     window_.OnApplied(encoded.size());
+  }
+  if (applied.began_transaction || (applied.result && applied.result->error == ErrorCode::kOk)) {
+    rename_probe_.RecordChange(request.path);
+    if (request.operation == Operation::kRename) rename_probe_.RecordChange(request.destination);
   }
   if (applied.result) {
     // If the result is not new, an earlier leader may have failed before it recorded the event.

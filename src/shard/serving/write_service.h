@@ -10,6 +10,7 @@
 #include "shard/coordination/emptiness_probe.h"
 #include "shard/coordination/optimistic_renames.h"
 #include "shard/coordination/participant_monitor.h"
+#include "shard/coordination/rename_probe.h"
 #include "shard/serving/leader_reachability.h"
 #include "shard/serving/log_window.h"
 #include "shard/serving/pending_writes.h"
@@ -28,8 +29,8 @@ namespace ridgeway {
 // must once it is in the log, that reply is a refusal that is not final, and the answer follows.
 class WriteService {
  public:
-  WriteService(const ShardContext& context, Responder& responder, ConflictQueue& conflicts,
-               OptimisticRenames& renames, CommandRunner& commands);
+  WriteService(const ShardContext& context, Responder& responder, ReadBarrier& read_barrier,
+               ConflictQueue& conflicts, OptimisticRenames& renames, CommandRunner& commands);
 
   // `delay` is the time since `arrival`.
   void Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
@@ -54,8 +55,8 @@ class WriteService {
   void RejectAll();
 
   // Gives the commands that start new work, such as prepares, the share of the log that one
-  // directory has. `done` runs inside this call unless the command must wait.
-  void AdmitCommand(size_t bytes, WriteQueue::Callback done);
+  // directory has. `done` runs inside this call unless the command, which is for `path`, must wait.
+  void AdmitCommand(std::string_view path, size_t bytes, WriteQueue::Callback done);
 
   // Keeps the writes of the directory `path` queued and unlogged until ResumeDirectory. Writes that
   // were admitted before, such as a prepared rename, still reach the log.
@@ -63,6 +64,10 @@ class WriteService {
 
   // A queued write is then redirected if an applied fence covers it, and proposed otherwise.
   void ResumeDirectory(std::string_view path) { queue_.Resume(path); }
+
+  // While `is_throttled`, keeps the writes of the partition that the transaction `number` exports
+  // queued and unlogged.
+  void ThrottleExport(uint64_t number, bool is_throttled);
 
   // While there are hot directories, only the replies to their writes state a send interval.
   void AddHotDirectory(const std::string& path) { hot_directories_.insert(path); }
@@ -74,6 +79,7 @@ class WriteService {
   Duration GetCommitLatency(TimePoint now) const { return window_.GetLatency(now); }
 
   ParticipantMonitor& participants() { return participants_; }
+  RenameProbe& rename_probe() { return rename_probe_; }
   UnreachableLeaderHandover& handover() { return handover_; }
 
  private:
@@ -82,6 +88,9 @@ class WriteService {
   WriteResult CheckSpace(std::string_view path) const;
   bool TryReserveRemoval(const Request& request);
   bool MustDelayTransaction(const Request& request) const;
+  // Returns the name of the queue in which a change of the entry `path` must wait, or null.
+  const std::string* FindThrottledFlow(std::string_view path) const;
+  const std::string* FindThrottledFlow(const Request& request) const;
 
   // In these, `request_` is the decoded form of the write.
   bool IsRedirectTooLate(const ClientOrigin& origin, TimePoint now) const;
@@ -91,10 +100,12 @@ class WriteService {
   void StartWrite(PendingWrite& write, std::string_view encoded);
   void StartRename(PendingWrite& write, std::string_view encoded);
   void ProposeRequest(PendingWrite& write, std::string_view encoded);
+  void ProbeRename(PendingWrite& write, std::string_view encoded, const EntrySlot& source);
 
   void RestoreRequest(const PendingWrite& write);
   void Propose(PendingWrite& write, std::string_view encoded, bool refuse_on_conflict,
-               const PreparedDestination& destination = {}, bool has_remote_entries = false);
+               const PreparedDestination& destination = {}, bool has_remote_entries = false,
+               ErrorCode probed_error = ErrorCode::kOk);
   void WaitForLock(PendingWrite& write, std::string_view encoded, std::optional<Conflict> conflict,
                    const Request& request);
 
@@ -114,19 +125,21 @@ class WriteService {
   OptimisticRenames& renames_;
   ParticipantMonitor participants_{context_};
   EmptinessProbe emptiness_probe_{context_};
+  RenameProbe rename_probe_;
   ReleaseBatcher releases_;
   PendingWrites pending_;
   LogWindow window_;
   WriteQueue queue_;
   std::set<std::string, std::less<>> hot_directories_;
+  std::map<uint64_t, std::string> throttled_flows_;  // By the number of the export.
   Request request_;
   Duration socket_delay_{};  // Of the last frame.
   std::string compressed_batch_;
   std::string batch_;
   WriteBatchHeader batch_header_;
   boost::circular_buffer<PendingWrite*> proposed_;
-  size_t bulk_bytes_ = 0;  // Of the bulk writes in `proposed_`. `window_` counts the others.
-  size_t lock_waiter_bytes_ = 0;
+  size_t bulk_bytes_ = 0;         // Of the bulk writes in `proposed_`. `window_` counts the others.
+  size_t lock_waiter_bytes_ = 0;  // Includes the writes that wait for `rename_probe_`.
   TimePoint next_unreserved_removal_time_;
   std::map<uint64_t, PendingWrite*> in_transaction_;
   Timer overdue_timer_{context_.loop};

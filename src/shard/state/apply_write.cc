@@ -132,6 +132,11 @@ AppliedWrite ApplyWrite(ShardState& state, const Request& request, const WriteBa
     RIDGEWAY_COVER("shard.retry_table_full");
     return {.result = kWaitForSpaceResult};
   }
+  if (header.probed_error != ErrorCode::kOk) {
+    RIDGEWAY_COVER("shard.rename_fails_without_lock");
+    const WriteResult result{.error = header.probed_error};
+    return {.result = state.retries.PutRecord(*client, {id.sequence, 0, result}).result};
+  }
 
   WriteOutcome outcome;
   std::optional<Conflict> conflict = CheckLocks(state, request);

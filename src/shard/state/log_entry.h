@@ -14,7 +14,7 @@ namespace ridgeway {
 enum class LogEntryKind : uint8_t { kWriteBatch = 1, kCommand = 2, kCompressed = 3 };
 
 struct WriteBatchHeader {
-  enum Flag : uint8_t {
+  enum Flag : uint16_t {
     kRefuseOnConflict = 1,
     kHasDestinations = 2,
     kIsNotLegacy = 4,
@@ -22,17 +22,20 @@ struct WriteBatchHeader {
     kIsVersion5 = 16,
     kHasRemoteEntries = 32,
     kRefusesLongerNames = 64,
-    kFirstUnknownFlag = 128
+    kHasProbedError = 128,
+    kFirstUnknownFlag = 256
   };
 
   WriteEnvironment environment;
-  bool refuse_on_conflict = false;        // The writes have waited too long.
-  uint32_t queue_delay_ms = 0;            // Of the leader's socket. It does not affect the state.
-  bool has_destinations = false;          // A PreparedDestination follows each request.
-  uint64_t max_retry_bytes = UINT64_MAX;  // See RetryTable.
+  bool refuse_on_conflict = false;          // The writes have waited too long.
+  uint32_t queue_delay_ms = 0;              // Of the leader's socket. It does not affect the state.
+  bool has_destinations = false;            // A PreparedDestination follows each request.
+  uint64_t max_retry_bytes = UINT64_MAX;    // See RetryTable.
+  ErrorCode probed_error = ErrorCode::kOk;  // If set, the result of each write; see RenameProbe.
 
   void AppendTo(std::string& entry) const {
     const bool has_retry_limit = max_retry_bytes != UINT64_MAX;
+    const bool has_probed_error = probed_error != ErrorCode::kOk;
     AppendFixed(environment.wall_time_ns, entry);
     AppendVarint(environment.space_exhausted ? 1 : 0, entry);
     AppendVarint(
@@ -40,10 +43,12 @@ struct WriteBatchHeader {
             (environment.is_legacy ? 0 : kIsNotLegacy) | (has_retry_limit ? kHasRetryLimit : 0) |
             (environment.is_before_version_5 ? 0 : kIsVersion5) |
             (environment.has_remote_entries ? kHasRemoteEntries : 0) |
-            (environment.refuses_longer_names ? kRefusesLongerNames : 0),
+            (environment.refuses_longer_names ? kRefusesLongerNames : 0) |
+            (has_probed_error ? kHasProbedError : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
     if (has_retry_limit) AppendVarint(max_retry_bytes, entry);
+    if (has_probed_error) AppendFixed(probed_error, entry);
   }
 
   // Fails `reader` if the header has a flag of a later release.
@@ -54,9 +59,12 @@ struct WriteBatchHeader {
     environment.is_before_version_5 = (flags & kIsVersion5) == 0;
     environment.has_remote_entries = (flags & kHasRemoteEntries) != 0;
     environment.refuses_longer_names = (flags & kRefusesLongerNames) != 0;
-    return {environment, (flags & kRefuseOnConflict) != 0,
-            static_cast<uint32_t>(reader.ReadVarint()), (flags & kHasDestinations) != 0,
-            (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX};
+    return {environment,
+            (flags & kRefuseOnConflict) != 0,
+            static_cast<uint32_t>(reader.ReadVarint()),
+            (flags & kHasDestinations) != 0,
+            (flags & kHasRetryLimit) != 0 ? reader.ReadVarint() : UINT64_MAX,
+            (flags & kHasProbedError) != 0 ? reader.ReadFixed<ErrorCode>() : ErrorCode::kOk};
   }
 };
 

@@ -61,7 +61,8 @@ void Coordinator::JoinMigration(uint64_t number, AdminCallback done) {
   transaction->second.waiters.push_back(std::move(done));
   if (!is_new) return;
   const pb::Transaction& record = context_.state.transactions.at(number);
-  auto migration = std::make_unique<Migration>(context_, record, commands_, MakeDecideCallback());
+  auto migration =
+      std::make_unique<Migration>(context_, record, commands_, writes_, MakeDecideCallback());
   migrations_[number] = migration.get();
   transaction->second.id = record.id();
   pb::Route& route = *transaction->second.reply.add_routes();

@@ -176,7 +176,7 @@ void NamespacePreparation::OnDestinationReply(ShardId shard, const pb::ShardRepl
 void NamespacePreparation::StartSubtree(pb::SubtreeIntent intent, const RouteList& root_hints) {
   ++open_step_count_;
   const bool needs_probe =
-      !monitor_.suspected_shards().empty() ||
+      intent.action() == pb::SubtreeIntent::PIN || !monitor_.suspected_shards().empty() ||
       SubtreeDiscovery(root_hints).TakeNewShards().size() > kMaxUnprobedShardCount;
   subtrees_.push_back({std::move(intent), root_hints, SubtreeDiscovery(root_hints)});
   StartRound(subtrees_.back(), needs_probe ? Round::kProbe : Round::kPrepare);
@@ -206,6 +206,9 @@ void NamespacePreparation::CallNewShards(Subtree& subtree) {
   if (subtree.round == Round::kPrepare) {
     request = MakePrepareRequest();
     *request.mutable_command()->mutable_prepare()->mutable_subtree() = subtree.intent;
+  } else if (subtree.round == Round::kProbe && subtree.intent.action() == pb::SubtreeIntent::PIN) {
+    // A cut locks every shard, so each must first show that it can commit. A read needs no disk.
+    request.mutable_command()->mutable_resolve_batch();
   } else {
     request.set_probe_prefix(subtree.intent.prefix());
   }

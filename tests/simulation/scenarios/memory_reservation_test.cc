@@ -127,12 +127,14 @@ TEST(MigrationMemoryTest, QueuedEffectsStayWithinTheSourcesBudget) {
     return GetCoverageCounts()["migration.effects_exceed_memory"];
   };
   const uint64_t initial_abort_count = get_abort_count();
+  const uint64_t initial_throttle_count = GetCoverageCounts()["migration.throttles_writes"];
   const Future migration = test.StartMigrate("/a", 2);
   test.Mkdir("/a/new");
   CreateLargeFiles(test, "/a/new", 200);
-  EXPECT_GT(get_abort_count(), initial_abort_count);
+  EXPECT_GT(GetCoverageCounts()["migration.throttles_writes"], initial_throttle_count);
   test.simulator().GetNetwork().GetConditions().bulk_byte_time = {};
   test.Wait(migration);
+  EXPECT_EQ(get_abort_count(), initial_abort_count);
 }
 
 }  // namespace

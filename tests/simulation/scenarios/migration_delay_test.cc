@@ -162,9 +162,8 @@ TEST(MigrationUnderUpdatesTest, EndsAlthoughTheStreamNeverDrains) {
   EXPECT_TRUE(MigrateUnderUpdates(1500us, 400ms));
 }
 
-TEST(KnownMigrationIssueTest, DoesNotEndWhileUpdatesExceedTheRateOfTheStream) {
-  const bool has_ended = MigrateUnderUpdates(5ms, 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+TEST(MigrationUnderUpdatesTest, EndsAlthoughUpdatesExceedTheRateOfTheStream) {
+  EXPECT_TRUE(MigrateUnderUpdates(5ms, 1s));
 }
 
 class FaultyDestinationTest : public MigrationDelayTest,

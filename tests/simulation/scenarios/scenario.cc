@@ -242,4 +242,18 @@ void Scenario::BlockCallsTo(const std::set<ShardId>& shards) {
   });
 }
 
+void Scenario::BlockCalls(const std::function<bool(ShardId, const pb::ShardCommand&)>& is_blocked) {
+  simulator_.GetNetwork().SetFilter([is_blocked](const Message& message) {
+    if (message.kind != MessageKind::kUrgentPeer) return true;
+    std::string_view body = message.bytes;
+    const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
+    if (!envelope || envelope->channel != PeerChannel::kCallRequest) return true;
+    ByteReader reader(body);
+    const ShardId shard = reader.ReadFixed<CallRequestHeader>().group;
+    pb::ShardRequest request;
+    request.ParseFromString(std::string(reader.remaining()));
+    return shard == kControllerGroup || !is_blocked(shard, request.command());
+  });
+}
+
 }  // namespace ridgeway::simulation

@@ -75,6 +75,8 @@ class Scenario {
   // Drops every call to `shard`, while its replicas go on.
   void BlockCallsTo(ShardId shard) { BlockCallsTo(std::set{shard}); }
   void BlockCallsTo(const std::set<ShardId>& shards);
+  // Drops the urgent calls for which `is_blocked` returns true. A read has an empty command.
+  void BlockCalls(const std::function<bool(ShardId, const pb::ShardCommand&)>& is_blocked);
   void UnblockCalls() { simulator_.GetNetwork().SetFilter(nullptr); }
 
   void WaitUntilQuiescent();

@@ -2,10 +2,8 @@
 // requests that need it.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
-#include "node/rpc/call_messages.h"
-#include "node/rpc/peer_envelope.h"
+#include "shard/load/fragment_planner.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ridgeway::simulation {
@@ -47,25 +45,39 @@ class TransactionProgressTest : public testing::Test {
     return max_latency;
   }
 
-  Future StartCut() {
+  static pb::ControlRequest MakeCutRequest() {
     pb::ControlRequest request;
     request.mutable_relay()->set_shard(1);
     request.mutable_relay()->mutable_request()->mutable_begin_cut()->set_shard_count(
         Scenario::kShardCount);
-    return test_.StartControl(request);
+    return request;
   }
 
-  void BlockCalls(const std::function<bool(ShardId, const pb::ShardCommand&)>& is_blocked) {
-    test_.simulator().GetNetwork().SetFilter([is_blocked](const Message& message) {
-      if (message.kind != MessageKind::kUrgentPeer) return true;
-      std::string_view body = message.bytes;
-      const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(body);
-      if (!envelope || envelope->channel != PeerChannel::kCallRequest) return true;
-      ByteReader reader(body);
-      const ShardId shard = reader.ReadFixed<CallRequestHeader>().group;
-      pb::ShardRequest request;
-      request.ParseFromString(std::string(reader.remaining()));
-      return shard == kControllerGroup || !is_blocked(shard, request.command());
+  Future StartCut() { return test_.StartControl(MakeCutRequest()); }
+
+  uint64_t CountPastIntents() {
+    uint64_t intent_count = 0;
+    for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
+      intent_count += test_.FindLeaderState(shard)->last_intent_id;
+    }
+    return intent_count;
+  }
+
+  // Requests the split of /project/b once a second. Returns true once shard 4 has a fragment.
+  bool SplitHotDirectory(int max_attempt_count) {
+    for (int index = 0; index < max_attempt_count; ++index) {
+      StartHotSplit();
+      test_.simulator().RunFor(1s);
+      if (!test_.FindLeaderState(4)->name_space.partitions().FindBelow("/").empty()) return true;
+    }
+    return false;
+  }
+
+  void StartHotSplit() {
+    ClusterMember& node = *test_.cluster().FindMember(test_.GetLeaderIndex(3));
+    test_.GetLeaderMachine(3).GetProcess()->GetLoop().StartTimer({}, [&node] {
+      node.replicas().FindReplica(3)->SplitHotDirectory(
+          "/project/b", {.fragments = {{HashRange(), /*shard=*/4}}});
     });
   }
 
@@ -121,9 +133,9 @@ TEST_F(TransactionProgressTest, RenamesIntoASilentShardDoNotBlockOtherRenames) {
 
 TEST_F(TransactionProgressTest, SilentFormerOwnerDoesNotBlockARename) {
   test_.Create("/project/b/file");
-  BlockCalls([](ShardId, const auto& command) { return command.has_update_hints(); });
+  test_.BlockCalls([](ShardId, const auto& command) { return command.has_update_hints(); });
   ASSERT_EQ(test_.Wait(test_.StartMigrate("/project/b", 4)), kOk);
-  BlockCalls(
+  test_.BlockCalls(
       [](ShardId shard, const auto& command) { return shard == 3 || command.has_update_hints(); });
   EXPECT_EQ(test_.Wait(test_.StartRename("/project", "/renamed")), kOk);
   test_.UnblockCalls();
@@ -143,12 +155,42 @@ TEST_F(TransactionProgressTest, RmdirOfADirectoryWithARemoteEntryTakesNoLock) {
   EXPECT_EQ(test_.Wait(test_.StartRmdir("/project/b")), kOk);
 }
 
-TEST_F(TransactionProgressTest, KnownIssueRenameThatMustFailTakesALock) {
-  const uint64_t last_intent_id = test_.FindLeaderState(1)->last_intent_id;
+TEST_F(TransactionProgressTest, DirectoryRenameThatMustFailTakesNoLock) {
   test_.Mkdir("/project/a/existing");
-  ASSERT_EQ(test_.Wait(test_.StartRename("/project/b", "/project/a/existing")), kExists);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.FindLeaderState(1)->last_intent_id, last_intent_id),
-                          "last_intent_id");
+  test_.Mkdir("/project/local");
+  test_.Create("/project/b/file");
+  test_.Split("/project/b", 4);
+  test_.WaitUntilQuiescent();
+  const uint64_t intent_count = CountPastIntents();
+  EXPECT_EQ(test_.Wait(test_.StartRename("/project/b", "/project/a/existing")), kExists);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/project/b", "/project/a/missing/b")), kNotFound);
+  for (const char* source : {"/project/a/existing", "/project/local"}) {
+    EXPECT_EQ(test_.Wait(test_.StartRename(source, "/project/b", /*replace=*/true)), kNotEmpty);
+    EXPECT_EQ(test_.Wait(test_.StartRename(source, "/project/b/file", /*replace=*/true)),
+              kNotDirectory);
+  }
+  EXPECT_EQ(CountPastIntents(), intent_count);
+  EXPECT_EQ(test_.Wait(test_.StartDelete("/project/b/file")), kOk);
+  EXPECT_EQ(test_.Wait(test_.StartRename("/project/local", "/project/b", /*replace=*/true)), kOk);
+}
+
+// The two paths never exist together, so no rename may fail with kExists.
+TEST_F(TransactionProgressTest, RenameDoesNotFailBecauseItsOwnSourceWasAtTheDestination) {
+  test_.Mkdir("/project/a/moved");
+  test_.simulator().GetNetwork().GetConditions() = {.long_delay_probability = 0.05,
+                                                    .max_long_delay = 60ms};
+  std::vector<Future> renames;
+  for (int index = 0; index < 300; ++index) {
+    if (index % 10 == 0) test_.ReplaceClient(60s);
+    renames.push_back(test_.StartRename("/project/a/moved", "/project/b/moved"));
+    renames.push_back(test_.StartRename("/project/b/moved", "/project/a/moved"));
+    test_.simulator().RunFor(20ms);
+  }
+  std::map<ErrorCode, int> counts;
+  for (const Future& rename : renames) ++counts[test_.Wait(rename)];
+  EXPECT_GT(counts[kOk], 20);
+  EXPECT_EQ(counts[kExists], 0);
+  EXPECT_EQ(counts[kOk] + counts[kNotFound], renames.size());
 }
 
 TEST_F(TransactionProgressTest, RenamesOntoOneNameStarveNeitherEachOtherNorOtherWrites) {
@@ -178,6 +220,75 @@ TEST_F(TransactionProgressTest, SplitDirectoryIsRenamedWithSlowDisks) {
   SetDiskLatency(1ms);
 }
 
+TEST_F(TransactionProgressTest, MigrationEndsWithSlowDisks) {
+  test_.CreateFiles("/project/b", 3000);
+  ShardId destination = 3;
+  for (const Duration latency : {300ms, 1200ms}) {
+    SetDiskLatency(latency);
+    EXPECT_EQ(test_.Wait(test_.StartMigrate("/project/b", ++destination)), kOk) << latency / 1ms;
+  }
+  SetDiskLatency(1ms);
+}
+
+TEST_F(TransactionProgressTest, MigrationEndsWithSlowDisksAndIncomingRenames) {
+  SetDiskLatency(300ms);
+  bool is_stopped = false;
+  std::vector<Future> publishers(4);
+  for (size_t index = 0; index < publishers.size(); ++index) {
+    test_.ReplaceClient(60s);
+    publishers[index] = test_.StartOnLoop([&, index](AsyncClient& client, const auto& done) {
+      PublishRepeatedly(client, fmt::format("/project/a/{}", index), is_stopped, done);
+    });
+  }
+  EXPECT_EQ(test_.Wait(test_.StartMigrate("/project/b", 4)), kOk);
+  is_stopped = true;
+  SetDiskLatency(1ms);
+  for (const Future& publisher : publishers) EXPECT_EQ(test_.Wait(publisher), kOk);
+}
+
+TEST_F(TransactionProgressTest, HotSplitEndsWithSlowDisks) {
+  SetDiskLatency(300ms);
+  EXPECT_TRUE(SplitHotDirectory(/*max_attempt_count=*/15));
+  SetDiskLatency(1ms);
+}
+
+TEST_F(TransactionProgressTest, HotSplitHoldsWritesOnlyOnceWhileARenameIsInDoubt) {
+  test_.Create("/project/a/file");
+  const Future rename = test_.StartRename("/project/a/file", "/project/b/file");
+  test_.WaitForState(3, HasIntent);
+  test_.BlockCalls(
+      [](ShardId shard, const auto& command) { return shard == 2 || command.has_resolve_batch(); });
+  ASSERT_FALSE(SplitHotDirectory(/*max_attempt_count=*/1));
+  StartHotSplit();
+  EXPECT_LT(MeasureCreates("/project/b"), 100ms);
+  test_.UnblockCalls();
+  EXPECT_EQ(test_.Wait(rename), kOk);
+  EXPECT_TRUE(SplitHotDirectory(/*max_attempt_count=*/15));
+}
+
+TEST_F(TransactionProgressTest, CutLocksNoShardWhileOneCannotCommit) {
+  test_.BlockCalls([](ShardId shard, const auto& command) {
+    return shard == 3 && command.kind_case() != pb::ShardCommand::KIND_NOT_SET;
+  });
+  const uint64_t intent_count = CountPastIntents();
+  EXPECT_EQ(test_.cluster().Control(MakeCutRequest())->relay().silent_shards_size(), 1);
+  EXPECT_EQ(CountPastIntents(), intent_count);
+  test_.UnblockCalls();
+}
+
+TEST_F(TransactionProgressTest, PinsOutlastTheirCutOnASlowNetwork) {
+  for (const Duration max_latency : {20ms, 80ms}) {
+    test_.simulator().GetNetwork().GetConditions() = {max_latency / 2, max_latency};
+    test_.simulator().RunFor(10s);
+    int success_count = 0;
+    for (int index = 0; index < 10; ++index) {
+      success_count += test_.cluster().Control(MakeCutRequest())->relay().error() == 0 ? 1 : 0;
+      test_.simulator().RunFor(1s);
+    }
+    EXPECT_GE(success_count, 8) << max_latency / 1ms;
+  }
+}
+
 TEST_F(TransactionProgressTest, PinOfASilentCoordinatorExpires) {
   const Future cut = StartCut();
   test_.WaitForState(2, HasIntent);
@@ -203,7 +314,7 @@ TEST_F(TransactionProgressTest, MigrationHoldsNoWritesWhileARenameIsInDoubt) {
   test_.Create("/project/a/file");
   const Future rename = test_.StartRename("/project/a/file", "/project/b/file");
   test_.WaitForState(3, HasIntent);
-  BlockCalls(
+  test_.BlockCalls(
       [](ShardId shard, const auto& command) { return shard == 2 || command.has_resolve_batch(); });
   const Future migration = test_.StartMigrate("/project/b", 4);
   EXPECT_LT(MeasureCreates("/project/b"), 100ms);

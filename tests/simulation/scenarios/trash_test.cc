@@ -92,7 +92,8 @@ TEST_F(TrashTest, AutomaticPurgeSkipsATreeThatIsBeingRestored) {
   test_.Create("/tree/file");
   TrashTree("/tree");
   const std::string id = test_.ListTrash().at(0).id;
-  test_.BlockCallsTo(2);
+  test_.BlockCalls(
+      [](ShardId shard, const auto& command) { return shard == 2 && command.has_prepare(); });
   const Future restore = test_.StartRestore(id, {"/destination/tree"});
   test_.WaitForState(kFirstShard,
                      [](const ShardState& state) { return state.intents.has_locks(); });
