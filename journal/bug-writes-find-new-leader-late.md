@@ -7,5 +7,13 @@ only a forced retry, up to 190 ms later, found the new leader.
 
 **Fix.** Such a reply to a write no longer makes a follower suspected.
 
-**Not fixed.** 5 seeds in 96 still take 401 to 444 ms. In each, the client's last attempt went to the old leader just as the election ended, and the next followed 150 ms or more later, probably for lack of
-tokens. No test shows that every time.
+5 seeds in 96 then still took 401 to 444 ms, and `WriteWaitsForOneFailoverAtMost` missed its limit on 5 of 40 seeds if the leader received nothing. Traces showed two more causes.
+
+- An election ends after up to 300 ms. By then a write's attempts are 75 to 100 ms apart, and one of them may go to the old leader. Shorter intervals would add load in every outage. Instead a
+  replica remembers the last 512 retries that it has redirected, and repeats its reply when it learns of a new leader. The client then resends at once, without tokens.
+- A candidate with a short log, such as a removed voter, makes the others campaign at once. That also revived a voter that had just withdrawn in favour of another, and the vote was split. A voter now leaves
+  a candidate that it supports 20 ms.
+
+Both tests then passed on 100 of 100 seeds. Those runs also showed a lookup of 211 ms on 7 seeds: a removed replica dropped its waiting reads without a reply. It now rejects them.
+
+**Tests.** `LeaderNotificationTest` and `ConsensusTest.StaleCandidateDoesNotMakeASupporterCampaign`. **Cost.** At most one more reply for each redirected retry, when the leader changes.

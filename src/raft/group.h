@@ -13,6 +13,9 @@ namespace ridgeway::raft {
 
 inline constexpr size_t kMaxCommandBytes = 16 << 20;
 
+// StateMachine::OnReadsFailed gets this ticket directly before a removed replica is destroyed.
+inline constexpr ReadTicket kFinalReadTicket = UINT64_MAX;
+
 // Two voters, of which one is replacing the other by joint consensus. Both are kNoNode otherwise.
 struct VoterReplacement {
   NodeId outgoing = kNoNode;

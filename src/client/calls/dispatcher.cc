@@ -289,6 +289,9 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
     sender_.ApplySendInterval(call, node, reply, now);
   }
   router_.ApplyFeed(reply);
+  const bool is_write_redirect = reply.disposition == Disposition::kNotLeader && call.IsInDoubt();
+  const Address previous_leader =
+      is_write_redirect ? call.binding.channel->replicas.GetLeader() : Address();
   const bool names_leader =
       (!reply.routes.empty() || reply.disposition == Disposition::kNotOwner) &&
       router_.ApplyReply(call, reply);
@@ -301,6 +304,12 @@ void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, Ti
   // The retry after an earlier attempt has been decided already, and a probe needs none.
   if (call.progress.state != State::kInFlight || reply.request_id != CallPool::GetRequestId(call) ||
       node != call.binding.node) {
+    // A replica repeats its redirect when it learns of a new leader, or starts to lead.
+    ShardChannel& channel = *call.binding.channel;
+    if (is_write_redirect && names_leader &&
+        (channel.replicas.GetLeader() != previous_leader || node == previous_leader)) {
+      for (WriteSession& session : channel.sessions) ResendWritesToLeader(channel, session);
+    }
     return;
   }
   sender_.ReleaseWindowSlot(call);
@@ -324,7 +333,7 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   // A follower too redirects a fenced write.
   if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner &&
       channel.replicas.OnWriteAnswered(node)) {
-    for (WriteSession& session : channel.sessions) ResendWritesToLeader(session, call);
+    for (WriteSession& session : channel.sessions) ResendWritesToLeader(channel, session, &call);
   }
   if (call.IsInDoubt())
     channel.GetSession(call).retained_result_bytes += kRetryRecordBytes + reply.entry.size();
@@ -349,10 +358,10 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
 }
 
 // A new leader has not seen these writes, so they wait for neither their timeouts nor the budget.
-void Dispatcher::ResendWritesToLeader(WriteSession& session, const Call& answered_write) {
-  const ShardChannel& channel = *answered_write.binding.channel;
+void Dispatcher::ResendWritesToLeader(const ShardChannel& channel, WriteSession& session,
+                                      const Call* answered_write) {
   for (Call& write : session.writes_in_doubt) {
-    if (&write == &answered_write || write.progress.state == State::kIdle ||
+    if (&write == answered_write || write.progress.state == State::kIdle ||
         (write.progress.state == State::kInFlight &&
          write.binding.node == channel.replicas.GetLeader())) {
       continue;

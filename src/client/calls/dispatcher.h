@@ -89,7 +89,8 @@ class Dispatcher : private ClientTransport::Handler {
   void OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnFinalReply(Call& call, const Address& node, const Reply& reply, TimePoint now);
   void OnWriteEnded(ShardChannel& channel, const Call& call);
-  void ResendWritesToLeader(WriteSession& session, const Call& answered_write);
+  void ResendWritesToLeader(const ShardChannel& channel, WriteSession& session,
+                            const Call* answered_write = nullptr);
   void EndOutage(TimePoint now);
 
   void RetryCall(Call& call, Duration delay);

@@ -113,11 +113,17 @@ void ReadService::OnLogConfirmed(raft::ReadTicket ticket, const UnappliedChanges
 }
 
 void ReadService::OnReadsFailed(raft::ReadTicket ticket) {
+  const bool is_final = ticket == raft::kFinalReadTicket;
+  if (is_final) confirmed_count_ = 0;
   size_t end = confirmed_count_;
   for (; end < frames_.size() && frames_[end].ticket <= ticket; ++end) {
     failed_frames_.push_back(std::move(frames_[end]));
   }
   frames_.Erase(confirmed_count_, end - confirmed_count_);
+  if (is_final) {
+    while (!failed_frames_.empty()) RejectFailedFrames();
+    responder_.Flush();
+  }
   if (HasWork()) job_.Wake();
 }
 

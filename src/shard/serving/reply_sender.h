@@ -31,9 +31,9 @@ class ReplySender {
                 GetFrame(origin, reply.entry.size() + reply.payload.size()));
   }
 
- private:
   void Flush();
 
+ private:
   EventLoop& loop_;
   ClientPort& port_;
   const ClusterView& cluster_;

@@ -91,6 +91,11 @@ void Responder::SendError(const ClientOrigin& origin, const Request& request, co
   Send(origin, request, {.error = error.code(), .payload = error.message()});
 }
 
+void Responder::SendLeader(const ClientOrigin& origin, const Request& request) {
+  const std::string routes = EncodeRoutes(origin, request, Disposition::kNotLeader, nullptr);
+  sender_.Send(origin, request, {.disposition = Disposition::kNotLeader, .routes = routes});
+}
+
 void Responder::RejectFrame(const ClientOrigin& origin, std::string_view frame,
                             Disposition disposition) {
   Request request;
@@ -101,10 +106,14 @@ void Responder::RejectFrame(const ClientOrigin& origin, std::string_view frame,
 
 void Responder::RedirectWrites(const ClientOrigin& origin, std::string_view frame) {
   Request request;
+  bool is_recorded = false;
   for (ByteReader reader(frame); !reader.empty();) {
     if (!AcceptRequest(origin, /*is_write=*/true, reader, request)) continue;
     const bool is_fenced = context_.state.IsFenced(request);
     if (is_fenced) RIDGEWAY_COVER("shard.write_fenced_on_follower");
+    if (!is_fenced && !std::exchange(is_recorded, true)) {
+      leader_notifier_.RecordRedirect(origin, request);
+    }
     Send(origin, request,
          {.disposition = is_fenced ? Disposition::kNotOwner : Disposition::kNotLeader});
   }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "shard/serving/admission.h"
+#include "shard/serving/leader_notifier.h"
 #include "shard/serving/reply_sender.h"
 #include "shard/shard_context.h"
 
@@ -24,6 +26,7 @@ class Responder {
   void Send(const ClientOrigin& origin, const Request& request, const Reply& reply,
             const Partition* partition = nullptr, bool limits_sender = true);
   void SendEncoded(const ClientOrigin& origin, std::string_view reply);
+  void Flush() { sender_.Flush(); }
 
   // Answers each request of `frame` with kNotLeader or kOverloaded.
   void RejectFrame(const ClientOrigin& origin, std::string_view frame, Disposition disposition);
@@ -51,6 +54,7 @@ class Responder {
   };
 
   void SendError(const ClientOrigin& origin, const Request& request, const Status& error);
+  void SendLeader(const ClientOrigin& origin, const Request& request);
   std::string EncodeRoutes(const ClientOrigin& origin, const Request& request,
                            Disposition disposition, const Partition* partition);
 
@@ -63,6 +67,7 @@ class Responder {
   const std::string* corrected_frame_ = nullptr;  // Only compared.
   std::vector<Correction> frame_corrections_;
   ReplySender sender_{context_.loop, context_.node.client_port, context_.node.cluster};
+  LeaderNotifier leader_notifier_{context_, std::bind_front(&Responder::SendLeader, this)};
 };
 
 }  // namespace ridgeway

@@ -178,6 +178,24 @@ TEST(LeaderTimeoutTest, WriteWaits200MillisecondsAtMostOnASteadyNetwork) {
   }
 }
 
+TEST(LeaderNotificationTest, WriteEndsDirectlyAfterTheElection) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario test(seed);
+    test.MkdirOnShard("/a", kShard);
+    test.Create("/a/first");
+    const size_t leader_index = test.GetLeaderIndex(kShard);
+    const ScopedFault fault(test, Fault::kCutInbound, leader_index);
+    const Future create = test.StartCreate("/a/second");
+    const auto has_new_leader = [&] {
+      return test.cluster().FindLeaderIndex(kShard).value_or(leader_index) != leader_index;
+    };
+    ASSERT_TRUE(test.simulator().RunUntil(has_new_leader, 5s));
+    const TimePoint election_time = test.simulator().Now();
+    EXPECT_EQ(test.Wait(create), ErrorCode::kOk);
+    EXPECT_LE((test.simulator().Now() - election_time) / 1ms, 20) << "seed " << seed;
+  }
+}
+
 TEST(LeaderTimeoutTest, FirstStallOnASlowNetworkCausesNoElection) {
   Scenario test;
   for (ShardId shard = kFirstShard; shard <= Scenario::kShardCount; ++shard) {
