@@ -46,5 +46,5 @@ Random faults did not reach the interleaving of `commit_old_term`; only its scen
 
 ## Open
 
-- The random runs damage one disk each, and restore copies only. Block-level rollback has a scenario test.
+- `RepeatedDiskDamageIsSafe` damages another disk as soon as the last one has its entries again, about 40 times in a run. The random runs restore copies only. Block-level rollback has a scenario test.
 - Later changes: bug-rollback-evidence.md, bug-unwitnessed-rollback.md and bug-vote-floor.md.

@@ -81,7 +81,16 @@ bool Election::DecidePreVote(NodeId candidate, const Message& request) {
   if (state_.is_recovering) return false;
   if (!IsUpToDate(request.position)) {
     // The candidate cannot win, so this replica need not wait for its campaign slot.
-    if (state_.role == Role::kFollower && state_.CanCampaign()) ScheduleCampaign({});
+    if (state_.role == Role::kFollower && state_.CanCampaign()) {
+      deadline_ = std::max(state_.environment.Now(), support_expiry_);
+    }
+    // The candidate counts this replica as a voter, so its log may block every election. Like any
+    // other, it can win with a quorum of its latest membership.
+    if (state_.role == Role::kFollower && !state_.IsVoter() && state_.CanReplicateLog() &&
+        state_.environment.Now() >= support_expiry_) {
+      RIDGEWAY_COVER("raft.non_voter_campaigns");
+      StartPreVote(/*is_transfer=*/false);
+    }
     return false;
   }
   // Of two simultaneous pre-candidates exactly one withdraws, so that they do not split the vote.
@@ -89,9 +98,8 @@ bool Election::DecidePreVote(NodeId candidate, const Message& request) {
       (request.position > state_.log.GetLast() || candidate < state_.self)) {
     state_.role = Role::kFollower;
   }
-  if (state_.role == Role::kFollower) {
-    deadline_ = std::max(deadline_, state_.environment.Now() + state_.options.campaign_stagger);
-  }
+  support_expiry_ = state_.environment.Now() + state_.options.campaign_stagger;
+  if (state_.role != Role::kPreCandidate) deadline_ = std::max(deadline_, support_expiry_);
   return true;
 }
 
@@ -111,6 +119,7 @@ bool Election::DecideVote(NodeId candidate, const Message& request) {
   state_.vote = candidate;
   state_.SaveHardState();
   state_.role = Role::kFollower;
+  support_expiry_ = state_.environment.Now() + state_.options.campaign_stagger;
   RestartTimeout();
   return true;
 }

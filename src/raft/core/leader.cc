@@ -31,7 +31,7 @@ void Leader::StepTowardVoters(const std::vector<NodeId>& voters, const FailureDo
   // A change is safe only after the last one and an entry of this term committed.
   const MembershipRecord& latest = state_.log.GetLatestMembership();
   if (state_.commit_index < std::max(latest.position.index, term_start_.index) ||
-      transfer_target_ != kNoNode) {
+      transfer_target_ != kNoNode || !state_.IsVoter()) {
     return;
   }
   const std::optional<Membership> next =
@@ -123,6 +123,8 @@ std::vector<NodeId> Leader::ListLaggingVoters() const {
 }
 
 bool Leader::Tick() {
+  // Such a leader serves nothing. It was elected only to pass its log to the voters.
+  if (!state_.IsVoter() && state_.commit_index >= term_start_.index) return false;
   const TimePoint now = state_.environment.Now();
   const bool may_suspect = now >= state_.conditions.suspicion_time;
   const TimePoint unresponsive_since = now - state_.options.election_timeout;

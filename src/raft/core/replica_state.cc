@@ -34,8 +34,8 @@ ReplicaState::ReplicaState(NodeId self, GroupId group, const Options& options,
   }
 }
 
-bool ReplicaState::CanCampaign() const {
-  return !is_recovering && conditions.can_lead && !conditions.is_disk_stalled && IsVoter() &&
+bool ReplicaState::CanReplicateLog() const {
+  return !is_recovering && conditions.can_lead && !conditions.is_disk_stalled &&
          log.GetLast() >= metadata.vote_floor.position;
 }
 

@@ -48,7 +48,8 @@ class ReplicaState {
   const Membership& GetMembership() const { return log.GetLatestMembership().membership; }
   const std::vector<NodeId>& GetVoters() const { return GetMembership().voters; }
   bool IsVoter() const { return ContainsNode(GetVoters(), self); }
-  bool CanCampaign() const;
+  bool CanReplicateLog() const;
+  bool CanCampaign() const { return IsVoter() && CanReplicateLog(); }
   size_t GetApplyBacklogBytes() const;
   bool IsBehindInApply() const {
     return GetApplyBacklogBytes() > options.max_candidate_backlog_bytes;

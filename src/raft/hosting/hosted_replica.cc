@@ -113,6 +113,7 @@ TimePoint HostedReplica::SendProposals() {
 void HostedReplica::Retire() {
   consensus_.StepDown();
   ReportLeadership();
+  state_machine_.OnReadsFailed(kFinalReadTicket);
   snapshots_.RemoveFile();
 }
 
@@ -241,7 +242,8 @@ void HostedReplica::ReportLeadership() {
     state_machine_.OnLeadershipEnded();
   }
   const Leader* leader = consensus_.GetLeader();
-  if (!IsLeader() && leader != nullptr && GetAppliedIndex() >= leader->GetTermStartIndex()) {
+  if (!IsLeader() && leader != nullptr && GetState().IsVoter() &&
+      GetAppliedIndex() >= leader->GetTermStartIndex()) {
     leading_term_ = leader->GetTerm();
     spdlog::info("event=elected group={} node={} term={}", GetState().group, GetState().self,
                  leading_term_);

@@ -226,6 +226,44 @@ TEST(ConsensusTest, OldDiskRecoversFromAConfirmedLeaderWhileAVoterIsDown) {
   EXPECT_EQ(group.GetState(3).role, Role::kLeader);
 }
 
+// Each pre-vote is sent twice, and a candidate with a short log makes the others campaign early.
+TEST(ConsensusTest, StaleCandidateDoesNotMakeASupporterCampaign) {
+  CoreGroup group(5);
+  group.Connect({1, 2, 3});
+  Propose(group, 1, "a");
+  group.Connect({});
+  group.Campaign(5);
+  std::vector<Envelope> stale_requests = group.TakeUndelivered();
+  std::erase_if(stale_requests, [](const Envelope& envelope) {
+    return envelope.sender != 5 || envelope.receiver != 2;
+  });
+  ASSERT_FALSE(stale_requests.empty());
+  group.Connect({2, 3});
+  group.Campaign(3);
+  group.GetConsensus(2).GetConditions().suspicion_time = {};
+  DeliverAll(group, stale_requests);
+  EXPECT_EQ(group.GetState(2).role, Role::kFollower);
+  EXPECT_EQ(group.GetState(3).role, Role::kPreCandidate);
+}
+
+// Node 4 has fetched its own removal from another follower, and is the only one that still has it.
+TEST(ConsensusTest, RemovedVoterWithTheLongestLogPassesItOn) {
+  CoreGroup group(4);
+  group.Connect({});
+  group.GetLeader(1).StepTowardVoters({1, 2, 3}, {});
+  group.Settle();
+  Envelope append = group.TakeUndelivered().at(0);
+  append.receiver = 4;
+  DeliverAll(group, {append});
+  ASSERT_FALSE(group.GetState(4).IsVoter());
+  group.Connect({2, 3, 4});
+  group.Campaign(2);
+  group.Tick(4);
+  EXPECT_NE(group.GetState(4).role, Role::kLeader);
+  group.Campaign(2);
+  EXPECT_EQ(group.GetState(2).role, Role::kLeader);
+}
+
 TEST(ConsensusTest, SecondMembershipChangeWaitsForTheFirstToCommit) {
   CoreGroup group(5);
   HoldMessagesTo(group, 1);

@@ -6,7 +6,7 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
-#include <optional>
+#include <map>
 
 #include "raft/core/membership.h"
 #include "unit/raft/simulated_cluster.h"
@@ -39,6 +39,8 @@ Options GenerateOptions(uint64_t seed) {
 struct FaultProfile {
   // Voters change all the time, and the network is partitioned as a replacement starts or ends.
   bool interrupts_membership_changes = false;
+  // Another disk is damaged as soon as the replicas on the previous one have their entries again.
+  bool damages_many_disks = false;
 };
 
 class RandomFaultRun {
@@ -63,6 +65,7 @@ class RandomFaultRun {
         target_voters_[GenerateGroup()] = GenerateVoters();
         if (random_.GenerateBool(0.2)) EndFaults();
       }
+      if (profile_.damages_many_disks) DamageNextDisk();
     }
     have_faults_ended_ = true;
     EndFaults();
@@ -197,24 +200,57 @@ class RandomFaultRun {
     }
   }
 
-  // Takes a backup on one call and restores it on the next. Only one disk of a run is damaged, in
-  // this way or another, since two may hold the only copies of an entry.
+  // Only one disk at a time is damaged, since two may hold the only copies of an entry.
+  simulation::Machine& SelectDamagedMachine(NodeId node) {
+    if (damaged_node_ == kNoNode || (profile_.damages_many_disks && IsDamageRepaired())) {
+      damaged_node_ = node;
+    }
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      damage_indexes_[group] = cluster_.GetHistory(group).GetLastIndex();
+    }
+    return cluster_.GetMachine(damaged_node_);
+  }
+
+  bool IsDamageRepaired() {
+    for (const auto& [group, damage_index] : damage_indexes_) {
+      const NodeId leader = cluster_.FindLeader(group);
+      if (leader == kNoNode || cluster_.GetStatus(leader, group).applied_index <= damage_index) {
+        return false;
+      }
+      const GroupStatus status = cluster_.GetStatus(damaged_node_, group);
+      const Group& leader_replica = *cluster_.FindGroup(leader, group);
+      if (IsMember(leader_replica.GetMembership(), damaged_node_) &&
+          (status.is_recovering || status.applied_index <= damage_index ||
+           cluster_.FindHost(damaged_node_)->GetLog().GetUnsyncedBytes(group) > 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void DamageNextDisk() {
+    if (random_.GenerateBool(0.5)) return RestoreOldDisk(GenerateVictim());
+    if (random_.GenerateBool(0.5)) return;
+    EndFaults();
+    for (const TimePoint end = Now() + 1s; Now() < end && !IsDamageRepaired();) RunLoad(1ms);
+    random_.GenerateBool(0.8) ? RestoreOldDisk(GenerateVictim()) : DamageSnapshot(GenerateVictim());
+  }
+
+  // Takes a backup on one call and restores it on the next.
   void RestoreOldDisk(NodeId node) {
-    if (damaged_node_ == kNoNode) damaged_node_ = node;
-    simulation::Machine& machine = cluster_.GetMachine(damaged_node_);
-    if (!backup_) {
-      backup_ = machine.GetDisk().CopyImage();
+    simulation::Machine& machine = SelectDamagedMachine(node);
+    if (!backups_.contains(damaged_node_)) {
+      backups_[damaged_node_] = machine.GetDisk().CopyImage();
       return;
     }
     machine.LosePower();
-    machine.GetDisk().RestoreCopy(*backup_);
-    if (random_.GenerateBool(0.5)) backup_.reset();
+    machine.GetDisk().RestoreCopy(backups_[damaged_node_]);
+    if (random_.GenerateBool(0.5)) backups_.erase(damaged_node_);
     RepairNode(damaged_node_);
   }
 
   void DamageSnapshot(NodeId node) {
-    if (damaged_node_ == kNoNode) damaged_node_ = node;
-    simulation::Machine& machine = cluster_.GetMachine(damaged_node_);
+    simulation::Machine& machine = SelectDamagedMachine(node);
     machine.Kill();
     machine.GetDisk().FlipRandomBit("snapshot-");
     RepairNode(damaged_node_);
@@ -266,12 +302,13 @@ class RandomFaultRun {
       if (replica == nullptr) continue;
       const GroupStatus status = cluster_.GetStatus(node, group);
       text << "\n  node " << node << ": role " << static_cast<int>(status.role) << ", term "
-           << status.term << ", last " << status.last_index << ", commit " << status.commit_index
-           << ", applied " << status.applied_index << ", recovering " << status.is_recovering
-           << ", voters " << testing::PrintToString(replica->GetMembership().voters)
-           << ", learners " << testing::PrintToString(replica->GetMembership().learners)
-           << ", latest voters " << testing::PrintToString(status.latest_membership.voters)
-           << ", outgoing " << status.latest_membership.replacement.outgoing << ", incoming "
+           << status.term << ", last " << status.last_term << ":" << status.last_index
+           << ", commit " << status.commit_index << ", applied " << status.applied_index
+           << ", recovering " << status.is_recovering << ", voters "
+           << testing::PrintToString(replica->GetMembership().voters) << ", learners "
+           << testing::PrintToString(replica->GetMembership().learners) << ", latest voters "
+           << testing::PrintToString(status.latest_membership.voters) << ", outgoing "
+           << status.latest_membership.replacement.outgoing << ", incoming "
            << status.latest_membership.replacement.incoming;
     }
     return text.str();
@@ -284,7 +321,8 @@ class RandomFaultRun {
   std::vector<std::vector<NodeId>> target_voters_;
   bool have_faults_ended_ = false;
   NodeId damaged_node_ = kNoNode;
-  std::optional<simulation::DiskImage> backup_;
+  std::map<GroupId, LogIndex> damage_indexes_;  // The last applied ones at the latest damage.
+  std::map<NodeId, simulation::DiskImage> backups_;
 };
 
 void RunSeeds(FaultProfile profile) {
@@ -301,6 +339,8 @@ TEST(RandomFaultsTest, GroupsStaySafeAndRecover) { RunSeeds({}); }
 TEST(RandomFaultsTest, InterruptedMembershipChangesAreSafe) {
   RunSeeds({.interrupts_membership_changes = true});
 }
+
+TEST(RandomFaultsTest, RepeatedDiskDamageIsSafe) { RunSeeds({.damages_many_disks = true}); }
 
 TEST(RandomFaultsTest, OneSeedGivesOneTrace) {
   EXPECT_EQ(RandomFaultRun(7).Run(), RandomFaultRun(7).Run());
