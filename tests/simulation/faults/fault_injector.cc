@@ -53,6 +53,7 @@ void FaultInjector::ScheduleFault() {
 void FaultInjector::OnEvent() {
   if (step_fault_probability_ == 0 || is_healed_) return;
   std::optional<size_t> target;
+  bool has_new_pin = false;
   VisitReplicas(cluster_, [&](size_t index, raft::Group& group, const Replica& replica) {
     if (!group.IsLeader()) return;
     const ShardState& state = replica.state();
@@ -61,11 +62,15 @@ void FaultInjector::OnEvent() {
                     std::ranges::count_if(state.transactions,
                                           [](const auto& each) { return each.second.committed(); }),
                     import != nullptr && import->staged().has_prepared(), state.last_intent_id};
-    if (std::exchange(steps_[state.shard()], step) != step &&
-        random_.GenerateBool(step_fault_probability_)) {
-      target = index;
-    }
+    if (std::exchange(steps_[state.shard()], step) == step) return;
+    if (random_.GenerateBool(step_fault_probability_)) target = index;
+    has_new_pin |= state.intents.FindConflict("/", LockScope::kPath, {}) != nullptr;
   });
+  // A cut pins only while all shards commit, so few other faults let its pins expire.
+  if (has_new_pin && random_.GenerateBool(0.15)) {
+    for (size_t index = 0; index < cluster_.GetNodeCount(); ++index)
+      Inject(Kind::kDiskStall, index);
+  }
   if (!target) return;
   constexpr Kind kStepKinds[] = {Kind::kKill, Kind::kKill, Kind::kPowerLoss, Kind::kPause,
                                  Kind::kIsolation};
