@@ -99,6 +99,14 @@ void EntryTree::Put(const EntryKey& key, const StoredEntry& entry) {
   }
   const auto [slot, found] = cursor.leaf->FindPosition(key);
   const tree::RunBase base = cursor.leaf->GetBase(slot - (slot > 0));
+  if (base.directory == key.directory && NeedsHigherVersionOffset(base, entry.attributes)) {
+    const size_t begin = cursor.leaf->GetBaseSlot(slot - 1);
+    const size_t end = cursor.leaf->GetRunEnd(begin);
+    builder.CopySlots(*cursor.leaf, begin, slot);
+    builder.AddEntry(key, entry);
+    builder.AddEntries(*cursor.leaf, slot + found, end);
+    return pages_.ReplaceSlots(cursor, begin, end, builder);
+  }
   base.directory == key.directory ? builder.AddRecord(base, key, entry)
                                   : builder.AddEntry(key, entry);
   pages_.ReplaceSlots(cursor, slot, slot + found, builder);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 
 #include "storage/tree/page.h"
@@ -20,6 +21,7 @@
 // A base holds the high half of the directory (4 bytes), an id (8), an mtime (8) and a name
 // template (the rest). A record depends only on its base, so an update re-encodes no other record,
 // and a lookup reads only the index (everything before the data), one base and one record.
+// A slash, which no name has, and a version offset in units (5 bytes) may precede the template.
 //
 // The same bytes, from base_mask on, make up snapshots and batches.
 namespace ridgeway::tree {
@@ -31,6 +33,8 @@ inline constexpr size_t kLeafSplitBytes = 3072;
 
 inline constexpr size_t kSlotIndexBytes = sizeof(uint32_t) + sizeof(uint16_t);
 inline constexpr size_t kBaseScalarBytes = 20;
+inline constexpr char kVersionOffsetMarker = '/';
+inline constexpr size_t kVersionOffsetBytes = 5;
 
 // A location takes more than one byte, so the rule of kLeafSplitBytes implies this bound.
 inline constexpr size_t kMaxLeafLocationCount = std::max(kLeafSplitBytes, 2 * kMaxLocationCount);
@@ -77,10 +81,18 @@ struct Leaf : Page {
   }
 
   static RunBase DecodeBase(uint32_t tag, std::string_view data) {
-    return {.directory = DirectoryKey{LoadUnaligned<uint32_t>(data.data())} << 32 | tag,
-            .id = LoadUnaligned<uint64_t>(data.data() + 4),
-            .mtime_ns = LoadUnaligned<uint64_t>(data.data() + 12),
-            .name_template = {data.data() + kBaseScalarBytes, data.size() - kBaseScalarBytes}};
+    RunBase base{.directory = DirectoryKey{LoadUnaligned<uint32_t>(data.data())} << 32 | tag,
+                 .id = LoadUnaligned<uint64_t>(data.data() + 4),
+                 .mtime_ns = LoadUnaligned<uint64_t>(data.data() + 12),
+                 .name_template = {data.data() + kBaseScalarBytes, data.size() - kBaseScalarBytes}};
+    if (base.name_template.size() > kVersionOffsetBytes &&
+        base.name_template[0] == kVersionOffsetMarker) [[unlikely]] {
+      uint64_t unit_count = 0;
+      std::memcpy(&unit_count, &base.name_template[1], kVersionOffsetBytes);
+      base.version_offset = unit_count * kVersionOffsetUnit;
+      base.name_template.remove_prefix(1 + kVersionOffsetBytes);
+    }
+    return base;
   }
 
   // Returns the base of the run that contains `slot`.
@@ -121,6 +133,13 @@ struct Leaf : Page {
 
   uint64_t base_mask = 0;
 };
+
+// Returns true if `attributes` have had a later recovery than `base`.
+inline bool NeedsHigherVersionOffset(const RunBase& base, const Entry& attributes) {
+  return attributes.version > base.version_offset + kRecoveredVersionIncrement &&
+         attributes.version < kVersionOffsetUnit << 8 * kVersionOffsetBytes &&
+         !attributes.is_directory();
+}
 
 // Returns true if a leaf of `slot_count` and `size_bytes` stays within the split limits after
 // adding `key` and `entry`, with a new base and no compression.

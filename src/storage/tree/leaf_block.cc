@@ -28,10 +28,9 @@ bool HasValidSlots(const Leaf& leaf) {
   for (size_t slot = 0; slot < leaf.slot_count; ++slot) {
     const std::string_view data = leaf.GetSlotData(slot);
     if (leaf.IsBase(slot)) {
-      if (data.size() < kBaseScalarBytes || data.size() > kBaseScalarBytes + kMaxNameBytes) {
-        return false;
-      }
+      if (data.size() < kBaseScalarBytes) return false;
       base = leaf.GetBase(slot);
+      if (base.name_template.size() > kMaxNameBytes) return false;
     } else {
       const RecordReader reader(base, data);
       if (!reader.IsValid()) return false;

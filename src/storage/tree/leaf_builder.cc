@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "storage/tree/leaf_block.h"
 
 namespace ridgeway::tree {
 
@@ -42,9 +43,37 @@ void LeafBuilder::CopySlots(const Leaf& leaf, size_t begin, size_t end) {
   index_.AppendSlots(leaf, begin, end);
 }
 
+// The first entry of a run in hash order is a random sample of its directory, so it is a good base.
 void LeafBuilder::AddEntry(const EntryKey& key, const StoredEntry& entry) {
-  if (slot_count() == 0 || GetLastBase().directory != key.directory) AddBase(key, entry.attributes);
+  const Entry& attributes = entry.attributes;
+  if (slot_count() == 0 || GetLastBase().directory != key.directory) {
+    RIDGEWAY_CHECK(key.name.size() <= kMaxNameBytes);
+    NameBuffer buffer;
+    AddBase({key.directory, attributes.id, static_cast<uint64_t>(attributes.mtime_ns),
+             MakeNameTemplate(key.name, buffer)});
+  }
+  if (attributes.version > kRecoveredVersionIncrement &&
+      NeedsHigherVersionOffset(GetLastBase(), attributes)) {
+    RaiseVersionOffset(attributes.version);
+  }
   AddRecord(GetLastBase(), key, entry);
+}
+
+[[gnu::noinline]] void LeafBuilder::RaiseVersionOffset(uint64_t version) {
+  LeafBuffer source;
+  WriteLeaf(source.leaf);
+  const size_t base_slot = source.leaf.GetBaseSlot(slot_count() - 1);
+  Clear();
+  CopySlots(source.leaf, 0, base_slot);
+  RunBase base = source.leaf.GetBase(base_slot);
+  base.version_offset = (version - 1) / kVersionOffsetUnit * kVersionOffsetUnit;
+  AddBase(base);
+  StoredEntry buffer;
+  source.leaf.VisitSlots(base_slot, source.leaf.slot_count, buffer,
+                         [&](const EntryKey& key, const StoredEntry& entry) {
+                           AddRecord(base, key, entry);
+                           return true;
+                         });
 }
 
 void LeafBuilder::AddRecord(const RunBase& base, const EntryKey& key, const StoredEntry& entry) {
@@ -53,9 +82,9 @@ void LeafBuilder::AddRecord(const RunBase& base, const EntryKey& key, const Stor
   FinishSlot(key.hash, EncodeRecord(base, key.name, entry, GetDataEnd()));
 }
 
-void LeafBuilder::AddEntries(const Leaf& leaf, size_t begin) {
+void LeafBuilder::AddEntries(const Leaf& leaf, size_t begin, size_t end) {
   StoredEntry buffer;
-  leaf.VisitSlots(begin, leaf.slot_count, buffer,
+  leaf.VisitSlots(begin, std::min<size_t>(end, leaf.slot_count), buffer,
                   [this](const EntryKey& key, const StoredEntry& entry) {
                     AddEntry(key, entry);
                     return true;
@@ -98,16 +127,19 @@ RunBase LeafBuilder::GetLastBase() const {
                           {&data_[index_.offsets()[slot]], &data_[index_.offsets()[slot + 1]]});
 }
 
-// The first entry of a run in hash order is a random sample of its directory, so it is a good base.
-void LeafBuilder::AddBase(const EntryKey& key, const Entry& attributes) {
-  RIDGEWAY_CHECK(key.name.size() <= kMaxNameBytes);
+void LeafBuilder::AddBase(const RunBase& base) {
   char* output = GetDataEnd();
-  output = StoreUnaligned<uint32_t>(key.directory >> 32, output);
-  output = StoreUnaligned(attributes.id, output);
-  output = StoreUnaligned(attributes.mtime_ns, output);
-  NameBuffer buffer;
-  output = std::ranges::copy(MakeNameTemplate(key.name, buffer), output).out;
-  FinishSlot(static_cast<uint32_t>(key.directory), output);
+  output = StoreUnaligned<uint32_t>(base.directory >> 32, output);
+  output = StoreUnaligned(base.id, output);
+  output = StoreUnaligned(base.mtime_ns, output);
+  if (base.version_offset != kRecoveredVersionIncrement ||
+      base.name_template.starts_with(kVersionOffsetMarker)) {
+    *output++ = kVersionOffsetMarker;
+    StoreUnaligned(base.version_offset / kVersionOffsetUnit, output);
+    output += kVersionOffsetBytes;
+  }
+  output = std::ranges::copy(base.name_template, output).out;
+  FinishSlot(static_cast<uint32_t>(base.directory), output);
   index_.base_mask |= uint64_t{1} << (slot_count() - 1);
 }
 

@@ -29,8 +29,11 @@ class LeafBuilder {
   // Appends only a record, for a run that has `base`.
   void AddRecord(const RunBase& base, const EntryKey& key, const StoredEntry& entry);
 
-  // Re-encodes the entries of `leaf` from the slot `begin` on.
-  void AddEntries(const Leaf& leaf, size_t begin);
+  // Re-encodes the last run, with the highest version offset below `version`.
+  void RaiseVersionOffset(uint64_t version);
+
+  // Re-encodes the entries of `leaf` in the slots from `begin` up to `end`.
+  void AddEntries(const Leaf& leaf, size_t begin, size_t end = kMaxLeafSlotCount);
 
   // Overwrites all of `leaf` but its reference count. It must have room for GetSizeBytes().
   void WriteLeaf(Leaf& leaf) const;
@@ -69,7 +72,7 @@ class LeafBuilder {
 
   char* GetDataEnd() { return &data_[index_.GetDataBytes()]; }
   RunBase GetLastBase() const;
-  void AddBase(const EntryKey& key, const Entry& attributes);
+  void AddBase(const RunBase& base);
   void FinishSlot(uint32_t tag, const char* end);
 
   SlotIndex index_;

@@ -32,7 +32,7 @@ constexpr BitField kIsDirectory{22, 1};
 constexpr BitField kIsSameShard{23, 1};  // The id has the low kShardBitCount bits of the base.
 
 // A directory has no locations, so these bits of its header are 0. With any of them, kIsDirectory
-// marks a file whose version is stored without kRecoveredVersionIncrement.
+// marks a file whose version is stored without RunBase::version_offset.
 constexpr BitField kLocationBits{kServerWidth.shift, 9};
 
 // The fields of the first byte of the extension.
@@ -148,8 +148,8 @@ char* EncodeRecord(const RunBase& base, std::string_view name, const StoredEntry
   header |= WriteInteger(kMtimeWidth, EncodeZigzag(attributes.mtime_ns - base.mtime_ns), output);
   header |= WriteInteger(kSizeWidth, attributes.size, output);
   uint64_t version = attributes.version;
-  if (version > kRecoveredVersionIncrement && !attributes.is_directory()) {
-    version -= kRecoveredVersionIncrement;
+  if (version > base.version_offset && !attributes.is_directory()) {
+    version -= base.version_offset;
     header |= kIsDirectory.Encode(true) | kServerWidth.Encode(attributes.locations.empty());
   }
   header |= WriteExtension(entry, version, output);
@@ -197,7 +197,7 @@ RecordReader::RecordReader(const RunBase& base, std::string_view record)
     children_key_ ^= ReadInteger(kChildrenKeyWidth.Decode(fields), input);
     nesting_bytes_ = ReadInteger(2 * kHasNesting.Decode(fields), input);
   }
-  if (kIsDirectory.Decode(header) && !is_directory) version_ += kRecoveredVersionIncrement;
+  if (kIsDirectory.Decode(header) && !is_directory) version_ += base.version_offset;
   location_count_ = kLocationCount.Decode(header);
   if (location_count_ == kLocationCount.GetMaxValue()) location_count_ = ReadInteger(2, input);
   const uint64_t affix_lengths = ReadInteger(2 * kHasAffixes.Decode(header), input);

@@ -30,8 +30,9 @@ inline constexpr size_t kRecordPaddingBytes = 8;
 inline constexpr size_t kMaxRecordScalarBytes = 3 + 3 * 8 + 17 + 2 + 2 + 2;
 inline constexpr size_t kMaxLocationBytes = 12;
 
-// A recovery adds this to the version of each file. The first addition takes no space in a record.
+// A recovery adds at least this to the version of each file, in multiples of kVersionOffsetUnit.
 inline constexpr uint64_t kRecoveredVersionIncrement = 1 << 30;
+inline constexpr uint64_t kVersionOffsetUnit = 1 << 14;
 
 // The values that the records of one directory in one leaf are encoded against.
 struct RunBase {
@@ -39,6 +40,8 @@ struct RunBase {
   uint64_t id = 0;
   uint64_t mtime_ns = 0;
   std::string_view name_template;
+  // A file with a higher version stores only the difference.
+  uint64_t version_offset = kRecoveredVersionIncrement;
 };
 
 // Writes a record at `output`, and returns the end of it. A directory must have no locations.

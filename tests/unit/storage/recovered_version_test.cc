@@ -1,8 +1,9 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
 
+#include "base/name_hash.h"
+#include "storage/entry_tree.h"
 #include "storage/tree/record.h"
 
 namespace ridgeway::tree {
@@ -37,12 +38,51 @@ TEST(RecoveredVersionTest, FirstRecoveryAddsNoByte) {
   }
 }
 
-// A known issue: the recovery does not reserve this growth.
-TEST(RecoveredVersionTest, SecondRecoveryAddsNoByte) {
-  const size_t initial_bytes = MeasureRecord(EntryType::kFile, 1, 1);
-  const size_t recovered_bytes =
-      MeasureRecord(EntryType::kFile, 1 + 2 * kRecoveredVersionIncrement, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovered_bytes, initial_bytes), "recovered_bytes");
+// Returns the memory of `tree`. Also expects that a snapshot and a batch keep the versions.
+uint64_t RaiseVersions(EntryTree& tree, uint64_t increment) {
+  const EntryTree original = tree;
+  original.ScanAll([&](const EntryKey& key, StoredEntry entry) {
+    entry.attributes.version += increment;
+    tree.Put(key, entry);
+    return true;
+  });
+  std::string block;
+  EntryTreeWriter(tree).AppendBlock(SIZE_MAX, block);
+  EntryTreeLoader loader;
+  EXPECT_TRUE(loader.AddBlock(block).ok());
+  EntryBatchBuilder batch;
+  loader.Finish().ScanAll([&](const EntryKey& key, const StoredEntry& entry) {
+    batch.Add(key, entry);
+    return true;
+  });
+  uint64_t equal_count = 0;
+  const auto compare_entry = [&](const EntryKey& key, const StoredEntry& entry) {
+    StoredEntry expected;
+    EXPECT_TRUE(original.Find(key, expected));
+    expected.attributes.version += increment;
+    equal_count += entry == expected ? 1 : 0;
+    return true;
+  };
+  EXPECT_TRUE(VisitEntryBatch(batch.Finish(), compare_entry).ok());
+  EXPECT_EQ(equal_count, original.entry_count());
+  return tree.GetMemoryBytes();
+}
+
+TEST(RecoveredVersionTest, LaterRecoveriesAddLessThanOnePercent) {
+  EntryTree tree;
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    const std::string name = "file-" + std::to_string(index);
+    StoredEntry entry;
+    entry.attributes.id = index << 16;
+    entry.attributes.version = index % 10 == 0 ? 1 + index % 700 : 1;
+    entry.attributes.locations = {{1, index}};
+    tree.Put({1 + index % 7, HashName(0, name), name}, entry);
+  }
+  const uint64_t max_bytes = tree.GetMemoryBytes() * 101 / 100;
+  for (const uint64_t unit_count : {0, 0, 400'001}) {
+    EXPECT_LT(RaiseVersions(tree, kRecoveredVersionIncrement + unit_count * kVersionOffsetUnit),
+              max_bytes);
+  }
 }
 
 }  // namespace
