@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/ticket_lifetime.h"
+
 namespace ridgeway {
 namespace {
 
@@ -18,13 +20,17 @@ int64_t GetWallTimeSeconds(const ControllerContext& context) {
 }
 
 // A key has issued no ticket since its successor was created.
-int CountExpiredKeys(const pb::ClusterSettings& settings, int64_t wall_time_s) {
+int CountExpiredKeys(const pb::ClusterSettings& settings, int64_t wall_time_s,
+                     Duration time_since_activation) {
   int count = settings.ticket_keys_size() - 1;
   while (count > 0 &&
          wall_time_s - settings.ticket_keys(count).created_at_s() <= kOldKeyLifetime.count()) {
     --count;
   }
-  return count;
+  const bool has_unused_initial_key =
+      settings.ticket_keys(0).secret().empty() &&
+      time_since_activation > kActivationDelay + kInitialKeyTicketLifetime;
+  return std::max(count, has_unused_initial_key ? 1 : 0);
 }
 
 }  // namespace
@@ -87,7 +93,9 @@ void KeyRotator::Advance(const pb::ClusterSettings& committed) {
     editor_.PutSettings(std::move(settings));
   } else if (newest.secret().empty()) {
     AddKey(/*retire_previous=*/false, "the initial key is in the nodes' credentials files");
-  } else if (const int count = CountExpiredKeys(current, GetWallTimeSeconds(context_)); count > 0) {
+  } else if (const int count = CountExpiredKeys(current, GetWallTimeSeconds(context_),
+                                                context_.loop.Now() - activation_time_);
+             count > 0) {
     pb::ClusterSettings settings = current;
     settings.mutable_ticket_keys()->DeleteSubrange(0, count);
     editor_.PutSettings(std::move(settings));

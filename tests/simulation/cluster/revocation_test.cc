@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/cluster_fixture.h"
 
@@ -71,11 +70,10 @@ TEST_P(RevocationTest, RoutineRotationsDropNoRecentKey) {
   EXPECT_LE(GetSettings().ticket_keys(0).id(), key_id);
 }
 
-// A known issue: the key in the nodes' credentials files stays valid for 9 hours.
 TEST_P(RevocationTest, InitialTicketKeyIsRetiredSoon) {
   StartNodes(3);
   simulator_.RunFor(120s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(GetSettings().ticket_keys(0).secret(), ""), "secret");
+  EXPECT_NE(GetSettings().ticket_keys(0).secret(), "");
 }
 
 TEST_P(RevocationTest, CountsAnEarlierRevocationAndCanBeRepeated) {

@@ -318,6 +318,21 @@ TEST_F(AuthenticationTest, TicketSurvivesRotationAndIsReplacedOnceItsKeyIsGone) 
   EXPECT_GT(node.endpoint->GetStatistics().rejected_datagram_count, 0U);
 }
 
+TEST_F(AuthenticationTest, OnlyATicketOfTheInitialKeyExpiresWithinMinutes) {
+  const NodeEndpointOptions options = MakeNodeOptions();
+  for (const bool is_initial_key : {true, false}) {
+    TestNode& node = StartNode(options);
+    node.endpoint->SetTicketKeys({is_initial_key
+                                      ? options.credentials.ticket_key.value_or(TicketKey())
+                                      : GenerateTicketKey()});
+    TestClient& client = StartClient();
+    EXPECT_TRUE(CallWithRetries(client, node.address));
+    SetClockOffset(node, 2min);
+    EXPECT_TRUE(CallWithRetries(client, node.address));
+    EXPECT_EQ(node.endpoint->GetStatistics().rejected_datagram_count > 0, is_initial_key);
+  }
+}
+
 TEST_F(AuthenticationTest, TicketIsRenewedWhileInUse) {
   NodeEndpointOptions options = MakeNodeOptions();
   options.ticket_lifetime = 1s;

@@ -12,6 +12,7 @@
 #include "runtime/linux/server/linux_peer_network.h"
 #include "runtime/linux/server/listeners.h"
 #include "runtime/linux/server/stream_server.h"
+#include "runtime/ticket_lifetime.h"
 
 namespace ridgeway {
 namespace {
@@ -50,6 +51,8 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
         sweep_interval_(options.idle_timeout / 2),
         serial_(options.credentials.identity.serial),
         on_revoked_(options.on_revoked),
+        initial_key_(ticket_key),
+        ticket_lifetime_(options.ticket_lifetime),
         loop_(loop),
         ticket_keys_{ticket_key},
         access_control_(ticket_key),
@@ -79,6 +82,9 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
 
   void SetTicketKeys(const std::vector<TicketKey>& keys) override {
     if (!keys.empty()) ticket_keys_ = keys;
+    streams_.SetTicketLifetime(ticket_keys_.front() == initial_key_
+                                   ? std::min(ticket_lifetime_, kInitialKeyTicketLifetime)
+                                   : ticket_lifetime_);
     InstallTicketKeys();
   }
 
@@ -183,6 +189,8 @@ class LinuxNodeEndpoint final : public NodeEndpoint,
   const Duration sweep_interval_;
   const SerialNumber serial_;
   const std::function<void()> on_revoked_;
+  const TicketKey initial_key_;
+  const Duration ticket_lifetime_;
   LinuxEventLoop& loop_;
   ClientPort::Handler* handler_ = nullptr;
   NodeEndpointStatistics statistics_;

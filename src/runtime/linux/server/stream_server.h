@@ -37,6 +37,7 @@ class StreamServer {
   void CloseIdleConnections();
 
   void SetIssuingTickets(bool is_issuing) { is_issuing_tickets_ = is_issuing; }
+  void SetTicketLifetime(Duration lifetime) { ticket_lifetime_ = lifetime; }
 
   // Each tells the clients of all present and future connections.
   void SetClusterLabel(const ClusterLabel& label);
@@ -73,7 +74,7 @@ class StreamServer {
   const AccessControl& access_control_;
   ClientPort::Handler& handler_;
   NodeEndpointStatistics& statistics_;
-  const Duration ticket_lifetime_;
+  Duration ticket_lifetime_;
   const size_t max_connection_count_;
   const size_t max_buffer_bytes_;
   size_t buffer_bytes_ = 0;
