@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "cli/remote_cluster.h"
 #include "cli/wait.h"
 #include "runtime/security/credentials.h"
 
@@ -237,6 +238,26 @@ std::string DescribeUnsettledCluster(const Result<pb::StatusReply>& status) {
   return fmt::to_string(fmt::join(causes, "; "));
 }
 
+// A node that is cut off reports the whole cluster as down, so the other seeds are then asked too.
+Result<pb::StatusReply> FetchStatusFromConnectedSeed(Session& session) {
+  constexpr Duration kSeedTimeout = 2s;
+  RIDGEWAY_ASSIGN_OR_RETURN(status, session.GetClusterStatus());
+  if (status.controller_available()) return std::move(status);
+  RIDGEWAY_ASSIGN_OR_RETURN(cluster, RemoteCluster::Open(session));
+  std::vector<recovery::ControlCall> calls;
+  for (const std::string& seed : cluster->GetSeeds()) {
+    calls.emplace_back(recovery::ControlCall{seed}).request.mutable_status();
+  }
+  const Duration timeout = std::min(kSeedTimeout, session.GetTimeout(kSeedTimeout));
+  for (const Result<pb::ControlReply>& reply : cluster->SendCalls(calls, timeout)) {
+    if (reply.ok() && reply->status().controller_available() &&
+        reply->status().cluster_id() == status.cluster_id()) {
+      return reply->status();
+    }
+  }
+  return std::move(status);
+}
+
 struct StatusArguments {
   bool wait = false;
 };
@@ -249,7 +270,7 @@ Status RunStatus(Session& session, const StatusArguments& arguments) {
   TimePoint message_time = std::chrono::steady_clock::now();
   std::string printed_cause;
   const auto is_final = [&] {
-    status = session.GetClusterStatus();
+    status = arguments.wait ? session.GetClusterStatus() : FetchStatusFromConnectedSeed(session);
     if (!arguments.wait ||
         (status.ok() ? status->settled() : status.code() != ErrorCode::kUnavailable)) {
       return true;
