@@ -16,8 +16,16 @@ new field replays as before.
 Skipping shard numbers was rejected, since many tables are indexed by them. Raising the id base of all shards was rejected, since it needs every
 shard to serve before the controller may create one.
 
-**Not solved.** If nobody who saw one recovery survives, the next one takes the same incarnation and skips the same ids.
+**A recovery that nobody remembers.** If no node that saw one recovery survived, the next one started from the same counters, and issued the same
+node ids, entry ids, versions and garbage sequences. An old receipt could then acknowledge other locations. The cluster's incarnation, a count of
+revoked nodes, did not rise either. No stored state tells the two recoveries apart, so the controller's recovery now logs its time, each counter skips
+an amount that grows with it, and the incarnation contains it.
 
-**Tests.** `RecoveryMembershipTest.ControllerWithoutASurvivorGetsTheRoutesAgain` and `IdsThatNoSurvivorKnowsAreNotIssuedAgain`.
+An unbounded time would exclude every repetition, but would put all entry ids above 2^57 after each recovery of a controller, and JSON readers
+would round them. So the time is taken modulo 6 days. The ranges of two such recoveries can therefore still meet, with a chance of the number of
+their ids divided by 2^35. A restore into a new cluster accepts a similar chance.
 
-**Cost.** Node ids have five digits after a recovery of the controller.
+**Tests.** `RecoveryMembershipTest.ControllerWithoutASurvivorGetsTheRoutesAgain`, `IdsThatNoSurvivorKnowsAreNotIssuedAgain` and
+`IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgain`.
+
+**Cost.** Node ids have up to seven digits after a recovery of the controller. A shard's ids then pass 2^53 after about 6 recoveries instead of 32.

@@ -15,9 +15,6 @@ removal. Two offline copies are ranked by version, by whether a rename has copie
 Turning the dropped range into the lost+found partition would have been cheaper. It was rejected because the range shares its directory key with
 the live directory, and a later merge would join them.
 
-**Not solved.** An import that is staged on one offline shard is still aborted if another offline shard has an older copy of its partition. What
-only the staged copy had was written after the source's reported time of loss.
-
 **Tests.** Three in `RecoveryLastCopyTest`. `RandomLostMajorityTest` now checks that no file id disappears.
 
 **Cost.** A file that its new owner has deleted comes back in lost+found, since no surviving log tells it from a renamed one. One more scan of the

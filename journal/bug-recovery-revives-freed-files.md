@@ -1,4 +1,4 @@
-# A recovery brought back a file whose data was freed, and did not name it
+# A recovery brought back a file whose data was freed
 
 **Found by** the tester of the manual's caveats, a model.
 
@@ -8,13 +8,23 @@ path, and the output named only `/`.
 **Cause.** A shard delivers garbage when all its own voters have the delete. It knows nothing of the voters of the shard from which the file came,
 and kept no record of what it had delivered.
 
-**Fix, in part.** Each shard keeps its last 32,768 acknowledged locations. The command names each file that has one of those, or a deliverable
-one, as `data_freed`. It warns if a shard has forgotten any, or if the survivor was no voter, for which no delivery has waited.
+**Fix.** Each shard keeps its last 32,768 acknowledged locations. The first fix only named the files that had one, after the shard was online.
+Now the reconciliation reads those and the deliverable locations from its cut, lists the offline shards' files in pages, and moves each match to
+lost+found before any client can see it. The first fix also read the acknowledged locations before the queue, and could miss one that was
+acknowledged in between.
 
-The file still comes back. Preventing that needs every shard to hold its garbage while any shard that has sent it a file has a voter down, and
-fails for a survivor that was replaced meanwhile. I rejected that by reasoning, and did not build it. The file is not removed either, since it
-may have been updated and renamed back, and its other locations are then the last copies.
+A busy shard forgets locations within seconds, and the first fix warned whenever a list was full. Each acknowledgement now logs a time before which
+its locations were released: the present one minus the delay. A file leaves its shard before another releases it. So the evidence is complete if
+all forgotten locations were released before the survivor's last committed write. Otherwise the shard stays offline until the operator passes
+`--accept-freed-data`.
 
-**Test.** `test_revived_file_with_freed_data_is_named`.
+Rejected by reasoning: erasing the file, since after an update or a restore with `--accept-freed-data` it may be the last record of other
+locations; and holding all shards' garbage while any voter is down, which lets one failed shard fill the others' memory.
 
-**Cost.** Up to 512 KiB in each replica of a shard whose garbage is collected.
+**Limits.** A shard that is started with `--allow-empty` has lost its list too, and the command warns of that. Releases before feature version 5
+kept no list, so a survivor that has been down since before the upgrade can still bring back such a file.
+
+**Tests.** `RecoveryFreedFilesTest` and `test_file_with_freed_data_goes_to_lost_and_found`.
+
+**Cost.** Up to 512 KiB in each replica of a shard whose garbage is collected, and 16 bytes in the command for each freed location. If there are
+any, the offline shards' files are read at least twice. An idle shard beside a busy collector needs the flag even if its survivor is current.

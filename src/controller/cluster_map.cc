@@ -48,12 +48,22 @@ NodeId ClusterMap::GetNextNodeId() const {
   return last_id + 1;
 }
 
-uint64_t ClusterMap::GetFirstIncarnation(ShardId shard) const {
-  uint64_t incarnation = 0;
+pb::SkippedIds ClusterMap::GetLastRecoveryBefore(ShardId shard) const {
+  pb::SkippedIds last;
   for (const pb::SkippedIds& skipped : settings_.skipped_ids()) {
-    if (shard >= skipped.first_shard()) incarnation = skipped.incarnation();
+    if (shard >= skipped.first_shard()) last = skipped;
   }
-  return incarnation;
+  return last;
+}
+
+uint64_t ClusterMap::GetControllerRecoveryTimeSeconds() const {
+  return settings_.skipped_ids().empty() ? 0 : settings_.skipped_ids().rbegin()->time_s();
+}
+
+uint64_t ClusterMap::GetClusterIncarnation() const {
+  constexpr int kRevokedCountBits = 20;
+  return (GetControllerRecoveryTimeSeconds() << kRevokedCountBits) +
+         absl::c_count_if(nodes_, [](const auto& item) { return item.second.is_revoked(); });
 }
 
 const ClusterMap::ShardRoutes& ClusterMap::GetShardRoutes(ShardId shard) const {

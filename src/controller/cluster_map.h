@@ -47,8 +47,15 @@ class ClusterMap {
   bool IsNodeRevoked(NodeId node) const;
   NodeId GetNextNodeId() const;
 
-  // Returns the incarnation in which `shard` was or will be created. See pb::SkippedIds.
-  uint64_t GetFirstIncarnation(ShardId shard) const;
+  // Returns the last recovery of the controller before `shard` was or will be created, if any.
+  pb::SkippedIds GetLastRecoveryBefore(ShardId shard) const;
+  uint64_t GetControllerRecoveryTimeSeconds() const;  // Of the latest one, or 0.
+
+  // That of ClusterLabel. A recovery of the controller raises it above those of lost maps too.
+  uint64_t GetClusterIncarnation() const;
+  uint64_t GetFirstIncarnation(ShardId shard) const {
+    return GetLastRecoveryBefore(shard).incarnation();
+  }
 
   // Returns no routes, at version 0, for a shard that has reported none.
   const ShardRoutes& GetShardRoutes(ShardId shard) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/injected_bug.h"
+#include "base/recovery_time.h"
 #include "controller/events.h"
 #include "protocol/change_history.h"
 
@@ -18,12 +19,15 @@ constexpr uint64_t kSkippedMapVersionCount = 1 << 20;
 // The same for the ids of nodes and the sequences of events.
 constexpr NodeId kSkippedNodeIdCount = 10'000;
 constexpr uint64_t kSkippedEventCount = 1'000'000;
+constexpr NodeId kSkippedNodeIdsPerSecond = 16;
 
-pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, uint64_t incarnation) {
+pb::SkippedIds ChooseSkippedIds(const ClusterMap& map, const pb::ControllerRecovery& recovery) {
   pb::SkippedIds skipped;
-  skipped.set_incarnation(incarnation);
+  skipped.set_incarnation(recovery.incarnation());
+  skipped.set_time_s(recovery.time_s());
   skipped.set_first_node(map.GetNextNodeId());
-  skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1);
+  skipped.set_last_node(skipped.first_node() + kSkippedNodeIdCount - 1 +
+                        GetSkippedSeconds(recovery.time_s()) * kSkippedNodeIdsPerSecond);
   skipped.set_first_shard(map.GetShardCount() + 1);
   return skipped;
 }
@@ -45,7 +49,7 @@ void ApplyRecovery(const pb::ControllerRecovery& recovery, ClusterMap& map) {
   }
   if (recovery.incarnation() > 0) {
     pb::ClusterSettings& settings = *revocations.add_changes()->mutable_settings() = map.settings();
-    *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery.incarnation());
+    *settings.add_skipped_ids() = ChooseSkippedIds(map, recovery);
   }
   map.ApplyDelta(revocations);
 }

@@ -19,6 +19,7 @@ constexpr size_t kRecordLocationCount = kMaxLocationCount;
 constexpr int kMaxMergedTimestampCount = 2048;  // Enough for a year.
 constexpr int kMaxSuspensionCount = 64;
 constexpr size_t kMaxReasonBytes = 256;
+constexpr uint32_t kMinFreedBlockSize = 1024;
 
 // A record has the key of its last sequence, so a scan from any of its sequences finds it.
 EntryKey MakeRecordKey(uint64_t sequence, std::string_view name = "g") {
@@ -34,7 +35,9 @@ bool IsLess(const Location& left, const Location& right) {
 }  // namespace
 
 GarbageQueue::GarbageQueue(const pb::GarbageQueueState& state)
-    : header_(state.header()), tail_(ToLocations(state.tail())) {
+    : header_(state.header()),
+      tail_(ToLocations(state.tail())),
+      freed_blocks_(state.freed_blocks().begin(), state.freed_blocks().end()) {
   absl::c_copy(ToLocations(state.freed_locations()), std::back_inserter(freed_locations_));
 }
 
@@ -49,6 +52,7 @@ pb::GarbageQueueState GarbageQueue::SaveState() const {
   for (const Location& location : freed_locations_) {
     AppendLocations({&location, 1}, *state.mutable_freed_locations());
   }
+  state.mutable_freed_blocks()->Add(freed_blocks_.begin(), freed_blocks_.end());
   return state;
 }
 
@@ -151,12 +155,34 @@ void GarbageQueue::SkipSequences(uint64_t count, EntryTree& tree) {
   header_.set_next_sequence(header_.next_sequence() + count);
 }
 
-void GarbageQueue::RecordFreedLocations(uint64_t first, uint64_t end, const EntryTree& tree) {
-  Scan(first, end, tree, [this](uint64_t, std::span<const Location> locations) {
+void GarbageQueue::RecordFreedLocations(uint64_t first, uint64_t end, int64_t release_time_us,
+                                        const EntryTree& tree) {
+  uint32_t added_count = 0;
+  Scan(first, end, tree, [&](uint64_t, std::span<const Location> locations) {
+    added_count += locations.size();
     freed_locations_.insert(freed_locations_.end(), locations.begin(), locations.end());
     while (freed_locations_.size() > kMaxFreedLocationCount) freed_locations_.pop_front();
     return true;
   });
+  if (release_time_us == 0 || added_count == 0) return;
+  if (!freed_blocks_.empty()) {
+    release_time_us = std::max(release_time_us, freed_blocks_.back().release_time_us());
+  }
+  if (freed_blocks_.empty() || freed_blocks_.back().location_count() >= kMinFreedBlockSize) {
+    freed_blocks_.emplace_back();
+  }
+  freed_blocks_.back().set_location_count(freed_blocks_.back().location_count() + added_count);
+  freed_blocks_.back().set_release_time_us(release_time_us);
+  auto oldest = freed_blocks_.end();
+  for (size_t count = 0; count <= kMaxFreedLocationCount && oldest != freed_blocks_.begin();) {
+    count += (--oldest)->location_count();
+  }
+  freed_blocks_.erase(freed_blocks_.begin(), oldest);
+}
+
+int64_t GarbageQueue::GetForgottenReleaseTimeUs() const {
+  if (freed_locations_.size() < kMaxFreedLocationCount) return 0;
+  return freed_blocks_.empty() ? INT64_MAX : freed_blocks_.front().release_time_us();
 }
 
 bool GarbageQueue::ScanRecords(uint64_t first, uint64_t end, const EntryTree& tree,

@@ -65,10 +65,14 @@ class GarbageQueue {
 
   void SkipSequences(uint64_t count, EntryTree& tree);
 
-  // The latest kMaxFreedLocationCount locations that readers have acknowledged. With them, a
-  // recovery finds the files that it has brought back without their data.
-  const std::deque<Location>& freed_locations() const { return freed_locations_; }
-  void RecordFreedLocations(uint64_t first, uint64_t end, const EntryTree& tree);
+  // The queue keeps the latest kMaxFreedLocationCount locations that readers have acknowledged.
+  // With them, a recovery finds the files that it would bring back without their data.
+  void RecordFreedLocations(uint64_t first, uint64_t end, int64_t release_time_us,
+                            const EntryTree& tree);
+
+  // Returns an issue time before which all acknowledged locations that it no longer keeps were
+  // released: 0 if there are none, and INT64_MAX if the time is unknown.
+  int64_t GetForgottenReleaseTimeUs() const;
 
  private:
   // Visits the whole records that have one of those sequences.
@@ -81,6 +85,7 @@ class GarbageQueue {
   pb::GarbageQueueHeader header_;
   std::vector<Location> tail_;  // Keeps the tree out of the cost of most deletes.
   std::deque<Location> freed_locations_;
+  std::vector<pb::GarbageQueueState::FreedBlock> freed_blocks_;
 };
 
 // Returns those of `locations` that `excluded` lacks.

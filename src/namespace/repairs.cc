@@ -126,14 +126,16 @@ Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddr
   return name_space.partitions().FindByDirectory(entry.directory_id(), hash);
 }
 
-void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry) {
+void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                         std::optional<uint64_t> route_version) {
   AddressedSlot slot(name_space, entry);
   if (!slot.has_addressed_entry() || !slot.is_directory() || slot.is_delegated()) return;
   // A local partition of the directory has arrived after this copy was renamed to another shard.
   if (!name_space.partitions().FindFragments(entry.id(), {}).empty()) {
     return RemoveEntryAt(name_space, entry);
   }
-  DelegateDirectory(name_space, slot);
+  Partition& partition = DelegateDirectory(name_space, slot);
+  partition.version = route_version.value_or(partition.version);
 }
 
 void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "namespace/namespace.h"
 #include "protocol/recovery.pb.h"
 
@@ -11,7 +13,10 @@ namespace ridgeway {
 // Returns the partition that holds `entry`, or null.
 Partition* FindPartitionOfEntry(const Namespace& name_space, const pb::EntryAddress& entry);
 
-void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry);
+// The new partition gets `route_version`, or by default the next one.
+void DelegateDirectoryAt(Namespace& name_space, const pb::EntryAddress& entry,
+                         std::optional<uint64_t> route_version);
+
 void RemoveEntryAt(Namespace& name_space, const pb::EntryAddress& entry);
 
 // Returns /lost+found-ID.

@@ -31,8 +31,8 @@ bool HasUnraisedVersions(const pb::ShardInventory& inventory) {
 // no plan depends on the effect of another, and the last round verifies the result.
 class Reconciler {
  public:
-  Reconciler(ClusterAccess& cluster, ReconciliationReport& report)
-      : cluster_(cluster), report_(report) {}
+  Reconciler(ClusterAccess& cluster, bool accepts_freed_data, ReconciliationReport& report)
+      : cluster_(cluster), accepts_freed_data_(accepts_freed_data), report_(report) {}
 
   Status Run() {
     for (size_t round_count = 0; phase_ != Phase::kDone; ++round_count) {
@@ -57,6 +57,10 @@ class Reconciler {
     RIDGEWAY_ASSIGN_OR_RETURN(inventories, ReadAllInventories(*cut));
     const PartitionGraph graph(std::move(inventories));
     AddStoredFindings(graph);
+    if (phase_ == Phase::kDeliverCommits) {
+      RIDGEWAY_ASSIGN_OR_RETURN(freed_locations, FreedLocations::Read(*cut));
+      report_.freed_locations = std::move(freed_locations);
+    }
     if (offline_shards_.empty()) {
       AddRecoveredShards(graph);
       return ExecuteAndAdvance({}, Phase::kDone);
@@ -72,14 +76,20 @@ class Reconciler {
         online_ids_ = UniteOnlineIds(graph);
         return ExecuteAndAdvance(PlanIntentResolution(graph, online_ids_), Phase::kRepairNamespace);
       default:
-        RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanStaleCopyRemoval(*cut, graph, online_ids_));
+        RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanNamespaceRepair(*cut, graph));
         cut.reset();  // It would keep the old copy of each page that a repair changes.
-        if (plan.repairs.empty()) plan = PlanTreeRepair(graph);
         if (!plan.repairs.empty()) return ExecutePlan(plan);
         return std::ranges::any_of(graph.inventories(), HasUnraisedVersions)
                    ? RaiseFileVersions(graph)
                    : PutShardsOnline(graph);
     }
+  }
+
+  Result<RepairPlan> PlanNamespaceRepair(InventoryCut& cut, const PartitionGraph& graph) {
+    RIDGEWAY_ASSIGN_OR_RETURN(plan, PlanStaleCopyRemoval(cut, graph, online_ids_));
+    if (plan.repairs.empty()) plan = PlanTreeRepair(graph);
+    if (!plan.repairs.empty()) return std::move(plan);
+    return PlanFreedFileSalvage(cut, graph, report_.freed_locations, accepts_freed_data_);
   }
 
   Result<std::vector<pb::ShardInventory>> ReadAllInventories(InventoryCut& cut) {
@@ -112,6 +122,8 @@ class Reconciler {
     for (const pb::ShardInventory& inventory : graph.inventories()) {
       const pb::RecoveryState& recovery = inventory.recovery();
       if (!recovery.is_offline() && !recovery.is_unreported()) continue;
+      report_.may_lack_freed_locations |=
+          report_.freed_locations.FindIncompleteShard(inventory) != 0;
       auto& summary =
           report_.shards[inventory.shard()] = {.last_write_time_us = recovery.last_write_time_us(),
                                                .incarnation = recovery.incarnation(),
@@ -199,6 +211,7 @@ class Reconciler {
   }
 
   ClusterAccess& cluster_;
+  const bool accepts_freed_data_;
   ReconciliationReport& report_;
   Phase phase_ = Phase::kDeliverCommits;
   std::set<ShardId> offline_shards_;
@@ -208,8 +221,8 @@ class Reconciler {
 
 }  // namespace
 
-Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report) {
-  return Reconciler(cluster, report).Run();
+Status Reconcile(ClusterAccess& cluster, bool accepts_freed_data, ReconciliationReport& report) {
+  return Reconciler(cluster, accepts_freed_data, report).Run();
 }
 
 Status AcknowledgeReport(ClusterAccess& cluster, const ReconciliationReport& report) {

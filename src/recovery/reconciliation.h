@@ -5,6 +5,7 @@
 #include <string>
 
 #include "recovery/cluster_access.h"
+#include "recovery/freed_files.h"
 #include "recovery/repair_plan.h"
 
 namespace ridgeway::recovery {
@@ -21,12 +22,15 @@ struct ReconciliationReport {
   Findings findings;
   uint64_t duplicate_count = 0;  // Of the entries that were removed, since another shard has them.
   bool may_lack_garbage_settings = false;  // No shard has its whole log.
+  FreedLocations freed_locations;
+  bool may_lack_freed_locations = false;
 };
 
 // Repairs the offline shards until they form one valid tree with the others, which keep serving,
 // and then puts them online. Needs a leader for every shard. A new call continues an interrupted
-// one. After an error, `report` has the findings so far.
-Status Reconcile(ClusterAccess& cluster, ReconciliationReport& report);
+// one. After an error, `report` has the findings so far. See PlanFreedFileSalvage for
+// `accepts_freed_data`.
+Status Reconcile(ClusterAccess& cluster, bool accepts_freed_data, ReconciliationReport& report);
 
 // Until this call, each Reconcile repeats the shards and findings of `report`.
 Status AcknowledgeReport(ClusterAccess& cluster, const ReconciliationReport& report);

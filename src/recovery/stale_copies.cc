@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/injected_bug.h"
-#include "recovery/duplicate_ids.h"
 #include "shard/recovery/id_set.h"
 #include "shard/recovery/inventory.h"
 
@@ -128,11 +127,15 @@ Result<RepairPlan> PlanStaleCopyRemoval(InventoryCut& cut, const PartitionGraph&
   if (plan.repairs.empty()) return std::move(plan);
   RIDGEWAY_ASSIGN_OR_RETURN(ids, FindLastCopies(cut, plan, online_ids));
   if (ids.empty()) return std::move(plan);
-  RIDGEWAY_ASSIGN_OR_RETURN(last_copies, FindEntries(cut, ids));
-  if (last_copies.empty())
+  return PlanSalvage(cut, ids);
+}
+
+Result<RepairPlan> PlanSalvage(InventoryCut& cut, const IdSetsByShard& ids) {
+  RIDGEWAY_ASSIGN_OR_RETURN(entries, FindEntries(cut, ids));
+  if (entries.empty())
     return Status(ErrorCode::kUnavailable, "another command is repairing the shards");
   RepairPlan salvage;
-  for (const auto& [shard, address] : last_copies) {
+  for (const auto& [shard, address] : entries) {
     *salvage.AddRepair(shard).mutable_salvage_entry() = address;
   }
   return salvage;

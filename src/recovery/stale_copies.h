@@ -1,5 +1,6 @@
 #pragma once
 
+#include "recovery/duplicate_ids.h"
 #include "recovery/inventory_cut.h"
 #include "recovery/repair_plan.h"
 
@@ -10,5 +11,8 @@ namespace ridgeway::recovery {
 // `graph` must have the ids of the offline shards, and `online_ids` those of all others.
 Result<RepairPlan> PlanStaleCopyRemoval(InventoryCut& cut, const PartitionGraph& graph,
                                         std::string_view online_ids);
+
+// Moves up to kMaxSearchedIdCount of each shard's `ids` to lost+found. Requires at least one id.
+Result<RepairPlan> PlanSalvage(InventoryCut& cut, const IdSetsByShard& ids);
 
 }  // namespace ridgeway::recovery

@@ -13,37 +13,76 @@ EntryId GetSubjectId(const IncomingIntent& intent) {
   return intent.has_renamed_id() ? intent.renamed_id() : intent.imported_partition().directory_id();
 }
 
-// Returns the subjects of incoming intents that have an entry on any shard.
-std::set<EntryId> FindExistingSubjects(const PartitionGraph& graph, std::string_view online_ids) {
+// For each subject of an incoming intent that has an entry on any shard, the highest
+// RecoveryState.surviving_route_version of those shards. An online shard counts as UINT64_MAX.
+using EntryVersions = std::map<EntryId, uint64_t>;
+
+EntryVersions FindExistingSubjects(const PartitionGraph& graph, std::string_view online_ids) {
   std::vector<EntryId> subject_ids;
-  std::vector<std::string_view> id_sets = {online_ids};
+  std::vector<std::pair<std::string_view, uint64_t>> id_sets = {{online_ids, UINT64_MAX}};
   for (const pb::ShardInventory& inventory : graph.inventories()) {
-    if (!inventory.recovery().is_offline()) continue;
-    id_sets.emplace_back(inventory.ids());
+    const pb::RecoveryState& recovery = inventory.recovery();
+    if (!recovery.is_offline()) continue;
+    id_sets.emplace_back(inventory.ids(), recovery.has_surviving_route_version()
+                                              ? recovery.surviving_route_version()
+                                              : inventory.space().version_clock());
     std::ranges::transform(inventory.incoming_intents(), std::back_inserter(subject_ids),
                            GetSubjectId);
   }
   const std::string subjects = EncodeIdSet(std::move(subject_ids));
-  std::set<EntryId> existing_ids;
-  for (const std::string_view ids : id_sets) {
+  EntryVersions versions;
+  for (const auto& [ids, version] : id_sets) {
     for (const EntryId id : DecodeIdSet(IntersectIdSets(subjects, ids), SIZE_MAX)) {
-      existing_ids.insert(id);
+      versions[id] = std::max(versions[id], version);
     }
   }
-  return existing_ids;
+  return versions;
 }
 
-bool HasMissingHashes(const PartitionGraph& graph, const pb::Route& imported, bool has_entry) {
-  const auto found = graph.directories().find(imported.directory_id());
-  if (found == graph.directories().end()) return !has_entry;
-  FragmentMap online_fragments;
-  for (const PartitionCopy* copy : found->second.copies) {
-    if (!GetRange(copy->route()).Overlaps(GetRange(imported))) continue;
-    // The source may have aborted the migration, and then changed its copy.
-    if (copy->is_offline) return false;
-    online_fragments.Assign(ToFragment(copy->route()));
+// A source that has aborted the migration keeps its route version, and may have changed its copy.
+bool PrecedesImport(const PartitionGraph& graph, const PartitionCopy& copy,
+                    const IncomingIntent& intent) {
+  if (!copy.is_offline) return false;
+  const uint64_t imported_version = intent.imported_partition().version();
+  if (copy.route().version() != imported_version) return copy.route().version() < imported_version;
+  if (copy.shard() != intent.transaction().coordinator()) return false;
+  if (copy.partition->export_transaction() == intent.transaction().number()) {
+    return copy.partition->export_effect_count() < intent.export_effect_count();
   }
-  return !FindGaps(online_fragments, GetRange(imported)).empty();
+  const pb::RecoveryState& source = graph.inventories()[copy.shard() - kFirstShard].recovery();
+  return source.has_surviving_route_version() &&
+         source.surviving_transaction_number() < intent.transaction().number();
+}
+
+bool HasLaterAttempt(const PartitionGraph& graph, const IncomingIntent& intent) {
+  const pb::Route& route = intent.imported_partition();
+  const auto is_later_attempt = [&](const IncomingIntent& other) {
+    const pb::Route& other_route = other.imported_partition();
+    return other_route.directory_id() == route.directory_id() &&
+           GetRange(other_route) == GetRange(route) && other_route.version() == route.version() &&
+           other.transaction().number() > intent.transaction().number();
+  };
+  return std::ranges::any_of(graph.inventories(), [&](const pb::ShardInventory& inventory) {
+    return inventory.recovery().is_offline() &&
+           std::ranges::any_of(inventory.incoming_intents(), is_later_attempt);
+  });
+}
+
+// Returns true if the import has the newest copy of any of its hashes.
+bool HasNewestCopy(const PartitionGraph& graph, const IncomingIntent& intent,
+                   const EntryVersions& existing_subjects) {
+  if (HasLaterAttempt(graph, intent)) return false;
+  const pb::Route& imported = intent.imported_partition();
+  const auto found = graph.directories().find(imported.directory_id());
+  if (found == graph.directories().end()) {
+    const auto entry = existing_subjects.find(imported.directory_id());
+    return entry == existing_subjects.end() || entry->second < imported.version();
+  }
+  FragmentMap later_fragments;
+  for (const PartitionCopy* copy : found->second.copies) {
+    if (!PrecedesImport(graph, *copy, intent)) later_fragments.Assign({GetRange(copy->route())});
+  }
+  return !FindGaps(later_fragments, GetRange(imported)).empty();
 }
 
 }  // namespace
@@ -65,18 +104,17 @@ RepairPlan PlanCommitDelivery(const PartitionGraph& graph) {
 }
 
 RepairPlan PlanIntentResolution(const PartitionGraph& graph, std::string_view online_ids) {
-  std::set<EntryId> existing_ids = FindExistingSubjects(graph, online_ids);
+  EntryVersions existing_subjects = FindExistingSubjects(graph, online_ids);
   RepairPlan plan;
   for (const pb::ShardInventory& inventory : graph.inventories()) {
     if (!inventory.recovery().is_offline()) continue;
     // Of several attempts, only the last can have committed.
     for (int index = inventory.incoming_intents_size() - 1; index >= 0; --index) {
       const IncomingIntent& intent = inventory.incoming_intents(index);
-      const bool is_only_copy = intent.has_renamed_id()
-                                    ? existing_ids.insert(intent.renamed_id()).second
-                                    : HasMissingHashes(graph, intent.imported_partition(),
-                                                       existing_ids.contains(GetSubjectId(intent)));
-      if (!is_only_copy) continue;
+      const bool commits = intent.has_renamed_id()
+                               ? existing_subjects.emplace(intent.renamed_id(), UINT64_MAX).second
+                               : HasNewestCopy(graph, intent, existing_subjects);
+      if (!commits) continue;
       RIDGEWAY_COVER("recovery.only_copy_committed");
       pb::CommitIntents& commit = *plan.AddRepair(inventory.shard()).mutable_commit_intents();
       *commit.mutable_transaction() = intent.transaction();

@@ -19,8 +19,8 @@ struct ClusterLabel {
   bool operator==(const ClusterLabel&) const = default;
 
   uint64_t cluster_id = kNoCluster;
-  // The number of nodes that recoveries from a lost majority have revoked. A revoked node that
-  // still runs has a lower one than the recovered cluster.
+  // It rises with each recovery from a lost majority. A revoked node that still runs has a lower
+  // one than the recovered cluster.
   uint64_t incarnation = 0;
   // The source of the last backup that was completely restored into the cluster.
   uint64_t restored_cluster_id = kNoCluster;

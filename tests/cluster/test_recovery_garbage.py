@@ -17,10 +17,13 @@ def recover_shards(disaster, groups, expected_status=0):
     return [(finding["kind"], finding["path"]) for finding in result["findings"]]
 
 
-def test_revived_file_with_freed_data_is_named(disaster):
+def test_file_with_freed_data_goes_to_lost_and_found(disaster):
     disaster.lose_rename_of_collected_file()
-    findings = recover_shards(disaster, disaster.get_groups_without_majority())
-    assert findings == [("data_freed", "/lost/freed")]
+    (_, lost_and_found), *findings = recover_shards(disaster,
+                                                    disaster.get_groups_without_majority())
+    assert findings == [("data_freed", f"{lost_and_found}/lost/freed")]
+    freed, intact = disaster.client.lookup_many(["/lost/freed", "/lost/intact"])
+    assert freed is None and intact.locations == [(7, 2)]
 
 
 def test_locations_of_restored_files_on_other_shards_are_not_delivered(disaster, tmp_path):

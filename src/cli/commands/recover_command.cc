@@ -83,10 +83,10 @@ std::vector<std::string> ListWarnings(const RecoveryResult& result) {
         "file that was deleted or updated in the lost time",
         id));
   }
-  if (result.conflicts.is_incomplete) {
+  if (result.conflicts.has_collectable_locations && result.report.may_lack_freed_locations) {
     warnings.emplace_back(
         "a collector may also have freed the data of other files that had left a recovered shard; "
-        "the shards remember only their latest freed locations");
+        "a shard remembers only its latest freed locations, and none after --allow-empty");
   }
   if (result.report.may_lack_garbage_settings) {
     warnings.emplace_back(
@@ -191,17 +191,18 @@ Status ListUnavailableShards(RemoteCluster& cluster, const std::set<GroupId>& re
 }
 
 Status ReconcileAndCheck(Session& session, RemoteCluster& cluster, RecoveryGuard& guard,
-                         RecoveryResult& result) {
+                         bool accepts_freed_data, RecoveryResult& result) {
   if (!result.offline_shards.empty()) {
     PrintMessage(fmt::format("reconciling shards {} with the others", result.offline_shards));
   }
-  RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, result.report));
+  RIDGEWAY_RETURN_IF_ERROR(recovery::Reconcile(cluster, accepts_freed_data, result.report));
   result.offline_shards.clear();
   std::set<ShardId> recovered_shards;
   for (const auto& [id, shard] : result.report.shards) recovered_shards.insert(id);
   RIDGEWAY_RETURN_IF_ERROR(cluster.RetryUntilAvailable(
       [&]() -> Status {
-        RIDGEWAY_ASSIGN_OR_RETURN(conflicts, guard.FindLocationConflicts(recovered_shards));
+        RIDGEWAY_ASSIGN_OR_RETURN(conflicts, guard.FindLocationConflicts(
+                                                 recovered_shards, result.report.freed_locations));
         result.conflicts = std::move(conflicts);
         return {};
       },
@@ -234,6 +235,7 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
       requests, recovery::ReformGroups(*cluster, arguments.groups, arguments.allows_empty,
                                        arguments.accepts_freed_data));
   RecoveryResult result;
+  result.report.may_lack_freed_locations = arguments.allows_empty;
   for (const pb::ReformGroupRequest& request : requests) {
     result.revoked_nodes.insert(request.lost_nodes().begin(), request.lost_nodes().end());
   }
@@ -249,7 +251,7 @@ Status RunRecover(Session& session, const RecoverArguments& arguments) {
   }
   Status status;
   if (result.leaderless_shards.empty())
-    status = ReconcileAndCheck(session, *cluster, guard, result);
+    status = ReconcileAndCheck(session, *cluster, guard, arguments.accepts_freed_data, result);
   RIDGEWAY_RETURN_IF_ERROR(session.PrintResult(FormatJson(result), FormatText(result)));
   if (result.check && is_suspended) status = CompleteRecovery(*cluster, guard, result);
   RIDGEWAY_RETURN_IF_ERROR(AddContext("the recovery is incomplete; run the command again", status));
@@ -273,7 +275,7 @@ void AddRecoverCommand(Command& admin) {
       .AddFlag("--accept-data-loss", arguments->accepts_data_loss,
                "Give up the writes that only the lost nodes have")
       .AddFlag("--accept-freed-data", arguments->accepts_freed_data,
-               "Accept a replaced replica, whose files' data a collector may have freed")
+               "Accept files whose data a collector may have freed, if they cannot be found")
       .AddFlag("--allow-empty", arguments->allows_empty,
                "Start an empty shard if no replica survives");
 }

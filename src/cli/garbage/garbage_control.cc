@@ -169,14 +169,6 @@ Result<QueueEnds> WaitForQueueEnds(Session& session) {
   return ends;
 }
 
-Result<std::vector<Location>> ListFreedLocations(Session& session, ShardId shard) {
-  pb::GarbageRequest request;
-  request.set_shard(shard);
-  request.set_list_freed(true);
-  RIDGEWAY_ASSIGN_OR_RETURN(replies, SendUntilAnswered(session, request));
-  return ToLocations(replies.front().locations());
-}
-
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts) {
   const auto visit_and_keep = [&](const Location& location) {

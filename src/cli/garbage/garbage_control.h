@@ -47,9 +47,6 @@ Result<QueueEnds> WaitForQueueEnds(Session& session);
 Status VisitQueuedLocations(Session& session, const QueueEnds& ends,
                             absl::FunctionRef<void(const Location&)> visit, QueueEnds starts = {});
 
-// See GarbageQueue::freed_locations.
-Result<std::vector<Location>> ListFreedLocations(Session& session, ShardId shard);
-
 // Removes the locations before `ends` that `is_live` accepts, and returns their number. Suspend the
 // delivery first.
 Result<uint64_t> CancelLiveLocations(Session& session, LocationPredicate is_live,

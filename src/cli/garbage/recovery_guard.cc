@@ -8,7 +8,6 @@
 #include "cli/cut/cut_walker.h"
 #include "cli/garbage/live_locations.h"
 #include "cli/output.h"
-#include "protocol/garbage_messages.h"
 #include "shard/recovery/suspension.h"
 
 namespace ridgeway {
@@ -38,7 +37,8 @@ std::set<RecoveredLocation*> FindLocations(RecoveredLocations& recovered,
   return matches;
 }
 
-Result<RecoveredLocations> ReadLocations(Session& session, const std::set<ShardId>& shards) {
+Result<RecoveredLocations> ReadLocations(Session& session, const std::set<ShardId>& shards,
+                                         const recovery::FreedLocations& freed) {
   const auto is_selected = [&](const pb::GroupStatus& shard) {
     return shards.contains(shard.id());
   };
@@ -46,29 +46,13 @@ Result<RecoveredLocations> ReadLocations(Session& session, const std::set<ShardI
   RecoveredLocations recovered;
   const auto add_locations = [&](std::string_view, std::string_view, const Entry& entry) {
     for (const Location& location : entry.locations) {
-      recovered.push_back({location.object, location.server});
+      recovered.push_back({location.object, location.server, freed.Contains(location)});
     }
     return Status();
   };
   RIDGEWAY_RETURN_IF_ERROR(WalkPartialCut(*cut, add_locations).status());
   std::ranges::sort(recovered, {}, &RecoveredLocation::GetKey);
   return recovered;
-}
-
-Status MarkFreedLocations(Session& session, const GarbageReplies& queues,
-                          RecoveredLocations& recovered, bool& is_incomplete) {
-  const auto mark_freed = [&](const Location& location) {
-    for (RecoveredLocation* match : FindLocations(recovered, {&location, 1}))
-      match->is_freed = true;
-  };
-  QueueEnds deliverable_ends;
-  for (const pb::GarbageReply& queue : queues) {
-    deliverable_ends[queue.shard()] = queue.header().deliverable_end();
-    RIDGEWAY_ASSIGN_OR_RETURN(locations, ListFreedLocations(session, queue.shard()));
-    std::ranges::for_each(locations, mark_freed);
-    is_incomplete |= locations.size() == kMaxFreedLocationCount;
-  }
-  return VisitQueuedLocations(session, deliverable_ends, mark_freed);
 }
 
 Status AddConflictingPaths(Session& session, RecoveredLocations& recovered,
@@ -117,14 +101,13 @@ Result<bool> RecoveryGuard::IsDeliverySuspended() {
 }
 
 Result<LocationConflicts> RecoveryGuard::FindLocationConflicts(
-    const std::set<ShardId>& recovered_shards) {
+    const std::set<ShardId>& recovered_shards, const recovery::FreedLocations& freed) {
   LocationConflicts conflicts;
   RIDGEWAY_ASSIGN_OR_RETURN(queues, DescribeGarbageQueues(session_));
   if (recovered_shards.empty() || GetNewestSettings(queues).version() == 0) return conflicts;
-  RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocations(session_, recovered_shards));
+  RIDGEWAY_ASSIGN_OR_RETURN(recovered, ReadLocations(session_, recovered_shards, freed));
   if (recovered.empty()) return conflicts;
-  RIDGEWAY_RETURN_IF_ERROR(
-      MarkFreedLocations(session_, queues, recovered, conflicts.is_incomplete));
+  conflicts.has_collectable_locations = true;
   RIDGEWAY_RETURN_IF_ERROR(AddConflictingPaths(session_, recovered, conflicts));
   if (!GetNewestSettings(queues).enabled())
     conflicts.shared_paths.clear();  // Files may then share.

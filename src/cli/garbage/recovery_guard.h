@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/garbage/garbage_control.h"
+#include "recovery/freed_files.h"
 
 namespace ridgeway {
 
@@ -11,7 +12,8 @@ namespace ridgeway {
 struct LocationConflicts {
   std::set<std::string> freed_paths;   // A collector has, or may have, received a location.
   std::set<std::string> shared_paths;  // All files that have one location with a recovered file.
-  bool is_incomplete = false;          // A shard has forgotten some of its freed locations.
+  // The queue was ever on, and a recovered file has a location.
+  bool has_collectable_locations = false;
 };
 
 // Keeps a garbage collector from freeing live data after a recovery. A recovered shard may have a
@@ -28,7 +30,8 @@ class RecoveryGuard {
 
   // The remaining methods require that every shard serves. Unless the queue was never enabled, they
   // read the whole namespace.
-  Result<LocationConflicts> FindLocationConflicts(const std::set<ShardId>& recovered_shards);
+  Result<LocationConflicts> FindLocationConflicts(const std::set<ShardId>& recovered_shards,
+                                                  const recovery::FreedLocations& freed);
 
   // Removes the locations of all files from all queues first.
   Status ResumeDelivery();

@@ -29,6 +29,12 @@ pb::ReplicaProbe::Replica DescribeReplica(const raft::GroupStatus& status, bool 
   return replica;
 }
 
+// The issue time of a restarted node that reaches no other host omits the time for which it was
+// down.
+int64_t GetRecoveryTimeUs(const ClusterTime& time, TimePoint now) {
+  return std::max<int64_t>(time.GetIssueTimeUs(now), time.GetWallTime(now) / 1us);
+}
+
 }  // namespace
 
 Result<pb::ControlReply> GroupReformer::ProbeReplica(const pb::ProbeReplicaRequest& request) {
@@ -124,6 +130,9 @@ std::string GroupReformer::EncodeControllerCommand(const pb::ReformGroupRequest&
   *recovery.mutable_newest_map() = dependencies_.map.CreateSnapshotWithoutRoutes();
   *recovery.mutable_lost_nodes() = request.lost_nodes();
   recovery.set_incarnation(request.incarnation());
+  const int64_t now_s = GetRecoveryTimeUs(dependencies_.time, dependencies_.loop.Now()) / 1'000'000;
+  recovery.set_time_s(
+      std::max<uint64_t>(now_s, dependencies_.map.GetControllerRecoveryTimeSeconds() + 1));
   for (const NodeId node : request.lost_nodes()) {
     pb::Event& event = *command.add_events();
     event.set_wall_time_us(dependencies_.loop.GetWallTimeNs() / 1000);
@@ -139,13 +148,15 @@ std::string GroupReformer::EncodeShardCommand(const pb::ReformGroupRequest& requ
   pb::BeginRecovery& begin = *command.mutable_begin_recovery();
   const TimePoint now = dependencies_.loop.Now();
   begin.set_incarnation(request.incarnation());
-  begin.set_issue_time_us(dependencies_.time.GetIssueTimeUs(now));
+  begin.set_issue_time_us(GetRecoveryTimeUs(dependencies_.time, now));
   begin.set_wall_time_us(dependencies_.time.GetWallTime(now) / 1us);
   // A deposed leader may have logged writes that are later than acknowledged ones that it lacks.
   const Replica* replica = dependencies_.replicas.FindReplica(request.group());
   begin.set_committed_issue_time_us(
       replica == nullptr ? 0 : replica->state().retries.FindNewestIssueTimeUs());
   begin.set_is_former_voter(request.is_former_voter());
+  begin.set_records_surviving_counters(true);
+  begin.set_controller_recovery_time_s(dependencies_.map.GetControllerRecoveryTimeSeconds());
   return EncodeCommandEntry(command);
 }
 

@@ -76,6 +76,13 @@ void GarbageService::RunCommand(const pb::GarbageRequest& request, raft::CallCal
   *entry.mutable_garbage() = command;
   if (request.has_stamp()) *entry.mutable_stamp() = request.stamp();
   entry.mutable_garbage()->set_records_freed_locations(command.has_acknowledge());
+  if (command.has_acknowledge()) {
+    // The delay may have been raised since the delivery.
+    const std::chrono::seconds min_age(
+        command.acknowledge().end() <= GetDueEnd() ? queue().header().settings().delay_s() : 0);
+    entry.mutable_garbage()->set_release_time_us(
+        context_.node.time.GetIssueTimeUs(context_.loop.Now()) - min_age / 1us);
+  }
   commands_.Run(entry, [this, needs_status = !command.has_acknowledge(),
                         respond = std::move(respond)](const pb::ShardReply& result) mutable {
     SendReply(needs_status && result.error() == 0
@@ -92,11 +99,6 @@ void GarbageService::HandleConfirmedRead(const pb::GarbageRequest& request,
     return SendReply(ReadPage(FindPage(request.list_from(), queue().header().next_sequence()),
                               kMaxGarbagePageSize),
                      respond);
-  }
-  if (request.has_list_freed()) {
-    pb::GarbageReply reply;
-    *reply.mutable_locations() = queue().SaveState().freed_locations();
-    return SendReply(reply, respond);
   }
   if (!request.has_read_limit()) return SendReply(DescribeQueue(), respond);
   if (LacksTimeBounds()) return SendReply(MakeNoTimeBoundsReply(), respond);

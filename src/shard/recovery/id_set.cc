@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <utility>
 
 #include "base/coding.h"
 
@@ -72,6 +73,26 @@ std::string EncodeIdSet(std::vector<EntryId> ids) {
   RunWriter writer;
   for (const uint64_t key : ids) writer.AddRun({key, key});
   return writer.Finish();
+}
+
+// A merge takes time in proportion to the set, so the pending ids may take half of its memory.
+void IdSetBuilder::Add(EntryId id) {
+  constexpr size_t kMinPendingCount = 1 << 15;
+  if (pending_ids_.size() == pending_ids_.capacity()) {
+    MergePendingIds();
+    pending_ids_.reserve(std::max(kMinPendingCount, set_.size() / 2 / sizeof(EntryId)));
+  }
+  pending_ids_.push_back(id);
+}
+
+std::string IdSetBuilder::Finish() {
+  MergePendingIds();
+  return std::exchange(set_, {});
+}
+
+void IdSetBuilder::MergePendingIds() {
+  const std::string pending_set = EncodeIdSet(std::exchange(pending_ids_, {}));
+  set_ = UniteIdSets(set_, pending_set);
 }
 
 std::vector<EntryId> DecodeIdSet(std::string_view set, size_t max_count) {

@@ -12,6 +12,19 @@ namespace ridgeway {
 
 std::string EncodeIdSet(std::vector<EntryId> ids);
 
+// Encodes ids that arrive in any order, without holding 8 bytes for each of them.
+class IdSetBuilder {
+ public:
+  void Add(EntryId id);
+  std::string Finish();
+
+ private:
+  void MergePendingIds();
+
+  std::string set_;
+  std::vector<EntryId> pending_ids_;
+};
+
 // Returns the first `max_count` ids of `set`.
 std::vector<EntryId> DecodeIdSet(std::string_view set, size_t max_count);
 

@@ -5,10 +5,13 @@
 #include "namespace/moved_entries.h"
 #include "namespace/relative_paths.h"
 #include "namespace/trash.h"
+#include "protocol/garbage_messages.h"
 #include "shard/recovery/id_set.h"
 
 namespace ridgeway {
 namespace {
+
+constexpr int kMaxListedItemCount = 1 << 16;  // Of the entries and locations in one inventory.
 
 void DescribePartition(const ShardImage& image, const pb::Partition& partition,
                        pb::ShardInventory& inventory) {
@@ -40,6 +43,7 @@ void DescribeTransactions(const pb::ShardMetadata& metadata, pb::ShardInventory&
     incoming.set_intent_id(intent.id());
     if (intent.has_staged()) {
       *incoming.mutable_imported_partition() = intent.staged().prepared().route();
+      incoming.set_export_effect_count(intent.staged().prepared().export_effect_count());
     } else {
       incoming.set_renamed_id(GetMovedEntry(intent.destination().entries()).attributes.id);
     }
@@ -50,12 +54,11 @@ void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
              pb::ShardInventory& inventory) {
   const std::vector<EntryId> decoded = DecodeIdSet(request.searched_ids(), kMaxSearchedIdCount);
   const absl::flat_hash_set<EntryId> searched_ids(decoded.begin(), decoded.end());
-  std::vector<EntryId> ids;
-  if (request.includes_ids()) ids.reserve(image.tree.entry_count());
+  IdSetBuilder ids;
   for (const pb::Partition& partition : image.metadata.space().partitions()) {
     VisitRelativePaths(image.tree, {partition.directory_key(), GetRange(partition.route())},
                        [&](std::string_view relative_path, const StoredEntry& entry) {
-                         if (request.includes_ids()) ids.push_back(entry.attributes.id);
+                         if (request.includes_ids()) ids.Add(entry.attributes.id);
                          if (!searched_ids.contains(entry.attributes.id)) return;
                          pb::EntryAddress& address = *inventory.add_found_entries();
                          address.set_directory_id(partition.route().directory_id());
@@ -66,7 +69,7 @@ void ScanIds(const ShardImage& image, const pb::InventoryRequest& request,
                            address.set_directory_key(entry.children_key);
                        });
   }
-  inventory.set_ids(EncodeIdSet(std::move(ids)));
+  inventory.set_ids(ids.Finish());
 }
 
 void ScanIdsAfterRemovals(const ShardImage& image, const pb::InventoryRequest& request,
@@ -77,13 +80,13 @@ void ScanIdsAfterRemovals(const ShardImage& image, const pb::InventoryRequest& r
   for (const pb::Route& route : request.dropped_ranges()) {
     dropped_ranges[route.directory_id()].Assign({GetRange(route)});
   }
-  std::vector<EntryId> kept_ids;
-  std::vector<EntryId> erased_ids;
+  IdSetBuilder kept_ids;
+  IdSetBuilder erased_ids;
   std::vector<std::pair<DirectoryKey, bool>> stack;  // With whether the children are erased.
   const auto add_entry = [&](const StoredEntry& entry, bool is_erased) {
     const bool is_removed = removed_ids.contains(entry.attributes.id);
     if (!is_removed && !(is_erased && entry.delegated)) {
-      (is_erased ? erased_ids : kept_ids).push_back(entry.attributes.id);
+      (is_erased ? erased_ids : kept_ids).Add(entry.attributes.id);
     }
     if (entry.attributes.is_directory() && !entry.delegated) {
       stack.emplace_back(entry.children_key, is_erased || is_removed);
@@ -109,8 +112,8 @@ void ScanIdsAfterRemovals(const ShardImage& image, const pb::InventoryRequest& r
                       return add_entry(entry, directory.second);
                     });
   }
-  inventory.set_ids(EncodeIdSet(std::move(kept_ids)));
-  inventory.set_erased_ids(EncodeIdSet(std::move(erased_ids)));
+  inventory.set_ids(kept_ids.Finish());
+  inventory.set_erased_ids(erased_ids.Finish());
 }
 
 pb::Partition DescribeGarbage(const EntryTree& tree, const pb::GarbageRange& garbage) {
@@ -128,12 +131,64 @@ pb::Partition DescribeGarbage(const EntryTree& tree, const pb::GarbageRange& gar
   return partition;
 }
 
+void ListFreedLocations(const ShardImage& image, uint64_t first_sequence,
+                        pb::ShardInventory::FreedPage& page) {
+  const pb::GarbageQueueState& state = image.metadata.space().garbage_queue();
+  const GarbageQueue queue(state);
+  page.set_forgotten_release_time_us(queue.GetForgottenReleaseTimeUs());
+  if (first_sequence == 0) *page.mutable_locations() = state.freed_locations();
+  queue.Scan(first_sequence, state.header().deliverable_end(), image.tree,
+             [&](uint64_t sequence, std::span<const Location> locations) {
+               AppendLocations(locations, *page.mutable_locations());
+               if (page.locations().objects_size() < kMaxListedItemCount) return true;
+               page.set_next_sequence(sequence + locations.size());
+               return false;
+             });
+}
+
+void ListFiles(const EntryTree& tree, pb::ShardInventory::FilePage& page) {
+  const auto push_range = [&](DirectoryKey directory, HashRange hashes) {
+    pb::GarbageRange& range = *page.add_unlisted_ranges();
+    range.set_directory_key(directory);
+    range.set_first_hash(hashes.first);
+    range.set_last_hash(hashes.last);
+  };
+  for (size_t item_count = 0;
+       item_count < kMaxListedItemCount && !page.unlisted_ranges().empty();) {
+    const pb::GarbageRange range = *page.unlisted_ranges().rbegin();
+    page.mutable_unlisted_ranges()->RemoveLast();
+    NameHash previous_hash = range.first_hash();
+    const auto add_entry = [&](const EntryKey& key, const StoredEntry& entry) {
+      // A range cannot start between two names with one hash.
+      if (std::exchange(previous_hash, key.hash) != key.hash && item_count >= kMaxListedItemCount) {
+        push_range(key.directory, {key.hash, range.last_hash()});
+        return false;
+      }
+      item_count += 1 + entry.attributes.locations.size();
+      AppendLocations(entry.attributes.locations, *page.mutable_locations());
+      page.mutable_file_ids()->Resize(page.locations().objects_size(), entry.attributes.id);
+      if (entry.attributes.is_directory() && !entry.delegated) push_range(entry.children_key, {});
+      return true;
+    };
+    tree.Scan({range.directory_key(), range.first_hash()}, range.last_hash(), add_entry);
+  }
+}
+
 }  // namespace
 
 pb::ShardInventory CreateInventory(const ShardImage& image, const pb::InventoryRequest& request) {
   const pb::NamespaceState& name_space = image.metadata.space();
   pb::ShardInventory inventory;
   inventory.set_shard(image.shard);
+  if (request.has_first_freed_sequence()) {
+    ListFreedLocations(image, request.first_freed_sequence(), *inventory.mutable_freed_page());
+    return inventory;
+  }
+  if (!request.listed_ranges().empty()) {
+    *inventory.mutable_file_page()->mutable_unlisted_ranges() = request.listed_ranges();
+    ListFiles(image.tree, *inventory.mutable_file_page());
+    return inventory;
+  }
   inventory.set_hash_seed(image.hash_seed);
   *inventory.mutable_recovery() = image.metadata.recovery();
   *inventory.mutable_space()->mutable_partitions() = name_space.partitions();

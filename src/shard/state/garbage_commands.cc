@@ -22,7 +22,9 @@ CommandResult ApplyGarbageCommand(ShardState& state, const pb::GarbageCommand& c
     case pb::GarbageCommand::kAcknowledge: {
       const uint64_t first = command.acknowledge().first();
       const uint64_t end = std::min(command.acknowledge().end(), queue.header().deliverable_end());
-      if (command.records_freed_locations()) queue.RecordFreedLocations(first, end, store.tree());
+      if (command.records_freed_locations()) {
+        queue.RecordFreedLocations(first, end, command.release_time_us(), store.tree());
+      }
       store.RemoveQueuedLocations(first, end);
       break;
     }

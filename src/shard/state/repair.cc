@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "base/recovery_time.h"
 #include "base/trash_path.h"
 #include "namespace/quota.h"
 #include "namespace/repairs.h"
@@ -157,7 +158,10 @@ void ApplyOfflineRepair(ShardState& state, const pb::Repair& repair) {
     case pb::Repair::kAbortTransactions:
       return AbortTransactions(state);
     case pb::Repair::kDelegateDirectory:
-      return DelegateDirectoryAt(name_space, repair.delegate_directory());
+      return DelegateDirectoryAt(name_space, repair.delegate_directory(),
+                                 state.recovery.has_surviving_route_version()
+                                     ? std::optional(state.recovery.surviving_route_version())
+                                     : std::nullopt);
     case pb::Repair::kRemoveEntry:
       return RemoveEntryAt(name_space, repair.remove_entry());
     case pb::Repair::kCreatePartition:
@@ -230,10 +234,38 @@ bool HasConflict(const ShardState& state, const pb::Repair& repair,
   return is_locked(FindUnchangedPartition(state.name_space, route), {});
 }
 
+void RecordSurvivingCounters(ShardState& state) {
+  uint64_t version = state.name_space.version_clock();
+  for (const auto& [id, intent] : state.intents.intents()) {
+    // The commit of such an import leaves no partition that has its version.
+    if (!intent.staged().merges_into_parent()) continue;
+    version = std::max(version, intent.staged().prepared().route().version() + 1);
+  }
+  state.recovery.set_surviving_route_version(version);
+  state.recovery.set_surviving_transaction_number(state.last_transaction_number);
+}
+
+// See base/recovery_time.h.
+void SkipNumbersByTime(ShardState& state, const pb::BeginRecovery& begin) {
+  constexpr uint64_t kSkippedNumbersPerSecond = 1 << 16;
+  const uint64_t seconds = GetSkippedSeconds(begin.controller_recovery_time_s());
+  for (uint64_t remaining_count = seconds * kSkippedNumbersPerSecond; remaining_count > 0;) {
+    const uint32_t count = std::min<uint64_t>(remaining_count, UINT32_MAX);
+    state.name_space.AllocateIds(count);
+    remaining_count -= count;
+  }
+  state.name_space.store().SkipGarbageSequences(seconds * kSkippedNumbersPerSecond);
+  if (begin.is_new_shard()) return;
+  state.recovery.set_version_increment(state.recovery.version_increment() +
+                                       tree::kRecoveredVersionIncrement +
+                                       seconds * tree::kVersionOffsetUnit);
+}
+
 }  // namespace
 
 void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
   pb::RecoveryState& recovery = state.recovery;
+  if (begin.records_surviving_counters() && !recovery.is_offline()) RecordSurvivingCounters(state);
   // The survivor may also be behind an earlier recovery.
   for (uint64_t incarnation = recovery.incarnation(); incarnation < begin.incarnation();
        ++incarnation) {
@@ -245,6 +277,9 @@ void ApplyBeginRecovery(ShardState& state, const pb::BeginRecovery& begin) {
     if (begin.is_new_shard()) continue;
     recovery.set_version_increment(recovery.version_increment() + tree::kRecoveredVersionIncrement);
     recovery.clear_unraised_ranges();
+  }
+  if (begin.controller_recovery_time_s() != 0 && !IsBugInjected("recovery_reuses_ids")) {
+    SkipNumbersByTime(state, begin);
   }
   recovery.set_incarnation(begin.incarnation());
   if (begin.is_new_shard()) return;

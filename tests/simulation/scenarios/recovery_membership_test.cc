@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "recovery/reformation.h"
+#include "shard/state/shard_state.h"
 #include "simulation/cluster/cluster_fixture.h"
 #include "simulation/scenarios/simulated_recovery.h"
 
@@ -166,19 +166,53 @@ TEST_P(RecoveryMembershipTest, IdsThatNoSurvivorKnowsAreNotIssuedAgain) {
   ExpectFilledDirectory("/after/files");
 }
 
-// A known issue: both recoveries start the same incarnation.
+// Both recoveries start the same incarnation of each group, from the same counters.
 TEST_P(RecoveryMembershipTest, IdsOfARecoveryThatNoSurvivorKnowsAreNotIssuedAgain) {
   StartCluster({.node_count = 3});
+  ASSERT_EQ(Create("/updated"), ErrorCode::kOk);
   StopNodes({0, 1, 2});
   std::set<EntryId> ids;
+  std::set<NodeId> node_ids;
+  std::set<uint64_t> versions;
+  std::set<uint64_t> garbage_sequences;
+  uint64_t previous_incarnation = 0;
   for (const size_t index : {2, 0}) {
     StartNodes({index});
     RecoverAll();
     ASSERT_EQ(Create("/file"), ErrorCode::kOk);
     ids.insert(GetEntryId("/file"));
+    const auto update_file = [&](auto done) {
+      client_->Update("/updated", {.size = 1}, [&versions, done](const Result<Entry>& entry) {
+        if (entry.ok()) versions.insert(entry->version);
+        done(entry);
+      });
+    };
+    ASSERT_EQ(Await(update_file), ErrorCode::kOk);
+    ClusterMember& member = *cluster_->FindMember(index);
+    const Namespace& name_space = member.replicas().FindReplica(kFirstShard)->state().name_space;
+    garbage_sequences.insert(name_space.store().garbage_queue().header().next_sequence());
+    const ClusterMap& map = member.map_copy().map();
+    node_ids.insert(map.GetNextNodeId());
+    EXPECT_GT(map.GetClusterIncarnation(), previous_incarnation);
+    previous_incarnation = map.GetClusterIncarnation();
     StopNodes({index});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.size(), 2), "ids.size()");
+  EXPECT_EQ(ids.size(), 2);
+  EXPECT_EQ(node_ids.size(), 2);
+  EXPECT_EQ(versions.size(), 2);
+  EXPECT_EQ(garbage_sequences.size(), 2);
+}
+
+TEST_P(RecoveryMembershipTest, TimeOfLossPrecedesTheDowntimeOfASoleSurvivor) {
+  StartCluster({.node_count = 3});
+  ASSERT_EQ(Create("/file"), ErrorCode::kOk);
+  StopNodes({0, 1, 2});
+  const int64_t stop_time_us = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() / 1000;
+  simulator_.RunFor(100s);
+  StartNodes({2});
+  SimulatedRecovery recovery(simulator_, *cluster_);
+  ASSERT_TRUE(recovery.RecoverAll().ok());
+  EXPECT_LT(recovery.report().shards.at(kFirstShard).last_write_time_us, stop_time_us);
 }
 
 TEST_P(RecoveryMembershipTest, RemovedNodesThatReturnHandOverTheirShard) {

@@ -19,10 +19,11 @@ std::set<GroupId> SimulatedRecovery::ListLeaderlessGroups() {
   return groups;
 }
 
-Status SimulatedRecovery::RecoverAll(bool allows_empty) {
+Status SimulatedRecovery::RecoverAll(bool allows_empty, bool accepts_freed_data) {
   RIDGEWAY_RETURN_IF_ERROR(
-      recovery::ReformGroups(*this, ListLeaderlessGroups(), allows_empty).status());
-  return recovery::Reconcile(*this, report_);
+      recovery::ReformGroups(*this, ListLeaderlessGroups(), allows_empty, accepts_freed_data)
+          .status());
+  return recovery::Reconcile(*this, accepts_freed_data, report_);
 }
 
 std::vector<Result<pb::ControlReply>> SimulatedRecovery::SendCalls(

@@ -23,7 +23,7 @@ class SimulatedRecovery final : public recovery::ClusterAccess {
   std::set<GroupId> ListLeaderlessGroups();
 
   // Re-forms and reconciles all of those.
-  Status RecoverAll(bool allows_empty = false);
+  Status RecoverAll(bool allows_empty = false, bool accepts_freed_data = false);
 
   const recovery::ReconciliationReport& report() const { return report_; }
 

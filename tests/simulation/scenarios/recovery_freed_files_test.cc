@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include "protocol/garbage_messages.h"
+#include "simulation/scenarios/lost_majority_scenario.h"
+
+// The survivor has files that another shard has deleted, and whose data a collector has freed.
+namespace ridgeway::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RecoveryFreedFilesTest : public testing::Test, public LostMajorityScenario {
+ protected:
+  // The shard of /published has no voter on the survivor, so it delivers while that is down.
+  RecoveryFreedFilesTest() {
+    ShardId shard = kFirstShard;
+    while (GetReplicaIndexes(shard).contains(survivor_index_) || CountLostReplicas(shard) > 1) {
+      ++shard;
+    }
+    MkdirOnShard("/published", shard);
+    EnableQueue(/*version=*/1, /*delay_s=*/0);
+  }
+
+  void EnableQueue(uint64_t version, uint64_t delay_s) {
+    pb::ControlRequest request;
+    pb::GarbageSettings& settings =
+        *request.mutable_garbage()->mutable_command()->mutable_configure();
+    settings.set_version(version);
+    settings.set_enabled(true);
+    settings.set_delay_s(delay_s);
+    EXPECT_EQ(Wait(StartControl(request)), ErrorCode::kOk);
+  }
+
+  void CreateWithLocations(const std::string& path, size_t location_count = 1) {
+    CreateOptions options;
+    while (options.locations.size() < location_count)
+      options.locations.push_back({7, ++last_object_});
+    const Future create = StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.Create(path, options, [done](const auto& result) { done(result.code()); });
+    });
+    EXPECT_EQ(Wait(create), ErrorCode::kOk);
+  }
+
+  void PublishAndDelete(const std::string& path) {
+    Rename(path, "/published/file");
+    EXPECT_EQ(Wait(StartDelete("/published/file")), ErrorCode::kOk);
+  }
+
+  void ReleaseMoreLocationsThanAShardKeeps() {
+    for (size_t count = 0; count <= kMaxFreedLocationCount; count += kMaxLocationCount) {
+      CreateWithLocations("/published/file", kMaxLocationCount);
+      EXPECT_EQ(Wait(StartDelete("/published/file")), ErrorCode::kOk);
+    }
+  }
+
+  GarbageBatch ReadGarbage() {
+    GarbageBatch batch;
+    const Future read = StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.ReadGarbage(kMaxLocationCount, [&batch, done](const Result<GarbageBatch>& result) {
+        if (result.ok()) batch = *result;
+        done(result.code());
+      });
+    });
+    EXPECT_EQ(Wait(read), ErrorCode::kOk);
+    return batch;
+  }
+
+  // Returns the number of locations.
+  size_t CollectGarbage() {
+    size_t count = 0;
+    for (GarbageBatch batch = ReadGarbage(); !batch.locations.empty(); batch = ReadGarbage()) {
+      const Future acknowledgement = StartOnLoop([&](AsyncClient& client, const auto& done) {
+        client.AcknowledgeGarbage(batch, [done](const Status& status) { done(status.code()); });
+      });
+      EXPECT_EQ(Wait(acknowledgement), ErrorCode::kOk);
+      count += batch.locations.size();
+    }
+    return count;
+  }
+
+  std::string GetLostAndFoundPath() {
+    const recovery::Findings& findings = recovery_.report().findings;
+    EXPECT_THAT(findings, ElementsAre(testing::Key(recovery::Finding::kLostAndFound)));
+    return findings.empty() ? "/none" : findings.begin()->second;
+  }
+
+  uint64_t last_object_ = 0;
+};
+
+TEST_F(RecoveryFreedFilesTest, FilesWithDeliveredLocationsGoToLostAndFound) {
+  Mkdir("/lost/data");
+  for (const std::string name : {"acknowledged", "received", "queued"}) {
+    CreateWithLocations("/lost/data/" + name);
+  }
+  StopSurvivor();
+  PublishAndDelete("/lost/data/acknowledged");
+  ASSERT_EQ(CollectGarbage(), 1);
+  PublishAndDelete("/lost/data/received");
+  ASSERT_EQ(ReadGarbage().locations.size(), 1);
+  PublishAndDelete("/lost/data/queued");
+  LoseMajorityAndRecover();
+  EXPECT_THAT(Walk("/lost/data"), ElementsAre("/lost/data/queued"));
+  const std::string directory = GetLostAndFoundPath() + "/lost/data";
+  EXPECT_THAT(Walk(directory), ElementsAre(directory + "/acknowledged", directory + "/received"));
+}
+
+TEST_F(RecoveryFreedFilesTest, ReadsAllPagesOfFilesAndOfDeliverableLocations) {
+  constexpr int kFileCount = 80;
+  for (int index = 0; index < kFileCount; ++index) {
+    CreateWithLocations(fmt::format("/lost/{}", index), kMaxLocationCount);
+  }
+  CreateWithLocations("/lost/intact");
+  StopSurvivor();
+  for (int index = 0; index < kFileCount; ++index) PublishAndDelete(fmt::format("/lost/{}", index));
+  ASSERT_FALSE(ReadGarbage().locations.empty());
+  LoseMajorityAndRecover();
+  EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
+}
+
+TEST_F(RecoveryFreedFilesTest, ShardStaysOfflineIfFreedLocationsAreForgotten) {
+  CreateWithLocations("/lost/file");
+  StopSurvivor();
+  PublishAndDelete("/lost/file");
+  ReleaseMoreLocationsThanAShardKeeps();
+  ASSERT_GT(CollectGarbage(), kMaxFreedLocationCount);
+  LoseMajority();
+  EXPECT_THAT(recovery_.RecoverAll().message(), HasSubstr("--accept-freed-data"));
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kUnavailable);
+  ASSERT_TRUE(recovery_.RecoverAll(/*allows_empty=*/false, /*accepts_freed_data=*/true).ok());
+  EXPECT_TRUE(recovery_.report().may_lack_freed_locations);
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
+TEST_F(RecoveryFreedFilesTest, LocationsFreedBeforeTheSurvivorsLastWriteMayBeForgotten) {
+  ReleaseMoreLocationsThanAShardKeeps();
+  ASSERT_GT(CollectGarbage(), kMaxFreedLocationCount);
+  simulator().RunFor(5s);
+  CreateWithLocations("/lost/freed");
+  CreateWithLocations("/lost/intact");
+  StopSurvivor();
+  PublishAndDelete("/lost/freed");
+  ASSERT_EQ(CollectGarbage(), 1);
+  LoseMajorityAndRecover();
+  EXPECT_THAT(Walk("/lost"), ElementsAre("/lost/intact"));
+  EXPECT_FALSE(recovery_.report().may_lack_freed_locations);
+}
+
+TEST_F(RecoveryFreedFilesTest, DelayThatExceedsTheLostTimeNeedsNoFlag) {
+  EnableQueue(/*version=*/2, /*delay_s=*/15);
+  ReleaseMoreLocationsThanAShardKeeps();
+  simulator().RunFor(17s);
+  CreateWithLocations("/lost/file");
+  StopSurvivor();
+  PublishAndDelete("/lost/file");
+  ASSERT_GT(CollectGarbage(), kMaxFreedLocationCount);
+  LoseMajorityAndRecover();
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
+}  // namespace
+}  // namespace ridgeway::simulation
