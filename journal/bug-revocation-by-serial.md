@@ -11,8 +11,15 @@ node held.
 number below 2^63. So new ones have 20 digits of which the last two are even, and no single mistake turns one into an old one. For old serials, each
 node's record keeps the last eight that it used.
 
-**Not solved.** A mistyped old serial gets only the warning, and one of a node that was removed before the upgrade is not recognized.
+An old serial may also be that of a node that was removed before the upgrade, so the command treats each old one as a node's, and the ticket keys
+are replaced.
 
-**Tests.** `test_mistyped_serial_is_refused` and `RevocationTest.SerialOfARemovedNodeReplacesTheTicketKeys`.
+**No fix is possible** for a mistyped old serial. Half of all mistakes give another odd number in the range, which the authority could have issued
+offline to a client that has never connected. Neither the cluster nor the authority's file has a list. Refusing all of them would leave leaked
+credentials whose file is gone irrevocable. So the command revokes the number and warns; `revoke FILE` is exact.
+
+**Tests.** `test_mistyped_serial_is_refused`, `test_serial_of_an_earlier_release_retires_the_ticket_keys`,
+`RevocationTest.SerialOfARemovedNodeReplacesTheTicketKeys`, and the expected failure in `test_known_issues_revocation.py`.
 
 **Cost.** A serial has 52 random bits instead of 62, and no longer fits a signed 64-bit integer.
+All clients fetch a new ticket after `revoke --serial` of an old serial.

@@ -10,8 +10,10 @@ of the revoked client.
 **Fix.** The command probes the group `kNodeService`. The node then starts its scheduled write at once, and reports the version on disk. Recovery
 and backup still get the version in memory, since they look for the newest map.
 
-**Still open.** A command that revokes its own credentials gets no version, and takes the node's refusal as the confirmation.
+A command that revoked its own credentials could no longer probe, and took the node's refusal as the confirmation. It now first *prepares* the
+revocation: the nodes store the serial, and refuse it only after a restart. The command confirms that, and then sends the revocation itself.
 
-**Tests.** `test_node_confirms_only_a_stored_revocation`, and the expected failure `test_revocation_of_own_credentials_fails_until_it_is_stored`.
+**Tests.** `test_node_confirms_only_a_stored_revocation` and `test_revocation_of_own_credentials_fails_until_it_is_stored`.
 
-**Cost.** Usually one more round of probes, after 50 ms.
+**Cost.** Usually one more round of probes, after 50 ms. If a command is killed between its two steps, only the nodes that restart refuse its
+credentials, until it is repeated.

@@ -121,6 +121,19 @@ Status SendAndConfirmRevocation(Session& session, const pb::ControlRequest& requ
   // The request may revoke this command's own credentials.
   RIDGEWAY_ASSIGN_OR_RETURN(status, FetchCurrentStatus(session, *cluster));
   RIDGEWAY_ASSIGN_OR_RETURN(own_credentials, LoadCredentials(config.credential_path));
+  const uint64_t serial = request.revoke_credential().serial();
+  const bool revokes_own_credentials = serial == own_credentials.identity.serial;
+  NodesById nodes = ListNodes(status);
+  std::vector<NodeId> unprepared_nodes;
+  if (revokes_own_credentials) {
+    pb::ControlRequest preparation = request;
+    preparation.mutable_revoke_credential()->set_is_preparation(true);
+    RIDGEWAY_ASSIGN_OR_RETURN(prepared, session.SendRequest(preparation));
+    unprepared_nodes = WaitForMapVersion(*cluster, nodes, prepared.map_version(), serial,
+                                         /*is_refusal_expected=*/false)
+                           .ids;
+    for (const NodeId node : unprepared_nodes) nodes.erase(node);
+  }
   const Result<pb::ControlReply> reply = session.SendRequest(request);
   if (reply.code() == ErrorCode::kUnavailable && request.has_revoke_credential()) {
     return Status(
@@ -133,11 +146,11 @@ Status SendAndConfirmRevocation(Session& session, const pb::ControlRequest& requ
                   "the change is stored, but no seed had a current list of the nodes that must "
                   "confirm it; repeat the command");
   }
-  const uint64_t serial = request.revoke_credential().serial();
-  RIDGEWAY_RETURN_IF_ERROR(ReportUnconfirmedNodes(
-      status,
-      WaitForMapVersion(*cluster, ListNodes(status), reply->map_version(), serial,
-                        /*is_refusal_expected=*/serial == own_credentials.identity.serial)));
+  UnconfirmedNodes unconfirmed = WaitForMapVersion(*cluster, nodes, reply->map_version(), serial,
+                                                   /*is_refusal_expected=*/revokes_own_credentials);
+  unconfirmed.ids.insert(unconfirmed.ids.end(), unprepared_nodes.begin(), unprepared_nodes.end());
+  std::ranges::sort(unconfirmed.ids);
+  RIDGEWAY_RETURN_IF_ERROR(ReportUnconfirmedNodes(status, unconfirmed));
   return session.PrintResult();
 }
 

@@ -106,6 +106,15 @@ Status CheckMajoritiesWithout(const ClusterMap& map, const std::vector<NodeId>& 
   return {};
 }
 
+Status CheckRevocationLimit(const pb::ClusterSettings& settings) {
+  if (settings.revoked_serials_size() + settings.prepared_revocations_size() <=
+      kMaxRevokedSerialCount) {
+    return {};
+  }
+  return Status(ErrorCode::kNoSpace,
+                fmt::format("the revocation list is full, at {} serials", kMaxRevokedSerialCount));
+}
+
 }  // namespace
 
 ControllerLeader::ControllerLeader(const ControllerContext& context, raft::Group& group,
@@ -349,6 +358,13 @@ void ControllerLeader::SetBalancerEnabled(bool enabled) {
 
 Status ControllerLeader::RevokeCredential(const pb::RevokeCredentialRequest& request) {
   const std::vector<uint64_t> serials = {request.serial()};
+  if (request.is_preparation()) {
+    pb::ClusterSettings settings = editor_.map().settings();
+    AddSerials(serials, *settings.mutable_prepared_revocations());
+    RIDGEWAY_RETURN_IF_ERROR(CheckRevocationLimit(settings));
+    editor_.PutSettings(std::move(settings));
+    return {};
+  }
   return RevokeSerials(serials, request.has_node_role() ? serials : std::vector<uint64_t>(),
                        kAdminReason);
 }
@@ -373,10 +389,11 @@ Status ControllerLeader::RevokeSerials(std::span<const uint64_t> serials,
   } else if (new_count == 0) {
     return {};
   }
-  if (settings.revoked_serials_size() > kMaxRevokedSerialCount) {
-    return Status(ErrorCode::kNoSpace, fmt::format("the revocation list is full, at {} serials",
-                                                   kMaxRevokedSerialCount));
-  }
+  auto& prepared = *settings.mutable_prepared_revocations();
+  prepared.erase(std::remove_if(prepared.begin(), prepared.end(),
+                                [&](uint64_t serial) { return serial_set.contains(serial); }),
+                 prepared.end());
+  RIDGEWAY_RETURN_IF_ERROR(CheckRevocationLimit(settings));
   editor_.PutSettings(std::move(settings));
   editor_.RecordEvent("credential_revoked",
                       serials.size() == 1 ? fmt::format("serial {}", serials[0])

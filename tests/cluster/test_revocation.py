@@ -102,6 +102,16 @@ def test_administrator_can_revoke_its_own_credentials(cluster, tmp_path):
                        config_path.with_suffix(".pem")).stderr == ""
 
 
+def test_revocation_of_own_credentials_fails_until_it_is_stored(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    config_path = cluster.issue_config(tmp_path, "leaving", "--role", "admin")
+    block_map_writes(cluster, 1)
+    result = cluster.run("--config", config_path, "credentials", "revoke",
+                         config_path.with_suffix(".pem"), "--timeout", 60, expected_status=1)
+    assert "nodes [1] have not" in result.stderr
+    cluster.run("--config", config_path, "ls", "/", expected_status=1)
+
+
 def test_dashboard_url_ends_with_the_credentials_that_fetched_it(cluster, tmp_path):
     config_path = cluster.issue_config(tmp_path, "former", "--role", "admin")
     status = json.loads(run_program("ridgeway", "--config", config_path, "status", "--json").stdout)
@@ -126,6 +136,13 @@ def test_mistyped_serial_is_refused(cluster, tmp_path):
                            expected_status=None).returncode != 0, mistake
     assert cluster.run("credentials", "revoke", "--serial", serial).stderr == ""
     assert "cannot confirm" in cluster.run("credentials", "revoke", "--serial", 2**62 + 1).stderr
+
+
+def test_serial_of_an_earlier_release_retires_the_ticket_keys(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.run("credentials", "revoke", "--serial", 2**62 + 1)
+    wait_until(lambda: "credentials were revoked" in cluster.run("admin", "events").stdout,
+               "a ticket_key_added event", timeout_s=30)
 
 
 def test_backup_without_the_controller_warns_about_revocations(create_cluster, tmp_path):

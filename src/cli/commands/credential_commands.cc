@@ -164,7 +164,8 @@ Status RevokeSerial(Session& session, SerialNumber serial) {
                               "'credentials issue' or 'credentials show' printed",
                               serial));
   }
-  RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, kind == SerialKind::kNode));
+  // An unchecked serial may be that of a former node, which has the ticket keys.
+  RIDGEWAY_RETURN_IF_ERROR(SendRevocation(session, serial, kind != SerialKind::kOtherRole));
   if (kind != SerialKind::kUnchecked) return Status();
   PrintMessage(
       fmt::format("warning: serial {} is now refused, but the cluster has no list of issued "

@@ -271,11 +271,17 @@ class Daemon {
       keys.insert(record.id() == settings.issuing_key_id() ? keys.begin() : keys.end(), key);
     }
     endpoint_->SetTicketKeys(keys);
+    // The node may have stopped before it stored the revocations that followed these.
+    if (!has_ticket_keys_) {
+      startup_revocations_.assign(settings.prepared_revocations().begin(),
+                                  settings.prepared_revocations().end());
+    }
+    std::vector<SerialNumber> serials = startup_revocations_;
+    serials.insert(serials.end(), settings.revoked_serials().begin(),
+                   settings.revoked_serials().end());
     endpoint_->SetRevokedSerials(
-        {settings.revoked_serials().begin(), settings.revoked_serials().end()},
-        {settings.revoked_node_serials().begin(), settings.revoked_node_serials().end()});
-    dashboard_->SetRevokedSerials(
-        {settings.revoked_serials().begin(), settings.revoked_serials().end()});
+        serials, {settings.revoked_node_serials().begin(), settings.revoked_node_serials().end()});
+    dashboard_->SetRevokedSerials({serials.begin(), serials.end()});
     has_ticket_keys_ = true;
   }
 
@@ -358,6 +364,7 @@ class Daemon {
   std::unique_ptr<Dashboard> dashboard_;
   std::unique_ptr<HttpServer> http_server_;
   uint64_t installed_map_version_ = 0;
+  std::vector<SerialNumber> startup_revocations_;
   bool has_ticket_keys_ = false;
   bool may_be_expired_ = false;  // Every estimate of the time was past the certificate's expiry.
   bool is_stopping_ = false;
