@@ -7,4 +7,7 @@
 **Fix.** An expired node avoids leadership as one with blocked datagrams does: it declines transfers, campaigns last, and hands over to any
 voter that replies. The controller's special case is deleted.
 
-**Test.** `tests/simulation/cluster/expired_leader_test.cc`. **Cost.** None.
+The same tester saw that the node also kept its replicas, although it can neither restart nor reconnect. Placement treated it as a node that is
+briefly silent. It now moves them as it does those of a failed node.
+
+**Tests.** `tests/simulation/cluster/expired_leader_test.cc`. **Cost.** The replicas are copied away, and back after a renewal.

@@ -27,10 +27,20 @@ void RememberCertificateSerial(pb::NodeRecord& node) {
   serials.Add(node.process().certificate_serial());
 }
 
-void AddTermStart(const pb::GroupReport& report, pb::GroupRecord& group) {
-  constexpr int kMaxTermCount = 4;
+// A recovery from a voter that is down needs the first term that this voter has missed.
+void AddTermStart(const ClusterMap& map, const pb::GroupReport& report, pb::GroupRecord& group) {
+  constexpr int kRecentTermCount = 4;
+  constexpr int kMaxTermCount = 16;
   if (report.term_start_index() == 0) return;
-  if (group.term_starts_size() == kMaxTermCount) group.mutable_term_starts()->DeleteSubrange(0, 1);
+  const bool are_all_voters_up = absl::c_all_of(group.observed().voters(), [&](NodeId voter) {
+    const pb::NodeRecord* node = map.FindNode(voter);
+    return node != nullptr && node->up();
+  });
+  auto& starts = *group.mutable_term_starts();
+  if (are_all_voters_up && starts.size() >= kRecentTermCount) {
+    starts.DeleteSubrange(0, starts.size() - kRecentTermCount + 1);
+  }
+  if (starts.size() == kMaxTermCount) starts.RemoveLast();
   pb::TermStart& start = *group.add_term_starts();
   start.set_term(report.observation().term());
   start.set_index(report.term_start_index());
@@ -256,7 +266,7 @@ bool NodeTracker::UpdateGroup(const pb::GroupReport& report) {
   }
   pb::GroupRecord group = *known;
   *group.mutable_observed() = current;
-  if (current.term() > previous.term()) AddTermStart(report, group);
+  if (current.term() > previous.term()) AddTermStart(editor_.map(), report, group);
   editor_.PutGroup(std::move(group));
   return true;
 }
@@ -348,7 +358,7 @@ bool NodeTracker::HaveRunningNodesReportedSince(TimePoint time) const {
 
 NodeCondition NodeTracker::GetCondition(const pb::NodeRecord& node) const {
   const ReportTable::NodeEntry* entry = reports_.FindNode(node.id());
-  return GetNodeCondition(node, entry != nullptr && !entry->report.load().certificate_expired(),
+  return GetNodeCondition(node, entry == nullptr ? nullptr : &entry->report,
                           node.up() || GetUnresponsiveDuration(node.id()) < replacement_delay_);
 }
 

@@ -76,6 +76,7 @@ bool EvacuateVoter(PlacementModel& model, Group& group) {
         fmt::format("node {} {}", voter,
                     source.condition == NodeCondition::kFailed     ? "stayed down"
                     : source.condition == NodeCondition::kDraining ? "is draining"
+                    : source.condition == NodeCondition::kExpired  ? "has an expired certificate"
                                                                    : "was removed");
     if (const Node* destination = model.FindDestination(group, voter)) {
       if (destination->CanReceive()) model.MoveReplica(group, voter, destination->id, reason);

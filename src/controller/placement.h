@@ -13,7 +13,8 @@ namespace ridgeway {
 
 enum class NodeCondition : uint8_t {
   kAvailable,
-  kSuspect,  // Silent, but not for long enough to be replaced; or its certificate has expired.
+  kSuspect,  // Silent, but not for long enough to be replaced.
+  kExpired,  // It runs, but its certificate permits no new connection and no restart.
   kFailed,
   kDraining,
   kRemoved,

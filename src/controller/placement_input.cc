@@ -2,10 +2,14 @@
 
 namespace ridgeway {
 
-NodeCondition GetNodeCondition(const pb::NodeRecord& node, bool has_report, bool is_suspect) {
+NodeCondition GetNodeCondition(const pb::NodeRecord& node, const pb::NodeReport* report,
+                               bool is_suspect) {
   if (!IsClusterMember(node)) return NodeCondition::kRemoved;
   if (node.lifecycle() == pb::NodeRecord::DRAINING) return NodeCondition::kDraining;
-  if (has_report) return NodeCondition::kAvailable;
+  if (report != nullptr) {
+    return report->load().certificate_expired() ? NodeCondition::kExpired
+                                                : NodeCondition::kAvailable;
+  }
   return is_suspect ? NodeCondition::kSuspect : NodeCondition::kFailed;
 }
 

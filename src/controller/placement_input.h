@@ -9,7 +9,8 @@
 namespace ridgeway {
 
 // `is_suspect` applies to a node without a report: it has not been down long enough to be replaced.
-NodeCondition GetNodeCondition(const pb::NodeRecord& node, bool has_report, bool is_suspect);
+NodeCondition GetNodeCondition(const pb::NodeRecord& node, const pb::NodeReport* report,
+                               bool is_suspect);
 
 // The state of a cluster beside its map. Each `find` function returns null if there is no report.
 struct PlacementSources {

@@ -282,7 +282,7 @@ class StatusBuilder {
     const auto find_node_report = [&](NodeId node) { return FindReport(node_reports_, node); };
     const auto find_group_report = [&](GroupId group) { return FindReport(group_reports_, group); };
     const auto get_condition = [&](const pb::NodeRecord& node) {
-      return GetNodeCondition(node, node_reports_.contains(node.id()), /*is_suspect=*/false);
+      return GetNodeCondition(node, find_node_report(node.id()), /*is_suspect=*/false);
     };
     const auto groups_by_domain = FindAwaitedDomains(
         BuildPlacementInput(map_, {get_condition, find_node_report, find_group_report}));

@@ -21,6 +21,25 @@ TEST_P(ExpiredLeaderTest, HandsOverToTheVoterThatItStillReaches) {
   }
 }
 
+TEST_P(ExpiredLeaderTest, ReplicasMoveToOtherNodes) {
+  constexpr size_t kExpiringIndex = 1;
+  const int64_t now_s = simulator_.AddMachine().Start().GetLoop().GetWallTimeNs() / 1'000'000'000;
+  StartCluster({.node_count = 4, .configure_node = [now_s](size_t index, NodeOptions& options) {
+                  if (index == kExpiringIndex)
+                    options.process.set_certificate_expires_at_s(now_s + 30);
+                }});
+  FillDirectory("/data");
+  simulator_.RunFor(90s);
+  pb::StatusReply status = GetStatus();
+  *status.add_shards() = status.controller();
+  for (const pb::GroupStatus& group : status.shards()) {
+    EXPECT_EQ(group.replicas_size(), 3) << "group " << group.id();
+    EXPECT_EQ(std::ranges::count(group.replicas(), GetId(kExpiringIndex)), 0)
+        << "group " << group.id();
+  }
+  ExpectFilledDirectory("/data");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ExpiredLeaderTest, GetTestSeeds());
 
 }  // namespace

@@ -205,6 +205,18 @@ TEST_F(RecoveryLastCopyTest, WriteThatALaterLeaderHasRefusedIsNotApplied) {
   EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
 }
 
+TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedAfterManyFurtherTerms) {
+  FailDeleteThatSurvivorHasLogged([](const Message&) { return true; });
+  for (int count = 0; count < 5; ++count) {
+    const size_t leader_index = GetLeaderIndex(lost_);
+    cluster().GetMachine(leader_index).Kill();
+    cluster().StartNode(leader_index);
+    simulator().RunFor(2500ms);
+  }
+  LoseMajorityAndRecover();
+  EXPECT_EQ(Lookup("/lost/file"), ErrorCode::kOk);
+}
+
 // A known issue: without the next term in any map, the survivor must take the write as committed.
 TEST_F(RecoveryLastCopyTest, RefusedWriteIsNotAppliedWithoutTheController) {
   FailDeleteThatSurvivorHasLogged([](const Message& message) {
