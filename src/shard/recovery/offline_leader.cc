@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "shard/state/command_entry.h"
 
 namespace ridgeway {
@@ -9,12 +11,12 @@ namespace {
 
 constexpr uint32_t kReclaimedEntriesPerCommand = 4096;
 
-std::string EncodeRefusal(const std::string& message) {
+std::string EncodeRefusal(const std::string& message, ErrorCode error = ErrorCode::kUnavailable) {
   pb::ShardReply reply;
   reply.set_outcome(pb::ShardReply::CONFLICT);
   reply.set_is_overloaded(true);
   reply.set_message(message);
-  reply.mutable_admin()->set_error(static_cast<uint32_t>(ErrorCode::kUnavailable));
+  reply.mutable_admin()->set_error(static_cast<uint32_t>(error));
   reply.mutable_admin()->set_message(message);
   return reply.SerializeAsString();
 }
@@ -28,7 +30,22 @@ void OfflineLeader::HandleCall(std::string_view bytes, raft::CallCallback respon
     return respond(Status(ErrorCode::kUnavailable,
                           fmt::format("shard {} is being recovered", context_.state.shard())));
   }
+  if (std::ranges::any_of(request.admin().repair().repairs(), &pb::Repair::has_raise_versions) &&
+      !HasMemoryForVersions()) {
+    const std::string message =
+        "the new versions of its files need up to 7 bytes each, and a node of the shard is out of "
+        "memory; restart that node with a higher memory_limit_mib";
+    return respond(std::string_view(EncodeRefusal(message, ErrorCode::kNoSpace)));
+  }
   ProposeNextCommand(active_.emplace(ActiveRequest{request.admin().repair(), std::move(respond)}));
+}
+
+// Most trees hardly grow, and can therefore be recovered on a full node.
+bool OfflineLeader::HasMemoryForVersions() {
+  const uint64_t tree_bytes = context_.state.name_space.tree().GetMemoryBytes();
+  if (!unraised_tree_bytes_) unraised_tree_bytes_ = tree_bytes;
+  return context_.node.memory_budget.rename_bytes > 0 ||
+         tree_bytes <= *unraised_tree_bytes_ + *unraised_tree_bytes_ / 50;
 }
 
 void OfflineLeader::ProposeNextCommand(ActiveRequest& active) {

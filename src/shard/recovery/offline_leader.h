@@ -23,9 +23,11 @@ class OfflineLeader {
   };
 
   void ProposeNextCommand(ActiveRequest& active);
+  bool HasMemoryForVersions();
 
   const ShardContext& context_;
   std::optional<ActiveRequest> active_;
+  std::optional<uint64_t> unraised_tree_bytes_;
 };
 
 }  // namespace ridgeway
