@@ -144,8 +144,20 @@ Result<ClusterMap> LoadClusterMap(FileSystem& file_system) {
 }
 
 Status SaveClusterMap(FileSystem& file_system, const pb::MapDelta& snapshot) {
-  return WriteAtomicFile(file_system, kClusterMapFileName, kMapFormatVersion,
-                         snapshot.SerializeAsString());
+  // The padding lets a map with further revocations replace this one on a full disk.
+  constexpr size_t kPaddingBytes = 4096;
+  constexpr std::string_view kPaddingField("\x78\x00", 2);  // The unknown field 15.
+  const auto encode_with_padding = [&](size_t max_bytes) {
+    std::string contents = snapshot.SerializeAsString();
+    while (contents.size() + kPaddingField.size() <= max_bytes) contents += kPaddingField;
+    return contents;
+  };
+  Status status = WriteAtomicFile(file_system, kClusterMapFileName, kMapFormatVersion,
+                                  encode_with_padding(snapshot.ByteSizeLong() + kPaddingBytes));
+  if (status.code() != ErrorCode::kNoSpace) return status;
+  const Status overwritten =
+      OverwriteAtomicFile(file_system, kClusterMapFileName, kMapFormatVersion, encode_with_padding);
+  return overwritten.code() == ErrorCode::kNotFound ? status : overwritten;
 }
 
 Status QuarantineNodeFiles(FileSystem& file_system) {

@@ -4,8 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/check.h"
 #include "base/coding.h"
+#include "base/errors.h"
 
 namespace ridgeway {
 namespace {
@@ -17,17 +21,20 @@ uint64_t ComputeChecksum(uint32_t format_version, std::string_view contents) {
   return XXH3_64bits_withSeed(contents.data(), contents.size(), format_version);
 }
 
-Status WriteCopy(FileSystem& file_system, const std::string& name, uint32_t format_version,
-                 std::string_view contents) {
+std::string EncodeCopy(uint32_t format_version, std::string_view contents) {
   std::string bytes(kMagic);
   AppendFixed(format_version, bytes);
   AppendFixed(ComputeChecksum(format_version, contents), bytes);
   bytes.append(contents);
+  return bytes;
+}
 
+Status WriteCopy(FileSystem& file_system, const std::string& name, uint32_t format_version,
+                 std::string_view contents) {
   auto file =
       file_system.Open(name + kTemporaryFileSuffix, FileSystem::OpenMode::kCreateOrTruncate);
   if (!file.ok()) return file.status();
-  RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, bytes));
+  RIDGEWAY_RETURN_IF_ERROR((*file)->Write(0, EncodeCopy(format_version, contents)));
   return PublishFile(file_system, **file, name);
 }
 
@@ -82,6 +89,34 @@ Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_
   RIDGEWAY_RETURN_IF_ERROR(
       WriteCopy(file_system, name + kSecondCopySuffix, format_version, contents));
   return WriteCopy(file_system, name, format_version, contents);
+}
+
+Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
+                           uint32_t format_version,
+                           absl::FunctionRef<std::string(size_t max_bytes)> make_contents) {
+  std::array names = {name + kSecondCopySuffix, name};
+  if (!ReadCopy(file_system, name, format_version).ok()) std::swap(names[0], names[1]);
+  std::vector<std::unique_ptr<File>> files;
+  uint64_t max_bytes = UINT64_MAX;
+  for (const std::string& copy_name : names) {
+    RIDGEWAY_ASSIGN_OR_RETURN(file, file_system.Open(copy_name, FileSystem::OpenMode::kExisting));
+    RIDGEWAY_ASSIGN_OR_RETURN(size_bytes, file->GetSize());
+    max_bytes = std::min(max_bytes, size_bytes);
+    files.push_back(std::move(file));
+  }
+  const std::string bytes =
+      EncodeCopy(format_version, make_contents(max_bytes - std::min(max_bytes, kPrefixBytes)));
+  if (bytes.size() > max_bytes) {
+    return Status(ErrorCode::kNoSpace,
+                  fmt::format("{}: the disk is full, and {} bytes exceed the present size of {}",
+                              name, bytes.size(), max_bytes));
+  }
+  for (const std::unique_ptr<File>& file : files) {
+    RIDGEWAY_RETURN_IF_ERROR(file->Write(0, bytes));
+    RIDGEWAY_RETURN_IF_ERROR(file->Truncate(bytes.size()));
+    RIDGEWAY_RETURN_IF_ERROR(file->Sync());
+  }
+  return {};
 }
 
 Result<std::string> ReadAtomicFile(FileSystem& file_system, const std::string& name,

@@ -23,6 +23,12 @@ inline constexpr const char* kSecondCopySuffix = ".copy";
 Status WriteAtomicFile(FileSystem& file_system, const std::string& name, uint32_t format_version,
                        std::string_view contents);
 
+// The same without free disk space. It overwrites one copy at a time, while the other is valid.
+// Fails with no_space if the contents exceed `max_bytes`, the present size.
+Status OverwriteAtomicFile(FileSystem& file_system, const std::string& name,
+                           uint32_t format_version,
+                           absl::FunctionRef<std::string(size_t max_bytes)> make_contents);
+
 // Reads the primary, or else the second copy, and rewrites the other one if it differs. Must not
 // run concurrently with another call for `name`. Fails with version_mismatch if the file has a
 // format version other than `format_version`. If neither copy is usable, fails with not_found if

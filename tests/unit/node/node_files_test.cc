@@ -103,5 +103,27 @@ TEST(IdentityFileTest, EarlierFormatOpensAndIsThenRefusedByItsRelease) {
   }
 }
 
+TEST(ClusterMapFileTest, RevocationsAreStoredOnAFullDiskDespitePowerLosses) {
+  simulation::Random random(1);
+  simulation::Disk disk(random);
+  pb::MapDelta snapshot;
+  pb::ClusterSettings& settings = *snapshot.add_changes()->mutable_settings();
+  ASSERT_TRUE(SaveClusterMap(disk, snapshot).ok());
+  for (uint64_t version = 1; version <= 200; ++version) {
+    disk.GetConditions().capacity_bytes = disk.GetUsedBytes();
+    snapshot.set_version(version);
+    settings.add_revoked_serials(UINT64_MAX - version);
+    const bool is_interrupted = version % 10 != 0;
+    if (is_interrupted) disk.SetCrashPoint(random.GenerateBetween(0, 8));
+    ASSERT_TRUE(SaveClusterMap(disk, snapshot).ok());
+    disk.LosePower();
+    const Result<ClusterMap> map = LoadClusterMap(disk);
+    ASSERT_TRUE(map.ok()) << map.status().ToString();
+    if (!is_interrupted) {
+      EXPECT_EQ(map->settings().revoked_serials_size(), version);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridgeway
