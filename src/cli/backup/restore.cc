@@ -113,28 +113,42 @@ Status RecordRestoreEvent(Session& session, std::string_view file_path, const Re
   return session.SendRequest(request).status();
 }
 
-Status CreateEntries(Session& session, RestoreSource& source, TrashStaging& trash,
-                     RestoredLocations& locations, ImportOptions options,
-                     std::atomic<bool>& has_unknown_outcome) {
+struct RestoreProgress {
+  std::atomic<bool> has_unknown_outcome = false;
+  bool has_all_live_entries = false;
+};
+
+Status CreateEntries(Session& session, const BackupReader& backup, const RestoreScope& scope,
+                     TrashStaging& trash, RestoredLocations& locations, ImportOptions options,
+                     RestoreProgress& progress) {
   RIDGEWAY_ASSIGN_OR_RETURN(config, session.LoadConfig());
   config.allow_long_paths = true;
   options.on_create_result = [&](const EntryRecord& record, ErrorCode code) {
     const bool exists = code == ErrorCode::kOk || code == ErrorCode::kExists;
     if (exists) locations.MarkCreated(record);
-    if (code == ErrorCode::kOutcomeUnknown) has_unknown_outcome = true;
+    if (code == ErrorCode::kOutcomeUnknown) progress.has_unknown_outcome = true;
     if (!exists) trash.AddMissingFile(record.path);
   };
-  RIDGEWAY_RETURN_IF_ERROR(trash.SpreadOverShards(session));
-  MissingEntrySource missing_entries(source, locations);
-  RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
-  if (summary.has_stopped_early) return summary.status;
-  if (Status status = RestoreQuotas(session, source.GetQuotas()); !status.ok()) {
+  Status skipped_entry_status;  // With --keep-going.
+  const auto import_scope = [&](const RestoreScope& partial_scope) -> Status {
+    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, partial_scope));
+    MissingEntrySource missing_entries(*source, locations);
+    RIDGEWAY_ASSIGN_OR_RETURN(summary, ImportEntries(config, missing_entries, options));
+    if (summary.has_stopped_early) return summary.status;
+    if (skipped_entry_status.ok()) skipped_entry_status = summary.status;
+    Status status = RestoreQuotas(session, source->GetQuotas());
     // --keep-going has reported the file that is in the way of a quota's directory.
     if (summary.status.ok() || status.code() != ErrorCode::kNotDirectory) return status;
     PrintMessage(status.ToString());
-  }
-  RIDGEWAY_RETURN_IF_ERROR(trash.MoveTreesToTrash(session));
-  return summary.status;
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(import_scope({.path = scope.path, .destination = scope.destination}));
+  progress.has_all_live_entries = skipped_entry_status.ok();
+  RIDGEWAY_RETURN_IF_ERROR(trash.RestoreTrees(session, [&](std::set<std::string> ids) {
+    return import_scope(
+        {.trash_staging_path = scope.trash_staging_path, .selected_tree_ids = std::move(ids)});
+  }));
+  return skipped_entry_status;
 }
 
 Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backup,
@@ -167,26 +181,28 @@ Result<EntryCounts> VerifyAndRestore(Session& session, const BackupReader& backu
       may_deliver ? locations.ObserveNamespace(session)
                   : ReportTrashedCopy(*client, scope, verified_source->skipped_trees()));
 
-  std::atomic<bool> has_unknown_outcome = false;
+  RestoreProgress progress;
   const auto restore_entries = [&]() -> Status {
     RIDGEWAY_RETURN_IF_ERROR(RecordRestoreEvent(session, backup.path(), scope));
     if (is_whole_backup) {
       RIDGEWAY_RETURN_IF_ERROR(RestoreClusterMetadata(session, metadata));
       RIDGEWAY_RETURN_IF_ERROR(guard.RestoreSettings());
     }
-    RIDGEWAY_ASSIGN_OR_RETURN(source, RestoreSource::Open(backup, scope));
     TrashStaging trash(scope.trash_staging_path, verified_source->GetStagedTrees());
     return AddContext(
         "the restore is incomplete",
-        CreateEntries(session, *source, trash, locations, request.import, has_unknown_outcome));
+        CreateEntries(session, backup, scope, trash, locations, request.import, progress));
   };
-  RIDGEWAY_RETURN_IF_ERROR(guard.CreateFiles(
+  const Status status = guard.CreateFiles(
       scope.path, [&](const Location& location) { return locations.IsRestored(location); },
       restore_entries, [&](const Location& location) { return locations.IsCreated(location); },
-      has_unknown_outcome));
-  if (is_whole_backup && !is_same_cluster) {
+      progress.has_unknown_outcome);
+  const bool lacks_only_trash =
+      progress.has_all_live_entries && status.code() == ErrorCode::kNoSpace;
+  if (is_whole_backup && !is_same_cluster && (status.ok() || lacks_only_trash)) {
     RIDGEWAY_RETURN_IF_ERROR(CompleteRestore(session, metadata));
   }
+  RIDGEWAY_RETURN_IF_ERROR(status);
   return counts;
 }
 

@@ -3,6 +3,13 @@
 #include "base/errors.h"
 
 namespace ridgeway {
+namespace {
+
+double GetWeight(const EntryRecord& record) {
+  return 1 + static_cast<double>(record.locations.size());
+}
+
+}  // namespace
 
 Result<std::unique_ptr<RestoreSource>> RestoreSource::Open(const BackupReader& backup,
                                                            const RestoreScope& scope) {
@@ -18,8 +25,9 @@ Result<std::optional<EntryRecord>> RestoreSource::ReadRecord() {
 }
 
 bool RestoreSource::TranslatePath(EntryRecord& record) {
+  total_weight_ += GetWeight(record);
   if (IsTrashPath(record.path) && !IsTrashPath(scope_.path)) return TranslateTrashPath(record);
-  if (!HasPathPrefix(record.path, scope_.path)) return false;
+  if (!scope_.selected_tree_ids.empty() || !HasPathPrefix(record.path, scope_.path)) return false;
   if (scope_.destination != scope_.path) {
     record.path = JoinPath(scope_.destination, GetRelativePath(record.path, scope_.path));
   }
@@ -33,12 +41,13 @@ bool RestoreSource::TranslateTrashPath(EntryRecord& record) {
   }
   if (scope_.trash_staging_path.empty() || !parsed) return false;
   if (parsed->tree_depth == 0) {
-    trees_[parsed->id] = {.id = FormatTrashId(parsed->id),
-                          .removed_at_ns = record.mtime_ns.value_or(0)};
+    const std::string id = FormatTrashId(parsed->id);
+    if (!scope_.selected_tree_ids.empty() && !scope_.selected_tree_ids.contains(id)) return false;
+    trees_[parsed->id] = {{.id = id, .removed_at_ns = record.mtime_ns.value_or(0)}};
   }
   const auto found = trees_.find(parsed->id);
   if (found == trees_.end()) return false;
-  TrashedTree& tree = found->second;
+  StagedTree& tree = found->second;
   if (tree.trash_path.empty()) {
     if (!parsed->IsTreeRoot()) return false;
     tree.path = parsed->original_path;
@@ -51,15 +60,30 @@ bool RestoreSource::TranslateTrashPath(EntryRecord& record) {
     }
   }
   if (!HasPathPrefix(record.path, tree.trash_path)) return false;
-  record.path = JoinPath(JoinPath(scope_.trash_staging_path, tree.id),
-                         GetRelativePath(record.path, tree.trash_path));
+  ++tree.entry_count;
+  tree.backup_fraction += GetWeight(record);
+  record.path = GetStagedPath(tree, record.path);
   return true;
 }
 
-std::vector<TrashedTree> RestoreSource::GetStagedTrees() const {
-  std::vector<TrashedTree> trees;
-  for (const auto& [id, tree] : trees_) {
-    if (!tree.trash_path.empty()) trees.push_back(tree);
+std::string RestoreSource::GetStagedPath(const StagedTree& tree,
+                                         std::string_view trash_path) const {
+  return JoinPath(JoinPath(scope_.trash_staging_path, tree.id),
+                  GetRelativePath(trash_path, tree.trash_path));
+}
+
+std::vector<StagedTree> RestoreSource::GetStagedTrees() const {
+  std::map<TrashId, StagedTree> trees_by_id = trees_;
+  for (const pb::Quota& quota : reader_->quotas()) {
+    const std::optional<TrashPath> parsed = ParseTrashPath(quota.path());
+    const auto found = parsed ? trees_by_id.find(parsed->id) : trees_by_id.end();
+    if (found == trees_by_id.end() || !parsed->IsInTree()) continue;
+    found->second.quotas.emplace_back(quota).set_path(GetStagedPath(found->second, quota.path()));
+  }
+  std::vector<StagedTree> trees;
+  for (auto& [id, tree] : trees_by_id) {
+    if (!tree.trash_path.empty())
+      trees.emplace_back(std::move(tree)).backup_fraction /= total_weight_;
   }
   return trees;
 }
@@ -67,6 +91,7 @@ std::vector<TrashedTree> RestoreSource::GetStagedTrees() const {
 std::vector<pb::Quota> RestoreSource::GetQuotas() {
   std::vector<pb::Quota> quotas;
   for (const pb::Quota& quota : reader_->quotas()) {
+    if (IsTrashPath(quota.path()) && !IsTrashPath(scope_.path)) continue;
     EntryRecord directory{.path = quota.path()};
     if (TranslatePath(directory)) quotas.emplace_back(quota).set_path(directory.path);
   }

@@ -24,6 +24,14 @@ struct RestoreScope {
   std::string trash_staging_path;
   // The trees in the cluster's trash. An earlier attempt has completed those that the backup has.
   TrashedTreeKeys completed_trees;
+  // If not empty, the scope has only the trees with these ids, and no live entry.
+  std::set<std::string> selected_tree_ids;
+};
+
+struct StagedTree : TrashedTree {
+  uint64_t entry_count = 0;    // With its root.
+  double backup_fraction = 0;  // Its share of the backup's entries and locations.
+  std::vector<pb::Quota> quotas;
 };
 
 // The records of a backup that are in a RestoreScope, with the paths that they get.
@@ -42,13 +50,14 @@ class RestoreSource final : public RecordSource {
   uint64_t size_bytes() const override { return reader_->size_bytes(); }
   DirectoryTimes ScanDirectoryTimes() const override { return {}; }
 
-  // The trees below `trash_staging_path`, as far as the records have been read.
-  std::vector<TrashedTree> GetStagedTrees() const;
+  // The trees below `trash_staging_path`. Requires that all records were read.
+  std::vector<StagedTree> GetStagedTrees() const;
 
   // Those of RestoreScope::completed_trees that the records have had so far.
   const TrashedTreeKeys& skipped_trees() const { return skipped_trees_; }
 
-  // The quotas in the scope, with the paths that they get. Requires that all records were read.
+  // The quotas outside the staged trees, with the paths that they get. Requires that all records
+  // were read.
   std::vector<pb::Quota> GetQuotas();
 
   // A path in the backup's trash that was RestoreScope::path before its removal, if one was read.
@@ -62,9 +71,12 @@ class RestoreSource final : public RecordSource {
   bool TranslatePath(EntryRecord& record);
   bool TranslateTrashPath(EntryRecord& record);
 
+  std::string GetStagedPath(const StagedTree& tree, std::string_view trash_path) const;
+
   const std::unique_ptr<BackupReader> reader_;
   const RestoreScope& scope_;
-  std::map<TrashId, TrashedTree> trees_;
+  std::map<TrashId, StagedTree> trees_;  // Their fractions are not yet divided by `total_weight_`.
+  double total_weight_ = 0;
   TrashedTreeKeys skipped_trees_;
   std::string trashed_scope_path_;
 };

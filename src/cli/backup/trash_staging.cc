@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
+#include "cli/backup/backup_quotas.h"
 #include "cli/concurrent_calls.h"
 #include "cli/output.h"
 #include "client/trash.h"
@@ -34,22 +35,76 @@ void TrashStaging::AddMissingFile(std::string_view file_path) {
   incomplete_tree_ids_.emplace(relative_path.substr(0, relative_path.find('/')));
 }
 
-Status TrashStaging::MoveTreesToTrash(Session& session) {
-  if (path_.empty()) return Status();
+bool TrashStaging::HasAllEntries(Client& client, const StagedTree& tree) const {
+  const Result<DiskUsage> usage = client.GetDiskUsage(JoinPath(path_, tree.id));
+  return usage.ok() && 1 + usage->file_count + usage->directory_count == tree.entry_count;
+}
+
+Status TrashStaging::MoveTreesToTrash(Session& session,
+                                      const std::vector<StagedTree>& trees) const {
+  std::vector<pb::Quota> quotas;
+  for (const StagedTree& tree : trees)
+    quotas.insert(quotas.end(), tree.quotas.begin(), tree.quotas.end());
+  RIDGEWAY_RETURN_IF_ERROR(RestoreQuotas(session, quotas));
   RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
-  std::erase_if(trees_,
-                [&](const TrashedTree& tree) { return incomplete_tree_ids_.contains(tree.id); });
-  RIDGEWAY_RETURN_IF_ERROR(RunConcurrentCalls(
-      *client, trees_.size(), [&](AsyncClient& async_client, size_t index, StatusCallback done) {
-        RecreateTrashedTree(async_client, JoinPath(path_, trees_[index].id), trees_[index],
-                            std::move(done));
-      }));
+  return RunConcurrentCalls(*client, trees.size(),
+                            [&](AsyncClient& async_client, size_t index, StatusCallback done) {
+                              RecreateTrashedTree(async_client, JoinPath(path_, trees[index].id),
+                                                  trees[index], std::move(done));
+                            });
+}
+
+Status TrashStaging::RestoreBatch(Session& session, std::vector<StagedTree> trees,
+                                  TreeCreator create_trees) {
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
+  while (!trees.empty()) {
+    std::set<std::string> ids;
+    for (const StagedTree& tree : trees) {
+      ids.insert(tree.id);
+      incomplete_tree_ids_.erase(tree.id);
+    }
+    const Status status = create_trees(std::move(ids));
+    if (status.code() != ErrorCode::kNoSpace) RIDGEWAY_RETURN_IF_ERROR(status);
+    std::vector<StagedTree> complete_trees;
+    std::erase_if(trees, [&](const StagedTree& tree) {
+      const bool is_complete =
+          !incomplete_tree_ids_.contains(tree.id) && (status.ok() || HasAllEntries(*client, tree));
+      if (is_complete) complete_trees.push_back(tree);
+      return is_complete;
+    });
+    if (status.ok()) return MoveTreesToTrash(session, complete_trees);
+    if (complete_trees.empty()) {
+      return AddContext(fmt::format("the live entries are restored, but the backup's trash does "
+                                    "not fit; add nodes and run the restore again with --merge, or "
+                                    "give the rest up with 'ridgeway rm -r --permanent {}'",
+                                    path_),
+                        status);
+    }
+    // In the trash, they can make room for the others.
+    RIDGEWAY_RETURN_IF_ERROR(MoveTreesToTrash(session, complete_trees));
+  }
+  return Status();
+}
+
+Status TrashStaging::RestoreTrees(Session& session, TreeCreator create_trees) {
+  constexpr double kBatchFraction = 1.0 / 8;  // Each batch reads the backup again.
+  if (path_.empty()) return Status();
+  RIDGEWAY_RETURN_IF_ERROR(SpreadOverShards(session));
+  std::ranges::stable_sort(trees_, {}, &StagedTree::removed_at_ns);
+  for (auto next = trees_.begin(); next != trees_.end();) {
+    const auto first = next;
+    for (double fraction = 0; next != trees_.end() && fraction < kBatchFraction; ++next) {
+      fraction += next->backup_fraction;
+    }
+    RIDGEWAY_RETURN_IF_ERROR(RestoreBatch(session, {first, next}, create_trees));
+  }
   if (!incomplete_tree_ids_.empty()) {
     return Status(ErrorCode::kNotEmpty,
                   fmt::format("{} trees of the backup's trash lack files, and stay in {} until a "
                               "restore with --merge completes them",
                               incomplete_tree_ids_.size(), QuoteText(path_)));
   }
+  RIDGEWAY_ASSIGN_OR_RETURN(client, session.GetClient());
   const Status status = client->Rmdir(path_);
   return status.code() == ErrorCode::kNotFound ? Status() : status;
 }

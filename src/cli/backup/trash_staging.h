@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "cli/backup/restore_source.h"
 #include "cli/session.h"
 
 namespace ridgeway {
@@ -12,22 +15,31 @@ namespace ridgeway {
 // The directory in which a restore builds the trees of the backup's trash, each under its id.
 class TrashStaging {
  public:
+  // Creates the entries of the trees with `ids`.
+  using TreeCreator = absl::FunctionRef<Status(std::set<std::string> ids)>;
+
   // With an empty `path`, the restore omits the trash, and `trees` is empty.
-  TrashStaging(std::string path, std::vector<TrashedTree> trees)
+  TrashStaging(std::string path, std::vector<StagedTree> trees)
       : path_(std::move(path)), trees_(std::move(trees)) {}
 
+  // Builds the trees and moves them to the trash, in batches and oldest first. The cluster cannot
+  // purge a tree before that, and the backup's trash may have taken all free memory.
+  Status RestoreTrees(Session& session, TreeCreator create_trees);
+
+  // Notes that the restore could not create `file_path`. Its tree then stays in the directory,
+  // since no later attempt could add the file in the trash. Thread-safe.
+  void AddMissingFile(std::string_view file_path);
+
+ private:
   // A trashed tree stays on its shard, and one shard may lack the memory for all of them.
   Status SpreadOverShards(Session& session) const;
 
-  // Notes that the restore could not create `file_path`. Thread-safe.
-  void AddMissingFile(std::string_view file_path);
+  Status RestoreBatch(Session& session, std::vector<StagedTree> trees, TreeCreator create_trees);
+  Status MoveTreesToTrash(Session& session, const std::vector<StagedTree>& trees) const;
+  bool HasAllEntries(Client& client, const StagedTree& tree) const;
 
-  // Leaves out each tree that lacks a file, since no later attempt could add that in the trash.
-  Status MoveTreesToTrash(Session& session);
-
- private:
   const std::string path_;
-  std::vector<TrashedTree> trees_;
+  std::vector<StagedTree> trees_;
   std::mutex mutex_;
   std::set<std::string> incomplete_tree_ids_;
 };

@@ -1,0 +1,19 @@
+# A backup with a full trash could not be restored
+
+Found by the second operations tester, a model.
+
+**Symptom.** Each `restore --merge` into an identical cluster ended with `no_space`, with live files missing.
+
+**Cause.** Since the trash may take all free memory, a backup is as large as its cluster. The restore built the whole trash as
+live entries, which nothing can purge, and mixed them with the real ones.
+
+**Fix.** The live entries and their quotas come first. The trees follow oldest first, in batches of an eighth of the backup, and
+each batch moves to the trash before the next. After `no_space`, the complete trees move there and the others are tried again. If
+none is complete, the restore fails and says how to go on, but clients may follow it.
+
+**Other options.** Newest first would let the cluster purge the newest trees for older ones. Dropping the trees that do not fit
+would free data without the operator.
+
+**Test.** `test_restore_of_trash.py`.
+
+**Cost.** A restore reads the backup once more for each batch: once for a small trash, and at most eight times.

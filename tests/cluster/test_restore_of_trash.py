@@ -1,0 +1,44 @@
+"""A restore needs memory for the live entries, and keeps as much of the trash as fits."""
+
+import pytest
+import ridgeway
+
+from node_processes import run_nodes
+from test_moved_nodes import set_key
+
+MEMORY_LIMIT_MIB = 128
+LOCATIONS = [(server, 2**64 // (server + 2)) for server in range(100)]
+TRASHED_FILE_COUNT = 160_000  # Their object ids alone take 122 MiB.
+
+
+@pytest.mark.parametrize("tree_count", [1, 20])
+def test_trash_that_does_not_fit_displaces_no_live_entry(create_cluster, tmp_path, tree_count):
+    source = create_cluster(node_count=1)
+    with ridgeway.Client(source.config_path, timeout=60) as client:
+        for tree_index in range(tree_count):
+            client.mkdir(f"/step-{tree_index}")
+            client.create_many([(f"/step-{tree_index}/{index}", 0, LOCATIONS)
+                                for index in range(TRASHED_FILE_COUNT // tree_count)])
+            client.set_quota(f"/step-{tree_index}", entries=10**6)
+            client.remove_tree(f"/step-{tree_index}")
+        client.mkdir("/live")
+        client.create("/live/file")
+        client.set_quota("/live", entries=10)
+    source.run("backup", tmp_path / "backup", "--timeout", 60)
+    source.stop()
+
+    target = create_cluster(node_count=1)
+    target.stop()
+    set_key(target.get_node_directory(1) / "node.toml", "memory_limit_mib", MEMORY_LIMIT_MIB)
+    with run_nodes(target, 1), ridgeway.Client(target.config_path, timeout=60) as client:
+        result = target.run("restore", tmp_path / "backup", "--timeout", 60,
+                            expected_status=int(tree_count == 1))
+        assert client.lookup("/live/file") and client.get_quota("/live")
+        if tree_count == 1:
+            assert "the backup's trash does not fit" in result.stderr
+            return
+        trash_ids = {tree.path: tree.id for tree in client.list_trash()}
+        assert "/step-0" not in trash_ids
+        client.restore_trash(trash_ids[f"/step-{tree_count - 1}"], "/newest")
+        assert client.get_disk_usage("/newest").file_count == TRASHED_FILE_COUNT // tree_count
+        assert client.get_quota("/newest")
