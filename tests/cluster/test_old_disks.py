@@ -65,6 +65,8 @@ def test_witness_of_a_rollback_keeps_its_log_and_is_reported(create_cluster, tmp
             wait_until(lambda: 1 in get_diverged_shards(cluster), "a warning about shard 1")
             assert not cluster.get_status()["settled"]
             cluster.run("lookup", "/later", "--timeout", 60)
+            assert "has diverged" in cluster.run("admin", "check", "--timeout", 60,
+                                                 expected_status=1).stdout
             assert [process.poll() for process in processes + witness_processes] == [None] * 3
 
     with run_nodes(cluster, 1):

@@ -270,6 +270,11 @@ void ControlService::ReadCut(const pb::CutRequest& request, DoneCallback done) {
     return done(Status(ErrorCode::kUnavailable,
                        fmt::format("this node has no replica of shard {}", request.shard())));
   }
+  for (const raft::GroupStatus& status : dependencies_.replicas.host().GetGroupStatuses()) {
+    if (status.group == request.shard() && status.has_diverged) {
+      return done(Status(ErrorCode::kCorruption, "its log has diverged from the leader's"));
+    }
+  }
   replica->HandleCutRequest(request, WrapReply(&pb::ControlReply::mutable_cut, std::move(done)));
 }
 
