@@ -12,6 +12,11 @@ target_link_libraries(ridgeway_python PRIVATE ridgeway_client)
 target_compile_definitions(ridgeway_python PRIVATE RIDGEWAY_VERSION="${PROJECT_VERSION}")
 # Keeps the symbols of the static libraries from clashing with those of other extension modules.
 target_link_options(ridgeway_python PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
+# The constructor of google::protobuf::internal::AddDescriptorsRunner.
+set(registration_symbol _ZN6google8protobuf8internal20AddDescriptorsRunnerC1EPKNS1_15DescriptorTableE)
+target_link_options(ridgeway_python PRIVATE LINKER:--wrap=${registration_symbol})
+set_source_files_properties(native/descriptor_registration.cc PROPERTIES
+  COMPILE_DEFINITIONS REGISTRATION_SYMBOL="${registration_symbol}")
 set_target_properties(ridgeway_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory})
 

@@ -32,6 +32,8 @@ ForkGuard::ForkGuard() {
       [] { pthread_rwlock_wrlock(&fork_lock); }, [] { pthread_rwlock_unlock(&fork_lock); },
       [] { pthread_rwlock_init(&fork_lock, nullptr); });
   pthread_rwlock_rdlock(&fork_lock);
+  // Every use of OpenSSL starts here. The destructor of a global object may be the last.
+  [[maybe_unused]] static const int result = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 ForkGuard::~ForkGuard() { pthread_rwlock_unlock(&fork_lock); }

@@ -103,19 +103,18 @@ Status TlsContext::Initialize(const Credentials& credentials) const {
 OpenSslPointer<SSL> TlsContext::CreateSession() const {
   if (deferred_credentials_) (void)Initialize(*std::exchange(deferred_credentials_, nullptr));
   const ForkGuard fork_guard;
-  OpenSslPointer<SSL> session(SSL_new(context_.get()));
-  RIDGEWAY_CHECK(session != nullptr);
-  return session;
+  return OpenSslPointer<SSL>(SSL_new(context_.get()));
 }
 
 OpenSslPointer<SSL> TlsContext::CreateServerSession() const {
   OpenSslPointer<SSL> session = CreateSession();
-  SSL_set_accept_state(session.get());
+  if (session != nullptr) SSL_set_accept_state(session.get());
   return session;
 }
 
 OpenSslPointer<SSL> TlsContext::CreateClientSession(StreamProtocol protocol) const {
   OpenSslPointer<SSL> session = CreateSession();
+  if (session == nullptr) return nullptr;
   SSL_set_connect_state(session.get());
   const std::string name = protocol == StreamProtocol::kPeer
                                ? EncodeProtocols(kPeerProtocol, kOldestFeatureVersion)
@@ -167,7 +166,14 @@ std::optional<std::string> DescribeAuthenticationFailure(const SSL& session) {
     case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
     case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
       return "it rejected our credentials as invalid";
-
+    case SSL_R_NO_PROTOCOLS_AVAILABLE:
+    case SSL_R_NO_CIPHERS_AVAILABLE:
+    case SSL_R_NO_SUITABLE_SIGNATURE_ALGORITHM:
+    case SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE:
+    case SSL_R_TLSV1_ALERT_PROTOCOL_VERSION:
+      return fmt::format(
+          "the OpenSSL configuration of one end forbids TLS 1.3 or a required algorithm ({})",
+          TakeOpenSslError());
     default:
       return std::nullopt;
   }

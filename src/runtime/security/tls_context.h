@@ -22,6 +22,7 @@ class TlsContext {
   // not thread-safe. If Create would reject `credentials`, every handshake fails.
   static TlsContext CreateDeferred(const Credentials& credentials);
 
+  // Each returns null if OpenSSL fails.
   OpenSslPointer<SSL> CreateServerSession() const;
   OpenSslPointer<SSL> CreateClientSession(StreamProtocol protocol) const;
 

@@ -54,11 +54,19 @@ void TlsConnection::Connect(const Address& address, DialOptions options) {
                     dialer_.reset();
                     if (!socket.IsOpen()) return Fail(error);
                     Accept(std::move(socket));
-                    WatchSocket(EPOLLOUT);  // The client speaks first.
+                    if (session_) WatchSocket(EPOLLOUT);  // The client speaks first.
                   });
 }
 
 void TlsConnection::Accept(Descriptor socket) {
+  if (session_ == nullptr) {
+    return timer_->Start(0s, [this] {
+      Fail({ConnectionError::Kind::kAuthentication,
+            "OpenSSL cannot create a session: its configuration allows no cipher, or it was shut "
+            "down",
+            ErrorCode::kIoError});
+    });
+  }
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   socket_.descriptor = std::move(socket);
   AttachSocketBio(*session_, socket_);
@@ -109,6 +117,10 @@ void TlsConnection::SendMessage(std::string_view header, std::string_view body) 
 void TlsConnection::SendMessages(const OutputMessageBuffer& messages) {
   output_.AppendBuffer(messages);
   ScheduleFlush();
+}
+
+bool TlsConnection::HasOutputBacklog() const {
+  return is_established_ && (watched_events_ & EPOLLOUT) != 0;
 }
 
 void TlsConnection::FreeEmptyBuffers() {

@@ -40,6 +40,7 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
     virtual void OnClosed(TlsConnection& connection, const ConnectionError& error) = 0;
   };
 
+  // If `session` is null, the connection fails instead of starting its handshake.
   TlsConnection(LinuxEventLoop& loop, OpenSslPointer<SSL> session, Handler& handler);
   ~TlsConnection() override;
 
@@ -50,6 +51,8 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   // Move an established connection to another loop, which may run on another thread.
   void Detach();
   void Attach(LinuxEventLoop& loop, Handler& handler);
+
+  bool is_established() const { return is_established_; }
 
   // Valid once the connection is established.
   const RemoteParty& GetRemoteParty() const { return remote_party_; }
@@ -69,6 +72,9 @@ class TlsConnection final : private LinuxEventLoop::Watcher, private LinuxEventL
   void SendMessage(std::string_view header, std::string_view body);
   void SendMessages(const OutputMessageBuffer& messages);
   size_t GetQueuedBytes() const { return output_.GetBytes().size(); }
+
+  // True if the last flush could not pass all messages to the kernel.
+  bool HasOutputBacklog() const;
 
   // Reads no messages while more than `max_queued_bytes` wait to be sent.
   void SetBackpressureLimit(size_t max_queued_bytes) { backpressure_bytes_ = max_queued_bytes; }
