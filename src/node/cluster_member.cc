@@ -171,6 +171,7 @@ void ClusterMember::HandleClientFrame(GroupId destination, const ClientOrigin& o
                        "this node has no cluster map yet");
   }
   if (Replica* replica = replicas_.FindReplica(destination)) {
+    if (write_forwarder_.TryForwardFrame(destination, origin, frame)) return;
     hot_reads_.ObserveFrame(destination, frame, arrival);
     return replica->HandleFrame(origin, frame, arrival);
   }
@@ -191,6 +192,10 @@ void ClusterMember::OnMessage(PeerChannel channel, NodeId sender, const Address&
       return replicas_.host().HandleMessage(sender, body);
     case PeerChannel::kHotReads:
       return hot_reads_.HandleMessage(sender, sender_address, body);
+    case PeerChannel::kForwardedWrites:
+      return write_forwarder_.HandleWrites(sender, sender_address, body);
+    case PeerChannel::kForwardedReplies:
+      return write_forwarder_.HandleReplies(body);
     case PeerChannel::kDatagramMonitor:
       return datagram_monitor_.HandleMessage(sender, body);
     case PeerChannel::kCallRequest:

@@ -19,6 +19,7 @@
 #include "node/rpc/connection_warmer.h"
 #include "node/rpc/datagram_monitor.h"
 #include "node/rpc/peer_messenger.h"
+#include "node/write_forwarder.h"
 
 namespace ridgeway {
 
@@ -76,7 +77,8 @@ class ClusterMember final : private PeerMessenger::Handler {
   const SeedList& seeds_;
   const pb::NodeIdentity identity_;
   PeerMessenger messenger_;
-  BatchReplyPort reply_port_{runtime_.client_port, messenger_};
+  WriteForwarder write_forwarder_{runtime_.loop, runtime_.client_port, messenger_, replicas_};
+  BatchReplyPort reply_port_{write_forwarder_, messenger_};
   ClockSynchronizer clock_;
   MapCopy copy_;
   MapWriter writer_;

@@ -19,7 +19,8 @@ enum WriteFlag : uint8_t {
   kObeysFences = 1,
   kRequiresDirectory = 2,
   kHasSourceVersion = 4,
-  kMovesToTrash = 8
+  kMovesToTrash = 8,
+  kAllowsForwarding = 16
 };
 enum ReplyFlag : uint8_t {
   kKeepsSendInterval = 1,
@@ -110,7 +111,8 @@ void AppendWriteHeader(const Request& request, std::string& frame) {
   AppendVarint((id.obeys_fences ? kObeysFences : 0) |
                    (request.requires_directory ? kRequiresDirectory : 0) |
                    (has_source_version ? kHasSourceVersion : 0) |
-                   (request.moves_to_trash ? kMovesToTrash : 0),
+                   (request.moves_to_trash ? kMovesToTrash : 0) |
+                   (request.allows_relay ? kAllowsForwarding : 0),
                frame);
   if (has_source_version) AppendVarint(*request.if_version, frame);
 }
@@ -121,8 +123,9 @@ void DecodeWriteHeader(ByteReader& reader, Request& request) {
   id.sequence = reader.ReadVarint();
   id.lowest_sequence = id.sequence - reader.ReadBoundedVarint(id.sequence);
   id.issued_at_us = reader.ReadFixed<int64_t>();
-  const uint64_t flags = reader.ReadBoundedVarint(kObeysFences | kRequiresDirectory |
-                                                  kHasSourceVersion | kMovesToTrash);
+  const uint64_t flags = reader.ReadBoundedVarint(
+      kObeysFences | kRequiresDirectory | kHasSourceVersion | kMovesToTrash | kAllowsForwarding);
+  request.allows_relay = (flags & kAllowsForwarding) != 0;
   id.obeys_fences = (flags & kObeysFences) != 0;
   request.requires_directory = (flags & kRequiresDirectory) != 0;
   request.moves_to_trash =

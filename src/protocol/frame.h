@@ -136,10 +136,10 @@ struct Request {
 
   WriteId write_id;
 
-  // Reads. With `allows_relay`, a node without a replica of the shard relays the request instead of
-  // answering kNotLeader.
+  // Instead of answering kNotLeader, a node without a replica of the shard relays a read, and a
+  // follower forwards a write to its leader.
   bool allows_relay = false;
-  HotShardDigest hot_shard_digest{};
+  HotShardDigest hot_shard_digest{};  // Reads.
 
   // kCreate and kUpdate; kMkdir takes only `mtime_ns`. An update keeps an absent size or absent
   // locations. An absent `mtime_ns` is the leader's wall time, unless an update has `keeps_mtime`.

@@ -16,6 +16,8 @@ enum class PeerChannel : uint8_t {
   kNode = 4,      // A pb::NodeMessage.
   kHotReads = 8,  // See HotReadMessage.
   kDatagramMonitor = 9,
+  kForwardedWrites = 10,  // For these two, see WriteForwarder.
+  kForwardedReplies = 11,
 };
 
 // Precedes every message between nodes. A joining node, which has no identity yet, uses 0 for all
