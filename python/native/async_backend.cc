@@ -8,7 +8,9 @@
 #include "client/client_core.h"
 #include "client/context_impl.h"
 #include "native/backend.h"
+#include "native/config.h"
 #include "native/conversion.h"
+#include "native/interruption.h"
 
 namespace ridgeway::python {
 namespace {
@@ -17,9 +19,11 @@ namespace {
 // tells the asyncio loop about them.
 class AsyncBackend : public Backend {
  public:
-  explicit AsyncBackend(const ClientConfig& config)
+  explicit AsyncBackend(Config& config)
       : context_(GetValueOrRaise(ClientContext::Create())),
-        client_(GetValueOrRaise(AsyncClient::Open(*context_, config))),
+        client_(GetValueOrRaise(OpenWithoutGil([&, credentials = config.ReloadCredentials()] {
+          return context_->impl().OpenClient(config.settings, credentials, CheckSignals);
+        }))),
         descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
     if (descriptor_ < 0) {
       PyErr_SetFromErrno(PyExc_OSError);
@@ -111,9 +115,8 @@ class AsyncBackend : public Backend {
 
 void BindAsyncBackend(py::module_& module) {
   py::class_<AsyncBackend, Backend, std::shared_ptr<AsyncBackend>>(module, "AsyncBackend")
-      .def(py::init([](const ClientConfig& config) {
-        return ShareBackend(std::make_unique<AsyncBackend>(config));
-      }))
+      .def(py::init(
+          [](Config& config) { return ShareBackend(std::make_unique<AsyncBackend>(config)); }))
       .def("fileno", &AsyncBackend::descriptor)
       .def("cancel", &AsyncBackend::Cancel)
       .def("take_outcomes", &AsyncBackend::TakeOutcomes);

@@ -7,6 +7,7 @@
 #include "client/calls/batch.h"
 #include "client/client_core.h"
 #include "native/backend.h"
+#include "native/config.h"
 #include "native/conversion.h"
 #include "native/entry_type.h"
 #include "native/scan.h"
@@ -284,11 +285,11 @@ PYBIND11_MODULE(_native, module) {
   BindEntry(module);
   module.def("get_fork_count", GetForkCount);
 
-  const py::class_<ClientConfig> config_class(module, "Config");
+  const py::class_<Config> config_class(module, "Config");
   module.def("load_config", [](py::handle path, std::optional<double> timeout) {
     ClientConfig config = GetValueOrRaise(LoadClientConfig(ToPath(path).bytes));
     if (timeout) config.timeout = ToDuration(*timeout, "timeout");
-    return config;
+    return Config{config};
   });
 
   py::class_<Backend, std::shared_ptr<Backend>>(module, "Backend")

@@ -1,5 +1,6 @@
 #include "client/blocking_driver.h"
 
+#include "base/errors.h"
 #include "client/client_core.h"
 #include "client/context_impl.h"
 
@@ -9,6 +10,15 @@ namespace {
 constexpr Duration kInterruptCheckInterval = 50ms;
 
 }  // namespace
+
+Result<std::shared_ptr<BlockingDriver>> BlockingDriver::Open(
+    const ClientConfig& config, Credentials credentials, Client::InterruptCheck is_interrupted) {
+  RIDGEWAY_ASSIGN_OR_RETURN(context, ClientContext::Create());
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      client, context->impl().OpenClient(config, std::move(credentials), is_interrupted));
+  return std::make_shared<BlockingDriver>(std::move(context), std::move(client),
+                                          std::move(is_interrupted));
+}
 
 void BlockingDriver::RunExclusively(absl::FunctionRef<void(AsyncClient&)> task) {
   Waiter waiter;

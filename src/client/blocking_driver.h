@@ -12,6 +12,7 @@
 #include "client/calls/abandonment.h"
 #include "ridgeway/async_client.h"
 #include "ridgeway/client.h"
+#include "runtime/security/credentials.h"
 
 namespace ridgeway {
 
@@ -19,6 +20,10 @@ namespace ridgeway {
 // a time runs the event loop for all of them, so a single caller never switches threads.
 class BlockingDriver {
  public:
+  static Result<std::shared_ptr<BlockingDriver>> Open(const ClientConfig& config,
+                                                      Credentials credentials,
+                                                      Client::InterruptCheck is_interrupted);
+
   // One thread's pending operation.
   struct Waiter {
     const absl::FunctionRef<void()>* start = nullptr;  // Null once it has run.

@@ -1,7 +1,9 @@
 #include "ridgeway/client.h"
 
+#include "base/errors.h"
 #include "client/blocking_driver.h"
 #include "client/calls/batch.h"
+#include "runtime/security/credentials.h"
 
 namespace ridgeway {
 namespace {
@@ -48,12 +50,10 @@ class BlockingScan : public Scan {
 
 Result<std::unique_ptr<Client>> Client::Open(const ClientConfig& config,
                                              InterruptCheck is_interrupted) {
-  Result<std::unique_ptr<ClientContext>> context = ClientContext::Create();
-  if (!context.ok()) return context.status();
-  Result<std::unique_ptr<AsyncClient>> client = AsyncClient::Open(**context, config);
-  if (!client.ok()) return client.status();
-  return std::unique_ptr<Client>(new Client(std::make_shared<BlockingDriver>(
-      *std::move(context), *std::move(client), std::move(is_interrupted))));
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  RIDGEWAY_ASSIGN_OR_RETURN(
+      driver, BlockingDriver::Open(config, std::move(credentials), std::move(is_interrupted)));
+  return std::unique_ptr<Client>(new Client(std::move(driver)));
 }
 
 Client::Client(std::shared_ptr<BlockingDriver> driver) : driver_(std::move(driver)) {}

@@ -32,10 +32,11 @@ Seeds CreateSeeds(const std::vector<std::string>& names,
 
 }  // namespace
 
-Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const ClientConfig& config,
-                                                                      Credentials credentials) {
+Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(
+    const ClientConfig& config, Credentials credentials,
+    const std::function<bool()>& is_interrupted) {
   RIDGEWAY_ASSIGN_OR_RETURN(resolver, SeedResolver::Create(config.seeds));
-  RIDGEWAY_RETURN_IF_ERROR(resolver->WaitForAddresses(config.timeout));
+  RIDGEWAY_RETURN_IF_ERROR(resolver->WaitForAddresses(config.timeout, is_interrupted));
   const std::string cache_directory = GetHostCacheParentDirectory();
   std::shared_ptr<HostCache> host_cache;
   if (!cache_directory.empty() && config.tickets_per_handshake > 1) {
@@ -51,21 +52,22 @@ Result<ClientContext::Impl::Cluster> ClientContext::Impl::OpenCluster(const Clie
   return Cluster{resolver, *std::move(network), std::move(host_cache)};
 }
 
-Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const ClientConfig& config) {
+Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(
+    const ClientConfig& config, Credentials credentials,
+    const std::function<bool()>& is_interrupted) {
   if (config.timeout <= Duration::zero() || config.timeout > 24h) {
     return Status(ErrorCode::kInvalidArgument, "timeout must be above 0 and at most 86400 s");
   }
-  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
   const ClusterKey key{
       config.seeds,
       credentials.private_key_pem + credentials.certificate_chain_pem + credentials.authorities_pem,
       config.force_tcp, config.tickets_per_handshake};
   if (!clusters_.contains(key)) {
-    Result<Cluster> cluster = OpenCluster(config, std::move(credentials));
+    Result<Cluster> cluster = OpenCluster(config, std::move(credentials), is_interrupted);
     if (!cluster.ok()) return cluster.status();
     clusters_.emplace(key, *std::move(cluster));
   } else if (SeedResolver& seeds = *clusters_.at(key).seeds; seeds.Refresh(kMaxSeedAgeAtOpen)) {
-    RIDGEWAY_RETURN_IF_ERROR(seeds.WaitForAddresses(config.timeout));
+    RIDGEWAY_RETURN_IF_ERROR(seeds.WaitForAddresses(config.timeout, is_interrupted));
   }
   const Cluster& cluster = clusters_.at(key);
   return CreateAsyncClient(scheduler_, cluster.network->CreateTransport(cluster.host_cache),
@@ -74,7 +76,8 @@ Result<std::unique_ptr<AsyncClient>> ClientContext::Impl::OpenClient(const Clien
 
 Result<std::unique_ptr<AsyncClient>> AsyncClient::Open(ClientContext& context,
                                                        const ClientConfig& config) {
-  return context.impl().OpenClient(config);
+  RIDGEWAY_ASSIGN_OR_RETURN(credentials, LoadCredentials(config.credential_path));
+  return context.impl().OpenClient(config, std::move(credentials));
 }
 
 Result<std::unique_ptr<ClientContext>> ClientContext::Create() {

@@ -21,7 +21,9 @@ class ClientContext::Impl {
 
   LinuxEventLoop& loop() { return *loop_; }
 
-  Result<std::unique_ptr<AsyncClient>> OpenClient(const ClientConfig& config);
+  Result<std::unique_ptr<AsyncClient>> OpenClient(
+      const ClientConfig& config, Credentials credentials,
+      const std::function<bool()>& is_interrupted = nullptr);
 
  private:
   friend class ClientContext;
@@ -34,7 +36,8 @@ class ClientContext::Impl {
   };
   using ClusterKey = std::tuple<std::vector<std::string>, std::string, bool, size_t>;
 
-  Result<Cluster> OpenCluster(const ClientConfig& config, Credentials credentials);
+  Result<Cluster> OpenCluster(const ClientConfig& config, Credentials credentials,
+                              const std::function<bool()>& is_interrupted);
 
   std::unique_ptr<LinuxEventLoop> loop_;
   const std::shared_ptr<CallScheduler> scheduler_ = std::make_shared<CallScheduler>(*loop_);

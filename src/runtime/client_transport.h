@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <string_view>
 #include <vector>
@@ -79,8 +81,14 @@ class ClientTransport {
   // majority of all seeds, the silent ones included, can choose another.
   virtual void InheritCluster(const ClusterLabel& /*label*/, bool /*is_final*/) {}
 
-  // Loses the frames that wait for a ticket, a handshake or space in a socket.
-  virtual void DropUnsentFrames() {}
+  // Call it when Handler::GetKnownNodes gains `node`.
+  virtual void AddKnownNode(const Address& /*node*/) {}
+
+  // Loses the frames that wait for a ticket or a handshake, if `is_dropped` accepts them. Also
+  // closes each connection whose frames wait for space in its socket, and returns the nodes of
+  // those.
+  using FramePredicate = absl::FunctionRef<bool(std::string_view frame)>;
+  virtual std::vector<Address> DropUnsentFrames(FramePredicate /*is_dropped*/) { return {}; }
 
   // Returns false if a frame may have to wait for a handshake.
   virtual bool CanSendDatagrams() const { return true; }

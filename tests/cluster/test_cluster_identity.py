@@ -156,6 +156,29 @@ def test_worker_keeps_the_cluster_of_its_parent(create_cluster, start_other_clus
     assert run_command(other_config, "ls", "/").stdout == ""
 
 
+# The library does this, since a C++ child cannot use its parent's client.
+def test_client_that_a_forked_child_opens_takes_the_cluster_of_its_parent(
+        create_cluster, start_other_cluster, monkeypatch):
+    monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", "")
+    cluster = create_cluster(node_count=1)
+    other_port = cluster.get_node_port(2)
+    config_path = write_config(cluster, "job", [cluster.base_port, other_port])
+
+    def create_file_in_child(timeout_s):
+        worker = multiprocessing.get_context("fork").Process(
+            target=lambda: ridgeway.Client(config_path, timeout_s).create("/file"))
+        worker.start()
+        worker.join()
+        return run_command(other_config, "ls", "/").stdout.split()
+
+    with ridgeway.Client(config_path) as client:
+        wait_until(lambda: can_look_up(client, "/"), "the client has reached its cluster")
+        other_config = start_other_cluster(cluster, other_port)
+        cluster.kill_all_nodes()
+        assert create_file_in_child(timeout_s=2) == []
+    assert create_file_in_child(timeout_s=60) == ["file"]
+
+
 def test_write_in_doubt_does_not_follow_a_restore(create_cluster, start_other_cluster):
     cluster = create_cluster(node_count=1)
     cluster.run("backup", cluster.directory / "backup")

@@ -4,8 +4,10 @@ import contextlib
 import pathlib
 import re
 import signal
+import socket
 import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import ridgeway
@@ -130,6 +132,30 @@ def test_node_whose_certificate_expires(sharded_cluster):
         use_every_shard(running_clients)
         wait_for_warning(cluster, f"certificates have expired: {node_id}$")
         use_every_shard(running_clients + open_clients(cluster.config_path, 8))
+
+
+def test_expired_and_silent_seeds_do_not_hide_a_healthy_one(create_cluster, monkeypatch):
+    monkeypatch.setenv("RIDGEWAY_CACHE_DIRECTORY", "")
+    cluster = create_cluster()
+    set_node_credentials(cluster, 2,
+                         issue_credentials(cluster, "host", "--role", "node", lifetime_s=15))
+    issue_credentials(cluster, "expired", "--read", "/", lifetime_s=-3600)
+    with restart_node(cluster, 2), socket.create_server(("127.0.0.1", 0), backlog=4096) as silent:
+
+        def look_up_with_new_clients(credentials_name, node_numbers):
+            ports = [*map(cluster.get_node_port, node_numbers), silent.getsockname()[1]]
+            config_path = cluster.directory / "seeds.toml"
+            config_path.write_text(f'credentials = "{credentials_name}.pem"\n'
+                                   f"seeds = {[f'127.0.0.1:{port}' for port in ports]}\n")
+            with ThreadPoolExecutor(10) as pool:
+                futures = [pool.submit(lambda: ridgeway.Client(config_path, 20).lookup("/"))
+                           for _ in range(200)]
+            return {type(future.exception()) for future in futures if future.exception()}
+
+        wait_for_warning(cluster, "certificates have expired")
+        assert look_up_with_new_clients("credentials/admin", [2, 1]) == set()
+        error_type, = look_up_with_new_clients("expired", [3, 1])
+        assert issubclass(error_type, PermissionError)
 
 
 def test_leader_confirms_every_read_despite_the_obsolete_lease_key(create_cluster):

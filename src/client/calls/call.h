@@ -75,6 +75,7 @@ struct Call {
     bool is_redirect_deeper = false;  // The last one raised `max_redirect_prefix_bytes`.
     uint8_t session_index = 0;        // In ShardChannel::sessions, for the last binding of a write.
     uint32_t redirect_count = 0;
+    ShardId destination_shard = 0;  // Of a rename, by the cached routes.
     uint32_t max_redirect_prefix_bytes = 0;
     TimePoint started_at;
     TimePoint wake_at;

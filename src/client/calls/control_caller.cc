@@ -22,6 +22,11 @@ constexpr Duration kHedgeDelay = 10ms;
 constexpr Duration kMinHedgeInterval = 5s;
 constexpr Duration kPreferenceLifetime = 10ms;
 
+constexpr Duration kAttemptTimeout = 2s;
+// Each expiry multiplies this timeout for the whole client, so a slow cluster gets few copies.
+constexpr Duration kMinFirstPhaseTimeout = 50ms;
+constexpr int kFirstPhaseTimeoutFactor = 4;
+
 // After this many failed attempts, all known nodes may have been replaced.
 constexpr uint32_t kAttemptCountBeforeResolution = 4;
 
@@ -39,6 +44,17 @@ std::string EncodeStamp(const pb::ChangeStamp& stamp) {
   return request.SerializeAsString();
 }
 
+// A node answers this request from its own memory.
+std::string EncodeProbe() {
+  pb::ControlRequest request;
+  request.mutable_locate()->set_path("/");
+  return request.SerializeAsString();
+}
+
+Duration GetFirstPhaseTimeout(Duration latency) {
+  return std::clamp(kFirstPhaseTimeoutFactor * latency, kMinFirstPhaseTimeout, kAttemptTimeout);
+}
+
 }  // namespace
 
 ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
@@ -48,6 +64,7 @@ ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
       transport_(transport),
       breakers_(breakers),
       statistics_(statistics),
+      first_phase_timeout_(kMinFirstPhaseTimeout),
       next_request_id_(static_cast<uint32_t>(loop.GenerateRandom()) | 1),
       resolve_seeds_(seeds.resolve) {
   RIDGEWAY_CHECK(!seeds.addresses.empty());
@@ -56,7 +73,9 @@ ControlCaller::ControlCaller(EventLoop& loop, ClientTransport& transport,
 
 void ControlCaller::AddNode(const Address& node) {
   silent_seeds_.erase(node);
-  if (nodes_.size() < kMaxNodeCount && known_nodes_.insert(node).second) nodes_.push_back(node);
+  if (nodes_.size() == kMaxNodeCount || !known_nodes_.insert(node).second) return;
+  nodes_.push_back(node);
+  transport_.AddKnownNode(node);
 }
 
 void ControlCaller::OnClusterChosen(const ClusterChoice& choice) {
@@ -129,7 +148,10 @@ void ControlCaller::SendRequest(const pb::ControlRequest& request, Duration time
   pending.done = std::move(done);
   pending.abandonment = std::move(abandonment);
   // A new client's second query goes to the node that answered its first, which is not paused.
-  pending.node_index = loop_.Now() < preference_expiry_ ? preferred_index_ : ChooseNodeIndex({});
+  const bool has_preferred_node = loop_.Now() < preference_expiry_;
+  pending.node_index = has_preferred_node ? preferred_index_ : ChooseNodeIndex({});
+  pending.awaits_probe = !has_preferred_node && !pending.awaits_stamp &&
+                         !request.has_route_query() && nodes_.size() > 1;
   SendAttempt(request_id);
 }
 
@@ -159,13 +181,11 @@ void ControlCaller::RetryAtNextNode(uint64_t request_id) {
   SendAttempt(request_id);
 }
 
-// The new request id keeps a late reply to the previous stamp from replacing this one.
-void ControlCaller::ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& stamp) {
+// The new request id keeps a late reply of the previous phase from counting for this one.
+void ControlCaller::StartNextPhase(uint64_t request_id) {
   auto entry = requests_.extract(request_id);
   entry.key() = next_request_id_ += 2;
   PendingRequest& request = requests_.insert(std::move(entry)).position->second;
-  request.encoded_stamp = EncodeStamp(stamp);
-  request.awaits_stamp = stamp.sequence() == 0;
   request.node_index = preferred_index_;
   if (loop_.Now() >= request.deadline) return ScheduleAttempt(next_request_id_, 0s);
   SendAttempt(next_request_id_);
@@ -188,7 +208,8 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
   }
   const auto remaining =
       std::chrono::ceil<std::chrono::milliseconds>(request.deadline - loop_.Now());
-  const std::string payload = request.payload + request.encoded_stamp;
+  const std::string payload =
+      request.awaits_probe ? EncodeProbe() : request.payload + request.encoded_stamp;
   std::string frame;
   AppendRequest(
       {.operation = Operation::kControl,
@@ -212,6 +233,7 @@ void ControlCaller::SendAttempt(uint64_t request_id) {
       nodes_[request.node_index], kNodeService, frame,
       is_route_query ? ClientTransport::Delivery::kDatagram : ClientTransport::Delivery::kStream);
   request.is_in_flight = true;
+  request.sent_at = loop_.Now();
   ScheduleAttempt(request_id, CanHedge(request) ? kHedgeDelay : GetAttemptTimeout(request));
   ++request.attempt_count;
 }
@@ -225,6 +247,7 @@ bool ControlCaller::CanHedge(const PendingRequest& request) const {
 
 // A paused node keeps its connections open, so even a request over TCP needs a timeout.
 Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
+  if (request.IsInFirstPhase()) return nodes_.size() > 1 ? first_phase_timeout_ : kAttemptTimeout;
   switch (request.kind) {
     case pb::ControlRequest::kRouteQuery:
       return GenerateInterval(loop_, 200ms, request.attempt_count);
@@ -232,9 +255,9 @@ Duration ControlCaller::GetAttemptTimeout(const PendingRequest& request) {
     case pb::ControlRequest::kMigrate:
     case pb::ControlRequest::kSplit:
     case pb::ControlRequest::kMerge:
-      return request.awaits_stamp ? 2s : 10s;
+      return 10s;
     default:
-      return 2s;
+      return kAttemptTimeout;
   }
 }
 
@@ -245,6 +268,9 @@ void ControlCaller::ScheduleAttempt(uint64_t request_id, Duration delay) {
     const PendingRequest& request = requests_.at(request_id);
     if (request.is_in_flight) {
       last_failure_ = fmt::format("node {} did not reply", nodes_[request.node_index].ToString());
+      if (request.IsInFirstPhase()) {
+        first_phase_timeout_ = GetFirstPhaseTimeout(loop_.Now() - request.sent_at);
+      }
     }
     if (loop_.Now() < request.deadline) return RetryAtNextNode(request_id);
     CompleteRequest(request_id,
@@ -259,23 +285,35 @@ void ControlCaller::BackOff(uint64_t request_id) {
   ScheduleAttempt(request_id, GenerateInterval(loop_, 1ms, request.attempt_count));
 }
 
-void ControlCaller::OnReply(const Address& node, const Reply& reply) {
-  const auto position = requests_.find(reply.request_id);
-  if (position == requests_.end()) return;
-  const bool is_answered = reply.disposition == Disposition::kAnswered;
-  if (!is_answered || reply.error == ErrorCode::kUnavailable) {
-    last_failure_ = fmt::format("node {}: {}", node.ToString(),
-                                is_answered ? reply.payload : "the request was shed");
-    const PendingRequest& request = position->second;
-    if (request.is_in_flight && nodes_[request.node_index] == node) BackOff(reply.request_id);
-    return;
-  }
-  last_failure_.clear();
+void ControlCaller::PreferNode(const Address& node) {
   silent_seeds_.erase(node);
   if (const auto responder = std::ranges::find(nodes_, node); responder != nodes_.end()) {
     preferred_index_ = responder - nodes_.begin();
     preference_expiry_ = loop_.Now() + kPreferenceLifetime;
   }
+}
+
+void ControlCaller::OnReply(const Address& node, const Reply& reply) {
+  const auto position = requests_.find(reply.request_id);
+  if (position == requests_.end()) return;
+  const bool is_answered = reply.disposition == Disposition::kAnswered;
+  PendingRequest& request = position->second;
+  const bool is_last_attempt = request.is_in_flight && nodes_[request.node_index] == node;
+  if (is_last_attempt && request.IsInFirstPhase()) {
+    first_phase_timeout_ = GetFirstPhaseTimeout(loop_.Now() - request.sent_at);
+  }
+  if (is_answered && std::exchange(request.awaits_probe, false)) {
+    PreferNode(node);
+    return StartNextPhase(reply.request_id);
+  }
+  if (!is_answered || reply.error == ErrorCode::kUnavailable) {
+    last_failure_ = fmt::format("node {}: {}", node.ToString(),
+                                is_answered ? reply.payload : "the request was shed");
+    if (is_last_attempt) BackOff(reply.request_id);
+    return;
+  }
+  last_failure_.clear();
+  PreferNode(node);
   if (reply.error != ErrorCode::kOk) {
     return CompleteRequest(reply.request_id, Status(reply.error, std::string(reply.payload)));
   }
@@ -285,7 +323,11 @@ void ControlCaller::OnReply(const Address& node, const Reply& reply) {
                            Status(ErrorCode::kCorruption,
                                   fmt::format("node {} sent a malformed reply", node.ToString())));
   }
-  if (message.has_stamp()) return ResendWithStamp(reply.request_id, message.stamp());
+  if (message.has_stamp()) {
+    request.encoded_stamp = EncodeStamp(message.stamp());
+    request.awaits_stamp = message.stamp().sequence() == 0;
+    return StartNextPhase(reply.request_id);
+  }
   CompleteRequest(reply.request_id, std::move(message));
 }
 
@@ -329,6 +371,11 @@ bool ControlCaller::FailAbandonedRequests() {
     SendAttempt(request_id);  // Fails instead of sending.
   }
   return has_abandoned_request;
+}
+
+bool ControlCaller::IsRequestActive(uint64_t request_id) const {
+  const auto position = requests_.find(request_id);
+  return position != requests_.end() && !IsAbandoned(position->second.abandonment);
 }
 
 void ControlCaller::CompleteRequest(uint64_t request_id, Result<pb::ControlReply> result) {

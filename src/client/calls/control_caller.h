@@ -54,6 +54,7 @@ class ControlCaller {
   void OnUnreachable(const Address& node);
   void FailRequests(const Status& error);
   bool FailAbandonedRequests();  // Returns true if there is one.
+  bool IsRequestActive(uint64_t request_id) const;
 
   // Retries the requests that are in flight to `node` elsewhere. Returns true if so many nodes have
   // failed the authentication of one request that the client should give up.
@@ -63,11 +64,16 @@ class ControlCaller {
   struct PendingRequest {
     explicit PendingRequest(EventLoop& loop) : timer(loop) {}
 
+    // An attempt of the first phase has no effect, so it may be repeated early.
+    bool IsInFirstPhase() const { return awaits_stamp || awaits_probe; }
+
     std::string payload;
     std::string encoded_stamp;  // A pb::ControlRequest, which follows `payload`.
     bool awaits_stamp = false;
+    bool awaits_probe = false;  // The attempts only search for a node that replies.
     pb::ControlRequest::KindCase kind{};
     TimePoint deadline;
+    TimePoint sent_at;
     uint32_t attempt_count = 0;
     size_t node_index = 0;
     size_t other_group_index = 0;  // See RetryAtNextNode.
@@ -82,7 +88,9 @@ class ControlCaller {
   size_t ChooseNodeIndex(std::span<const Address> avoided_nodes);
   void SendAttempt(uint64_t request_id);
   void RetryAtNextNode(uint64_t request_id);
-  void ResendWithStamp(uint64_t request_id, const pb::ChangeStamp& stamp);
+  // Sends the next phase of a request to the node that has answered the previous one.
+  void StartNextPhase(uint64_t request_id);
+  void PreferNode(const Address& node);
   void AddSeeds(const std::vector<Address>& addresses);
   void ScheduleAttempt(uint64_t request_id, Duration delay);
   void BackOff(uint64_t request_id);
@@ -103,6 +111,7 @@ class ControlCaller {
   size_t preferred_index_ = 0;  // Of the node that answered last, or that AvoidNodes chose.
   TimePoint preference_expiry_;
   TimePoint next_hedge_at_;
+  Duration first_phase_timeout_;  // Of an attempt that awaits a probe or a stamp.
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> requests_;
   std::string last_failure_;

@@ -80,11 +80,23 @@ void Dispatcher::FailAbandonedCalls() {
   for (Call& call : calls_) {
     if (IsAbandoned(call.abandonment)) abandoned_calls.push_back(&call);
   }
-  // The other calls repeat their attempts.
+  // The other calls of such a frame repeat their attempts.
+  const auto has_abandoned_request = [this](std::string_view frame) {
+    Request request;
+    for (ByteReader reader(frame); !reader.empty() && DecodeRequest(reader, request);) {
+      const uint64_t id = request.request_id;
+      if (CallPool::IsControlId(id)) return !control_.IsRequestActive(id);
+      const Call* const call = scheduler_.pool().FindCall(*this, id);
+      if (call == nullptr || IsAbandoned(call->abandonment)) return true;
+    }
+    return false;
+  };
+  std::vector<Address> disconnected_nodes;
   if (control_.FailAbandonedRequests() || std::ranges::any_of(abandoned_calls, &Call::IsInDoubt)) {
-    transport_->DropUnsentFrames();
+    disconnected_nodes = transport_->DropUnsentFrames(has_abandoned_request);
   }
   for (Call* call : abandoned_calls) FailCall(*call, ErrorCode::kOutcomeUnknown, kAbandonmentCause);
+  for (const Address& node : disconnected_nodes) OnUnreachable(node);
 }
 
 void Dispatcher::PrefetchSendState(const Call& call) const {
@@ -282,6 +294,7 @@ void Dispatcher::EndOutage(TimePoint now) {
 }
 
 void Dispatcher::OnReply(Call& call, const Address& node, const Reply& reply, TimePoint now) {
+  call.binding.channel->leader_silence.OnReply(node);
   if (reply.send_interval_us != 0) outage_.OnOverload(now);
   // A follower knows of its leader's overload only from recent log entries.
   if (reply.send_interval_us != 0 ||
@@ -330,9 +343,9 @@ void Dispatcher::OnFinalReply(Call& call, const Address& node, const Reply& repl
   ShardChannel& channel = *call.binding.channel;
   policy_.OnFinalReply(call, reply, now);
   if (call.IsOverdue(now) && reply.send_interval_us == 0) sender_.OnOverdueCallAnswered();
-  // A follower too redirects a fenced write.
-  if (call.IsInDoubt() && reply.disposition != Disposition::kNotOwner &&
-      channel.replicas.OnWriteAnswered(node)) {
+  // A follower too redirects a fenced write, and returns the reply to a forwarded one.
+  if (call.IsInDoubt() && !call.request.allows_relay &&
+      reply.disposition != Disposition::kNotOwner && channel.replicas.OnWriteAnswered(node)) {
     for (WriteSession& session : channel.sessions) ResendWritesToLeader(channel, session, &call);
   }
   if (call.IsInDoubt())

@@ -56,20 +56,44 @@ bool AwaitsLateReply(const ShardChannel& channel, const WriteSession& session,
          oldest.progress.state == Call::State::kInFlight;
 }
 
-// A write that needs another shard can stay in doubt while its own shard is healthy. Once that
-// makes the shard retain many results, other kinds of writes use the second session. They do not
-// always, because each session takes space in the retry table.
-uint8_t ChooseSessionIndex(const Call& write, TimePoint now) {
+// A write that needs another shard can stay in doubt while its own shard is healthy. Returns true
+// if that makes the shard retain many results of `session`.
+bool IsBlocked(const WriteSession& session, TimePoint now) {
   constexpr uint64_t kMinRetainedResultCount = 256;
-  const WriteSession& first = write.binding.channel->sessions[0];
-  if (MayNeedTransaction(write.request.operation) || first.writes_in_doubt.empty()) return 0;
-  const Call& oldest = first.writes_in_doubt.front();
-  const bool is_blocked =
-      MayNeedTransaction(oldest.request.operation) &&
-      now - oldest.binding.first_sent_at > kWriteTimeoutSlack && !oldest.binding.waits_for_space &&
-      first.next_sequence - oldest.request.write_id.sequence > kMinRetainedResultCount &&
-      first.retained_result_bytes >= kMinRetainedResultCount * kRetryRecordBytes;
-  return is_blocked ? 1 : 0;
+  if (session.writes_in_doubt.empty()) return false;
+  const Call& oldest = session.writes_in_doubt.front();
+  return MayNeedTransaction(oldest.request.operation) &&
+         now - oldest.binding.first_sent_at > kWriteTimeoutSlack &&
+         !oldest.binding.waits_for_space &&
+         session.next_sequence - oldest.request.write_id.sequence > kMinRetainedResultCount &&
+         session.retained_result_bytes >= kMinRetainedResultCount * kRetryRecordBytes;
+}
+
+// Returns the same value for writes that are likely to wait for the same other shard.
+uint32_t GetDependency(const Call& write) {
+  constexpr uint32_t kNoShard = 0;
+  constexpr uint32_t kUnknownShard = UINT32_MAX;
+  if (write.request.operation == Operation::kRename) return write.progress.destination_shard;
+  return MayNeedTransaction(write.request.operation) ? kUnknownShard : kNoShard;
+}
+
+// Each session takes space in the retry table, so writes use further ones only while the first is
+// blocked.
+uint8_t ChooseSessionIndex(const Call& write, TimePoint now) {
+  constexpr size_t kMaxSessionCount = 64;
+  constexpr size_t kMaxSessionsPerDependency = 4;
+  auto& sessions = write.binding.channel->sessions;
+  if (!IsBlocked(sessions[0], now)) return 0;
+  const uint32_t dependency = GetDependency(write);
+  size_t blocked_count = 0;
+  for (size_t index = 1; index < sessions.size(); ++index) {
+    if (sessions[index].dependency != dependency) continue;
+    if (!IsBlocked(sessions[index], now)) return index;
+    ++blocked_count;
+  }
+  if (blocked_count == kMaxSessionsPerDependency || sessions.size() == kMaxSessionCount) return 0;
+  sessions.emplace_back().dependency = dependency;
+  return sessions.size() - 1;
 }
 
 void ReleaseSlot(Call& call, SendQueue& queue) {
@@ -118,6 +142,7 @@ void FrameSender::EnqueueCall(Call& call) {
   const Call::Binding& binding = call.binding;
   SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   const bool is_retry = binding.attempt_count > 0;
+  if (!is_retry) call.progress.session_index = 0;  // It may be that of another channel.
   if (is_retry && !queue.HasRetries()) queue.has_forced_retry = false;
   if ((is_retry ? binding.needs_token : call.is_deferred) && call.IsOverdue(loop_.Now())) {
     DeferCall(call, queue);
@@ -440,7 +465,10 @@ void FrameSender::AppendAttempt(Call& call, const Frame& frame, TimePoint now) {
   if (IsRead(request.operation)) {
     request.allows_relay = binding.channel->replicas.GetMask(frame.node) == 0;
     request.hot_shard_digest = policy_.hot_shards().digest();
-  } else if (call.IsInDoubt()) {
+  } else {
+    request.allows_relay = binding.channel->ForwardsWrites(now);
+  }
+  if (call.IsInDoubt()) {
     request.write_id.lowest_sequence =
         binding.channel->GetSession(call).writes_in_doubt.front().request.write_id.sequence;
   }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 
 #include "base/prefetch.h"
 #include "client/calls/call.h"
 #include "client/flow/bulk_rate_meter.h"
 #include "client/flow/congestion_window.h"
+#include "client/flow/leader_silence.h"
 #include "client/routing/replica_set.h"
 
 namespace ridgeway {
@@ -21,6 +23,7 @@ struct alignas(kCacheLineBytes) SendQueue {
   bool HasRetries() const { return !retries.empty() || !overdue_calls.empty(); }
   Call& GetNextRetry() { return retries.empty() ? overdue_calls.front() : retries.front(); }
   bool IsOverloaded(TimePoint now) const { return now < send_interval_expiry; }
+  bool WasOverloaded(TimePoint now) const { return now < recent_overload_expiry; }
 
   CongestionWindow& GetWindow(const Call::Binding& binding) {
     return binding.is_overdue ? overdue_window : window;
@@ -32,7 +35,8 @@ struct alignas(kCacheLineBytes) SendQueue {
   CallQueue overdue_calls;  // They follow all others, and need `overdue_window` or tokens.
   TimePoint sent_at;
   TimePoint send_interval_expiry;
-  Duration send_interval{};  // Reply::send_interval_us, with jitter.
+  Duration send_interval{};          // Reply::send_interval_us, with jitter.
+  TimePoint recent_overload_expiry;  // Some time after the last reply with a send interval.
   bool is_flush_pending = false;
 
   // Only a queue that cannot send all its calls uses these.
@@ -50,6 +54,7 @@ struct alignas(kCacheLineBytes) SendQueue {
 // oldest write in doubt on, and refuses new writes when those fill a quota.
 struct WriteSession {
   uint64_t next_sequence = 1;
+  uint32_t dependency = 0;  // Of its writes, unless it is the first session. See GetDependency.
   uint32_t retained_result_bytes = 0;  // An estimate of what the shard's retry table keeps.
   bool has_waiting_writes = false;     // Some write may have Binding::waits_for_space.
   CallList<&Call::sequence_hook> writes_in_doubt;  // By sequence.
@@ -57,13 +62,17 @@ struct WriteSession {
 
 // All that a client keeps for one shard.
 struct ShardChannel {
-  explicit ShardChannel(ShardId shard) : shard(shard) {}
+  explicit ShardChannel(ShardId shard) : shard(shard), sessions(1) {}
 
   SendQueue& GetQueue(RequestClass request_class) {
     return queues[static_cast<size_t>(request_class)];
   }
 
   WriteSession& GetSession(const Call& write) { return sessions[write.progress.session_index]; }
+
+  bool ForwardsWrites(TimePoint now) const {
+    return leader_silence.NeedsForwarding(replicas.GetLeader(), now);
+  }
 
   // Starts to load the members that a call of `request_class` uses.
   void PrefetchClassState(RequestClass request_class) {
@@ -76,7 +85,8 @@ struct ShardChannel {
   const ShardId shard;
   bool is_out_of_space = false;  // A create sends kCheckSpace first.
   ReplicaSet replicas;
-  std::array<WriteSession, 2> sessions;
+  LeaderSilence leader_silence;
+  boost::container::small_vector<WriteSession, 1> sessions;
   // By RequestClass. A page is up to 64 KiB, so its window is small.
   std::array<SendQueue, kRequestClassCount> queues{SendQueue(256, 4096), SendQueue(256, 4096),
                                                    SendQueue(8, 8)};

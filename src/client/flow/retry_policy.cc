@@ -23,6 +23,9 @@ constexpr Duration kInitialBackoffTimeout = 20ms;
 // A shorter outage is a failover or a queue, about which not all clients may ask at once.
 constexpr Duration kMinUnresponsiveDuration = 500ms;
 
+// A shard's queue can outlast its send interval, and a client may call it only once a second.
+constexpr Duration kRecentOverloadDuration = 3s;
+
 void RecordFailure(Call& call, bool needs_token) {
   Call::Binding& binding = call.binding;
   const ReplicaSet& replicas = binding.channel->replicas;
@@ -38,6 +41,11 @@ void RecordFailure(Call& call, bool needs_token) {
 bool IsLeaderOverloaded(const Call& call, TimePoint now) {
   return call.GetRequestClass() == RequestClass::kWrite &&
          call.binding.channel->GetQueue(RequestClass::kWrite).IsOverloaded(now);
+}
+
+bool NeedsForwarding(const Call& call, TimePoint now) {
+  return call.GetRequestClass() == RequestClass::kWrite &&
+         call.binding.channel->ForwardsWrites(now);
 }
 
 bool CanUseRelay(const Call& call) {
@@ -106,6 +114,7 @@ Duration RetryPolicy::AcceptSendInterval(const Call& call, const Address& node, 
 
 RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_work, TimePoint now) {
   slow_nodes_.CountFrame();
+  if (NeedsForwarding(call, now)) return {ChooseRetryNode(call, loop_.GenerateRandom(), now)};
   hot_shards_.UpdateLeader(call.binding.channel->shard, call.binding.channel->replicas);
   const Address preferred = ChoosePreferredNode(call, is_bulk_work, now);
   Target target{ChooseHealthyNode(call, preferred, is_bulk_work, now)};
@@ -123,6 +132,9 @@ RetryPolicy::Target RetryPolicy::ChooseTarget(const Call& call, bool is_bulk_wor
 Address RetryPolicy::ChooseRetryNode(const Call& call, uint64_t random, TimePoint now) {
   const Call::Binding& binding = call.binding;
   const Address& leader = binding.channel->replicas.GetLeader();
+  if (NeedsForwarding(call, now)) {
+    return ChooseReplica(call, binding.channel->replicas.GetMask(leader), random, now);
+  }
   if (binding.target == Call::Target::kLeader || IsLeaderOverloaded(call, now)) return leader;
   // Retries of a hot read must not collect at the overloaded replicas. Every third one goes there,
   // in case the relays cannot reach them.
@@ -155,10 +167,19 @@ const Address& RetryPolicy::ChooseReplica(const Call& call, ReplicaSet::Mask tri
   return *best;
 }
 
+const RoundTripEstimator& RetryPolicy::GetEstimator(const Call& call, TimePoint now) const {
+  const auto class_index = static_cast<size_t>(call.GetRequestClass());
+  const bool is_overloaded =
+      call.binding.channel->GetQueue(call.GetRequestClass()).WasOverloaded(now);
+  return is_overloaded && overloaded_round_trips_[class_index].HasSample()
+             ? overloaded_round_trips_[class_index]
+             : round_trips_[class_index];
+}
+
 // A class without a sample uses another's: the slacks cover the difference.
-Duration RetryPolicy::GetRetransmissionTimeout(RequestClass request_class) const {
-  const auto class_index = static_cast<size_t>(request_class);
-  const auto* estimator = &round_trips_[class_index];
+Duration RetryPolicy::GetRetransmissionTimeout(const Call& call, TimePoint now) const {
+  const auto class_index = static_cast<size_t>(call.GetRequestClass());
+  const auto* estimator = &GetEstimator(call, now);
   if (!estimator->HasSample()) {
     estimator = std::ranges::find_if(round_trips_, &RoundTripEstimator::HasSample);
   }
@@ -169,28 +190,27 @@ Duration RetryPolicy::GetRetransmissionTimeout(RequestClass request_class) const
 
 // After this long, an attempt has left any node's queue. An earlier retry would often win the race
 // and get its refund, so that no budget would limit such copies.
-Duration RetryPolicy::GetLossTimeout(const Call& call) const {
+Duration RetryPolicy::GetLossTimeout(const Call& call, TimePoint now) const {
   const auto class_index = static_cast<size_t>(call.GetRequestClass());
-  return round_trips_[class_index].GetMean() * (call.request.allows_relay ? 2 : 1) +
+  return GetEstimator(call, now).GetMean() * (call.request.allows_relay ? 2 : 1) +
          kTimeoutSlack[class_index] + ReceiveQueue::kMaxQueueDelay;
 }
 
 Duration RetryPolicy::GenerateAttemptTimeout(const Call& call, ClientTransport::Delivery delivery,
                                              TimePoint now) {
   const Call::Binding& binding = call.binding;
-  Duration timeout = GetRetransmissionTimeout(call.GetRequestClass());
+  Duration timeout = GetRetransmissionTimeout(call, now);
   const SendQueue& queue = binding.channel->GetQueue(call.GetRequestClass());
   if (queue.IsOverloaded(now)) timeout = std::max(timeout, 2 * queue.send_interval);
   if (call.request.allows_relay) timeout *= 2;  // The relay adds its own round trip.
   if (call.GetRequestClass() == RequestClass::kLookup && binding.failure_count == 0) {
     // Earlier hedges would exceed their budget on a network with a heavy tail.
-    const Duration p99 = round_trips_[static_cast<size_t>(RequestClass::kLookup)].GetP99();
-    timeout = std::max(timeout, p99);
+    timeout = std::max(timeout, GetEstimator(call, now).GetP99());
   }
   // One stall of the client's host raises the deviation far above any delay that is worth waiting
   // for.
   if (call.GetRequestClass() != RequestClass::kScan)
-    timeout = std::min(timeout, GetLossTimeout(call));
+    timeout = std::min(timeout, GetLossTimeout(call, now));
   if (delivery == ClientTransport::Delivery::kStream) timeout += kStreamTimeoutSlack;
   if (binding.is_overdue) timeout += kMaxOverdueDelay;
   if (binding.failure_count == 0) return timeout;
@@ -226,7 +246,9 @@ bool RetryPolicy::TryChargeHedge(const Call& call, TimePoint now) {
 void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint now) {
   const Call::Binding& binding = call.binding;
   const RequestClass request_class = call.GetRequestClass();
-  CongestionWindow& window = binding.channel->GetQueue(request_class).GetWindow(binding);
+  SendQueue& queue = binding.channel->GetQueue(request_class);
+  if (reply.send_interval_us != 0) queue.recent_overload_expiry = now + kRecentOverloadDuration;
+  CongestionWindow& window = queue.GetWindow(binding);
   if (binding.is_overdue && reply.send_interval_us != 0) {
     window.OnCongestion(binding.sent_at, now);
   } else {
@@ -245,11 +267,12 @@ void RetryPolicy::OnFinalReply(const Call& call, const Reply& reply, TimePoint n
   // read counts in full: otherwise all clients would hedge every read when the network becomes
   // slower.
   const Duration max_sample = request_class == RequestClass::kWrite
-                                  ? GetRetransmissionTimeout(request_class)
+                                  ? GetRetransmissionTimeout(call, now)
                                   : kMaxRetransmissionTimeout;
   Duration sample = now - (is_last_attempt ? binding.sent_at : binding.first_sent_at);
   if (call.request.allows_relay) sample /= 2;  // The timeout of such a read is doubled.
-  RoundTripEstimator& round_trip = round_trips_[static_cast<size_t>(request_class)];
+  auto& estimators = queue.WasOverloaded(now) ? overloaded_round_trips_ : round_trips_;
+  RoundTripEstimator& round_trip = estimators[static_cast<size_t>(request_class)];
   // Reads leave a node before its queue is long enough for hedges.
   if (request_class == RequestClass::kLookup && binding.attempt_count == 1 &&
       round_trip.HasSample() &&
@@ -267,12 +290,16 @@ RetryPolicy::Decision RetryPolicy::OnTimeout(Call& call, TimePoint now) {
   ++binding.timeout_count;
   // A lookup's first timeouts are so short that they are no evidence of a loss.
   const Duration retry_delay = request_class == RequestClass::kLookup
-                                   ? binding.first_sent_at + GetLossTimeout(call) - now
+                                   ? binding.first_sent_at + GetLossTimeout(call, now) - now
                                    : 0ms;
   const bool is_lost = retry_delay <= 0ms;
   if (is_lost || binding.timeout_count > 1)
     queue.GetWindow(binding).OnCongestion(binding.sent_at, now);
   binding.channel->replicas.OnFailure(binding.node);
+  if (request_class == RequestClass::kWrite &&
+      binding.node == binding.channel->replicas.GetLeader()) {
+    binding.channel->leader_silence.OnWriteTimeout(binding.node, binding.sent_at, now);
+  }
   if (request_class == RequestClass::kLookup && !binding.is_overdue) OnSlowRead(binding.node, now);
   // A stated overload explains the loss, and the retry can share the queue's next frame.
   if (queue.IsOverloaded(now)) {
@@ -321,11 +348,15 @@ RetryPolicy::Decision RetryPolicy::OnNotLeader(Call& call, const Reply& reply, b
   bool is_immediate = !HasTriedAllReplicas(binding);
   if (has_hint && call.GetRequestClass() == RequestClass::kWrite) {
     binding.target = Call::Target::kLeader;
+    // An overloaded leader drops writes, which must not bypass its queue.
+    if (reply.retry_after_us == 0 && !IsLeaderOverloaded(call, now)) {
+      binding.channel->leader_silence.OnLeaderNamed(replicas.GetLeader());
+    }
     if (reply.retry_after_us != 0 && follows_timeout) {
       RIDGEWAY_COVER("client.waits_for_slow_leader");
       // The attempt that timed out has already spent that long in the leader's queue.
       binding.needs_token = reply.send_interval_us != 0;
-      decision.delay = reply.retry_after_us * 1us - GetRetransmissionTimeout(RequestClass::kWrite);
+      decision.delay = reply.retry_after_us * 1us - GetRetransmissionTimeout(call, now);
       return decision;
     }
     // The failed attempt that a hint leads to has the backoff. Only hints in a circle need one

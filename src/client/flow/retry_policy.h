@@ -121,8 +121,9 @@ class RetryPolicy {
   // Returns false if the budget or the suspicions allow no hedge of `call`.
   bool TryChargeHedge(const Call& call, TimePoint now);
 
-  Duration GetLossTimeout(const Call& call) const;
-  Duration GetRetransmissionTimeout(RequestClass request_class) const;
+  const RoundTripEstimator& GetEstimator(const Call& call, TimePoint now) const;
+  Duration GetLossTimeout(const Call& call, TimePoint now) const;
+  Duration GetRetransmissionTimeout(const Call& call, TimePoint now) const;
 
   EventLoop& loop_;
   std::array<RoundTripEstimator, kRequestClassCount> round_trips_;
@@ -132,6 +133,8 @@ class RetryPolicy {
   SlowNodes slow_nodes_;
   size_t node_count_ = 0;
   HotShards hot_shards_;
+  // Of the shards that state a send interval, whose queues must delay no retry to another shard.
+  std::array<RoundTripEstimator, kRequestClassCount> overloaded_round_trips_;
 };
 
 }  // namespace ridgeway

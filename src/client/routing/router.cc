@@ -97,6 +97,10 @@ ShardChannel* Router::ResolveCall(Call& call) {
   if (call.GetRequestClass() == RequestClass::kWrite && (!CheckClock() || IsHeld(call))) {
     return nullptr;
   }
+  if (call.request.operation == Operation::kRename) {
+    const RouteKey key = GetEntryRouteKey(hash_seed_, call.request.destination);
+    call.progress.destination_shard = cache_.FindRoute(hash_seed_, key).route.shard;
+  }
   return FindChannel(progress.route.route.shard);
 }
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
+#include "client/client_factory.h"
 #include "simulation/scenarios/open_loop_load.h"
 
 // A shard with a live, reachable majority takes writes.
@@ -125,18 +125,64 @@ TEST_P(UnreachableLeaderTest, HandsOverIfRepliesAreLost) {
 
 INSTANTIATE_TEST_SUITE_P(, UnreachableLeaderTest, testing::Values(1, 200));
 
-using KnownLeaderIssueTest = LeaderHandoverTest;
+// With the parameter, the client's requests reach the leader, and only the replies are lost.
+class WriteForwardingTest : public LeaderHandoverTest, public testing::WithParamInterface<bool> {
+ protected:
+  void CutOff(const Address& client, const Address& node) {
+    GetParam() ? network_.BlockOneWay(node, client) : network_.BlockOneWay(client, node);
+  }
 
-// Followers do not forward writes.
-TEST_F(KnownLeaderIssueTest, ClientCannotWriteIfOnlyItIsCutOffFromABusyLeader) {
-  OpenLoopLoad load(test_, 10);
+  // Keeps the leader busy until `write` ends.
+  ErrorCode WaitUnderLoad(const Future& write) {
+    while (!write->has_value()) load_.OfferRequests(create_, 2000, 5ms);
+    return test_.Wait(write);
+  }
+
+  OpenLoopLoad load_{test_, 10};
+};
+
+TEST_P(WriteForwardingTest, ClientWritesIfOnlyItIsCutOffFromABusyLeader) {
   test_.Create("/a/first");
-  network_.BlockOneWay(test_.client_address(), leader_address_);
-  const Future write = test_.StartCreate("/a/second");
-  OfferCreates(load, 2000, 11s);
-  const ErrorCode code = test_.Wait(write);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  const uint64_t term = GetTerm();
+  CutOff(test_.client_address(), leader_address_);
+  const TimePoint start = test_.simulator().Now();
+  ASSERT_EQ(WaitUnderLoad(test_.StartCreate("/a/second")), ErrorCode::kOk);
+  EXPECT_LT((test_.simulator().Now() - start) / 1ms, 2000);
+  int write_count = 0;
+  for (; test_.simulator().Now() < start + 12s; ++write_count) {
+    ASSERT_EQ(WaitUnderLoad(test_.StartCreate(fmt::format("/a/next-{}", write_count))),
+              ErrorCode::kOk);
+  }
+  EXPECT_GT(write_count, 1000);
+  EXPECT_EQ(WaitUnderLoad(test_.StartCreate("/a/second")), ErrorCode::kExists);
+  EXPECT_EQ(GetTerm(), term);
 }
+
+TEST_P(WriteForwardingTest, OneReachableFollowerIsEnough) {
+  test_.Create("/a/first");
+  CutOff(test_.client_address(), leader_address_);
+  CutOff(test_.client_address(), test_.cluster().GetMachine(follower_indexes_[0]).GetAddress());
+  std::vector<Future> writes(2000);
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index] = test_.StartCreate(fmt::format("/a/batch-{}", index));
+  }
+  for (const Future& write : writes) ASSERT_EQ(WaitUnderLoad(write), ErrorCode::kOk);
+}
+
+TEST_P(WriteForwardingTest, LeaderChecksTheGrantsOfTheClient) {
+  Process& process = test_.simulator().AddMachine().Start();
+  const Principal principal{"job", Role::kClient, {{"/"}, {"/a/own", Access::kWrite}}};
+  test_.Mkdir("/a/own");
+  test_.UseClient(
+      &process.Adopt(CreateAsyncClient(process.GetLoop(), process.CreateClientTransport(principal),
+                                       {test_.cluster().GetAddresses()}, {})));
+  test_.Create("/a/own/first");
+  CutOff(process.GetAddress(), leader_address_);
+  EXPECT_EQ(WaitUnderLoad(test_.StartCreate("/a/own/second")), ErrorCode::kOk);
+  EXPECT_EQ(WaitUnderLoad(test_.StartCreate("/a/other")), ErrorCode::kPermissionDenied);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WriteForwardingTest, testing::Bool());
 
 }  // namespace
 }  // namespace ridgeway::simulation

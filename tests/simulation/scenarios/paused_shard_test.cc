@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -129,23 +128,48 @@ TEST_F(PausedShardTest, BlockedRenameDelaysNoCreateOfItsClient) {
   EXPECT_LT(max_latency_ms, 50);
 }
 
-using KnownPausedShardIssueTest = PausedShardTest;
-
-TEST_F(KnownPausedShardIssueTest, ControlRequestWaitsForAPausedSeed) {
-  test_.cluster().GetMachine(Scenario::kShardCount - 1).Pause();
-  pb::ControlRequest request;
-  request.mutable_locate()->set_path("/");
-  int64_t max_latency_ms = 0;
-  for (int index = 0; index < 100 && max_latency_ms < 100; ++index) {
-    test_.ReplaceClient();
-    max_latency_ms = std::max(max_latency_ms, MeasureLatencyMs(test_.StartControl(request)));
+TEST_F(PausedShardTest, ControlRequestDoesNotWaitForAPausedSeed) {
+  Machine& seed = test_.cluster().GetMachine(Scenario::kShardCount - 1);
+  seed.Pause();
+  std::array<pb::ControlRequest, 2> requests;
+  requests[0].mutable_locate()->set_path("/");
+  requests[1].mutable_set_balancer()->set_enabled(false);
+  for (const pb::ControlRequest& request : requests) {
+    int64_t max_latency_ms = 0;
+    for (int index = 0; index < 100 && max_latency_ms < 100; ++index) {
+      test_.ReplaceClient();
+      max_latency_ms = std::max(max_latency_ms, MeasureLatencyMs(test_.StartControl(request)));
+    }
+    EXPECT_LT(max_latency_ms, 100) << request.ShortDebugString();
   }
-  test_.cluster().GetMachine(Scenario::kShardCount - 1).Resume();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 100), "max_latency_ms");
+  seed.Resume();
 }
 
-// The shard retains the results of all later renames, until they fill the client's quota.
-TEST_F(KnownPausedShardIssueTest, BlockedRenameDelaysLocalRenamesOfItsClient) {
+TEST_F(PausedShardTest, SlowNetworkCausesNoCopyOfAControlRequest) {
+  pb::ControlRequest request;
+  request.mutable_locate()->set_path("/unique");
+  test_.Mkdir("/unique");
+  size_t copy_count = 0;
+  size_t frame_count = 0;
+  Network& network = test_.simulator().GetNetwork();
+  network.GetConditions() = {.min_latency = 40ms, .max_latency = 40ms};
+  network.SetFilter([&](const Message& message) {
+    if (message.kind != MessageKind::kClientRequest) return true;
+    ++frame_count;
+    if (message.bytes.find("/unique") != std::string_view::npos) ++copy_count;
+    return true;
+  });
+  for (int index = 0; index < 10; ++index) {
+    test_.simulator().RunFor(100ms);
+    EXPECT_EQ(test_.Wait(test_.StartControl(request)), ErrorCode::kOk);
+  }
+  EXPECT_EQ(copy_count, 10);
+  EXPECT_LE(frame_count, 21);  // Only the first probe is repeated.
+  network.GetConditions() = {};
+}
+
+// The shard retains the results of all later writes of the blocked rename's session.
+TEST_F(PausedShardTest, BlockedRenameDelaysNoLocalRenameOfItsClient) {
   test_.Create("/0");
   StartBlockedRename();
   int64_t max_latency_ms = 0;
@@ -154,7 +178,23 @@ TEST_F(KnownPausedShardIssueTest, BlockedRenameDelaysLocalRenamesOfItsClient) {
         test_.StartRename(fmt::format("/{}", index), fmt::format("/{}", index + 1));
     max_latency_ms = std::max(max_latency_ms, MeasureLatencyMs(rename));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 50), "max_latency_ms");
+  EXPECT_LT(max_latency_ms, 50);
+}
+
+TEST_F(PausedShardTest, SeriesOfBlockedRenamesDelaysNoRenameToAHealthyShard) {
+  test_.MkdirOnShard("/healthy", 3);
+  test_.Mkdir("/files");
+  test_.CreateFiles("/files", 4000);
+  StartBlockedRename();
+  int64_t max_latency_ms = 0;
+  for (int index = 0; index < 4000; ++index) {
+    const bool is_blocked = index % 200 == 0;
+    const Future rename =
+        test_.StartRename(fmt::format("/files/file-{}", index),
+                          fmt::format("/{}/{}", is_blocked ? "paused" : "healthy", index));
+    if (index % 10 == 9) max_latency_ms = std::max(max_latency_ms, MeasureLatencyMs(rename));
+  }
+  EXPECT_LT(max_latency_ms, 50);
 }
 
 }  // namespace

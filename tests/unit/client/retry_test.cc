@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/request_id.h"
 #include "unit/client/fake_cluster.h"
@@ -354,16 +353,26 @@ TEST_F(ClientRetryTest, ReplyForAColdPathKeepsTheSendInterval) {
   EXPECT_GT(MeasureCreate("/2/next"), 60ms);
 }
 
-// A known issue: a client shares one round-trip estimate among all shards.
 TEST_F(ClientRetryTest, QueueOfAnOverloadedShardDelaysNoHedgeToAnother) {
   cluster_.send_interval = 100ms;
   network_.GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
-  for (int index = 0; index < 20; ++index) ASSERT_TRUE(Lookup("/2").ok());
+  // The first lookup precedes the shard's statement, and spends the hedge of 5 s.
+  for (int index = 0; index < 60; ++index) ASSERT_TRUE(Lookup("/2").ok());
   cluster_.send_interval = {};
   network_.GetConditions() = {};
   DropRequests(1);
-  const Duration hedged_latency = MeasureLookup("/3");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(hedged_latency, 6ms), "hedged_latency");
+  EXPECT_LT(MeasureLookup("/3"), 13ms);  // A hedge waits for 10 ms without any overload.
+}
+
+TEST_F(ClientRetryTest, QueueOfAnOverloadedShardDelaysNoRetryOfAWriteToAnother) {
+  cluster_.send_interval = 100ms;
+  network_.GetConditions() = {.min_latency = 50ms, .max_latency = 50ms};
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(Create(fmt::format("/2/{}", index)).ok());
+  cluster_.send_interval = {};
+  network_.GetConditions() = {};
+  ASSERT_TRUE(Lookup("/3").ok());
+  DropRequests(1);
+  EXPECT_LT(MeasureCreate("/3/file"), kWriteTimeoutSlack + 3ms);
 }
 
 TEST_F(ClientRetryTest, UnsentCallFollowsARouteChange) {

@@ -232,10 +232,39 @@ TEST_F(ClientTransportTest, DroppedFramesAreNotSentAfterTheHandshake) {
   for (const size_t size : {size_t{10}, kMaxDatagramFrameBytes + 1}) {
     TestClient& client = StartClient();
     client.SendDatagram(node.address, MakePattern(size), 7);
-    client.transport->DropUnsentFrames();
+    client.transport->DropUnsentFrames([](std::string_view) { return true; });
     EXPECT_EQ(Call(client, node.address, MakePattern(size + 1)), MakePattern(size + 1));
     EXPECT_EQ(std::ranges::count(node.destinations, 7U), 0);
   }
+}
+
+TEST_F(ClientTransportTest, DroppingAFrameLosesNoOther) {
+  TestNode& node = StartNode();
+  for (const size_t size : {size_t{10}, kMaxDatagramFrameBytes + 1}) {
+    TestClient& client = StartClient();
+    client.SendDatagram(node.address, MakePattern(size));
+    for (const size_t other_size : {size + 1, size + 2}) {  // Before and after the handshake.
+      client.SendDatagram(node.address, MakePattern(other_size));
+      client.transport->DropUnsentFrames(
+          [&](std::string_view frame) { return frame.size() == size; });
+      ASSERT_TRUE(WaitUntil([&] { return !client.frames.empty(); }));
+      EXPECT_EQ(std::exchange(client.frames, {}), std::vector{MakePattern(other_size)});
+    }
+  }
+}
+
+TEST_F(ClientTransportTest, DroppingFramesClosesAConnectionWithABacklog) {
+  constexpr size_t kFrameCount = 100;
+  TestNode& node = StartNode();
+  TestClient& client = StartClient();
+  const std::string frame = MakePattern(kMaxRequestFrameBytes);
+  ASSERT_EQ(Call(client, node.address, frame), frame);
+  for (size_t index = 0; index < kFrameCount; ++index) client.SendDatagram(node.address, frame);
+  loop->RunOnce(0s);
+  EXPECT_EQ(client.transport->DropUnsentFrames([](std::string_view) { return true; }),
+            std::vector{node.address});
+  RunFor(200ms);
+  EXPECT_LT(node.destinations.size(), kFrameCount);
 }
 
 TEST_F(ClientTransportTest, SecondNodeCannotShareThePort) {

@@ -111,6 +111,20 @@ TEST_P(ClusterBindingTest, ClientThatHasSeenALaterIncarnationRefusesTheEarlier) 
   ExpectRefusal(StartClientWithSeeds({lost.address, survivor.address}), lost);
 }
 
+// The client has learned the address from a route, and the node there was removed.
+TEST_P(ClusterBindingTest, RunningClientRefusesARestoredClusterAtAKnownAddress) {
+  TestNode& seed = StartMember(kOriginal);
+  NodeEndpointOptions options = MakeNodeOptions();
+  options.listen_address = StartMember(kOriginal).address;
+  TestClient& client = StartClientWithSeeds({seed.address});
+  ASSERT_TRUE(CallWithRetries(client, options.listen_address));
+  nodes.pop_back();
+  TestNode& other = StartNode(options);
+  SetLabel(other, kRestored);
+  ExpectRefusal(client, other, 500ms);
+  EXPECT_TRUE(CallWithRetries(client, seed.address));
+}
+
 TEST_P(ClusterBindingTest, RunningClientFollowsOnlyIfNoFormerNodeAnswers) {
   std::vector<Address> seeds(3);
   for (Address& seed : seeds) seed = StartMember(kOriginal).address;

@@ -99,9 +99,11 @@ class LinuxClientTransport final : public ClientTransport,
     binding_.InheritCluster(label, is_final);
   }
 
-  void DropUnsentFrames() override {
-    held_frames_.clear();
-    streams_.CloseConnectionsWithUnsentFrames();
+  void AddKnownNode(const Address& node) override { binding_.AddKnownNode(node); }
+
+  std::vector<Address> DropUnsentFrames(FramePredicate is_dropped) override {
+    std::erase_if(held_frames_, [&](const HeldFrame& held) { return is_dropped(held.frame); });
+    return streams_.DropUnsentFrames(is_dropped);
   }
 
   bool CanSendDatagrams() const override {

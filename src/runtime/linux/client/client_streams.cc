@@ -29,17 +29,23 @@ TlsConnection& ClientStreams::Connect(const Address& node) {
 }
 
 void ClientStreams::SendFrame(const Address& node, GroupId destination, std::string_view frame) {
-  TlsConnection& tls = Connect(node);
+  const bool is_established = Connect(node).is_established();
   Stream& stream = streams_.front();
-  // The node needs no new label while both the old and the new one accept it.
-  const bool is_node_accepted = stream.sent_label &&
-                                stream.sent_label->Accepts(stream.node_label) &&
-                                expected_.Accepts(stream.node_label);
-  if (!is_node_accepted && std::exchange(stream.sent_label, expected_) != expected_) {
-    SendClusterLabel(tls, expected_);
-  }
-  SendStreamMessage(tls, {StreamHeader::Type::kFrame, destination}, frame);
   stream.awaits_reply = true;
+  if (is_established) return stream.WriteFrame(destination, frame);
+  stream.held_frames.emplace_back(destination, frame);
+}
+
+std::vector<Address> ClientStreams::DropUnsentFrames(
+    absl::FunctionRef<bool(std::string_view)> is_dropped) {
+  std::vector<Address> closed_nodes;
+  streams_.remove_if([&](Stream& stream) {
+    std::erase_if(stream.held_frames, [&](const auto& held) { return is_dropped(held.second); });
+    if (!stream.tls.HasOutputBacklog()) return false;
+    closed_nodes.push_back(stream.node);
+    return true;
+  });
+  return closed_nodes;
 }
 
 void ClientStreams::ScheduleIdleCheck() {
@@ -54,8 +60,22 @@ ClientStreams::Stream::Stream(ClientStreams& streams, const Address& address)
       node(address),
       tls(owner.loop_, owner.context_.CreateClientSession(StreamProtocol::kClient), *this) {}
 
+void ClientStreams::Stream::WriteFrame(GroupId destination, std::string_view frame) {
+  const ClusterLabel& expected = owner.expected_;
+  // The node needs no new label while both the old and the new one accept it.
+  const bool is_node_accepted =
+      sent_label && sent_label->Accepts(node_label) && expected.Accepts(node_label);
+  if (!is_node_accepted && std::exchange(sent_label, expected) != expected) {
+    SendClusterLabel(tls, expected);
+  }
+  SendStreamMessage(tls, {StreamHeader::Type::kFrame, destination}, frame);
+}
+
 void ClientStreams::Stream::OnEstablished(TlsConnection& connection) {
   connection.SetUnacknowledgedTimeout(kUnacknowledgedTimeout);
+  for (const auto& [destination, frame] : std::exchange(held_frames, {})) {
+    WriteFrame(destination, frame);
+  }
 }
 
 void ClientStreams::Stream::OnMessage(TlsConnection& connection, std::string_view message) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "runtime/linux/net/tls_connection.h"
@@ -35,13 +38,14 @@ class ClientStreams {
   void SendFrame(const Address& node, GroupId destination, std::string_view frame);
 
   void CloseConnections() { streams_.clear(); }
-  void CloseConnectionsWithUnsentFrames() {
-    streams_.remove_if([](const Stream& stream) { return stream.tls.GetQueuedBytes() > 0; });
-  }
+
+  // See ClientTransport.
+  std::vector<Address> DropUnsentFrames(absl::FunctionRef<bool(std::string_view)> is_dropped);
 
  private:
   struct Stream final : TlsConnection::Handler {
     Stream(ClientStreams& streams, const Address& address);
+    void WriteFrame(GroupId destination, std::string_view frame);
     void OnEstablished(TlsConnection& connection) override;
     void OnMessage(TlsConnection& connection, std::string_view message) override;
     void OnClosed(TlsConnection& connection, const ConnectionError& error) override;
@@ -49,6 +53,7 @@ class ClientStreams {
     ClientStreams& owner;
     const Address node;
     TlsConnection tls;
+    std::vector<std::pair<GroupId, std::string>> held_frames;  // Until the handshake ends.
     std::optional<ClusterLabel> sent_label;
     ClusterLabel node_label;  // It is the first message.
     uint32_t checked_revoked_count = 0;

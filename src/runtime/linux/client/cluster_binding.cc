@@ -62,9 +62,10 @@ ClusterBinding::ClusterBinding(SharedSurvey& survey, HostCache* host_cache, Hand
   if (survey.seeds() == nullptr) {
     state_ = State::kChosen;
     label_.cluster_id = ClusterLabel::kAnyCluster;
-  } else if (const std::optional<SharedChoice> choice = LoadSharedChoice()) {
-    label_ = choice->label;
+    return;
   }
+  InheritCluster(FindParentCluster(HashSeeds(survey.seeds()->GetAddresses())), /*is_final=*/false);
+  if (const std::optional<SharedChoice> choice = LoadSharedChoice()) label_ = choice->label;
 }
 
 ClusterLabel ClusterBinding::GetConfirmedLabel() const {
@@ -80,6 +81,10 @@ void ClusterBinding::PublishLabel() {
   if (confirmed_cluster_id_ != label_.cluster_id) confirmed_incarnation_ = 0;
   confirmed_cluster_id_ = label_.cluster_id;
   confirmed_incarnation_ = label_.incarnation;
+  if (const SeedResolver* seeds = shared_survey_.seeds()) {
+    registration_ = RegisterCluster(HashSeeds(seeds->GetAddresses()), label_);
+    RegisterNodes(*registration_, handler_.GetKnownNodes());
+  }
 }
 
 void ClusterBinding::InheritCluster(const ClusterLabel& label, bool is_final) {
@@ -207,6 +212,9 @@ void ClusterBinding::Choose(const ClusterLabel& label, std::vector<Address> resp
   // A client with a history must not become a new one, which would take any cluster.
   const bool is_final = state_ == State::kConfirmed || is_inherited_label_final_;
   state_ = is_final ? State::kConfirmed : State::kChosen;
+  if (choice.responsive_seeds.empty()) {  // The seeds' names may have changed since a fork.
+    std::ranges::copy(FindParentNodes(label_.cluster_id), std::back_inserter(choice.seeds));
+  }
   if (is_final) PublishLabel();
   survey_lock_.reset();
   timer_.Cancel();
@@ -248,6 +256,9 @@ void ClusterBinding::OnOtherCluster(const ClusterLabel& node) {
 
 void ClusterBinding::SurveySuccessor(uint64_t successor_id) {
   std::vector<Address> nodes = handler_.GetKnownNodes();
+  std::ranges::copy(FindParentNodes(label_.cluster_id), std::back_inserter(nodes));
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   while (nodes.size() > kMaxSurveyedNodeCount) {
     nodes[loop_.GenerateRandom() % nodes.size()] = nodes.back();
     nodes.pop_back();

@@ -7,6 +7,7 @@
 
 #include "runtime/client_transport.h"
 #include "runtime/host_cache.h"
+#include "runtime/linux/client/parent_cluster.h"
 #include "runtime/linux/client/seed_survey.h"
 
 namespace ridgeway {
@@ -44,6 +45,9 @@ class SharedSurvey {
 // has restored a backup of the present one, and only while no known node of the present one
 // answers. The incarnation only rises.
 //
+// In a forked child, a new transport takes the cluster of a transport of the parent that has the
+// same seeds, unless most of all seeds name another.
+//
 // Without seeds, the transport belongs to the cluster of the first node that it reaches.
 class ClusterBinding final : private HostCache {
  public:
@@ -63,6 +67,9 @@ class ClusterBinding final : private HostCache {
   // See ClientTransport.
   ClusterLabel GetConfirmedLabel() const;
   void InheritCluster(const ClusterLabel& label, bool is_final);
+  void AddKnownNode(const Address& node) {
+    if (registration_) RegisterNodes(*registration_, {&node, 1});
+  }
 
   // Returns false if frames must wait for Handler::OnClusterChosen.
   bool CheckChosen() {
@@ -121,6 +128,7 @@ class ClusterBinding final : private HostCache {
   bool is_inherited_label_final_ = false;
   std::atomic<uint64_t> confirmed_cluster_id_ = ClusterLabel::kNoCluster;
   std::atomic<uint64_t> confirmed_incarnation_ = 0;
+  std::shared_ptr<ClusterRegistration> registration_;
   SharedSurvey& shared_survey_;
   LinuxEventLoop& loop_;
   HostCache* const host_cache_;

@@ -1,12 +1,14 @@
 #include "runtime/linux/net/seed_resolver.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 #include <system_error>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "base/path.h"
 #include "runtime/linux/loop/background_thread.h"
@@ -20,13 +22,15 @@ namespace {
 constexpr Duration kMaxAdditionalWait = 250ms;
 // How long one without an address waits before it takes the results of an earlier resolver.
 constexpr Duration kMaxWaitBeforeFallback = 1s;
+constexpr Duration kInterruptCheckInterval = 50ms;
+
+using AddressesByName = std::map<std::string, std::vector<Address>>;
 
 // Passes `visit` the last addresses of each name in this process. A forked child inherits them.
-template <typename Visitor>
-void VisitLastAddresses(Visitor visit) {
+void VisitLastAddresses(absl::FunctionRef<void(AddressesByName&)> visit) {
   struct LastAddresses {
     std::mutex mutex;
-    std::map<std::string, std::vector<Address>> by_name;
+    AddressesByName by_name;
   };
   const ForkGuard fork_guard;
   static auto* const instance = new LastAddresses;
@@ -100,21 +104,35 @@ bool SeedResolver::HasAddress() const {
 
 bool SeedResolver::IsResolving() const { return std::ranges::any_of(seeds_, &Seed::is_resolving); }
 
-Status SeedResolver::WaitForAddresses(Duration timeout) {
+Status SeedResolver::WaitForAddresses(Duration timeout,
+                                      const std::function<bool()>& is_interrupted) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   const auto has_result = [this] { return HasAddress() || !IsResolving(); };
   std::unique_lock lock(mutex_);
-  if (!condition_.wait_for(lock, std::min(timeout / 4, kMaxWaitBeforeFallback), has_result)) {
+  const auto wait_for = [&](Duration duration, const auto& is_done) {
+    const TimePoint end = std::chrono::steady_clock::now() + duration;
+    while (!condition_.wait_until(
+               lock, std::min(end, std::chrono::steady_clock::now() + kInterruptCheckInterval),
+               is_done) &&
+           std::chrono::steady_clock::now() < end) {
+      lock.unlock();
+      if (is_interrupted && is_interrupted()) {
+        return Status(ErrorCode::kUnavailable, "seeds: the wait for a name server was interrupted");
+      }
+      lock.lock();
+    }
+    return Status();
+  };
+  RIDGEWAY_RETURN_IF_ERROR(wait_for(std::min(timeout / 4, kMaxWaitBeforeFallback), has_result));
+  if (!HasAddress()) {
     VisitLastAddresses([this](auto& by_name) {
       for (Seed& seed : seeds_) seed.addresses = by_name[seed.name];
     });
     if (HasAddress()) return {};
-    condition_.wait_until(lock, deadline, has_result);
+    RIDGEWAY_RETURN_IF_ERROR(wait_for(deadline - std::chrono::steady_clock::now(), has_result));
   }
   if (HasAddress()) {
-    condition_.wait_for(lock, std::min(timeout / 4, kMaxAdditionalWait),
-                        [this] { return !IsResolving(); });
-    return {};
+    return wait_for(std::min(timeout / 4, kMaxAdditionalWait), [this] { return !IsResolving(); });
   }
   const Seed& seed = seeds_.back();
   if (!seed.error.ok()) return AddContext("seeds", seed.error);

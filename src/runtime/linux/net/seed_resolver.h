@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -30,8 +31,8 @@ class SeedResolver : public std::enable_shared_from_this<SeedResolver> {
 
   // Waits for the running resolutions for at most `timeout`, and only briefly if an address is
   // known. Fails if none is known afterwards, not even from an earlier resolver of this process or
-  // of its parent.
-  Status WaitForAddresses(Duration timeout);
+  // of its parent. Also fails if `is_interrupted`, which may be null, returns true.
+  Status WaitForAddresses(Duration timeout, const std::function<bool()>& is_interrupted = nullptr);
 
   void WaitForAllNames(Duration timeout);
 
