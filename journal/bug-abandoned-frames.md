@@ -11,3 +11,11 @@
 **Test.** `ClientTransportTest.DroppedFramesAreNotSentAfterTheHandshake`.
 
 **Cost.** Another call whose frame waited too needs a retry.
+
+## A regression
+
+The clients tester, a model, cancelled creates on a healthy cluster, and 10 of about 100 concurrent `get_quota` calls timed out. The fix had closed every connection with queued bytes,
+and told no other call.
+
+Frames now wait for a handshake outside the connection, so only those of ended calls are dropped. A connection is closed only if its socket has a backlog, and its other calls are then retried at
+once. Retrying alone would not do: frequent cancellations could end every handshake. Tests: `DroppingAFrameLosesNoOther` and `DroppingFramesClosesAConnectionWithABacklog`.

@@ -42,3 +42,12 @@ recovery. Neither side has the information, so only a lease on the whole cluster
 **Cost.** A new process opens one short TCP connection to each seed, unless another of its host did in the last second. While a seed is paused,
 it starts 20 ms later, or 200 ms if half of the seeds are. After a recovery, every host fetches a new ticket. A whole `restore` needs the controller at
 its end too. A running client no longer uses a cluster that was bootstrapped again without a restore.
+
+## Forked children
+
+The clients tester, a model, pointed the seeds' names at a restored copy while the old nodes ran. A running job stayed, but all its forked workers changed clusters. They had
+inherited the label without the known nodes, so no former node was asked. A process now records each confirmed cluster with its nodes (`parent_cluster.h`), and a child
+asks and uses those (`test_child_stays_if_the_seeds_name_a_restored_copy`).
+
+A C++ child must open its own client, which was a new one. It now takes the recorded cluster for its seed addresses, as an unpickled client does. Making that final was rejected: a
+forgotten client in the parent would lock every child out of a cluster that was bootstrapped again. The cost is one lock for each node that a client learns of.

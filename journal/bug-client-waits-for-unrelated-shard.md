@@ -16,5 +16,21 @@ retry table holds, and 4 of 300 random runs with small tables then failed.
 
 **Cost.** Such a client takes two entries of 160 bytes in a shard's retry table. A node's lagging table can remove a right route of a slow shard, which costs a redirect.
 
-**Not fixed.** A blocked rename still stalls the same client's later renames on that shard, once their results fill its quota, and all its writes if the quota is under 256 results. A control request that starts at a
-paused node waits for that attempt's timeout. `KnownPausedShardIssueTest` shows both.
+## Three further cases
+
+| Symptom | Fix | Cost |
+| --- | --- | --- |
+| A blocked rename stalled the client's other renames, once their results filled its quota | While the first session is blocked, renames use one session for each destination shard | 160 bytes of the retry table for each, and a second route search for each rename |
+| A control request that started at a paused node waited 2 or 10 s | It first sends a probe, or its request for a stamp. Neither has an effect, so they move on after 50 ms. Each expiry quadruples that time | One round trip, unless a node answered in the last 10 ms |
+| An overloaded shard delayed hedges and retries to others by its own latency | Shards that stated a send interval in the last 3 s have a separate round-trip estimate | Not measurable in the simulator |
+
+Hedging the control request itself was rejected: a copy of `read_garbage` takes a batch that nobody receives.
+
+The first separate estimate applied only while the send interval lasted. Two seconds after an overload, the p99 was then 4.6 and 17 times the normal one in
+`LookupsRecoverFromAnOverload` and `WritesRecoverFromAnOverload`, whose limit is 2.
+
+`QueueOfAnOverloadedShardDelaysNoHedgeToAnother` is an ordinary test again, with two changes. Its limit of 6 ms was the hedge's slack plus 3 ms, and the slack has since become
+10 ms, so it is 13 ms. And its overload lasts 6 s instead of 2, because the first lookup spends the one hedge that a slow client saves in 5 s.
+
+**Limits.** A node that pauses between the probe and the request still costs 2 s. If a shard's retry table is so full that a client's quota is under 256 results,
+a blocked rename still delays that client's writes to the shard.

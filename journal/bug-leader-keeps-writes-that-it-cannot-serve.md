@@ -16,5 +16,16 @@ clients failed all writes for 40 s, and `status` said settled.
 
 **Cost.** While the fault lasts, the controller returns the leadership after each such period, and writes wait for another handover.
 
-**Not fixed.** A few clients that cannot reach a leader which serves many others cannot write (`KnownLeaderIssueTest`). A handover for them could move the fault to other clients. Followers would
-have to forward writes.
+## A few clients
+
+The handover did not help a few clients that cannot reach a leader which serves many others: all their writes timed out. A handover for them could move the fault to other clients.
+
+**Fix.** After 500 ms without any reply from a leader that a follower names, and that states no overload, the client sets a flag in its writes and sends them to followers. `WriteForwarder`
+passes each frame and its principal to the leader, and the replies back. To the shard, that is a delayed copy, so the retry table covers it.
+
+**Rejected.** Letting the follower decide: it cannot tell a slow commit or a lock wait from a cut, and its answer would make the client take it for the leader. The client can, because a leader
+refuses a waiting write after 450 ms.
+
+**Test.** `WriteForwardingTest`.
+
+**Cost.** The first write takes over 500 ms, later ones one more hop, and one every 5 s a timeout. The flag is stored in the log, and has no effect there.

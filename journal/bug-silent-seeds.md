@@ -16,4 +16,15 @@ seeds dead, `recover-shard` timed out in one run of four. Every second retry now
 **Tests.** `ClientSeedsTest`, `test_silent_seeds.py` and `HostCacheTest.TicketOfAnUnknownKeyIsReplacedWithoutAProbe`.
 
 **Cost.** A seed whose name resolves more than 250 ms after the first has no vote in a new client's choice. A worker whose first request goes to a paused
-node may make a needless handshake. If all seeds are host names, opening the first client of a process still waits for the name server, up to its timeout.
+node may make a needless handshake.
+
+## Opening a client
+
+If all seeds are host names, opening a client waits for the name server, up to its timeout. In Python, that wait held the GIL and ignored Ctrl-C. It now releases the
+GIL, and runs the interrupt check every 50 ms (`test_signal_ends_the_wait_for_the_name_server`).
+
+The fallback on a parent's addresses had never worked. The table was a static variable of a function template, so the writer and the reader each had their own. A
+developer, a model, noticed that after making the same mistake. The clients tester, a model, found that a prompt error of the resolver skipped the fallback too.
+`test_child_needs_no_name_server` covers both. The fallback also serves a child that was forked while another thread held a lock of `getaddrinfo`.
+
+`test_client_at_a_thread_limit_survives_an_outage` and `test_expired_and_silent_seeds_do_not_hide_a_healthy_one` test two of the connector tester's finds.
