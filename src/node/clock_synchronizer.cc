@@ -5,6 +5,7 @@
 
 #include "base/coverage.h"
 #include "base/injected_bug.h"
+#include "raft/core/membership.h"
 
 namespace ridgeway {
 namespace {
@@ -109,9 +110,8 @@ void ClockSynchronizer::AdvanceIssueTime(int64_t time_us) {
 bool ClockSynchronizer::LeadsWithoutOtherClocks() const {
   return std::ranges::any_of(replicas_.members(), [this](const auto& item) {
     const raft::Group& group = *item.second->group;
-    const std::vector<NodeId>& voters = group.GetMembership().voters;
     const auto is_local = [this](NodeId voter) { return attribution_.SharesLocalClock(voter); };
-    return group.IsLeader() && 2 * std::ranges::count_if(voters, is_local) > std::ssize(voters);
+    return group.IsLeader() && raft::HasQuorum(group.GetMembership(), is_local);
   });
 }
 

@@ -102,6 +102,7 @@ class RandomFaultRun {
         if (random_.GenerateBool(0.3)) machine->StartRead();
         StepTowardTarget(node, group);
       }
+      if (profile_.damages_many_disks) UpdateRepairIndex(group);
       cluster_.GetSimulator().RunFor(random_.GenerateDuration({}, 4ms));
     }
   }
@@ -207,12 +208,27 @@ class RandomFaultRun {
     }
     for (GroupId group = 0; group < kGroupCount; ++group) {
       damage_indexes_[group] = cluster_.GetHistory(group).GetLastIndex();
+      was_recovering_[group] = true;
     }
     return cluster_.GetMachine(damaged_node_);
   }
 
+  // A recovered replica needs all entries that it may once have had, uncommitted ones too.
+  void UpdateRepairIndex(GroupId group) {
+    LogIndex& max_index = max_last_indexes_[group];
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
+      max_index = std::max(max_index, cluster_.GetStatus(node, group).last_index);
+    }
+    const GroupStatus status = cluster_.GetStatus(damaged_node_, group);
+    const bool is_recovering = status.is_recovering || status.last_index == 0;
+    if (std::exchange(was_recovering_[group], is_recovering) || is_recovering) {
+      repair_indexes_[group] = max_index;
+    }
+  }
+
   bool IsDamageRepaired() {
     for (const auto& [group, damage_index] : damage_indexes_) {
+      UpdateRepairIndex(group);
       const NodeId leader = cluster_.FindLeader(group);
       if (leader == kNoNode || cluster_.GetStatus(leader, group).applied_index <= damage_index) {
         return false;
@@ -220,7 +236,7 @@ class RandomFaultRun {
       const GroupStatus status = cluster_.GetStatus(damaged_node_, group);
       const Group& leader_replica = *cluster_.FindGroup(leader, group);
       if (IsMember(leader_replica.GetMembership(), damaged_node_) &&
-          (status.is_recovering || status.applied_index <= damage_index ||
+          (status.is_recovering || status.applied_index <= repair_indexes_[group] ||
            cluster_.FindHost(damaged_node_)->GetLog().GetUnsyncedBytes(group) > 0)) {
         return false;
       }
@@ -322,6 +338,9 @@ class RandomFaultRun {
   bool have_faults_ended_ = false;
   NodeId damaged_node_ = kNoNode;
   std::map<GroupId, LogIndex> damage_indexes_;  // The last applied ones at the latest damage.
+  std::map<GroupId, LogIndex> max_last_indexes_;
+  std::map<GroupId, LogIndex> repair_indexes_;
+  std::map<GroupId, bool> was_recovering_;  // Of the damaged node, at the last UpdateRepairIndex.
   std::map<NodeId, simulation::DiskImage> backups_;
 };
 
