@@ -16,6 +16,7 @@ constexpr Duration kFirstRequestDelay = 2ms;
 constexpr Duration kMinRetryDelay = 40ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kSeedTimeout = 3s;  // After it, all other seeds may have moved.
 
 }  // namespace
 
@@ -41,10 +42,14 @@ void Joiner::SendRequests() {
   message.mutable_join_request()->set_newest_feature_version(options_.feature_versions.newest);
   std::string header;
   AppendEnvelope({}, header);
-  for (const Address& seed : seeds_.TakeNextAddresses()) {
+  const TimePoint now = runtime_.loop.Now();
+  std::vector<Address> seeds = seeds_.TakeNextAddresses();
+  if (now >= start_time_ + kSeedTimeout) {
+    if (const auto contact = address_exchange_.ChooseJoinContact()) seeds.push_back(*contact);
+  }
+  for (const Address& seed : seeds) {
     runtime_.peer_network.Send(seed, PeerPriority::kUrgent, header, message.SerializeAsString());
   }
-  const TimePoint now = runtime_.loop.Now();
   if (now >= next_warning_time_) {
     next_warning_time_ = now + kWarningInterval;
     spdlog::warn(
@@ -59,11 +64,14 @@ void Joiner::SendRequests() {
 void Joiner::HandleMessage(const Address& sender, std::string_view message) {
   const std::optional<PeerEnvelope> envelope = ConsumeEnvelope(message);
   pb::NodeMessage parsed;
-  if (!retry_timer_.IsRunning() || !envelope || envelope->channel != PeerChannel::kNode ||
-      !parsed.ParseFromArray(message.data(), message.size()) ||
-      parsed.join_reply().token() != token_) {
+  if (!envelope || envelope->channel != PeerChannel::kNode ||
+      !parsed.ParseFromArray(message.data(), message.size())) {
     return;
   }
+  if (parsed.has_map_fetch()) {
+    return address_exchange_.HandleMapFetch(sender, *envelope, parsed.map_fetch());
+  }
+  if (!retry_timer_.IsRunning() || parsed.join_reply().token() != token_) return;
   retry_timer_.Cancel();
   const Status version_status =
       options_.feature_versions.CheckClusterVersion(parsed.join_reply().feature_version());

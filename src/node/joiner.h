@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "node/address_exchange.h"
 #include "node/node_options.h"
 #include "node/seed_list.h"
 #include "protocol/node.pb.h"
@@ -30,6 +31,7 @@ class Joiner {
   const uint64_t token_;
   const TimePoint start_time_;
   TimePoint next_warning_time_;
+  AddressExchange address_exchange_{runtime_};
   Timer retry_timer_;
   CallbackGuard guard_;
 };

@@ -1,6 +1,7 @@
 """Nodes that restart at new addresses find each other through a seed, without the controller."""
 
 import re
+import shutil
 
 from local_cluster import wait_until
 from node_processes import run_nodes
@@ -38,6 +39,15 @@ def test_controller_resumes_through_a_seed_without_its_replica(create_cluster):
     set_only_seed(cluster, min(set(cluster.get_node_numbers()) - groups[0]))
     with run_nodes(cluster, *cluster.get_node_numbers()):
         cluster.run("status", "--wait", "--timeout", 60)
+
+
+def test_majority_resumes_through_a_seed_with_an_empty_disk(create_cluster):
+    cluster = create_cluster()
+    prepare_move(cluster)
+    set_only_seed(cluster, 3)
+    shutil.rmtree(cluster.get_node_directory(3) / "data")
+    with run_nodes(cluster, *cluster.get_node_numbers()):
+        cluster.run("create", "/file", "--timeout", 60)
 
 
 def test_shard_serves_at_new_addresses_without_the_controller(create_cluster):

@@ -69,6 +69,13 @@ void PeerMessenger::Receive(const Address& sender_address, std::string_view mess
   if (is_for_any_node && envelope->cluster_id == 0) {
     return handler_.OnMessage(PeerChannel::kNode, kNoNode, sender_address, message);
   }
+  if (envelope->cluster_id == cluster_id_ && envelope->sender == kNoNode &&
+      envelope->receiver == local_node_ && envelope->channel == PeerChannel::kNode) {
+    pb::NodeMessage parsed;  // From an AddressExchange.
+    if (parsed.ParseFromArray(message.data(), message.size())) {
+      return HandleMovedNodes(parsed.moved_nodes());
+    }
+  }
   if (envelope->cluster_id != cluster_id_ || envelope->sender == kNoNode ||
       envelope->sender == local_node_ || (envelope->receiver != local_node_ && !is_for_any_node)) {
     RIDGEWAY_COVER("node.misaddressed_message");
