@@ -8,4 +8,4 @@
 
 **Test.** `LogRecoveryTest.StartsOnAFullDiskWhileAnotherProgramWrites`.
 
-**Cost.** None. Each restart on a disk that stays full can still take 64 KiB of the last 1 MiB of the reserve.
+**Cost.** None. Each restart appends one block, and releases only that much (`RestartOnAFullDiskTakesOneBlock`). So the last 1 MiB of the reserve lasts for 256 restarts; it was 16.

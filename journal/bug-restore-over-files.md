@@ -13,8 +13,12 @@ which frees that block. Where extents cannot be listed, a change time that diffe
 node. It also misses `cp` without `-a`. A time in each batch: a torn or refused write changes the file's time without a batch.
 
 **Regression.** A tester of the fixes, a model, showed that `chown -R` then blocks an honest majority on tmpfs. There the file's block count now shows
-the mark. On ZFS nothing tells `chown` from `cp -a`, and the node prefers waiting for the third voter to a loss.
+the mark.
 
-**Tests.** `OriginalMarkTest`, `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
+On ZFS and NFS, no attribute of a file tells `chown` from `cp -a`. But a restore cannot undo a rename: it leaves the newer name, or deletes it and creates a new file. So there the log renames an empty file after each
+commit, and the name has the position and that file's own identity. This also detects `cp` without `-a`. A marker that is written at a clean stop was rejected, since containers run `chown` after a crash too.
+What it misses: `rsync --inplace --delete` where files have no birth time and the inode number is reused, and a backup from the last 100 ms of commits before a power loss.
 
-**Cost.** One block and one sync for each segment file. `dd conv=notrunc` remains a block-level rollback.
+**Tests.** `OriginalMarkTest`, `PositionFileTest`, `tests/cluster/test_old_disks.py` and `LinuxFileSystemTest.IdentityOfAMarkedFileChangesWhenACopyOverwritesIt`.
+
+**Cost.** One block and one sync for each segment file. Without FIEMAP, a rename for each commit, which on NFS is a round trip, and no io_uring. `dd conv=notrunc` remains a block-level rollback.

@@ -41,6 +41,9 @@ class File {
   // May change the identity, once, so that it changes again if a copy is written over this file.
   virtual void MarkAsOriginal() {}
 
+  // True if chown and chmod also remove the mark. MarkAsOriginal then always sets the same one.
+  virtual bool IsMarkedByChangeTime() { return false; }
+
   // Extends the file to `size_bytes` with zeros that occupy disk space.
   virtual Status Allocate(uint64_t size_bytes) = 0;
 
@@ -71,6 +74,9 @@ class FileSystem {
 
   virtual Status SyncDirectory() = 0;
   virtual Result<uint64_t> GetFreeBytes() = 0;
+
+  // UINT64_MAX if the file system states no limit.
+  virtual uint64_t GetFreeInodeCount() = 0;
 
   // Starts Write and Sync for a range inside the present size of `file`, without blocking. Only the
   // event loop calls it, with one write in flight. `done` runs on the loop. If the write needs the

@@ -36,12 +36,13 @@ class SegmentedLog final : public SharedLog {
         index_(std::move(state.index)),
         buffer_(index_, options.max_group_commit_bytes),
         segments_(loop, file_system, options, manifest_, std::move(state.files), index_),
+        boot_position_(state.position),
         synced_position_(state.position),
         space_policy_(options.reserve_bytes),
         bulk_load_limiter_(options.segment_bytes),
         disk_(loop, file_system, options.reserve_bytes, std::move(reserve_file),
               [this](wal::DiskUsage usage) { OnDiskMeasured(usage); }),
-        writer_(loop, file_system, manifest_, disk_,
+        writer_(loop, file_system, manifest_, disk_, std::move(state.position_file),
                 [this](const Status& status) { OnCommitDone(status); }) {
     disk_.Start();
   }
@@ -232,7 +233,12 @@ class SegmentedLog final : public SharedLog {
     usage.segment_bytes = segments_.GetTotalBytes();
     usage.unwritten_bytes = segments_.GetUnwrittenBytes();
     space_level_ = space_policy_.UpdateLevel(usage);
-    segments_.SetFreeBytes(usage.free_bytes, space_policy_.GetSurplusBytes(usage));
+    segments_.SetFreeBytes(usage.free_bytes, space_policy_.GetSurplusBytes(usage),
+                           space_policy_.MustAwaitCompaction(usage));
+    // The first commit belongs to the caller; see RecoveredLog::has_same_files.
+    if (segments_.IsRotationUrgent() && !is_committing_ && synced_position_ > boot_position_) {
+      ScheduleCommit(loop_.Now());
+    }
     bulk_load_limiter_.Update(segments_.GetLargeBatchBytes(),
                               handler_ == nullptr ? 0 : handler_->GetStateBytes());
   }
@@ -245,6 +251,7 @@ class SegmentedLog final : public SharedLog {
   wal::Index index_;
   wal::WriteBuffer buffer_;
   wal::SegmentPool segments_;
+  const uint64_t boot_position_;
   uint64_t synced_position_;
 
   wal::SpacePolicy space_policy_;

@@ -7,6 +7,8 @@ namespace ridgeway::wal {
 namespace {
 
 constexpr Duration kFullDiskRetryDelay = 100ms;
+// Bounds the age of the name that a power loss can give back to a PositionFile.
+constexpr Duration kDirectorySyncInterval = 100ms;
 
 }  // namespace
 
@@ -27,11 +29,16 @@ struct CommitWriter::State {
     // A failed sync may have dropped dirty pages, so only a failed write can be repeated.
     is_retryable = status.code() == ErrorCode::kNoSpace;
     if (status.ok() && !IsBugInjected("log_skips_sync")) status = commit.file->Sync();
+    if (status.ok() && position_file != nullptr) {
+      status = position_file->RecordPosition(commit.header.position, syncs_directory);
+    }
   }
 
   Manifest manifest;
   std::shared_ptr<ReserveFile> reserve_file;
+  std::unique_ptr<PositionFile> position_file;
   Commit commit;
+  bool syncs_directory = false;
   bool is_encoded = false;
   bool was_disk_full = false;
   bool is_retryable = false;
@@ -39,18 +46,25 @@ struct CommitWriter::State {
 };
 
 CommitWriter::CommitWriter(EventLoop& loop, FileSystem& file_system, const Manifest& manifest,
-                           DiskMonitor& disk, Callback on_done)
+                           DiskMonitor& disk, std::unique_ptr<PositionFile> position_file,
+                           Callback on_done)
     : loop_(loop),
       file_system_(file_system),
       disk_(disk),
       on_done_(std::move(on_done)),
-      state_(std::make_shared<State>(State{manifest, disk.GetReserveFile()})) {}
+      state_(std::make_shared<State>(
+          State{manifest, disk.GetReserveFile(), std::move(position_file)})) {}
 
 CommitWriter::Commit& CommitWriter::GetCommit() { return state_->commit; }
 
 // The wake-ups of the log executor's thread dominate the cost of a small commit.
 void CommitWriter::Start(bool extends_file) {
   state_->is_encoded = false;
+  if (state_->position_file != nullptr) {
+    state_->syncs_directory = loop_.Now() >= next_directory_sync_time_;
+    if (state_->syncs_directory) next_directory_sync_time_ = loop_.Now() + kDirectorySyncInterval;
+    return StartBlockingWrite();
+  }
   const bool is_large = state_->commit.batch.size() >= kBatchHeaderBytes + kLargeBatchBytes;
   if (extends_file || is_large || !StartAsyncWrite()) StartBlockingWrite();
 }

@@ -5,6 +5,7 @@
 
 #include "storage/log/disk_monitor.h"
 #include "storage/log/format.h"
+#include "storage/log/position_file.h"
 
 namespace ridgeway::wal {
 
@@ -22,8 +23,9 @@ class CommitWriter {
     std::string batch;  // kBatchHeaderBytes of space, then the payload. Start adds the padding.
   };
 
+  // `position_file` may be null.
   CommitWriter(EventLoop& loop, FileSystem& file_system, const Manifest& manifest,
-               DiskMonitor& disk, Callback on_done);
+               DiskMonitor& disk, std::unique_ptr<PositionFile> position_file, Callback on_done);
 
   // The caller fills it before Start, and must not use it again until the callback runs.
   Commit& GetCommit();
@@ -45,6 +47,7 @@ class CommitWriter {
   Callback on_done_;
   const std::shared_ptr<State> state_;  // Shared with BackgroundExecutor::kLog.
   bool is_waiting_for_space_ = false;
+  TimePoint next_directory_sync_time_;
   Timer retry_timer_{loop_};
   CallbackGuard guard_;
 };

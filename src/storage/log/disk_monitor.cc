@@ -5,12 +5,14 @@ namespace {
 
 constexpr Duration kMeasurementInterval = 1s;
 constexpr uint64_t kMeasurementsPerReserve = 32;  // While commits write `reserve_bytes`.
+constexpr uint64_t kMinFreeInodeCount = 2;        // For a snapshot and a segment.
 
 // Blocks.
 DiskUsage MeasureDisk(FileSystem& file_system, ReserveFile& reserve_file) {
   const Result<uint64_t> free_bytes = file_system.GetFreeBytes();
   return {.free_bytes = free_bytes.ok() ? *free_bytes - reserve_file.Refill(*free_bytes) : 0,
-          .reserve_file_bytes = reserve_file.GetSizeBytes()};
+          .reserve_file_bytes = reserve_file.GetSizeBytes(),
+          .lacks_inodes = file_system.GetFreeInodeCount() < kMinFreeInodeCount};
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace ridgeway::wal {
 // the log grows fast.
 class DiskMonitor {
  public:
-  // Gets a usage with only `free_bytes` and `reserve_file_bytes`.
+  // Gets a usage with only `free_bytes`, `reserve_file_bytes` and `lacks_inodes`.
   using Callback = absl::AnyInvocable<void(DiskUsage)>;
 
   DiskMonitor(EventLoop& loop, FileSystem& file_system, uint64_t reserve_bytes,

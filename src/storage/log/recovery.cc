@@ -29,6 +29,7 @@ class Recovery {
     recovered_ = {};
     RIDGEWAY_RETURN_IF_ERROR(OpenSegments());
     RIDGEWAY_RETURN_IF_ERROR(ReopenOrCreate());
+    if (state_.position_file) state_.position_file->Create(state_.position);
     const Segment& current = segments_.back();
     for (Segment& segment : segments_) {
       if (&segment != &current) segment.file.reset();
@@ -74,6 +75,7 @@ class Recovery {
     if (!segment.ok()) return segment.status();
     segments_ = {std::move(*segment)};
     recovered_.is_new = true;
+    RIDGEWAY_RETURN_IF_ERROR(CheckPositionFile());
     RIDGEWAY_RETURN_IF_ERROR(WriteBootBatch());
     RIDGEWAY_RETURN_IF_ERROR(file_system_.SyncDirectory());
     return WriteManifest(file_system_, state_.manifest);
@@ -109,6 +111,7 @@ class Recovery {
     RIDGEWAY_RETURN_IF_ERROR(SeparateObsoleteSegments());
     for (Segment& segment : segments_) RIDGEWAY_RETURN_IF_ERROR(ReplaySegment(segment));
     RIDGEWAY_RETURN_IF_ERROR(LoadGroups());
+    RIDGEWAY_RETURN_IF_ERROR(CheckPositionFile());
     RIDGEWAY_RETURN_IF_ERROR(RewriteLastBatch());
     // After a process crash, what was just read may exist only in the page cache.
     RIDGEWAY_RETURN_IF_ERROR(segments_.back().file->Sync());
@@ -117,6 +120,20 @@ class Recovery {
       RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(spare));
     }
     return file_system_.SyncDirectory();
+  }
+
+  Status CheckPositionFile() {
+    if (!segments_.back().file->IsMarkedByChangeTime()) return {};
+    state_.position_file = std::make_unique<PositionFile>(file_system_);
+    RIDGEWAY_ASSIGN_OR_RETURN(evidence, state_.position_file->CheckLog(state_.position));
+    if (evidence == PositionFile::Evidence::kNone) return {};
+    recovered_.has_same_files = false;
+    if (evidence == PositionFile::Evidence::kCopy || recovered_.is_new) return {};
+    // The newest segment may lack a complete batch, and so a checkpoint.
+    Segment& segment = segments_[segments_.size() - (segments_.back().end_offset == 0 ? 2 : 1)];
+    if (segment.file != nullptr) RIDGEWAY_RETURN_IF_ERROR(MarkSegmentAsOriginal(segment));
+    recovered_.has_same_files = state_.index.GetCheckpoint().segment_identity == segment.identity;
+    return {};
   }
 
   // A failed sync leaves its pages readable and clean, so no later sync would write them.
@@ -130,7 +147,7 @@ class Recovery {
   Status WriteToCurrentSegment(uint64_t offset, std::string_view batch) {
     File& file = *segments_.back().file;
     Status status = file.Write(offset, batch);
-    while (status.code() == ErrorCode::kNoSpace && reserve_file_.ReleaseForRecovery()) {
+    while (status.code() == ErrorCode::kNoSpace && reserve_file_.ReleaseForRecovery(batch.size())) {
       status = file.Write(offset, batch);
     }
     return status;

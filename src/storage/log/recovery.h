@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/log/index.h"
+#include "storage/log/position_file.h"
 #include "storage/log/reserve_file.h"
 #include "storage/log/segment_pool.h"
 
@@ -12,6 +13,7 @@ struct LogState {
   SegmentFiles files;
   Index index;
   uint64_t position = 0;
+  std::unique_ptr<PositionFile> position_file;  // Null if the file system needs none.
 };
 
 // Implements the blocking part of SharedLog::Open. `new_manifest` is for a directory with no log.

@@ -18,7 +18,7 @@ class ReserveFile {
   // Each shrinks the file for a write that failed with no_space, and returns false if it is too
   // small for that. Commits leave a sixteenth of the full size, so that the node can restart.
   bool ReleaseForCommit(uint64_t byte_count) { return Shrink(byte_count, full_size_bytes_ / 16); }
-  bool ReleaseForRecovery() { return Shrink(GetExtentBytes(), 0); }
+  bool ReleaseForRecovery(uint64_t byte_count) { return Shrink(byte_count, 0); }
 
   // Restores the full size if the disk has twice that in `free_bytes`. Returns the bytes it took.
   uint64_t Refill(uint64_t free_bytes);

@@ -20,6 +20,7 @@ constexpr uint64_t kMaxPackingRatio = 16;
 // Above the number at which BulkLoadLimiter forces snapshots, and below the one at which it
 // throttles.
 constexpr uint64_t kMaxPinnedSegmentCount = 8;
+constexpr uint64_t kEarlyRotationsPerReserve = 64;
 constexpr Duration kRetryDelay = 1s;
 constexpr uint64_t kMaxUnpackedPercent = 1;  // Of the free space.
 
@@ -83,13 +84,20 @@ SegmentPool::SegmentPool(EventLoop& loop, FileSystem& file_system, const SharedL
       retry_timer_(loop) {}
 
 bool SegmentPool::RotateIfFull(uint64_t batch_bytes) {
-  if (files_.spares.empty() || GetCurrentSegment().end_offset + batch_bytes <= GetRotationOffset())
-    return false;
+  const bool is_full = GetCurrentSegment().end_offset + batch_bytes > GetRotationOffset();
+  if (files_.spares.empty() || (!is_full && !IsRotationUrgent())) return false;
   files_.in_use.back().file.reset();
   files_.in_use.back().has_large_batches = HasLargeBatches();
   files_.in_use.push_back(std::move(files_.spares.front()));
   files_.spares.pop_front();
   return true;
+}
+
+bool SegmentPool::IsRotationUrgent() const { return ShouldEndSegment() && !files_.spares.empty(); }
+
+bool SegmentPool::ShouldEndSegment() const {
+  return awaits_compaction_ &&
+         GetCurrentSegment().end_offset >= options_.reserve_bytes / kEarlyRotationsPerReserve;
 }
 
 BatchLocation SegmentPool::Allocate(uint64_t batch_bytes) {
@@ -154,7 +162,9 @@ uint64_t SegmentPool::GetUnwrittenBytes() const {
   return GetCurrentSegment().size_bytes - GetCurrentSegment().end_offset + SumSizes(files_.spares);
 }
 
-void SegmentPool::SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes) {
+void SegmentPool::SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes,
+                               bool awaits_compaction) {
+  awaits_compaction_ = awaits_compaction;
   free_bytes_ = free_bytes;
   surplus_bytes_ = surplus_bytes;
   packing_budget_bytes_ = kMaxPackingBudgetBytes;
@@ -178,7 +188,8 @@ void SegmentPool::Maintain() {
     AddSpare([file_system, old_generation = segment.generation](Generation generation) {
       return Recycle(*file_system, old_generation, generation);
     });
-  } else if (files_.spares.empty() && GetCurrentSegment().end_offset >= GetRotationOffset() / 4) {
+  } else if (files_.spares.empty() &&
+             (GetCurrentSegment().end_offset >= GetRotationOffset() / 4 || ShouldEndSegment())) {
     AddSpare([file_system, size_bytes = ChooseSpareBytes()](Generation generation) {
       return CreateSpare(*file_system, generation, size_bytes);
     });
@@ -311,11 +322,9 @@ bool SegmentPool::ShouldPackNearlyEmptySegments() const {
 }
 
 bool SegmentPool::ShouldRecycle(const Segment& segment) const {
-  if (segment.pack_count > 0) return false;
+  if (segment.pack_count > 0 || segment.size_bytes > 2 * options_.segment_bytes) return false;
   if (IsNearlyFull()) return files_.spares.empty();
-  const bool has_regular_size = segment.size_bytes >= options_.segment_bytes / 2 &&
-                                segment.size_bytes <= 2 * options_.segment_bytes;
-  return has_regular_size && files_.spares.size() < kMaxSpareCount;
+  return segment.size_bytes >= options_.segment_bytes / 2 && files_.spares.size() < kMaxSpareCount;
 }
 
 }  // namespace ridgeway::wal

@@ -28,6 +28,9 @@ class SegmentPool {
   // ready. Returns true if it did.
   bool RotateIfFull(uint64_t batch_bytes);
 
+  // True if the next batch starts a segment early, so that snapshots can free the current one.
+  bool IsRotationUrgent() const;
+
   // Reserves `batch_bytes` in the current segment.
   BatchLocation Allocate(uint64_t batch_bytes);
 
@@ -48,7 +51,7 @@ class SegmentPool {
   // See DiskUsage and SpacePolicy.
   uint64_t GetTotalBytes() const;
   uint64_t GetUnwrittenBytes() const;
-  void SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes);
+  void SetFreeBytes(uint64_t free_bytes, uint64_t surplus_bytes, bool awaits_compaction);
 
  private:
   bool IsNearlyFull() const { return surplus_bytes_ == 0; }
@@ -62,6 +65,7 @@ class SegmentPool {
   void RunPackingStep();
   void FinishPacking(const Status& status);
 
+  bool ShouldEndSegment() const;
   uint64_t GetRotationOffset() const;
   uint64_t ChooseSpareBytes() const;
   bool ShouldPack(const Segment& segment) const;
@@ -81,6 +85,7 @@ class SegmentPool {
   uint64_t surplus_bytes_ = 0;
   uint64_t mean_batch_bytes_ = 0;  // An exponential moving average.
   int64_t packing_budget_bytes_ = 0;
+  bool awaits_compaction_ = false;
   bool is_busy_ = false;
   bool is_packing_check_due_ = false;  // The check visits every segment, so most commits skip it.
   Timer retry_timer_;

@@ -10,6 +10,7 @@ namespace ridgeway::wal {
 struct DiskUsage {
   uint64_t free_bytes = 0;
   uint64_t reserve_file_bytes = 0;
+  bool lacks_inodes = false;     // No snapshot or segment can be created.
   uint64_t snapshot_bytes = 0;   // The free space that new snapshots of all groups need.
   uint64_t segment_bytes = 0;    // Of all segment files.
   uint64_t unwritten_bytes = 0;  // The part of `segment_bytes` that later commits can fill.
@@ -25,6 +26,10 @@ class SpacePolicy {
 
   // The free bytes that may be allocated without leaving SpaceLevel::kAllWrites.
   uint64_t GetSurplusBytes(const DiskUsage& usage) const;
+
+  // True if the snapshots still fit and would free much of the log, but its growth is about to take
+  // their space. All writes then wait, removals too.
+  bool MustAwaitCompaction(const DiskUsage& usage) const;
 
   SpaceLevel UpdateLevel(const DiskUsage& usage);
 

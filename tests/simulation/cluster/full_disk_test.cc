@@ -68,6 +68,24 @@ TEST_P(FullDiskTest, RebuildLeavesADestinationThatDoesNotCatchUp) {
       << GetStatus().DebugString();
 }
 
+TEST_P(FullDiskTest, WritesResumeAfterATimeWithoutInodes) {
+  StartSingleNode();
+  GetDiskConditions(0).has_free_inodes = false;
+  SetFreeBytes(0, 4 << 20);
+  simulator_.RunFor(2s);
+  EXPECT_EQ(Create("/new"), ErrorCode::kNoSpace);
+  EXPECT_THAT(GetStatus().warnings(), testing::Contains(testing::HasSubstr("disk")));
+  const auto delete_file = [&](auto done) { client_->Delete("/missing", {}, done); };
+  int delete_count = 0;
+  for (; Await(delete_file) == ErrorCode::kNotFound; simulator_.RunFor(20ms)) {
+    ASSERT_LT(++delete_count, 10'000);
+  }
+  EXPECT_GT(delete_count, 100);
+  GetDiskConditions(0).has_free_inodes = true;
+  simulator_.RunFor(10s);
+  EXPECT_EQ(Create("/new"), ErrorCode::kOk);
+}
+
 TEST_P(FullDiskTest, FirstCreateOfANewClientIsRefused) {
   StartSingleNode();
   ASSERT_NO_FATAL_FAILURE(FillLog());

@@ -69,7 +69,11 @@ class Disk::OpenFile final : public File {
   }
 
   Result<uint64_t> GetSize() override { return GetInode().GetContents().size(); }
-  Result<FileIdentity> GetIdentity() override { return FileIdentity{inode_number_, 1}; }
+  Result<FileIdentity> GetIdentity() override {
+    return FileIdentity{inode_number_, disk_.unmarked_inodes_.contains(inode_number_) ? 2 : 1};
+  }
+  void MarkAsOriginal() override { disk_.unmarked_inodes_.erase(inode_number_); }
+  bool IsMarkedByChangeTime() override { return disk_.conditions_.marks_by_change_time; }
   uint64_t GetInodeNumber() const { return inode_number_; }
 
  private:
@@ -92,6 +96,9 @@ Result<std::unique_ptr<File>> Disk::Open(const std::string& name, OpenMode mode)
   }
   const bool exists = image_.directory.contains(name);
   if (mode == OpenMode::kExisting && !exists) return MakeNotFoundError(name);
+  if (!exists && !conditions_.has_free_inodes) {
+    return Status(ErrorCode::kNoSpace, "the simulated disk has no free inode");
+  }
   if (mode == OpenMode::kCreateOrTruncate) {
     CountMutation();
     if (!exists) image_.ChangeDirectory({{}, name, random_.Generate()});
@@ -132,6 +139,11 @@ Status Disk::SyncDirectory() {
 
 Result<uint64_t> Disk::GetFreeBytes() {
   return conditions_.capacity_bytes - std::min(conditions_.capacity_bytes, GetUsedBytes());
+}
+
+void Disk::UpdateChangeTimes() {
+  if (!conditions_.marks_by_change_time) return;
+  for (const auto& [name, inode_number] : image_.directory) unmarked_inodes_.insert(inode_number);
 }
 
 // Like the kernel, it has its own reference to the file.

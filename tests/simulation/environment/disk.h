@@ -23,6 +23,8 @@ struct DiskConditions {
   bool fills_during_reads = false;  // Another program takes all free space during each read.
   // As on btrfs: Truncate keeps the whole range of an Allocate call if it keeps a part of it.
   bool frees_only_whole_extents = false;
+  bool marks_by_change_time = false;  // See File::IsMarkedByChangeTime.
+  bool has_free_inodes = true;
   bool is_device_locked = false;           // By another node. See FileSystem::TryLockDevice.
   std::set<std::string> unreadable_names;  // Opening one of these files is io_error.
   uint64_t capacity_bytes = 1ULL << 40;    // A write that grows a file beyond it is no_space.
@@ -41,6 +43,7 @@ class Disk final : public FileSystem {
   Result<std::vector<std::string>> ListFiles() override;
   Status SyncDirectory() override;
   Result<uint64_t> GetFreeBytes() override;
+  uint64_t GetFreeInodeCount() override { return conditions_.has_free_inodes ? UINT64_MAX : 0; }
   bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,
                          WriteCallback done) override;
   bool TryLockDevice() override { return !conditions_.is_device_locked; }
@@ -71,6 +74,9 @@ class Disk final : public FileSystem {
   void RollBack(const DiskImage& image);
   void Erase() { RollBack({}); }
 
+  // As chown does to all files.
+  void UpdateChangeTimes();
+
   // Requires that `offset` is inside the file `name`.
   void FlipBit(const std::string& name, uint64_t offset);
 
@@ -90,6 +96,7 @@ class Disk final : public FileSystem {
   DiskConditions conditions_;
   DiskImage image_;
   std::map<uint64_t, int> open_counts_;  // By inode number.
+  std::set<uint64_t> unmarked_inodes_;
   std::optional<uint64_t> mutations_until_crash_;
   std::optional<DiskImage> crash_image_;
 };

@@ -120,6 +120,7 @@ class LinuxFile final : public File {
   }
 
   void MarkAsOriginal() override { SetOriginalMark(descriptor_.get()); }
+  bool IsMarkedByChangeTime() override { return UsesChangeTimeAsMark(descriptor_.get()); }
 
   Status Allocate(uint64_t size_bytes) override {
     errno = posix_fallocate(descriptor_.get(), 0, size_bytes);
@@ -271,6 +272,12 @@ class LinuxFileSystem final : public FileSystem {
     struct statvfs attributes {};
     if (fstatvfs(directory_.get(), &attributes) != 0) return MakeSystemError("stat", path_);
     return uint64_t{attributes.f_bavail} * attributes.f_frsize;
+  }
+
+  uint64_t GetFreeInodeCount() override {
+    struct statvfs attributes {};
+    const bool has_limit = fstatvfs(directory_.get(), &attributes) == 0 && attributes.f_files != 0;
+    return has_limit ? attributes.f_favail : UINT64_MAX;
   }
 
   bool StartDurableWrite(File& file, uint64_t offset, std::string_view data,

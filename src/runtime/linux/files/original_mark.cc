@@ -75,4 +75,6 @@ int64_t ReadOriginalMark(int descriptor) {
          attributes.st_ctim.tv_nsec != attributes.st_mtim.tv_nsec;
 }
 
+bool UsesChangeTimeAsMark(int descriptor) { return !FindMarkOffset(descriptor).has_value(); }
+
 }  // namespace ridgeway

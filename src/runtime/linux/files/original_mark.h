@@ -15,4 +15,6 @@ void SetOriginalMark(int descriptor);
 // with a copy.
 int64_t ReadOriginalMark(int descriptor);
 
+bool UsesChangeTimeAsMark(int descriptor);
+
 }  // namespace ridgeway

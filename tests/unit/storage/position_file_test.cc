@@ -1,0 +1,73 @@
+// A file system on which both chown and a restore remove the mark of a file.
+
+#include <gtest/gtest.h>
+
+#include "unit/storage/log_harness.h"
+
+namespace ridgeway {
+namespace {
+
+class PositionFileTest : public testing::Test, public LogHarness {
+ protected:
+  using Contents = std::map<std::string, std::string>;
+
+  void SetUp() override {
+    options.segment_bytes = 1 << 20;
+    disk.GetConditions().marks_by_change_time = true;
+    ASSERT_TRUE(Restart().ok());
+    CommitEntries(1, 1, 3);
+  }
+
+  Contents CopyFiles() {
+    Contents contents;
+    const std::vector<std::string> names = *disk.ListFiles();
+    for (const std::string& name : names) {
+      contents[name] = *(*disk.Open(name, FileSystem::OpenMode::kExisting))->Read(0, 1 << 20);
+    }
+    return contents;
+  }
+
+  void OverwriteFiles(const Contents& contents) {
+    for (const auto& [name, bytes] : contents) {
+      const auto file = *disk.Open(name, FileSystem::OpenMode::kCreateOrTruncate);
+      ASSERT_TRUE(file->Write(0, bytes).ok());
+    }
+    disk.UpdateChangeTimes();
+  }
+};
+
+TEST_F(PositionFileTest, ChownAfterACrashIsNoCopy) {
+  for (const LogIndex index : {4, 5}) {
+    machine.Kill();
+    disk.UpdateChangeTimes();
+    ASSERT_TRUE(Restart().ok());
+    EXPECT_TRUE(recovered.has_same_files);
+    CommitEntries(1, index, index);
+  }
+}
+
+TEST_F(PositionFileTest, RestoreThatLosesOneCommitIsACopyUntilTheNextCommit) {
+  const Contents backup = CopyFiles();
+  CommitEntries(1, 4, 4);
+  machine.Kill();
+  OverwriteFiles(backup);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_TRUE(Restart().ok());
+    EXPECT_FALSE(recovered.has_same_files);
+  }
+}
+
+TEST_F(PositionFileTest, RestoreThatDeletesNewerFilesIsACopy) {
+  const Contents backup = CopyFiles();
+  CommitEntries(1, 4, 4);
+  machine.Kill();
+  for (const auto& [name, bytes] : CopyFiles()) {
+    EXPECT_TRUE(backup.contains(name) || disk.Remove(name).ok());
+  }
+  OverwriteFiles(backup);
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_FALSE(recovered.has_same_files);
+}
+
+}  // namespace
+}  // namespace ridgeway
