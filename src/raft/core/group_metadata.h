@@ -8,7 +8,7 @@
 
 namespace ridgeway::raft {
 
-// A log position, and the nodes to ask about anything later: its voters, or its leader.
+// A log position, and the nodes to ask about anything later: its voters.
 struct KnownPosition {
   LogPosition position;
   std::vector<NodeId> voters;

@@ -96,6 +96,8 @@ void ReadRounds::SendReply(const Request& request) {
   if (request.sender == state_.self) {
     return local_reads_.HandleReadIndex(request.ticket, request.read_index);
   }
+  std::string voters;
+  if (request.is_recovering) AppendNodes(state_.GetNewestKnownPosition().voters, voters);
   const Message reply{.type = MessageType::kReadReply,
                       .flags = request.datagram_flag,
                       .group = state_.group,
@@ -104,7 +106,8 @@ void ReadRounds::SendReply(const Request& request) {
                       .index = request.read_index,
                       .commit_index = state_.commit_index,
                       .sequence = request.ticket,
-                      .nonce = request.nonce};
+                      .nonce = request.nonce,
+                      .payload = voters};
   if (request.is_recovering) return state_.SendWhenEntriesDurable(request.sender, reply);
   state_.Send(request.sender, reply);
 }

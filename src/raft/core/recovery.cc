@@ -69,8 +69,12 @@ void Recovery::HandleRecoveryReply(NodeId sender, const Message& reply) {
 
 // The confirming quorum had not left the leader's term, so no term beyond the next one existed.
 void Recovery::HandleLeaderConfirmation(NodeId leader, const Message& reply) {
+  ByteReader reader(reply.payload);
+  std::vector<NodeId> voters = ReadNodes(reader);
+  if (!reader.ok()) return;
+  InsertNode(voters, leader);
   RIDGEWAY_COVER("raft.recovered_from_leader");
-  Finish(reply.term + 1, {reply.position, {leader}});
+  Finish(reply.term + 1, {reply.position, std::move(voters)});
 }
 
 bool Recovery::IsTrusted() const {

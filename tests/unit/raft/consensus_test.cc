@@ -264,6 +264,28 @@ TEST(ConsensusTest, RemovedVoterWithTheLongestLogPassesItOn) {
   EXPECT_EQ(group.GetState(2).role, Role::kLeader);
 }
 
+// Node 3 takes its vote floor from the leader, whose own disk is restored later.
+TEST(ConsensusTest, VoteFloorFromTheLeaderDoesNotHideAVoterFromItsRecovery) {
+  CoreGroup group(3);
+  const PersistentState old_leader_disk = group.CopyDisk(1);
+  const PersistentState old_follower_disk = group.CopyDisk(3);
+  Propose(group, 1, "a");
+  group.Restart(3, old_follower_disk, /*is_copy=*/true);
+  group.SetFilter([](const Envelope& envelope) {
+    const Message message = envelope.Decode();
+    const bool has_entries = message.type == MessageType::kAppend && !message.payload.empty();
+    return envelope.receiver != 3 || (envelope.sender == 1 && !has_entries);
+  });
+  for (int tick_count = 0; tick_count < 5; ++tick_count) group.Tick(1);
+  ASSERT_FALSE(group.GetState(3).is_recovering);
+  Propose(group, 1, "b");
+
+  group.Connect({1, 3});
+  group.Restart(1, old_leader_disk, /*is_copy=*/true);
+  group.Settle();
+  EXPECT_TRUE(group.GetState(1).is_recovering);
+}
+
 TEST(ConsensusTest, SecondMembershipChangeWaitsForTheFirstToCommit) {
   CoreGroup group(5);
   HoldMessagesTo(group, 1);

@@ -127,12 +127,13 @@ void CoreGroup::Deliver(const Envelope& envelope) {
   if (message.type != MessageType::kRecoveryQuery) {
     return receiver.HandleMessage(envelope.sender, message);
   }
+  const KnownPosition newest = receiver.GetState().GetNewestKnownPosition();
   std::string payload;
-  AppendNodes(receiver.GetState().GetVoters(), payload);
+  AppendNodes(newest.voters, payload);
   nodes_.at(envelope.receiver - 1)
       ->Send(envelope.sender, {.type = MessageType::kRecoveryReply,
                                .term = receiver.GetState().term,
-                               .position = receiver.GetState().log.GetLast(),
+                               .position = newest.position,
                                .nonce = message.nonce,
                                .payload = payload});
 }
