@@ -96,12 +96,17 @@ class StatusBuilder {
     min_voter_count_ = std::min<size_t>(min_voter_count_, group.replicas_size());
     is_moving_ |= !HasTargetMembership(record, observed);
 
-    std::set<std::string_view> domains;
+    // The controller's extra voters may share a domain, if its loss leaves a majority.
+    const bool has_extra_voters =
+        !is_shard && std::cmp_greater(group.replicas_size(), map_.settings().replica_count());
+    const int max_count_per_domain = has_extra_voters ? (group.replicas_size() - 1) / 2 : 1;
+    std::map<std::string_view, int> counts_by_domain;
     for (const NodeId id : group.replicas()) {
       const pb::NodeRecord* node = map_.FindNode(id);
       if (node == nullptr) continue;
       if (is_shard) ++roles_[id].replica_count;
-      has_shared_domain_ |= !domains.insert(node->failure_domain()).second;
+      has_shared_domain_ |=
+          ++counts_by_domain[node->failure_domain()] > std::max(max_count_per_domain, 1);
       is_moving_ |= node->lifecycle() != pb::NodeRecord::ACTIVE;
     }
     FindColocatedContainers(group);

@@ -103,6 +103,14 @@ TEST_P(FormationTest, SameSeedGivesTheSameRun) {
   EXPECT_EQ(run_cluster(), run_cluster());
 }
 
+TEST_P(FormationTest, ExtraVotersOfTheControllerInThreeDomainsCauseNoWarning) {
+  StartCluster({.node_count = 33, .domain_count = 3});
+  ASSERT_TRUE(cluster_->WaitForStatus([](const pb::StatusReply& status) {
+    return status.settled() && status.controller().replicas_size() == 5;
+  }));
+  EXPECT_THAT(GetStatus().warnings(), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FormationTest, GetTestSeeds());
 
 }  // namespace
