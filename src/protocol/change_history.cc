@@ -103,7 +103,9 @@ ChangeKind GetChangeKind(const pb::ControlRequest& request) {
 pb::ChangeStamp CompleteStamp(const pb::ControlRequest& request) {
   pb::ChangeStamp stamp = request.stamp();
   stamp.set_subject(GetSubject(request));
-  stamp.set_content(GetChangeKind(request) == ChangeKind::kShardSteps ? HashContent(request) : 0);
+  const ChangeKind kind = GetChangeKind(request);
+  stamp.set_content(
+      kind == ChangeKind::kShardSteps || kind == ChangeKind::kQuota ? HashContent(request) : 0);
   return stamp;
 }
 

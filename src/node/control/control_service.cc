@@ -129,13 +129,28 @@ void ControlService::StartAdminRequest(const ClientOrigin& origin, const Request
   // Readers of quotas must not lock out the administrators.
   const size_t max_count =
       kMaxActiveRequestCount / (origin.principal->role == Role::kAdmin ? 1 : 2);
-  if (active_requests_.size() >= max_count || (IsCostlyQuery(request) && queries_.IsFull())) {
+  // The requests for one shard, which may be down, take at most half of what the others leave.
+  const ShardId shard =
+      request.has_quota()
+          ? FindQuotaShard(dependencies_.copy,
+                           IsCanonicalPath(request.quota().path()) ? request.quota().path() : "/")
+          : request.relay().shard();
+  const size_t shard_request_count =
+      shard == 0 ? 0 : std::ranges::count_if(active_requests_, [shard](const auto& active) {
+        return active.second == shard;
+      });
+  if (active_requests_.size() + shard_request_count >= max_count ||
+      (IsCostlyQuery(request) && queries_.IsFull())) {
     return Respond(origin, key.second,
                    Status(ErrorCode::kUnavailable, fmt::format("{} admin requests are in progress",
                                                                active_requests_.size())));
   }
-  active_requests_.insert(key);
-  Task run = [this, origin, key, request, timeout = GetTimeout(frame_request)] {
+  active_requests_[key] = shard;
+  // A reader repeats its request, unless it has exited.
+  const bool reads_quota = request.has_quota() && GetChangeKind(request) == ChangeKind::kNone;
+  const Duration timeout =
+      std::min(GetTimeout(frame_request), reads_quota ? kDefaultTimeout : Duration::max());
+  Task run = [this, origin, key, request, timeout] {
     auto done = [this, origin, key, request](const Result<pb::ControlReply>& result) {
       if (const auto event = MakeAdminEvent(request, result, dependencies_.copy))
         dependencies_.events.RecordEvent(*event);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 
 #include <string>
@@ -63,7 +63,8 @@ class ControlService {
   EventLoop& loop_;
   const Dependencies dependencies_;
   PacedQueue queries_;
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> active_requests_;  // Connection and request.
+  // By connection and request id: the one shard that it waits for, or 0.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, ShardId> active_requests_;
   uint64_t route_query_count_ = 0;
   CallbackGuard guard_;
 };

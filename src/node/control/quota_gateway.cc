@@ -43,18 +43,18 @@ Result<pb::ControlReply> ToControlReply(const Result<pb::ShardReply>& reply) {
   return result;
 }
 
-ShardId FindOwner(const ClusterView& cluster, std::string_view path) {
-  const std::optional<pb::Route> route = cluster.FindRoute({path, 0});
-  return route ? route->shard() : kFirstShard;
-}
-
 ShardId ChooseOtherShard(const ClusterView& cluster, std::string_view path, uint64_t random) {
   const ShardId shard_count = cluster.GetShardCount();
   if (shard_count <= 1) return kFirstShard;
-  return kFirstShard + (FindOwner(cluster, path) + random % (shard_count - 1)) % shard_count;
+  return kFirstShard + (FindQuotaShard(cluster, path) + random % (shard_count - 1)) % shard_count;
 }
 
 }  // namespace
+
+ShardId FindQuotaShard(const ClusterView& cluster, std::string_view path) {
+  const std::optional<pb::Route> route = cluster.FindRoute({path, 0});
+  return route ? route->shard() : kFirstShard;
+}
 
 bool MayReadQuota(const Principal& principal, const pb::ControlRequest& request) {
   const pb::QuotaRequest& quota = request.quota();
@@ -74,6 +74,10 @@ void QuotaGateway::ServeRequest(const pb::ControlRequest& control, Duration time
   const TimePoint deadline = loop.Now() + timeout;
   auto on_reply = [*this, request, deadline,
                    done = std::move(done)](Result<pb::ControlReply> reply) mutable {
+    const bool is_change = request.has_set() || request.has_clears();
+    if (is_change && reply.ok() && reply->has_quota() && reply->quota().path().empty()) {
+      return ReadChangedQuota(request, deadline, std::move(done));
+    }
     if (reply.code() != ErrorCode::kNoSpace || request.stamp().sequence() != 0)
       return done(std::move(reply));
     RIDGEWAY_COVER("quota.directory_migrated");
@@ -87,14 +91,36 @@ void QuotaGateway::ServeRequest(const pb::ControlRequest& control, Duration time
   CallShard(request, deadline, std::move(on_reply));
 }
 
+void QuotaGateway::ReadChangedQuota(const pb::QuotaRequest& change, TimePoint deadline,
+                                    Callback done) const {
+  pb::QuotaRequest read;
+  read.set_path(change.path());
+  CallShard(read, deadline,
+            [change, done = std::move(done)](Result<pb::ControlReply> reply) mutable {
+              if (reply.code() == ErrorCode::kUnavailable ||
+                  (reply.ok() && reply->quota().has_limits())) {
+                return done(std::move(reply));
+              }
+              // The directory or its quota has gone since the change.
+              pb::ControlReply result;
+              pb::Quota& quota = *result.mutable_quota();
+              if (change.has_set()) {
+                quota.set_path(change.path());
+                *quota.mutable_limits() = change.set();
+              }
+              done(std::move(result));
+            });
+}
+
 void QuotaGateway::CallShard(const pb::QuotaRequest& request, TimePoint deadline,
                              Callback done) const {
   pb::ShardRequest call;
   // Only the shard that issued a stamp knows whether a copy with it was executed.
   const ShardId issuer = request.stamp().shard();
   *(issuer != 0 ? call.mutable_routed_quota() : call.mutable_quota()) = request;
-  caller.Call(issuer != 0 ? issuer : FindOwner(cluster, request.path()), call.SerializeAsString(),
-              PeerPriority::kUrgent, std::max(deadline - loop.Now(), Duration::zero()),
+  caller.Call(issuer != 0 ? issuer : FindQuotaShard(cluster, request.path()),
+              call.SerializeAsString(), PeerPriority::kUrgent,
+              std::max(deadline - loop.Now(), Duration::zero()),
               [done = std::move(done)](const Result<std::string_view>& bytes) mutable {
                 done(ToControlReply(ParseCallReply<pb::ShardReply>(bytes)));
               });

@@ -1,5 +1,7 @@
 #include "shard/quota/quota_aggregator.h"
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "namespace/quota.h"
 
@@ -58,8 +60,10 @@ void QuotaAggregator::SetLimits(const pb::QuotaLimits& limits) {
 std::vector<ShardId> QuotaAggregator::StartRound(ShardId shard_count, TimePoint now) {
   ++round_;
   members_.try_emplace(shard_);
-  if (missing_checksum_ != 0 && shard_count > 0 && round_ >= first_search_round_ &&
-      now >= search_time_ + search_interval_) {
+  const bool has_silent_owner =
+      std::ranges::any_of(members_, [](const auto& member) { return member.second.is_silent; });
+  const bool has_gap = missing_checksum_ != 0 && round_ >= first_search_round_;
+  if ((has_gap || has_silent_owner) && shard_count > 0 && now >= search_time_ + search_interval_) {
     RIDGEWAY_COVER("quota.searches_all_shards");
     search_time_ = now;
     search_interval_ = std::min(2 * search_interval_, kMaxSearchInterval);
@@ -79,14 +83,36 @@ void QuotaAggregator::FinishPoll(ShardId shard, const pb::QuotaPollReply* reply)
   Member& member = members_.at(shard);
   const uint64_t round = std::exchange(member.pending_round, 0);
   --pending_poll_count_;
-  if (reply == nullptr) return;
+  if (reply == nullptr) {
+    if (member.reply.partition_count() > 0 && !std::exchange(member.is_silent, true)) {
+      search_interval_ = kMinSearchInterval;
+    }
+    return;
+  }
   member = {.reply = *reply,
             .replied_round = round,
             .has_transfers = reply->transfer_version() != member.reply.transfer_version()};
   if (reply->partition_count() == 0) members_.erase(shard);
 }
 
+void QuotaAggregator::DropObsoleteReplies() {
+  uint64_t surplus_checksum = -ComputeTilingChecksum(directory_id_);
+  uint64_t silent_checksum = 0;
+  for (const auto& [shard, member] : members_) {
+    surplus_checksum += member.reply.tiling_checksum();
+    if (member.is_silent) silent_checksum += member.reply.tiling_checksum();
+  }
+  const bool drops_all = surplus_checksum == silent_checksum;
+  for (auto& [shard, member] : members_) {
+    if (member.is_silent && (drops_all || surplus_checksum == member.reply.tiling_checksum())) {
+      surplus_checksum -= member.reply.tiling_checksum();
+      member = {.pending_round = member.pending_round};
+    }
+  }
+}
+
 bool QuotaAggregator::SumReplies(TimePoint now) {
+  DropObsoleteReplies();
   const uint64_t previous_checksum =
       std::exchange(missing_checksum_, ComputeTilingChecksum(directory_id_));
   latest_usage_ = transferred_usage_ = {};

@@ -44,11 +44,12 @@ class QuotaAggregator {
 
   void SetLimits(const pb::QuotaLimits& limits);
 
-  // Returns the shards to poll, which omit those with a pending poll. If partitions are missing, it
-  // sometimes searches the shards up to `shard_count`.
+  // Returns the shards to poll, which omit those with a pending poll. If partitions are missing, or
+  // may have left a silent shard, it sometimes searches the shards up to `shard_count`.
   std::vector<ShardId> StartRound(ShardId shard_count, TimePoint now);
 
-  // `reply` is null if the shard did not answer. Its previous reply then stays in the sum.
+  // `reply` is null if the shard did not answer. Its previous reply then stays in the sum, unless
+  // other shards report all its partitions.
   void FinishPoll(ShardId shard, const pb::QuotaPollReply* reply);
 
   // Updates the usage and the restriction. Returns true if the next round should start at once.
@@ -64,6 +65,7 @@ class QuotaAggregator {
     uint64_t replied_round = 0;
     uint64_t pending_round = 0;  // 0 without a pending poll.
     bool has_transfers = false;  // Since its previous reply.
+    bool is_silent = false;
   };
 
   struct RoundSum {
@@ -71,6 +73,7 @@ class QuotaAggregator {
     uint64_t round = 0;
   };
 
+  void DropObsoleteReplies();
   void VerifySum(bool is_consistent);
   bool UpdateRestriction(TimePoint now);
   bool ReplaceRestriction(const pb::QuotaRestriction& restriction);

@@ -408,6 +408,73 @@ TEST_F(QuotaTest, DeposedLeaderDoesNotReviveAClearedRestriction) {
   }
 }
 
+TEST_F(QuotaTest, PartitionIsCountedOnceAfterItsFormerShardFallsSilent) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 10}), kOk);
+  const Future migration = test_.StartMigrate("/team/a", 5);
+  test_.WaitForState(
+      5, [](const ShardState& state) { return state.name_space.partitions().size() > 0; });
+  test_.BlockCallsTo(2);
+  test_.CreateFiles("/team/a", 5);
+  WaitForEnforcement();
+  EXPECT_EQ(GetExactEntryCount("/team"), 9);
+  test_.Create("/team/a/last");
+  WaitForEnforcement();
+  ExpectRefusals();
+  test_.UnblockCalls();
+}
+
+TEST_F(QuotaTest, ChangeReturnsItsQuotaWhileTheDirectoryMigrates) {
+  ASSERT_EQ(SetQuota("/team", {.entry_count = 100}), kOk);
+  for (uint64_t limit = 101; limit < 120; ++limit) {
+    const Future migration = test_.StartMigrate("/team", 5 + limit % 2);
+    Quota quota;
+    const Future change = test_.StartOnLoop([&](AsyncClient& client, const auto& done) {
+      client.SetQuota("/team", {.entry_count = limit}, [&quota, done](const Result<Quota>& result) {
+        if (result.ok()) quota = *result;
+        done(result.code());
+      });
+    });
+    ASSERT_EQ(test_.Wait(change), kOk);
+    ASSERT_EQ(test_.Wait(migration), kOk);
+    EXPECT_EQ(quota.limits.entry_count, limit);
+    EXPECT_EQ(quota.entry_count, 4);
+  }
+}
+
+TEST_F(QuotaTest, ReadsThatWaitForASilentShardBlockNoOtherRead) {
+  constexpr int kReadCount = 1200;
+  std::array<Machine*, 2> leaders{};
+  for (Machine*& leader : leaders) {
+    leader = &test_.GetLeaderMachine(2);
+    leader->Pause();
+    test_.simulator().RunFor(2s);
+  }
+  AsyncClient* other_client = test_.ReplaceClient(/*timeout=*/600s);
+  test_.StartOnLoop([](AsyncClient& client, const auto&) {
+    for (int index = 0; index < kReadCount; ++index) client.GetQuota("/team/a", [](const auto&) {});
+  });
+  test_.simulator().RunFor(14s);
+  test_.UseClient(other_client);
+  EXPECT_EQ(test_.Lookup("/team"), kOk);
+  EXPECT_FALSE(GetQuota("/team"));
+  for (Machine* leader : leaders) leader->Resume();
+}
+
+TEST_F(QuotaTest, IdenticalConcurrentChangesDoNotRestartEachOther) {
+  constexpr uint64_t kChangeCount = 200;
+  ASSERT_EQ(SetQuota("/other", {.entry_count = 1}), kOk);
+  std::vector<Future> changes(kChangeCount);
+  for (Future& change : changes) {
+    change = test_.StartOnLoop([](AsyncClient& client, const auto& done) {
+      client.SetQuota("/other", {.entry_count = 2},
+                      [done](const auto& quota) { done(quota.code()); });
+    });
+  }
+  const TimePoint start_time = test_.simulator().Now();
+  for (const Future& change : changes) EXPECT_EQ(test_.Wait(change), kOk);
+  EXPECT_LT((test_.simulator().Now() - start_time) / 1ms, 100);
+}
+
 TEST_F(QuotaTest, DeposedLeaderListsNoObsoleteUsage) {
   ASSERT_EQ(SetQuota("/other", {.entry_count = 100}), kOk);
   pb::ControlRequest request;
