@@ -8,6 +8,9 @@ Found by the second history tester, a model.
 
 **Fix.** A change does not supersede an identical one, as for migrations.
 
+**A wrong first version.** The record of a refused stamp then superseded nothing either. So a refusal was no longer final, and 1,500 such
+records displaced those of the calls that still ran. It now has no content.
+
 **Test.** `QuotaTest.IdenticalConcurrentChangesDoNotRestartEachOther`.
 
 **Cost.** None. Different concurrent changes of one quota still restart each other, which keeps their order.

@@ -65,6 +65,7 @@ CommandResult ApplyStampedLimits(ShardState& state, const pb::QuotaRequest& requ
   const bool is_superseded = IsSuperseded(history, stamp);
   if (is_superseded || !IsStampCurrent(state, request)) {
     record.clear_id();  // It makes the refusal final, but lets the client use a new stamp.
+    record.clear_content();
     if (!is_superseded) AddRecord(record, history);
     result.reply.mutable_stamp()->set_id(stamp.id());
     return result;
