@@ -5,6 +5,14 @@
 
 namespace ridgeway {
 
+inline constexpr uint64_t kMaxRequestQueueBytes = 8 << 20;
+
+// The size of each queue of waiting requests on a node with `limit_bytes`, or with no limit at 0.
+constexpr uint64_t GetRequestQueueBytes(uint64_t limit_bytes) {
+  if (limit_bytes == 0) return kMaxRequestQueueBytes;
+  return std::clamp(limit_bytes / 256, kMaxRequestQueueBytes / 16, kMaxRequestQueueBytes);
+}
+
 // The bytes that may still be added to a node, or to every replica of a shard.
 struct MemoryBudget {
   static constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 56;
@@ -20,9 +28,17 @@ struct MemoryBudget {
     return true;
   }
 
+  // For a client's write, which need not add anything. The last one may exceed `write_bytes`.
+  bool TryReserveForWrite(uint64_t byte_count) {
+    if (unmeasured_write_bytes + recent_write_bytes >= write_bytes) return false;
+    recent_write_bytes += byte_count;
+    return true;
+  }
+
   // Starts again from a `measured` budget, which may not reflect the latest reservations yet.
   void Renew(MemoryBudget measured) {
     measured.Deduct(reserved_bytes);
+    measured.unmeasured_write_bytes = recent_write_bytes;
     *this = measured;
   }
 
@@ -36,6 +52,8 @@ struct MemoryBudget {
     eventual_growth_bytes = std::min(eventual_growth_bytes, other.eventual_growth_bytes);
     growth_bytes = std::min(growth_bytes, other.growth_bytes);
     rename_bytes = std::min(rename_bytes, other.rename_bytes);
+    write_bytes = std::min(write_bytes, other.write_bytes);
+    awaits_garbage_delay |= other.awaits_garbage_delay;
   }
 
   uint64_t growth_bytes = kUnlimitedBytes;  // For creates, migrations and large renames.
@@ -48,6 +66,17 @@ struct MemoryBudget {
   // What `growth_bytes` can become without a delete: after a purge of the trash, or a pause in fast
   // growth. Work that fits into it waits and does not fail.
   uint64_t eventual_growth_bytes = kUnlimitedBytes;
+
+  // One replica's share of what all writes together may add, including the updates and renames that
+  // a full node accepts. At 0, only removals succeed.
+  uint64_t write_bytes = kUnlimitedBytes;
+
+  // A replica is full, and locations in a garbage queue with a long delay are a cause.
+  bool awaits_garbage_delay = false;
+
+  // The reservations from `write_bytes` since the last call of Renew, and in the interval before.
+  uint64_t recent_write_bytes = 0;
+  uint64_t unmeasured_write_bytes = 0;
 };
 
 }  // namespace ridgeway

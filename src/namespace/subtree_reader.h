@@ -25,6 +25,12 @@ class SubtreeReader {
       absl::FunctionRef<void(const EntryKey&, const StoredEntry&)> visitor,
       absl::FunctionRef<void()> between_slices = [] {});
 
+  // Releases the pinned copy. The reader is then done.
+  void Cancel() {
+    stack_.clear();
+    tree_.reset();
+  }
+
   // The directories that have entries left to visit.
   std::vector<DirectoryKey> ListPendingDirectories() const;
 

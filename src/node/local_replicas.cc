@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kMembershipPollInterval = 20ms;
 constexpr Duration kStrayReplicaPollInterval = 1s;
+// Lets the deletes of a few thousand clients relieve a full node.
+constexpr uint64_t kMinRetryBytes = 1 << 20;
 
 void AddMetrics(const ReplicaMetrics& metrics, ReplicaMetrics& total) {
   total.lookup_count += metrics.lookup_count;
@@ -133,7 +135,8 @@ raft::StateMachine& LocalReplicas::CreateStateMachine(GroupId id, raft::Group& g
     member->controller = std::make_unique<Controller>(dependencies_.controller_context, group);
     return *(members_[id] = std::move(member))->controller;
   }
-  const ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
+  ReplicaContext& context = member->context.emplace(dependencies_.replica_context);
+  context.request_queue_bytes = GetRequestQueueBytes(memory_limit_bytes());
   member->replica = std::make_unique<Replica>(id, context, group);
   runtime_.client_port.OpenQueue(id);
   return *(members_[id] = std::move(member))->replica;
@@ -187,14 +190,6 @@ SpaceLevel LocalReplicas::GetSpaceLevel(const raft::Group& group) const {
   return std::max(quorum_level, std::min(max_level, SpaceLevel::kNoGrowth));
 }
 
-void LocalReplicas::LimitPinnedPages(uint64_t max_total_bytes) {
-  for (const auto& [id, member] : members_) {
-    if (!member->context) continue;
-    member->context->max_pinned_bytes = max_total_bytes / members_.size();
-    member->replica->DropLargeCuts();
-  }
-}
-
 void LocalReplicas::UpdateMemoryBudgets(const MemoryBudget& local_budget) {
   host_->PublishMemoryBudget(local_budget);
   for (const auto& [id, member] : members_) {
@@ -203,7 +198,8 @@ void LocalReplicas::UpdateMemoryBudgets(const MemoryBudget& local_budget) {
   }
 }
 
-// A retry table may take what the others leave unused, and always half of an equal share.
+// A retry table may take what the others leave unused, and always half of an equal share. But it
+// grows only as far as the shard's fullest replica has memory for writes.
 void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
   local_space_level_ = local_level;
   const uint64_t max_total_bytes = dependencies_.options.max_retry_bytes;
@@ -224,6 +220,10 @@ void LocalReplicas::UpdateSpaceLimits(SpaceLevel local_level) {
     const uint64_t other_bytes = total_bytes - member->replica->state().retries.GetBytes();
     context->max_retry_bytes = std::max(max_total_bytes - std::min(other_bytes, max_total_bytes),
                                         max_total_bytes / members_.size() / 2);
+    const uint64_t budgeted_bytes = total_bytes - other_bytes + context->memory_budget.write_bytes;
+    context->max_retry_bytes =
+        std::clamp(budgeted_bytes, std::min(kMinRetryBytes, context->max_retry_bytes),
+                   context->max_retry_bytes);
   }
 }
 

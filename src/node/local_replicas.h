@@ -54,8 +54,7 @@ class LocalReplicas final : private raft::Host::Handler {
   // Summed over all replicas that this process has had.
   ReplicaMetrics GetTotalMetrics() const;
 
-  // Gives each replica an equal share of `max_total_bytes` as ReplicaContext::max_pinned_bytes.
-  void LimitPinnedPages(uint64_t max_total_bytes);
+  uint64_t memory_limit_bytes() const { return dependencies_.options.memory_limit_bytes; }
 
   // Publishes `local_budget`, and renews the budget in each replica's context.
   void UpdateMemoryBudgets(const MemoryBudget& local_budget);

@@ -10,8 +10,16 @@ constexpr double kResumeFraction = 0.80;
 constexpr double kSoftLimitFraction = 0.85;
 constexpr double kRenameReserveFraction = 0.03;
 constexpr double kHardLimitFraction = 0.95;
-constexpr double kPinnedFraction = 0.05;
 constexpr double kGrowthFraction = 0.02;
+
+// The state may grow until the resident size is kStateCeilingFraction. Buffers and pinned pages are
+// transient, so they leave it at least kMinHeadroomFraction.
+constexpr double kStateCeilingFraction = 0.92;
+constexpr double kMinHeadroomFraction = 0.05;
+// Leaders stop this far below the ceiling, so that only a lagging follower reaches it.
+constexpr double kWriteMarginFraction = 0.01;
+// A smaller budget would make writes time out instead of failing.
+constexpr double kMinWriteFraction = 0.005;
 
 // The leaders on other nodes learn of a full node this many updates later, and go on writing to it.
 constexpr double kReactionUpdateCount = 3;
@@ -24,17 +32,15 @@ constexpr double kResumeStateFraction = 0.95;
 void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading) {
   if (limit_bytes_ == 0) return;
   const double fraction = static_cast<double>(resident_bytes) / limit_bytes_;
-  max_pinned_bytes_ = fraction < kHardLimitFraction
-                          ? UINT64_MAX
-                          : static_cast<uint64_t>(kPinnedFraction * limit_bytes_);
   if (fraction < kResumeFraction) {
     max_state_bytes_.reset();
-  } else if (fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
+  } else if (!is_loading && fraction >= (max_state_bytes_ ? next_fraction_ : kSoftLimitFraction)) {
     max_state_bytes_ = std::min(state_bytes, max_state_bytes_.value_or(UINT64_MAX));
     next_fraction_ = std::max(fraction + kGrowthFraction, kHardLimitFraction);
   }
   is_state_full_ = max_state_bytes_ &&
-                   state_bytes >= *max_state_bytes_ * (is_state_full_ ? kResumeStateFraction : 1);
+                   state_bytes >= *max_state_bytes_ * (is_state_full_ ? kResumeStateFraction : 1) +
+                                      exempt_bytes_;
   const double growth = fraction - previous_fraction_.value_or(fraction);
   const bool is_growing_too_fast =
       !is_loading && growth >= kGrowthFraction && fraction + kReactionUpdateCount * growth >= 1;
@@ -45,10 +51,29 @@ void MemoryAccount::Update(uint64_t resident_bytes, uint64_t state_bytes, bool i
                                              : (kSoftLimitFraction - fraction) * limit_bytes_;
   const double reserve_bytes =
       fraction < kHardLimitFraction ? kRenameReserveFraction * limit_bytes_ : 0;
-  budget_.rename_bytes = static_cast<uint64_t>(std::max(free_bytes + reserve_bytes, 0.0));
+  budget_.rename_bytes =
+      static_cast<uint64_t>(std::max(free_bytes + exempt_bytes_ + reserve_bytes, 0.0));
   free_bytes_ = static_cast<int64_t>(free_bytes);
-  budget_.eventual_growth_bytes = is_state_full_ ? 0 : free_bytes_;
+  budget_.eventual_growth_bytes =
+      is_state_full_ ? 0 : static_cast<uint64_t>(std::max(free_bytes + exempt_bytes_, 0.0));
   budget_.growth_bytes = is_growing_too_fast ? 0 : budget_.eventual_growth_bytes;
+  UpdateStateHeadroom(fraction, state_bytes, is_loading);
+}
+
+void MemoryAccount::UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes,
+                                        bool is_loading) {
+  const double measured_bytes =
+      state_bytes + (kStateCeilingFraction - resident_fraction) * limit_bytes_;
+  const double retained_bytes =
+      std::max(state_bytes, max_state_bytes_.value_or(0)) + kMinHeadroomFraction * limit_bytes_;
+  const double ceiling_bytes =
+      std::max(measured_bytes, std::min(state_ceiling_bytes_, retained_bytes));
+  state_ceiling_bytes_ = is_loading ? std::max(state_ceiling_bytes_, ceiling_bytes) : ceiling_bytes;
+  state_headroom_bytes_ = static_cast<int64_t>(ceiling_bytes - state_bytes);
+  const double write_bytes = state_headroom_bytes_ - kWriteMarginFraction * limit_bytes_;
+  budget_.write_bytes =
+      write_bytes < kMinWriteFraction * limit_bytes_ ? 0 : static_cast<uint64_t>(write_bytes);
+  if (budget_.write_bytes == 0) budget_.Deduct(UINT64_MAX);
 }
 
 }  // namespace ridgeway

@@ -20,10 +20,11 @@ class MemoryAccount {
   // A `limit_bytes` of 0 means no limit.
   explicit MemoryAccount(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  // Call this at a fixed interval. While a replica `is_loading` its state, fast growth is no sign
-  // of writes.
+  // Call this at a fixed interval. While a replica `is_loading` its state, `state_bytes` lacks that
+  // state, and fast growth is no sign of writes.
   void Update(uint64_t resident_bytes, uint64_t state_bytes, bool is_loading = false);
 
+  // Its `write_bytes` are those of all replicas together.
   const MemoryBudget& GetBudget() const { return budget_; }
   bool IsExhausted() const { return budget_.growth_bytes == 0; }
 
@@ -33,18 +34,25 @@ class MemoryAccount {
   // From the next update on, a full state may grow again as soon as it has shrunk by any amount.
   void ClearHysteresis() { is_state_full_ = false; }
 
-  // The old pages that all copies of trees may pin. Unlimited except near the limit.
-  uint64_t GetMaxPinnedBytes() const { return max_pinned_bytes_; }
+  // From the next update on, the budget ignores `byte_count` of the state. `free_bytes` does not.
+  void SetExemptBytes(uint64_t byte_count) { exempt_bytes_ = byte_count; }
+
+  // What the state may add by any means. Negative if it is already larger than that permits.
+  int64_t state_headroom_bytes() const { return state_headroom_bytes_; }
 
  private:
+  void UpdateStateHeadroom(double resident_fraction, uint64_t state_bytes, bool is_loading);
+
   const uint64_t limit_bytes_;
   std::optional<uint64_t> max_state_bytes_;
   double next_fraction_ = 0;  // Of the limit: the resident size that lowers `max_state_bytes_`.
   std::optional<double> previous_fraction_;
+  uint64_t exempt_bytes_ = 0;
   bool is_state_full_ = false;
   int64_t free_bytes_ = MemoryBudget::kUnlimitedBytes;
   MemoryBudget budget_;
-  uint64_t max_pinned_bytes_ = UINT64_MAX;
+  double state_ceiling_bytes_ = 0;
+  int64_t state_headroom_bytes_ = MemoryBudget::kUnlimitedBytes;
 };
 
 }  // namespace ridgeway

@@ -14,7 +14,9 @@ namespace {
 // A trash below this fraction of the memory limit relieves no shortage.
 constexpr double kMinPurgeFraction = 0.005;
 // The part of the memory limit by which a snapshot may exceed the capacity if no purge prevents it.
-constexpr double kSnapshotReserveFraction = 0.15;
+constexpr double kSnapshotReserveFraction = 0.07;
+// The same for the locations that wait for a long garbage delay.
+constexpr double kGarbageReserveFraction = 0.04;
 
 // In one round, which bounds its time on the event loop.
 constexpr size_t kMaxSelectedCount = 1024;
@@ -23,6 +25,8 @@ constexpr Duration kFailureLifetime = 2s;
 // A tree with a part on an unavailable shard cannot be purged, and must not shield the later ones.
 constexpr Duration kPurgeTimeout = 3s;
 constexpr Duration kPurgeRetryInterval = 30s;
+// After this many samples (10 s) of a shortage without a purge, nothing waits for one any longer.
+constexpr size_t kMaxStalledSampleCount = 80;
 constexpr Duration kConfirmationLifetime = 1s;
 constexpr std::string_view kShortageReason = "a node is short of memory";
 
@@ -33,8 +37,12 @@ struct TrashLimiter::ReplicaSurvey {
   uint64_t state_bytes = 0;
   uint64_t transient_bytes = 0;  // Of lagging states, and of locations that are being collected.
   uint64_t purgeable_bytes = 0;
+  uint64_t delayed_trash_bytes =
+      0;  // Of trashed locations that a purge would queue for a long delay.
+  uint64_t delayed_garbage_bytes = 0;  // Of such locations that are queued.
   bool is_loading = false;
   bool is_reclaiming = false;
+  bool has_unmeasured_trash = false;
   std::optional<RefusedSnapshot> refused_snapshot;  // The smallest one.
 };
 
@@ -66,6 +74,10 @@ uint64_t TrashLimiter::GetMaxStateBytes() const {
   return may_exceed_capacity_ ? UINT64_MAX : shortages_.GetCapacityBytes();
 }
 
+uint64_t TrashLimiter::GetExemptGarbageBytes() const {
+  return std::min(delayed_garbage_bytes_, GetGarbageReserveBytes());
+}
+
 TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
     const std::vector<raft::GroupStatus>& groups) const {
   ReplicaSurvey survey;
@@ -75,17 +87,23 @@ TrashLimiter::ReplicaSurvey TrashLimiter::SurveyReplicas(
     const uint64_t state_bytes = replica->state().GetBytes();
     survey.state_bytes += state_bytes;
     survey.is_loading |= group.is_loading;
+    const TrashIndex& trash = replica->trash_index();
+    survey.has_unmeasured_trash |= trash.trees().empty() && replica->state().name_space.HasTrash();
+    if (trash.HasLongGarbageDelay()) {
+      survey.delayed_garbage_bytes += trash.GetDrainingBytes(PurgeHorizon::kAfterCollection);
+    }
     if (group.refused_state_bytes > state_bytes) {
       const uint64_t growth_bytes = group.refused_state_bytes - state_bytes;
       if (survey.refused_snapshot && survey.refused_snapshot->growth_bytes <= growth_bytes)
         continue;
       survey.refused_snapshot = {group.group, group.refused_state_bytes, growth_bytes};
     } else if (group.leader != kNoNode) {
-      survey.purgeable_bytes += replica->trash_index().GetPurgeableBytes();
+      survey.purgeable_bytes += trash.GetPurgeableBytes();
+      if (trash.HasLongGarbageDelay()) survey.delayed_trash_bytes += trash.total().location_bytes;
       survey.is_reclaiming |= replica->state().name_space.store().HasGarbage();
       if (current_shards_.contains(group.group)) {
         survey.current_replicas.push_back(replica);
-        survey.transient_bytes += replica->trash_index().GetDrainingBytes();
+        survey.transient_bytes += trash.GetDrainingBytes();
       } else {
         survey.transient_bytes += state_bytes;
       }
@@ -99,25 +117,42 @@ void TrashLimiter::RelieveShortage(const ReplicaSurvey& survey, int64_t free_byt
   const uint64_t required_bytes = survey.state_bytes + (snapshot ? snapshot->growth_bytes : 0);
   const uint64_t needed_bytes = shortages_.AddSample(
       {static_cast<int64_t>(survey.state_bytes), free_bytes, static_cast<int64_t>(required_bytes)});
-  const bool is_purge_useful = survey.purgeable_bytes >= GetMinPurgeBytes();
-  if (is_purge_useful) {
-    purgeable_bytes_ = survey.purgeable_bytes;
-  } else if (!survey.is_reclaiming) {
-    purgeable_bytes_ = 0;
+  const uint64_t previous_exempt_bytes = GetExemptGarbageBytes();
+  delayed_garbage_bytes_ = survey.delayed_garbage_bytes;
+  const uint64_t exemptible_bytes =
+      std::min(survey.delayed_trash_bytes, GetGarbageReserveBytes() - GetExemptGarbageBytes());
+  const bool is_stalled =
+      DetectStalledPurges(survey.purgeable_bytes, needed_bytes > GetExemptGarbageBytes());
+  if (!is_stalled && survey.purgeable_bytes + exemptible_bytes >= GetMinPurgeBytes()) {
+    purgeable_bytes_ = survey.purgeable_bytes + exemptible_bytes;
+  } else if (!survey.is_reclaiming && GetExemptGarbageBytes() <= previous_exempt_bytes) {
+    // Creates wait until the size of the trash is known.
+    purgeable_bytes_ = survey.has_unmeasured_trash && !is_stalled ? GetMinPurgeBytes() : 0;
   }
   if (!snapshot) may_exceed_capacity_ = false;
   if (shortages_.is_near_shortage() && (survey.purgeable_bytes > 0 || snapshot)) ConfirmReplicas();
 
   if (needed_bytes <= survey.transient_bytes || survey.is_loading || survey.is_reclaiming) return;
-  if (is_purge_useful) {
-    SelectByMemory(survey.current_replicas, needed_bytes - survey.transient_bytes, kShortageReason);
-    return;
+  const uint64_t lasting_bytes = needed_bytes - survey.transient_bytes;
+  const uint64_t urgent_bytes = lasting_bytes - std::min(lasting_bytes, GetExemptGarbageBytes());
+  if (urgent_bytes > exemptible_bytes && survey.purgeable_bytes >= GetMinPurgeBytes()) {
+    SelectByMemory(survey.current_replicas, urgent_bytes - exemptible_bytes, kShortageReason);
+    if (!is_stalled) return;
+  } else {
+    SelectForCollection(survey.current_replicas, lasting_bytes);
   }
-  SelectForCollection(survey.current_replicas, needed_bytes - survey.transient_bytes);
-  if (snapshot) RequestSmallerSnapshot(*snapshot, needed_bytes - survey.transient_bytes);
+  if (snapshot) RequestSmallerSnapshot(*snapshot, lasting_bytes);
 }
 
-// No purge frees memory promptly, but without one the delay of the locations would never start.
+// A tree with its entry or another part on a shard without a leader cannot be purged.
+bool TrashLimiter::DetectStalledPurges(uint64_t trash_bytes, bool has_shortage) {
+  const bool has_shrunk = trash_bytes < std::exchange(previous_trash_bytes_, trash_bytes);
+  stalled_sample_count_ = has_shortage && !has_shrunk ? stalled_sample_count_ + 1 : 0;
+  return stalled_sample_count_ > kMaxStalledSampleCount;
+}
+
+// The purge frees little memory promptly, but without it the delay of the locations would never
+// start.
 void TrashLimiter::SelectForCollection(const std::vector<const Replica*>& replicas,
                                        uint64_t needed_bytes) {
   constexpr PurgeHorizon kHorizon = PurgeHorizon::kAfterCollection;
@@ -245,6 +280,10 @@ void TrashLimiter::SendRequest(ShardId shard, pb::PurgeTrashRequest request,
             }
             if (reply.ok() && on_reply) on_reply(*reply);
           }));
+}
+
+uint64_t TrashLimiter::GetGarbageReserveBytes() const {
+  return static_cast<uint64_t>(kGarbageReserveFraction * memory_limit_bytes_);
 }
 
 uint64_t TrashLimiter::GetMinPurgeBytes() const {

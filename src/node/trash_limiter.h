@@ -30,6 +30,11 @@ class TrashLimiter {
   // The memory that purges would free or are freeing. 0 if that is too little to be of use.
   uint64_t purgeable_bytes() const { return purgeable_bytes_; }
 
+  // The memory of the queued locations that wait for a delay above kMaxPromptDelay, and the part of
+  // it that may exceed the node's capacity, so that creates go on meanwhile.
+  uint64_t delayed_garbage_bytes() const { return delayed_garbage_bytes_; }
+  uint64_t GetExemptGarbageBytes() const;
+
   // A snapshot with which the node's states would exceed this size must wait for a purge.
   uint64_t GetMaxStateBytes() const;
 
@@ -43,6 +48,7 @@ class TrashLimiter {
 
   ReplicaSurvey SurveyReplicas(const std::vector<raft::GroupStatus>& groups) const;
   void RelieveShortage(const ReplicaSurvey& survey, int64_t free_bytes);
+  bool DetectStalledPurges(uint64_t trash_bytes, bool has_shortage);
   void ConfirmReplicas();
   void RequestSmallerSnapshot(const RefusedSnapshot& snapshot, uint64_t excess_bytes);
   void SelectExpiredTrees(const Replica& replica);
@@ -55,6 +61,7 @@ class TrashLimiter {
   void SendRequest(ShardId shard, pb::PurgeTrashRequest request,
                    std::function<void(const pb::ShardReply&)> on_reply = nullptr);
   uint64_t GetMinPurgeBytes() const;
+  uint64_t GetGarbageReserveBytes() const;
 
   EventLoop& loop_;
   const ClusterTime& time_;
@@ -62,6 +69,9 @@ class TrashLimiter {
   const uint64_t memory_limit_bytes_;
   ShortageDetector shortages_{memory_limit_bytes_};
   uint64_t purgeable_bytes_ = 0;
+  uint64_t delayed_garbage_bytes_ = 0;
+  uint64_t previous_trash_bytes_ = 0;
+  size_t stalled_sample_count_ = 0;
   bool may_exceed_capacity_ = false;  // No purge makes the refused snapshot fit.
   // Each with the time at which that expires.
   std::map<ShardId, TimePoint> current_shards_;   // The local replica has caught up.

@@ -26,6 +26,16 @@ class SnapshotSource {
   // Runs on the event loop, while the state machine exists. Returns true if the view keeps more
   // memory from being freed than the node can spare.
   virtual bool ExceedsMemoryLimit() const { return false; }
+
+  // The same for half as much memory.
+  virtual bool ApproachesMemoryLimit() const { return false; }
+};
+
+// Why a state machine should get no further command for now.
+enum class MemoryShortage : uint8_t {
+  kNone,
+  kTransient,  // It ends without any command, when a view of the state is released.
+  kStateSize,  // The state has outgrown the node.
 };
 
 // Builds a state beside the live one, from the blocks of a SnapshotSource in their order.
@@ -41,6 +51,9 @@ class SnapshotLoader {
   // snapshot and gets no command or read confirmation before Install. A small state may stay.
   virtual void DropLiveState() {}
 
+  // Runs on any thread. The first block waits while the dropped state still takes memory.
+  virtual bool IsFreeingState() const { return false; }
+
   // Runs on the event loop and replaces the live state.
   virtual Status Install() = 0;
 };
@@ -54,6 +67,9 @@ class StateMachine {
   // Applies a committed command. Deterministic; never waits. Raft's own entries leave gaps in
   // `index`.
   virtual void Apply(LogIndex index, std::string_view command) = 0;
+
+  // Takes constant time.
+  virtual MemoryShortage GetMemoryShortage() const { return MemoryShortage::kNone; }
 
   // Captures the state after the last Apply, in time that does not grow with the state.
   virtual std::unique_ptr<SnapshotSource> PinSnapshot() = 0;

@@ -21,6 +21,9 @@ class ClusterView {
   virtual ShardId GetShardCount() const = 0;
   virtual const HotShardTable& GetHotShards() const = 0;
 
+  // The smallest pb::NodeRecord::spare_memory_bytes of the nodes that are up, if any has one.
+  virtual std::optional<uint64_t> FindMinSpareMemoryBytes() const = 0;
+
   // Adds to `update.table_routes` what a client needs for `key`, as far as `principal` may see it.
   virtual void AddRoutes(const RouteKey& key, const Principal& principal,
                          pb::RouteUpdate& update) const = 0;

@@ -267,6 +267,12 @@ void CallService::HandleAdminCommand(const pb::ShardAdminRequest& request,
     command.set_raise_id_base(request.raise_id_base());
   } else if (IsCanonicalPath(request.split().path())) {
     *command.mutable_split() = OmitExistingCuts(context_.state.name_space, request.split());
+    const uint64_t prefix_bytes = command.split().cut_hashes_size() * command.split().path().size();
+    if (!TryReserveRouteMemory(context_.node, prefix_bytes)) {
+      return respond(MakeAdminError(
+          ErrorCode::kNoSpace,
+          fmt::format("a node has no memory for {} more bytes of route prefixes", prefix_bytes)));
+    }
     command.mutable_split()->set_keeps_boundary(true);
     command.mutable_split()->set_is_version_5(true);
   } else {

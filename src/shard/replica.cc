@@ -331,6 +331,7 @@ const ShardState& Replica::state() const { return components_->state; }
 void Replica::Apply(LogIndex index, std::string_view command) {
   Components& components = *components_;
   const uint64_t version_clock = components.state.name_space.version_clock();
+  const auto state_bytes = static_cast<int64_t>(components.state.GetBytes());
   ByteReader reader(DecompressLogEntry(command, components.decompressed_entry));
   const auto kind = reader.ReadFixed<LogEntryKind>();
   if (kind == LogEntryKind::kWriteBatch) {
@@ -340,6 +341,8 @@ void Replica::Apply(LogIndex index, std::string_view command) {
   } else {
     return components.ReportUnknownEntry();
   }
+  components.context.node.state_allowance_bytes -=
+      static_cast<int64_t>(components.state.GetBytes()) - state_bytes;
   if (components.leader) {
     components.leader->writes.OnEntryApplied();
     components.leader->coordinator.AdvanceMigrations();
@@ -352,6 +355,16 @@ void Replica::Apply(LogIndex index, std::string_view command) {
   }
 }
 
+raft::MemoryShortage Replica::GetMemoryShortage() const {
+  const ReplicaContext& node = components_->context.node;
+  const EntryTree& tree = state().name_space.tree();
+  if (tree.HasCopy() && tree.GetPinnedBytes() > node.max_pinned_bytes + node.pinned_reserve_bytes) {
+    return raft::MemoryShortage::kTransient;
+  }
+  return node.state_allowance_bytes < 0 ? raft::MemoryShortage::kStateSize
+                                        : raft::MemoryShortage::kNone;
+}
+
 std::unique_ptr<raft::SnapshotSource> Replica::PinSnapshot() {
   return PinShardSnapshot(components_->state, &components_->context.node.max_pinned_bytes);
 }
@@ -362,6 +375,10 @@ std::unique_ptr<raft::SnapshotLoader> Replica::CreateLoader() {
   return CreateShardLoader(components_->state, [&components = *components_] {
     components.OnIntentsResolved();
     components.trash_index.Invalidate();
+    components.cuts.DropAllCuts();
+    int64_t& allowance_bytes = components.context.node.state_allowance_bytes;
+    // The node's last measurement may lack the new state.
+    allowance_bytes -= std::min(allowance_bytes, static_cast<int64_t>(components.state.GetBytes()));
     components.watermark_clock.OnWatermarkChanged();
     components.context.node.on_routes_changed(components.state.shard());
   });

@@ -43,7 +43,7 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   // Runs `done` once the state has every entry that was committed before this call, or on failure.
   void ConfirmRead(absl::AnyInvocable<void(bool is_confirmed)> done);
 
-  // Drops each cut that exceeds ReplicaContext::max_pinned_bytes. Its backup or check then fails.
+  // Above ReplicaContext::max_pinned_bytes, drops the oldest cut. Its backup or check then fails.
   void DropLargeCuts();
 
   // From the applied state, without a read confirmation.
@@ -70,6 +70,7 @@ class Replica final : public raft::StateMachine, public raft::CallHandler {
   const ShardState& state() const;
 
   void Apply(LogIndex index, std::string_view command) override;
+  raft::MemoryShortage GetMemoryShortage() const override;
   std::unique_ptr<raft::SnapshotSource> PinSnapshot() override;
   uint64_t EstimateSnapshotBytes() const override;
   std::unique_ptr<raft::SnapshotLoader> CreateLoader() override;

@@ -31,8 +31,18 @@ struct ReplicaContext {
   bool delays_growth = false;  // The level is kNoGrowth only for now. See MemoryBudget.
   uint64_t max_retry_bytes = UINT64_MAX;
 
-  // The old pages that a cut, a migration or a snapshot may pin. Limited only on a full node.
-  uint64_t max_pinned_bytes = UINT64_MAX;
+  uint64_t request_queue_bytes = kMaxRequestQueueBytes;  // See GetRequestQueueBytes.
+
+  // If the copies of the tree pin more than this, the leader logs no write, and cuts, migrations
+  // and snapshot transfers end. Logged entries may pin `pinned_reserve_bytes` more, and then wait.
+  uint64_t max_pinned_bytes = MemoryBudget::kUnlimitedBytes;
+  uint64_t pinned_reserve_bytes = 0;
+
+  // What applied entries may still add to the state. A follower applies none while it is negative.
+  mutable int64_t state_allowance_bytes = MemoryBudget::kUnlimitedBytes;
+
+  // For the prefixes of routes. See TryReserveRouteMemory.
+  mutable uint64_t route_allowance_bytes = MemoryBudget::kUnlimitedBytes;
 
   // That of the shard's fullest replica. The leader reserves from it until the node's next update.
   mutable MemoryBudget memory_budget;

@@ -38,6 +38,15 @@ class EntryTree {
   uint64_t GetHeapBytes() const { return GetArenaBytes() + pages_.GetMallocBytes(); }
   uint64_t GetArenaBytes() const;
 
+  // While another copy exists, each write duplicates its page, so even erases take memory.
+  bool HasCopy() const { return pages_.HasCopy(); }
+
+  // The result expires once this tree and all its copies have freed their pages.
+  std::weak_ptr<const void> WatchHeap() const { return pages_.WatchHeap(); }
+
+  // The memory of the pages that only other copies refer to.
+  uint64_t GetPinnedBytes() const { return pages_.GetPinnedBytes(); }
+
   // Overwrites `entry` and returns true if `key` exists. Reuses the capacity of `entry`.
   bool Find(const EntryKey& key, StoredEntry& entry) const;
 

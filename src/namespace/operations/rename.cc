@@ -48,9 +48,11 @@ WriteOutcome WriteExecutor::Rename(const Request& request, const WriteEnvironmen
     const ErrorCode quota_error = CheckRenameQuota(request.path, source_.entry.attributes,
                                                    destination_, environment.is_before_version_5);
     if (quota_error != ErrorCode::kOk) return Finish(quota_error);
-    // A restore frees the directories above the tree in the trash.
-    if (environment.refuses_longer_names && !destination_.exists && !IsTrashPath(request.path) &&
-        destination_.key.name.size() > source_.key.name.size()) {
+    // A name of the same length may share less with its neighbors. A restore frees the directories
+    // above the tree in the trash.
+    const bool is_longer = destination_.key.name.size() > source_.key.name.size();
+    if ((environment.refuses_rewrites || (environment.refuses_longer_names && is_longer)) &&
+        !destination_.exists && !IsTrashPath(request.path)) {
       return Finish(ErrorCode::kNoSpace);
     }
     // An export forwards only effects, which do not show that children changed their partition.

@@ -1,5 +1,6 @@
 #include "namespace/operations/write_executor.h"
 #include "namespace/quota.h"
+#include "storage/tree/record.h"
 
 namespace ridgeway {
 
@@ -22,6 +23,12 @@ WriteOutcome WriteExecutor::Update(const Request& request, const WriteEnvironmen
                              !SubtractLocations(request.locations, attributes.locations).empty();
     if (needs_space || request.locations.size() > attributes.locations.size())
       return Finish(ErrorCode::kNoSpace);
+  }
+  if (environment.refuses_rewrites ||
+      (environment.refuses_wider_locations && request.has_locations &&
+       tree::CountLocationBits(request.locations) >
+           tree::CountLocationBits(attributes.locations))) {
+    return Finish(ErrorCode::kNoSpace);
   }
 
   AddUsage(partition, growth);

@@ -20,9 +20,11 @@ struct WriteEnvironment {
   int64_t wall_time_ns = 0;
   bool space_exhausted = false;
   bool is_legacy = false;  // Release 0.1.0 logged the write, so the rules of that release apply.
-  bool is_before_version_5 = false;   // Likewise for each feature version before 5.
-  bool has_remote_entries = false;    // For an rmdir: an EmptinessProbe has found an entry.
-  bool refuses_longer_names = false;  // The memory reserve for renames is exhausted.
+  bool is_before_version_5 = false;      // Likewise for each feature version before 5.
+  bool has_remote_entries = false;       // For an rmdir: an EmptinessProbe has found an entry.
+  bool refuses_longer_names = false;     // The memory reserve for renames is exhausted.
+  bool refuses_wider_locations = false;  // Those that take more bytes. Set with `space_exhausted`.
+  bool refuses_rewrites = false;         // MemoryBudget::write_bytes is exhausted.
 };
 
 struct WriteOutcome {

@@ -94,4 +94,13 @@ void MapCopy::AddLocation(ShardId shard, pb::RouteUpdate& update) const {
   }
 }
 
+std::optional<uint64_t> MapCopy::FindMinSpareMemoryBytes() const {
+  std::optional<uint64_t> min_bytes;
+  for (const auto& [id, node] : map_.nodes()) {
+    if (!node.up() || !node.has_spare_memory_bytes()) continue;
+    min_bytes = std::min(node.spare_memory_bytes(), min_bytes.value_or(UINT64_MAX));
+  }
+  return min_bytes;
+}
+
 }  // namespace ridgeway

@@ -15,6 +15,7 @@
 #include "base/errors.h"
 #include "base/host_resources.h"
 #include "node/daemon/address_check.h"
+#include "node/daemon/allocator_policy.h"
 #include "node/daemon/handshake_sleep_policy.h"
 #include "node/daemon/metrics_text.h"
 #include "node/daemon/snapshot_sleep_policy.h"
@@ -76,6 +77,15 @@ ProcessUsage MeasureProcessUsage() {
           .cpu_time = ReadCpuTime(getpid()).value_or(0s),
           .loop_cpu_time = loop_times.cpu_time,
           .loop_core_wait_time = loop_times.core_wait_time};
+}
+
+// A node has several groups, and all their buffers must fit into 8% of its limit.
+void FitToMemoryLimit(uint64_t limit_bytes, raft::Options& options) {
+  const size_t buffer_bytes = std::max<size_t>(limit_bytes / 128, 1 << 20);
+  options.max_state_bytes = limit_bytes / 10 * 9;
+  options.max_inflight_bytes = std::min(options.max_inflight_bytes, buffer_bytes);
+  options.max_cached_bytes = std::min(options.max_cached_bytes, buffer_bytes / 2);
+  options.max_apply_backlog_bytes = std::min(options.max_apply_backlog_bytes, buffer_bytes);
 }
 
 // The data on disk is crash-consistent at every moment, so nothing needs an orderly teardown, which
@@ -243,13 +253,16 @@ class Daemon {
               return std::string(key.begin(), key.end());
             },
         .on_fatal_error = &ExitWithError,
-        .measure_usage = &MeasureProcessUsage,
+        .measure_usage =
+            [limit_bytes = GetMemoryLimitBytes(), allocator = AllocatorPolicy()]() mutable {
+              const ProcessUsage usage = MeasureProcessUsage();
+              allocator.Update(usage.resident_bytes, limit_bytes);
+              return usage;
+            },
         .on_settings_changed = std::bind_front(&Daemon::InstallSecuritySettings, this),
         .on_label_changed = std::bind_front(&NodeEndpoint::SetClusterLabel, endpoint_.get()),
         .on_time_estimated = std::bind_front(&Daemon::InstallClusterTime, this)};
-    options.raft.max_state_bytes = options.memory_limit_bytes / 10 * 9;
-    options.raft.max_apply_backlog_bytes =
-        std::min<uint64_t>(options.raft.max_apply_backlog_bytes, options.memory_limit_bytes / 32);
+    FitToMemoryLimit(options.memory_limit_bytes, options.raft);
     Address metrics_address = http_server_->address();
     if (IsWildcard(metrics_address)) metrics_address.ip = options.address.ip;
     options.process.set_pid(getpid());

@@ -13,7 +13,8 @@ class HotReads {
            LocalReplicas& replicas, uint64_t hash_seed, double hot_read_rate)
       : port_(port),
         replicas_(replicas),
-        relay_(loop, port, messenger, cluster, hash_seed, metrics_),
+        relay_(loop, port, messenger, cluster, hash_seed, metrics_,
+               GetRequestQueueBytes(replicas.memory_limit_bytes())),
         monitor_(loop, messenger, cluster, replicas, hot_read_rate) {}
 
   // For a client frame that a local replica serves.

@@ -10,11 +10,12 @@ namespace ridgeway {
 class ReadRelay {
  public:
   ReadRelay(EventLoop& loop, ClientPort& port, PeerMessenger& messenger, const MapCopy& cluster,
-            uint64_t hash_seed, HotReadMetrics& metrics)
+            uint64_t hash_seed, HotReadMetrics& metrics, size_t max_bytes_per_queue)
       : port_(port),
         replies_(loop, port, cluster),
         admission_(loop),
-        context_{loop, messenger, cluster, replies_, admission_, metrics, hash_seed},
+        context_{loop,       messenger, cluster,   replies_,
+                 admission_, metrics,   hash_seed, max_bytes_per_queue},
         sweep_timer_(loop) {}
 
   // Returns false, and does nothing, unless `frame` starts with a read that allows a relay.

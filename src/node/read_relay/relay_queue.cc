@@ -8,8 +8,7 @@ namespace ridgeway {
 namespace {
 
 constexpr Duration kBatchTimeout = 1s;
-constexpr size_t kMaxBytesPerQueue = 8 << 20;
-constexpr size_t kMaxBytesPerNode = 64 << 20;
+constexpr size_t kMaxFullQueueCount = 8;  // Bounds the sum over all queues of a node.
 constexpr size_t kMaxSpareBatchCount = 4;
 constexpr size_t kMaxDatagramsPerSlice = 16;
 
@@ -30,7 +29,8 @@ void RelayQueue::ChangeQueuedBytes(ptrdiff_t change) {
 }
 
 bool RelayQueue::IsFull() const {
-  return queued_bytes_ >= kMaxBytesPerQueue || context_.queued_bytes >= kMaxBytesPerNode;
+  return queued_bytes_ >= context_.max_bytes_per_queue ||
+         context_.queued_bytes >= kMaxFullQueueCount * context_.max_bytes_per_queue;
 }
 
 void RelayQueue::AddRequest(const ClientOrigin& origin, Request& request) {
@@ -136,7 +136,9 @@ bool RelayQueue::Sweep() {
 
 void RelayQueue::HandleReply(NodeId replica, uint64_t batch_id, std::string_view frame) {
   // Replies free the queue, so they have a higher limit than requests.
-  if (!sent_batches_.contains(batch_id) || context_.queued_bytes >= 2 * kMaxBytesPerNode) return;
+  if (!sent_batches_.contains(batch_id) ||
+      context_.queued_bytes >= 2 * kMaxFullQueueCount * context_.max_bytes_per_queue)
+    return;
   ReplyFrame& queued = reply_frames_.PushBack();
   queued.replica = replica;
   queued.batch_id = batch_id;

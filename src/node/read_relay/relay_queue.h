@@ -36,6 +36,7 @@ class RelayQueue {
     const Admission& admission;
     HotReadMetrics& metrics;
     uint64_t hash_seed = 0;
+    size_t max_bytes_per_queue = 0;
     size_t queued_bytes = 0;
   };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "node/replica_memory_limits.h"
 #include "runtime/security/credentials.h"
 #include "shard/state/shard_state.h"
 
@@ -14,6 +15,11 @@ namespace {
 constexpr Duration kSampleInterval = 125ms;
 constexpr Duration kMinRateWindow = 450ms;
 constexpr Duration kDiskMeasurementInterval = 5s;
+
+// A replica that has applied nothing loads a snapshot while it receives it.
+bool MayBeLoadingState(const raft::GroupStatus& group) {
+  return group.is_loading || (group.applied_index == 0 && group.refused_state_bytes == 0);
+}
 
 }  // namespace
 
@@ -46,13 +52,27 @@ void LoadMonitor::TakeSample() {
 
   const std::vector<raft::GroupStatus> groups = replicas_.host().GetGroupStatuses();
   memory_account_.Update(usage.resident_bytes, state_bytes,
-                         std::ranges::any_of(groups, &raft::GroupStatus::is_recovering));
-  replicas_.LimitPinnedPages(memory_account_.GetMaxPinnedBytes());
+                         std::ranges::any_of(groups, MayBeLoadingState));
+  if (const uint64_t limit_bytes = options_.memory_limit_bytes; limit_bytes != 0) {
+    LimitPinnedPages(replicas_, limit_bytes, usage.resident_bytes);
+    LimitStateGrowth(replicas_, limit_bytes, memory_account_.state_headroom_bytes());
+    LimitRouteGrowth(replicas_, memory_account_.GetBudget().write_bytes);
+    load_.set_spare_memory_bytes(memory_account_.GetBudget().write_bytes);
+  }
   trash_limiter_.EnforceLimits(groups, memory_account_.free_bytes());
-  replicas_.host().LimitStateBytes(trash_limiter_.GetMaxStateBytes());
+  replicas_.host().LimitStateBytes(std::min<uint64_t>(
+      trash_limiter_.GetMaxStateBytes(),
+      std::max<int64_t>(static_cast<int64_t>(state_bytes) + memory_account_.state_headroom_bytes(),
+                        0)));
+  memory_account_.SetExemptBytes(trash_limiter_.GetExemptGarbageBytes());
   if (trash_limiter_.purgeable_bytes() > 0) memory_account_.ClearHysteresis();
   MemoryBudget budget = memory_account_.GetBudget();
   budget.eventual_growth_bytes += trash_limiter_.purgeable_bytes();
+  budget.awaits_garbage_delay =
+      budget.eventual_growth_bytes == 0 &&
+      trash_limiter_.delayed_garbage_bytes() > trash_limiter_.GetExemptGarbageBytes();
+  load_.set_awaits_garbage_delay(budget.awaits_garbage_delay);
+  budget.write_bytes /= CountMemoryShares(replicas_);
   replicas_.UpdateMemoryBudgets(budget);
   const SpaceLevel disk_level = replicas_.host().GetLog().GetSpaceLevel();
   const SpaceLevel level =

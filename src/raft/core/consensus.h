@@ -70,6 +70,9 @@ class Consensus {
   // current term or before.
   void LearnCommittedPosition(LogPosition position);
 
+  // The owner must then read the unapplied entries from the disk.
+  void EvictCommittedEntries() { state_.log.TrimCache(state_.commit_index, 0); }
+
   // Becomes a follower of the current term that knows no leader.
   void StepDown();
 

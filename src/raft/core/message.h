@@ -56,7 +56,9 @@ enum class MessageType : uint8_t {
   // After kNeedsEntries, `payload` may be an encoded kAppend. No recovering replica sends it.
   kPositionReply = 18,
   // For the node. `index`, `sequence` and `commit_index` are `growth_bytes`, `rename_bytes` and
-  // `eventual_growth_bytes - growth_bytes` of a MemoryBudget.
+  // `eventual_growth_bytes - growth_bytes` of a MemoryBudget. `position.index` is `write_bytes`,
+  // and
+  // `nonce` is `awaits_garbage_delay`.
   kMemoryReport = 19,
   kDiskEvidence = 20,       // For the node. `payload` is from RollbackDetector::EncodeEvidence.
   kDiskEvidenceReply = 21,  // Echoes `payload`, once the result of its check is durable.

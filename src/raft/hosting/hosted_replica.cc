@@ -30,7 +30,7 @@ GroupStatus HostedReplica::GetStatus() const {
           .snapshot_index = state.log.GetBase().index,
           .term_start_index = leader == nullptr ? 0 : leader->GetTermStartIndex(),
           .is_recovering = state.is_recovering || !snapshots_.HasState(),
-          .has_state = snapshots_.HasState(),
+          .has_state = snapshots_.HasState() || snapshots_.IsSuspended(),
           .is_loading = snapshots_.IsLoading(),
           .latest_membership = state.GetMembership(),
           .refused_state_bytes = snapshots_.GetRefusedStateBytes(),
@@ -221,7 +221,8 @@ void HostedReplica::UpdateConditions() {
 }
 
 bool HostedReplica::CanApply() const {
-  return GetAppliedIndex() < GetState().commit_index && snapshots_.HasState();
+  return GetAppliedIndex() < GetState().commit_index && snapshots_.HasState() &&
+         snapshots_.HasMemoryToApply();
 }
 
 bool HostedReplica::ApplySlice() {
@@ -263,7 +264,10 @@ std::vector<std::string_view> HostedReplica::ListUnappliedCommands() const {
 
 void HostedReplica::ReportReads() {
   ReadQueue& reads = consensus_.GetReads();
-  const bool can_serve_reads = snapshots_.HasState() && !GetState().is_recovering;
+  // The clients of a follower that waits for memory should ask the leader at once.
+  const bool can_serve_reads =
+      snapshots_.HasState() && !GetState().is_recovering &&
+      (IsLeader() || GetAppliedIndex() == GetState().commit_index || CanApply());
   if (can_serve_reads) {
     if (const auto ticket = reads.TakeConfirmed()) state_machine_.OnReadsConfirmed(*ticket);
     if (const auto ticket = consensus_.GetPositionRounds().TakeConfirmed()) {

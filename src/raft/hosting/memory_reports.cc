@@ -18,9 +18,11 @@ void MemoryReports::PublishMemoryBudget(const MemoryBudget& budget) {
   for (const NodeId leader : leaders) {
     if (leader == kNoNode || leader == host_.node) continue;
     host_.outbox.Add(leader, {.type = MessageType::kMemoryReport,
+                              .position = {.index = budget.write_bytes},
                               .index = budget.growth_bytes,
                               .commit_index = budget.eventual_growth_bytes - budget.growth_bytes,
-                              .sequence = budget.rename_bytes});
+                              .sequence = budget.rename_bytes,
+                              .nonce = budget.awaits_garbage_delay});
   }
   absl::erase_if(reports_, [now = host_.loop.Now()](const auto& entry) {
     return entry.second.expiry_time <= now;
@@ -42,7 +44,9 @@ void MemoryReports::HandleReport(NodeId sender, const Message& report) {
   const bool is_full = report.index + report.commit_index == 0;
   reports_[sender] = {{.growth_bytes = report.index,
                        .rename_bytes = report.sequence,
-                       .eventual_growth_bytes = report.index + report.commit_index},
+                       .eventual_growth_bytes = report.index + report.commit_index,
+                       .write_bytes = report.position.index,
+                       .awaits_garbage_delay = report.nonce != 0},
                       host_.loop.Now() + (is_full ? kFullReportLifetime : kReportLifetime)};
 }
 

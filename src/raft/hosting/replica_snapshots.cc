@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "raft/incarnation.h"
+#include "raft/snapshot/file_snapshot_source.h"
 
 namespace ridgeway::raft {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 constexpr Duration kWriteRetryDelay = 2s;
 constexpr Duration kMaxCompactionDelay = 60s;
 constexpr double kOverdueFactor = 1.25;
+
+// A shorter shortage ends with the node's next measurement of its memory.
+constexpr Duration kSuspensionDelay = 500ms;
+constexpr Duration kMaxLeaderlessTime = 3s;
 
 // A transfer pins old pages, so it ends after this many election timeouts without any reply.
 constexpr int kFollowerTimeoutCount = 40;
@@ -95,10 +100,49 @@ void ReplicaSnapshots::StartWrite() {
 
 void ReplicaSnapshots::Tick(bool is_pinning) {
   store_.Tick();
+  UpdateSuspension();
   RequestSnapshotIfDue();
   if (!pending_base_ || ShouldDelayCompaction(is_pinning)) return;
   consensus_.AdoptSnapshot(pending_base_->position, pending_base_->membership);
   pending_base_.reset();
+}
+
+bool ReplicaSnapshots::HasMemoryToApply() const {
+  const MemoryShortage shortage = state_machine_.GetMemoryShortage();
+  return shortage == MemoryShortage::kNone ||
+         (shortage == MemoryShortage::kStateSize && !MustStopGrowing());
+}
+
+// A leader logs only what its own memory permits. A replica without which its group elects no
+// leader applies its log regardless of memory, since only a leader can free any.
+bool ReplicaSnapshots::MustStopGrowing() const {
+  return state_machine_.GetMemoryShortage() == MemoryShortage::kStateSize &&
+         state_.role != Role::kLeader && leaderless_time_ < kMaxLeaderlessTime &&
+         !(state_.IsVoter() && state_.GetVoters().size() == 1);
+}
+
+void ReplicaSnapshots::UpdateSuspension() {
+  const Duration tick_interval = host_.options.tick_interval;
+  // A peer that requests or offers a snapshot without a leader lacks its state or has a shorter
+  // log.
+  const bool is_election_blocked = is_suspended_ && host_.loop.Now() < peer_contact_expiry_;
+  if (is_election_blocked) leaderless_time_ += tick_interval;
+  if (state_.leader != kNoNode) leaderless_time_ = {};
+  shortage_time_ = MustStopGrowing() ? shortage_time_ + tick_interval : 0ns;
+  const bool should_suspend = shortage_time_ >= kSuspensionDelay;
+  if (should_suspend && HasSnapshotState() &&
+      state_.conditions.applied_index < state_.commit_index) {
+    RIDGEWAY_COVER("raft.follower_suspended");
+    spdlog::warn("event=replica_suspended group={} applied_index={} state_bytes={}", state_.group,
+                 state_.conditions.applied_index, GetStateBytes());
+    if (state_.role != Role::kFollower) consensus_.StepDown();
+    consensus_.GetConditions().needs_snapshot = is_suspended_ = true;
+  } else if (!should_suspend && is_suspended_ && (store_.IsIdle() || store_.IsWriting())) {
+    spdlog::info("event=replica_resumed group={}", state_.group);
+    consensus_.GetConditions().needs_snapshot = is_suspended_ = false;
+  }
+  if (is_suspended_) consensus_.EvictCommittedEntries();
+  if (HasSnapshotState() && HasEntriesToReplay()) replay_job_.Wake();
 }
 
 // A follower that loses the entries it needs starts again with another snapshot. So after the
@@ -118,16 +162,20 @@ void ReplicaSnapshots::SendTo(NodeId peer) {
   CancelObsoleteTransfers();
   sending_term_ = consensus_.GetLeader() == nullptr ? 0 : state_.term;
   senders_.erase(peer);
+  const bool sends_file = file_recipients_.erase(peer) > 0 && file_header_;
+  const SnapshotHeader header = sends_file ? *file_header_ : DescribeAppliedState();
   spdlog::info("event=sending_snapshot group={} index={} peer={}", state_.group,
-               state_.conditions.applied_index, peer);
+               header.position.index, peer);
   senders_.try_emplace(
-      peer, host_.loop, *host_.log, host_.options, DescribeAppliedState(),
-      state_machine_.PinSnapshot(),
-      [this, peer, state_bytes = GetStateBytes()](Message block) {
+      peer, host_.loop, *host_.log, host_.options, header,
+      sends_file ? CreateFileSnapshotSource(host_.file_system, header)
+                 : state_machine_.PinSnapshot(),
+      [this, peer, state_bytes = sends_file ? saved_state_bytes_ : GetStateBytes()](Message block) {
         block.commit_index = state_bytes;
         SendBulk(peer, block);
       },
       [this, peer](LogIndex index) {
+        if (senders_.at(peer).HasExceededMemoryLimit()) file_recipients_.insert(peer);
         senders_.erase(peer);
         Leader* leader = consensus_.GetLeader();
         if (leader != nullptr) leader->GetReplicator().FinishSnapshot(peer, index);
@@ -174,6 +222,7 @@ void ReplicaSnapshots::HandleRequest(NodeId sender, const Message& request) {
 
 // A snapshot holds only committed state, so its installation is safe whoever sent it.
 void ReplicaSnapshots::HandleMessage(NodeId sender, const Message& message) {
+  peer_contact_expiry_ = host_.loop.Now() + kOfferTimeoutCount * host_.options.election_timeout;
   if (message.type == MessageType::kSnapshotReply) {
     const auto transfer = senders_.find(sender);
     if (transfer != senders_.end()) transfer->second.HandleReply(message);
@@ -205,7 +254,8 @@ uint64_t ReplicaSnapshots::GetReservedBytes() const {
 bool ReplicaSnapshots::HasMemoryForState(uint64_t state_bytes) const {
   const uint64_t other_bytes = host_.GetReservedStateBytes() - GetReservedBytes();
   // The lower limit waits for a leader to shrink the state, and a repair may have to precede one.
-  const bool is_repair = state_.conditions.needs_snapshot && state_.leader == kNoNode;
+  const bool is_repair =
+      state_.conditions.needs_snapshot && !is_suspended_ && state_.leader == kNoNode;
   const uint64_t max_bytes =
       std::min(host_.options.max_state_bytes, is_repair ? UINT64_MAX : host_.max_state_bytes);
   if (state_bytes <= GetReservedBytes() || other_bytes + state_bytes <= max_bytes) {
@@ -228,6 +278,7 @@ bool ReplicaSnapshots::ReplaySlice() {
   if (!HasSnapshotState()) return false;
   LogIndex& applied_index = consensus_.GetConditions().applied_index;
   while (HasEntriesToReplay()) {
+    if (!HasMemoryToApply()) return false;
     const std::optional<LogEntry> entry =
         replayer_.TakeEntry(applied_index + 1, state_.log.GetCache().GetFirstIndex() - 1);
     if (!entry) return false;
@@ -276,7 +327,7 @@ void ReplicaSnapshots::OnSnapshotWritten(const SnapshotHeader& header) {
   ++snapshot_count_;
   RestartLogCount(log_bytes_ - pinned_log_bytes_);
   saved_state_bytes_ = pinned_state_bytes_;
-  pending_base_ = header;
+  pending_base_ = file_header_ = header;
   compaction_deadline_ = host_.loop.Now() + kMaxCompactionDelay;
 }
 
@@ -293,6 +344,8 @@ void ReplicaSnapshots::ReloadState(const SnapshotHeader& header) {
   Conditions& conditions = consensus_.GetConditions();
   conditions.can_lead = false;
   conditions.applied_index = 0;
+  is_suspended_ = false;
+  file_header_.reset();
   consensus_.AdoptSnapshot(header.position, header.membership);
   std::unique_ptr<SnapshotLoader> loader = state_machine_.CreateLoader();
   loader->DropLiveState();
@@ -333,8 +386,9 @@ Status ReplicaSnapshots::Install(SnapshotImage& image) {
   if (header.position.index > conditions.applied_index) {
     RIDGEWAY_RETURN_IF_ERROR(image.GetLoader().Install());
     conditions.applied_index = header.position.index;
-    conditions.needs_snapshot = false;
+    conditions.needs_snapshot = is_suspended_ = false;
   }
+  file_header_ = header;
   consensus_.AdoptSnapshot(header.position, header.membership);
   RestartLogCount();
   saved_state_bytes_ = GetStateBytes();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "raft/core/consensus.h"
 #include "raft/hosting/host_context.h"
@@ -14,6 +15,9 @@ namespace ridgeway::raft {
 // Ties the snapshots of one replica to its log and its state machine: when to take one, when to
 // compact the log, and what a loaded, received or damaged snapshot means. After a restart it also
 // replays the committed entries that follow the snapshot.
+//
+// A follower whose state has outgrown its node is suspended: it stores and acknowledges entries
+// without applying them, until it has the memory to replay them or a snapshot fits.
 class ReplicaSnapshots final : private SnapshotStore::Handler {
  public:
   // Runs `on_changed` after each change to the consensus state.
@@ -24,6 +28,8 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   bool HasState() const { return HasSnapshotState() && !HasEntriesToReplay(); }
 
   bool IsLoading() const { return store_.IsLoading() || (HasSnapshotState() && !HasState()); }
+  bool IsSuspended() const { return is_suspended_; }
+  bool HasMemoryToApply() const;
   bool IsWriting() const { return store_.IsWriting(); }
   uint64_t GetStateBytes() const { return state_machine_.EstimateSnapshotBytes(); }
 
@@ -85,6 +91,9 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   bool ReplaySlice();
   void OnEntriesRead(const Status& status, LogIndex first_index);
 
+  bool MustStopGrowing() const;
+  void UpdateSuspension();
+
   void RequestSnapshotIfDue();
   void HandleRequest(NodeId sender, const Message& request);
 
@@ -112,6 +121,14 @@ class ReplicaSnapshots final : private SnapshotStore::Handler {
   uint64_t sending_term_ = 0;  // 0 if `senders_` answer requests.
   TimePoint request_time_;     // When a snapshot was last requested, or was expected without that.
   size_t request_count_ = 0;
+  std::optional<SnapshotHeader> file_header_;  // Of an intact file.
+  std::set<NodeId> file_recipients_;           // Their last transfer pinned too much memory.
+
+  bool is_suspended_ = false;
+  // Sums of ticks, so that a pause of the process does not count.
+  Duration shortage_time_{};
+  Duration leaderless_time_{};
+  TimePoint peer_contact_expiry_;
 
   uint64_t log_bytes_ = 0;           // Applied since the last snapshot.
   uint64_t pinned_log_bytes_ = 0;    // The part that the snapshot being written covers.

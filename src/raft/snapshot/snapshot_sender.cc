@@ -36,6 +36,7 @@ SnapshotSender::SnapshotSender(EventLoop& loop, const SharedLog& log, const Opti
                   return false;
                 }),
       steps_(loop, BackgroundExecutor::kRecovery) {
+  memory_timer_.Start(options_.tick_interval, [this] { CheckMemoryLimit(); });
   SendNextBlock();
 }
 
@@ -48,12 +49,6 @@ void SnapshotSender::HandleReply(const Message& reply) {
     if (has_sent_last_block_ && window_.empty()) return Finish(index_);
     receiver_interval_ =
         std::min<uint64_t>(reply.position.index, options_.tick_interval / 1us) * 1us;
-  }
-  if (!has_sent_last_block_ && stream_->source->ExceedsMemoryLimit()) {
-    RIDGEWAY_COVER("raft.transfer_pins_exceed_memory");
-    spdlog::warn("event=snapshot_transfer_aborted index={} reason=[the node is short of memory]",
-                 index_);
-    return Finish(0);
   }
   ResendLostBlocks(reply.commit_index, reply.index);
   ReadNextBlock();
@@ -110,6 +105,10 @@ void SnapshotSender::SendNextBlock() {
                                              GetSnapshotBlockInterval(loop_, log_)});
   is_preparing_block_ = false;
   has_sent_last_block_ = stream_->is_at_end;
+  if (has_sent_last_block_) {
+    memory_timer_.Cancel();
+    stream_->source.reset();
+  }
   window_.push_back({std::exchange(stream_->block, std::exchange(unused_buffer_, {}))});
   SendBlock(window_.size() - 1);
   if (window_.size() == 1) ScheduleProbe(1);
@@ -143,6 +142,17 @@ void SnapshotSender::ScheduleProbe(int timeout_count) {
            .sequence = first_sequence_,
            .nonce = nonce_});
   });
+}
+
+void SnapshotSender::CheckMemoryLimit() {
+  if (!stream_->source->ExceedsMemoryLimit()) {
+    return memory_timer_.Start(options_.tick_interval, [this] { CheckMemoryLimit(); });
+  }
+  RIDGEWAY_COVER("raft.transfer_pins_exceed_memory");
+  spdlog::warn("event=snapshot_transfer_aborted index={} reason=[the node is short of memory]",
+               index_);
+  has_exceeded_memory_limit_ = true;
+  Finish(0);
 }
 
 void SnapshotSender::Finish(LogIndex index) {

@@ -15,8 +15,8 @@
 
 namespace ridgeway::raft {
 
-// Streams a pinned state to one follower, in paced blocks with a sliding window. It reads
-// memory and no file, so it is as current as possible and independent of the leader's disk.
+// Streams a state to one follower, in paced blocks with a sliding window. It fails as soon as its
+// source pins too much memory, because the writes of the group wait for that.
 //
 // The window shrinks while blocks queue on the way. A timeout sends only a probe, which follows the
 // blocks on their connection, and a block is sent again only if a later probe has arrived without
@@ -34,6 +34,8 @@ class SnapshotSender {
                  SendFunction send, Callback done);
 
   void HandleReply(const Message& reply);
+
+  bool HasExceededMemoryLimit() const { return has_exceeded_memory_limit_; }
 
  private:
   // Shared with the background thread.
@@ -56,6 +58,7 @@ class SnapshotSender {
   void SendNextBlock();
   void SendBlock(size_t window_index);
   void ScheduleProbe(int timeout_count);
+  void CheckMemoryLimit();
   void Finish(LogIndex index);
 
   EventLoop& loop_;
@@ -70,6 +73,7 @@ class SnapshotSender {
   uint64_t first_sequence_ = 0;  // Of the first block of `window_`.
   bool is_preparing_block_ = false;
   bool has_sent_last_block_ = false;
+  bool has_exceeded_memory_limit_ = false;
   size_t max_window_size_;
   Duration min_round_trip_ = Duration::max();
   Duration receiver_interval_{};  // The time between two blocks that the receiver asks for.
@@ -78,6 +82,7 @@ class SnapshotSender {
   TimePoint next_block_time_;
   Timer pacing_timer_{loop_};
   Timer probe_timer_{loop_};
+  Timer memory_timer_{loop_};
   Job send_job_;
   BackgroundSteps steps_;
 };

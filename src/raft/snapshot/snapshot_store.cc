@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/errors.h"
@@ -12,6 +15,13 @@ namespace {
 
 // Each write waits behind the syncs of a bulk load, so shorter ones fall behind its log.
 constexpr size_t kBulkLoadWriteBytes = 4 << 20;
+constexpr Duration kFreeingPollInterval = 2ms;
+
+// A write's buffers take up to three times its size.
+size_t GetLargeWriteBytes(const Options& options) {
+  return std::clamp<uint64_t>(std::bit_floor(options.max_state_bytes / 128), kSnapshotWriteBytes,
+                              kBulkLoadWriteBytes);
+}
 
 // Copies the blocks for one write to the file. Returns false after publishing it.
 Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
@@ -28,6 +38,12 @@ Result<bool> CopyBlocks(SnapshotSource& source, SnapshotImage& image) {
 
 void SnapshotStore::Load(std::unique_ptr<SnapshotLoader> loader, BackgroundExecutor executor) {
   StartJob(Job::kLoad, executor, {.group = group_}, std::move(loader));
+  if (!image_->GetLoader().IsFreeingState()) return LoadBlocks();
+  steps_->Run([image = image_]() -> Result<bool> { return image->GetLoader().IsFreeingState(); },
+              [this](const Status&) { LoadBlocks(); }, [] { return kFreeingPollInterval; });
+}
+
+void SnapshotStore::LoadBlocks() {
   steps_->Run([image = image_] { return image->LoadNextBlock(); },
               [this](const Status& status) { handler_.OnSnapshotLoaded(status, *EndJob()); });
 }
@@ -44,9 +60,10 @@ void SnapshotStore::Write(const SnapshotHeader& header, std::unique_ptr<Snapshot
               [this, pinned_state] {
                 // An aborted write would let the log fill the disk, so it runs at full speed
                 // instead.
-                const bool is_urgent = pinned_state->ExceedsMemoryLimit();
-                image_->SetWriteBytes(is_urgent || log_.IsBulkLoading() ? kBulkLoadWriteBytes
-                                                                        : kSnapshotWriteBytes);
+                const bool is_urgent = pinned_state->ApproachesMemoryLimit();
+                image_->SetWriteBytes(is_urgent || log_.IsBulkLoading()
+                                          ? GetLargeWriteBytes(options_)
+                                          : kSnapshotWriteBytes);
                 return is_urgent ? 0ns : log_.GetBulkIoDelay();
               });
 }

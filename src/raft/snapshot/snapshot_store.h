@@ -88,6 +88,7 @@ class SnapshotStore {
   void StartJob(Job job, BackgroundExecutor executor, const SnapshotHeader& header,
                 std::unique_ptr<SnapshotLoader> loader);
   std::shared_ptr<SnapshotImage> EndJob();
+  void LoadBlocks();
   void StartReception(NodeId sender, const Message& block, LogIndex min_index);
   void StoreBlock(const Message& block);
   void FinishBlock(Status status, bool is_last);

@@ -6,6 +6,12 @@
 namespace ridgeway {
 namespace {
 
+constexpr uint64_t kTypicalPageBytes = 2 << 10;
+
+// The measured peak of a node, over its partitions, the controller's state and log, the cluster
+// map, its indexes, and the messages between them.
+constexpr uint64_t kPrefixCopyCount = 20;
+
 bool TryReserveMemory(const ShardContext& context, const pb::ShardRequest& request) {
   MemoryBudget& budget = context.node.memory_budget;
   const bool may_grow = context.node.space_level == SpaceLevel::kAllWrites;
@@ -58,6 +64,30 @@ std::optional<pb::ShardReply> ReserveMemory(const ShardContext& context,
           .reply;
   reply.set_awaits_memory(true);
   return reply;
+}
+
+bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
+                           size_t encoded_bytes, size_t unapplied_count) {
+  const EntryTree& tree = context.state.name_space.tree();
+  if (tree.HasCopy() &&
+      tree.GetPinnedBytes() + unapplied_count * kTypicalPageBytes > context.node.max_pinned_bytes) {
+    RIDGEWAY_COVER("shard.write_waits_for_pinned_pages");
+    return false;
+  }
+  MemoryBudget& budget = context.node.memory_budget;
+  const bool is_create =
+      request.operation == Operation::kCreate || request.operation == Operation::kMkdir;
+  const bool may_grow = (is_create && context.node.space_level == SpaceLevel::kAllWrites) ||
+                        request.operation == Operation::kUpdate ||
+                        request.operation == Operation::kRename;
+  return !may_grow || budget.write_bytes == 0 || budget.TryReserveForWrite(encoded_bytes);
+}
+
+bool TryReserveRouteMemory(const ReplicaContext& node, uint64_t prefix_bytes) {
+  const uint64_t byte_count = kPrefixCopyCount * prefix_bytes;
+  if (byte_count > node.route_allowance_bytes) return false;
+  node.route_allowance_bytes -= byte_count;
+  return true;
 }
 
 }  // namespace ridgeway

@@ -12,4 +12,13 @@ namespace ridgeway {
 std::optional<pb::ShardReply> ReserveMemory(const ShardContext& context,
                                             const pb::ShardRequest& request);
 
+// Returns false if a client's `request` of `encoded_bytes` must wait for memory, behind
+// `unapplied_count` others. A write that fails with no_space needs none, and so returns true.
+bool TryReserveWriteMemory(const ShardContext& context, const Request& request,
+                           size_t encoded_bytes, size_t unapplied_count);
+
+// Reserves the memory that each node of the cluster needs for `prefix_bytes` more in the prefixes
+// of all routes.
+bool TryReserveRouteMemory(const ReplicaContext& node, uint64_t prefix_bytes);
+
 }  // namespace ridgeway

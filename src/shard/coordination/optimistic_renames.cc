@@ -11,7 +11,6 @@ namespace {
 
 // Outlasts a failover of the destination. No client and no lock on the source waits for this.
 constexpr Duration kCallTimeout = 2s;
-constexpr size_t kMaxQueuedBytes = 8 << 20;
 constexpr PreparedDestination kNoDestination;
 
 }  // namespace
@@ -53,7 +52,8 @@ void OptimisticRenames::Dispatch(std::unique_ptr<Rename> rename) {
   Destination& destination = destinations_[rename->route.shard()];
   if (!destination.window.IsFull()) return SendPrepare(std::move(rename));
   // A queue may take as much as remains free, so that one destination leaves room for the others.
-  if (queued_bytes_ + destination.queued_bytes >= kMaxQueuedBytes) return rename->done(nullptr);
+  if (queued_bytes_ + destination.queued_bytes >= context_.node.request_queue_bytes)
+    return rename->done(nullptr);
   RIDGEWAY_COVER("call.rename_waits_for_window");
   destination.queued_bytes += rename->GetMemoryBytes();
   queued_bytes_ += rename->GetMemoryBytes();

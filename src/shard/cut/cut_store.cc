@@ -1,6 +1,7 @@
 #include "shard/cut/cut_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -51,7 +52,7 @@ CutStore::Cut::Cut(EventLoop& loop, const ShardState& state)
     : image(std::make_shared<ShardImage>(state)),
       name_space(image->shard, image->hash_seed, image->metadata.space(), image->tree),
       expiry_timer(loop),
-      pinned_pages(state.name_space.tree()) {}
+      live_tree(state.name_space.tree()) {}
 
 void CutStore::Pin(uint64_t cut_id, const ShardState& state) {
   if (cuts_.size() >= kMaxCutCount) {
@@ -80,8 +81,22 @@ Result<pb::CutReply> CutStore::ComparePinResult(const pb::CutRequest& request) c
 }
 
 void CutStore::DropLargeCuts(uint64_t max_bytes) {
-  std::erase_if(cuts_,
-                [&](const auto& item) { return item.second.pinned_pages.ExceedsLimit(max_bytes); });
+  if (!cuts_.empty() && cuts_.begin()->second.live_tree.GetPinnedBytes() > max_bytes)
+    DropOldestCut();
+}
+
+void CutStore::DropAllCuts() {
+  while (!cuts_.empty()) DropOldestCut();
+}
+
+void CutStore::DropOldestCut() {
+  const auto& [cut_id, cut] = *cuts_.begin();
+  spdlog::warn("event=cut_dropped shard={} cut={} reason=[the node is short of memory]",
+               cut.image->shard, cut_id);
+  memory_dropped_ids_.insert(cut_id);
+  if (memory_dropped_ids_.size() > kMaxCutCount)
+    memory_dropped_ids_.erase(memory_dropped_ids_.begin());
+  cuts_.erase(cuts_.begin());
 }
 
 void CutStore::SetExpiry(uint64_t cut_id, Duration delay) {
@@ -102,6 +117,14 @@ void CutStore::HandleRequest(const pb::CutRequest& request, const ShardState& st
     Pin(0, state);
   }
   const auto found = cuts_.find(request.cut_id());
+  if (found == cuts_.end() && memory_dropped_ids_.contains(request.cut_id())) {
+    return respond(
+        Status(ErrorCode::kNotFound,
+               fmt::format("this replica of shard {} dropped cut {}: its node has no memory for "
+                           "the old versions of the entries that were written since; retry with "
+                           "fewer writes, or add memory or nodes",
+                           request.shard(), request.cut_id())));
+  }
   if (found == cuts_.end()) {
     const bool is_pending = request.cut_id() > state.last_intent_id;
     return respond(Status(

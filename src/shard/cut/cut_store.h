@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "runtime/event_loop.h"
 #include "shard/replica.h"
 #include "shard/state/shard_image.h"
-#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 
@@ -21,7 +21,12 @@ class CutStore {
   // Notes that the entry `log_index` asked for a pin. `cut_id` is 0 if it made none.
   void RecordPinResult(uint64_t log_index, uint64_t cut_id);
 
+  // Drops the oldest cut, which pins the most, if the tree's copies pin over `max_bytes`. Its pages
+  // may be freed in the background, so the next cut waits for the next call.
   void DropLargeCuts(uint64_t max_bytes);
+
+  // Call it when a snapshot has replaced the state, all of which the cuts would keep.
+  void DropAllCuts();
 
   // Fails with unavailable if the replica has not applied the cut yet, and with not_found if it
   // has dropped the cut or has installed a later snapshot instead. `state` is the present state.
@@ -41,17 +46,19 @@ class CutStore {
     Namespace name_space;
     std::shared_ptr<Report> report = std::make_shared<Report>();  // Its scan may outlast the cut.
     Timer expiry_timer;
-    PinnedPageMeter pinned_pages;
+    const EntryTree& live_tree;
     TimePoint last_request_time = TimePoint::min();
   };
 
   Result<pb::CutReply> ComparePinResult(const pb::CutRequest& request) const;
+  void DropOldestCut();
   void SetExpiry(uint64_t cut_id, Duration delay);
   void ReadReport(const Cut& cut, pb::CutRequest request, CutCallback respond);
 
   EventLoop& loop_;
   std::map<uint64_t, Cut> cuts_;
   std::map<uint64_t, uint64_t> pin_results_;  // The cut ids of the latest log indexes.
+  std::set<uint64_t> memory_dropped_ids_;     // Of the latest calls of DropOldestCut.
 };
 
 }  // namespace ridgeway

@@ -81,7 +81,6 @@ void Migration::StartCopy() {
   if (const Partition* partition = context_.state.FindExportedPartition(id_.number())) {
     reader_.emplace(context_.state.name_space.tree(),
                     EntryRange{partition->directory_key, partition->range});
-    pinned_pages_.emplace(context_.state.name_space.tree());
     boundaries_.PushChanges(partition->boundaries);
   }
   Advance();
@@ -116,7 +115,8 @@ void Migration::Advance() {
     RIDGEWAY_COVER("migration.effects_exceed_memory");
     return Fail(ErrorCode::kUnavailable, "writes arrive faster than the destination applies them");
   }
-  if (!reader_->done() && pinned_pages_->ExceedsLimit(context_.node.max_pinned_bytes)) {
+  if (!reader_->done() &&
+      context_.state.name_space.tree().GetPinnedBytes() > context_.node.max_pinned_bytes) {
     RIDGEWAY_COVER("migration.pins_exceed_memory");
     return Fail(ErrorCode::kUnavailable, "the source is short of memory for the copy");
   }
@@ -280,6 +280,7 @@ void Migration::OnChunkProgress(const Status& status) {
 }
 
 void Migration::Fail(ErrorCode code, std::string_view cause) {
+  reader_.reset();  // The application of the decision may wait for its pinned pages.
   pb::Decide decide;
   if (held_at_) decide.set_write_pause_us((context_.loop.Now() - *held_at_) / 1us);
   Abort(std::move(decide), Status(code, fmt::format("the migration to shard {} was aborted: {}",

@@ -11,7 +11,6 @@
 #include "shard/migration/boundary_queue.h"
 #include "shard/migration/write_throttle.h"
 #include "shard/serving/write_service.h"
-#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 
@@ -73,7 +72,6 @@ class Migration final : public Preparation {
   bool is_inline_ = false;
   std::unique_ptr<ChunkSender> sender_;  // Set after step 1.
   std::optional<SubtreeReader> reader_;
-  std::optional<PinnedPageMeter> pinned_pages_;  // Of `reader_`.
   std::string effects_;
   std::deque<std::string> effect_chunks_;
   uint64_t queued_effect_bytes_ = 0;  // In `effect_chunks_`.

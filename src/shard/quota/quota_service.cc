@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "namespace/quota.h"
 #include "protocol/change_history.h"
+#include "shard/coordination/memory_reservation.h"
 #include "shard/state/redirect.h"
 
 namespace ridgeway {
@@ -137,6 +138,12 @@ void QuotaService::ServeRequest(const pb::ShardRequest& request, ShardReplyCallb
       *reply.mutable_quota()->mutable_restriction() = monitor_.GetRestriction(*partition);
     }
     return respond(reply);
+  }
+  if (quota.has_set() && directory.partition->prefix != quota.path() &&
+      !TryReserveRouteMemory(context_.node, quota.path().size())) {
+    return respond(CommandResult::FromError(ErrorCode::kNoSpace,
+                                            "a node has no memory for the route of the directory")
+                       .reply);
   }
   if (quota.has_stamp()) return respond(IssueStamp(context_.state, quota, directory));
   if (!quota.has_set() && (!quota.has_clears() || FindQuotaPartition(quota.path()) == nullptr)) {

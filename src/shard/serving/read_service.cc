@@ -15,7 +15,6 @@ namespace ridgeway {
 namespace {
 
 constexpr size_t kMaxFrameCount = 16384;
-constexpr size_t kMaxQueuedBytes = 8 << 20;
 // The reply to a frame is a datagram, which costs about 5 us to send.
 constexpr size_t kMaxFramesPerSlice = 16;
 constexpr size_t kTypicalRequestBytes = 2 * kCacheLineBytes;
@@ -55,7 +54,7 @@ void ReadService::AddConfirmedFrame(const ClientOrigin& origin, std::string_view
 
 void ReadService::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival) {
   if (frames_.size() + failed_frames_.size() >= kMaxFrameCount ||
-      queued_bytes_ >= kMaxQueuedBytes) {
+      queued_bytes_ >= context_.node.request_queue_bytes) {
     return responder_.RejectFrame(origin, frame, Disposition::kOverloaded);
   }
   Frame& queued = frames_.PushBack();

@@ -6,7 +6,6 @@
 namespace ridgeway {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = 8 << 20;
 // New writes wait behind whatever is in the log.
 constexpr size_t kMaxLogBytes = LogWindow::kMinBytes / 2;
 // About one commit. A fuller log still gets one frame in each interval, so that none starves.
@@ -24,7 +23,7 @@ WriteBacklog::WriteBacklog(const ShardContext& context, Responder& responder, Wr
 
 void WriteBacklog::Enqueue(const ClientOrigin& origin, std::string_view frame, TimePoint arrival,
                            Duration delay) {
-  if (queued_bytes_ >= kMaxQueuedBytes) {
+  if (queued_bytes_ >= context_.node.request_queue_bytes) {
     return responder_.RejectFrame(origin, frame, Disposition::kOverloaded);
   }
   frames_.push_back({origin, std::string(frame), arrival, delay});

@@ -21,9 +21,11 @@ bool WriteQueue::Flow::HasOverdueItem(TimePoint now) const {
 }
 
 // The job has the share of apply, since it too finishes requests that were already received.
-WriteQueue::WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_space)
+WriteQueue::WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_space,
+                       size_t max_bytes)
     : loop_(loop),
       has_log_space_(std::move(has_log_space)),
+      max_bytes_(max_bytes),
       job_(loop.GetScheduler(), WorkClass::kApply, group, [this] { return RunSlice(); }) {}
 
 void WriteQueue::Push(std::string_view directory, size_t bytes, TimePoint now, TimePoint deadline,
@@ -34,7 +36,7 @@ void WriteQueue::Push(std::string_view directory, size_t bytes, TimePoint now, T
   if (flow.HasOverdueItem(now)) overdue_flow_ = &flow;
   if (overdue_flow_ != nullptr || has_log_space_()) job_.Wake();
   // One flow gets at most four fifths of the space that the others leave.
-  if (bytes_ + bytes + flow.bytes / 4 > kMaxBytes) return done(/*is_admitted=*/false);
+  if (bytes_ + bytes + flow.bytes / 4 > max_bytes_) return done(/*is_admitted=*/false);
   if (flow.items.empty()) flow.burst_start = now;
   flow.items.push_back({bytes, now, deadline, std::move(done)});
   flow.bytes += bytes;

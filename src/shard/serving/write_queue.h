@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeway {
@@ -24,9 +25,10 @@ class WriteQueue {
 
   static constexpr Duration kBurstInterval = 300ms;
   static constexpr Duration kTargetDelay = 100ms;
-  static constexpr size_t kMaxBytes = 8 << 20;
+  static constexpr size_t kMaxBytes = kMaxRequestQueueBytes;
 
-  WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_space);
+  WriteQueue(EventLoop& loop, GroupId group, SpacePredicate has_log_space,
+             size_t max_bytes = kMaxBytes);
 
   // Returns true if work for `directory` need not wait.
   bool CanBypass(std::string_view directory) const {
@@ -78,6 +80,7 @@ class WriteQueue {
 
   EventLoop& loop_;
   SpacePredicate has_log_space_;
+  const size_t max_bytes_;
   std::map<std::string, Flow, std::less<>> flows_;  // Only RunSlice erases.
   std::deque<Flow*> ready_flows_;
   Flow* overdue_flow_ = nullptr;  // The last one that got work while it had overdue work.

@@ -4,6 +4,7 @@
 #include "base/coverage.h"
 #include "base/path.h"
 #include "protocol/request_id.h"
+#include "shard/coordination/memory_reservation.h"
 #include "shard/serving/bulk_write.h"
 #include "shard/state/log_compression.h"
 #include "shard/trash/trash_index.h"
@@ -17,7 +18,6 @@ constexpr size_t kTargetBatchBytes = 4 << 10;
 // For all entries, including commands and those that wait for a stalled local disk.
 constexpr size_t kMaxUnappliedBytes = 3 << 20;
 constexpr size_t kMaxTransactionCount = 1024;
-constexpr size_t kMaxLockWaiterBytes = 8 << 20;
 // From a write's arrival until its first reply. It leaves 50 ms of the promised 500 for the
 // network.
 constexpr Duration kMaxReplyDelay = 450ms;
@@ -47,7 +47,15 @@ bool RefusesGrowth(const ReplicaContext& node) {
 bool MayNeedMemory(const Request& request, const MemoryBudget& budget) {
   if (request.operation == Operation::kRename) return budget.rename_bytes == 0;
   return request.operation == Operation::kCreate || request.operation == Operation::kMkdir ||
-         (request.operation == Operation::kUpdate && !request.locations.empty());
+         (request.operation == Operation::kUpdate &&
+          (!request.locations.empty() || budget.write_bytes == 0));
+}
+
+// Returns an empty message if the client's own one suffices.
+std::string_view DescribeRefusal(const ReplicaContext& node, ErrorCode error) {
+  if (error != ErrorCode::kNoSpace || !node.memory_budget.awaits_garbage_delay) return {};
+  return "a node of the shard has no memory left until the garbage delay of its queued locations "
+         "has passed or is lowered";
 }
 
 // Copies `encoded` into `write`, which is about to wait. Returns the memory that `write` holds.
@@ -68,8 +76,10 @@ WriteService::WriteService(const ShardContext& context, Responder& responder,
       rename_probe_(context, read_barrier, conflicts, participants_),
       releases_(context.loop, commands),
       window_(context.loop),
-      queue_(context.loop, context.state.shard(),
-             [this] { return !window_.IsFull() && !IsLogBacklogged(); }) {
+      queue_(
+          context.loop, context.state.shard(),
+          [this] { return !window_.IsFull() && !IsLogBacklogged(); },
+          context.node.request_queue_bytes) {
   commands.SetRetryCallback([this] { FlushBatch(); });
 }
 
@@ -118,7 +128,10 @@ void WriteService::Enqueue(const ClientOrigin& origin, std::string_view frame, T
     }
     if (request_.operation == Operation::kCheckSpace) {
       const WriteResult result = CheckSpace(request_.path);
-      responder_.Send(origin, request_, {.disposition = result.disposition, .error = result.error});
+      responder_.Send(origin, request_,
+                      {.disposition = result.disposition,
+                       .error = result.error,
+                       .payload = DescribeRefusal(context_.node, result.error)});
     } else if (request_.write_id.issued_at_us > max_issued_at_us ||
                !context_.node.time.HasWallTime()) {
       // This node's clocks may yet catch up.
@@ -243,6 +256,8 @@ void WriteService::StartWrite(PendingWrite& write, std::string_view encoded) {
   } else if (context_.node.delays_growth && MayNeedMemory(request_, context_.node.memory_budget)) {
     RIDGEWAY_COVER("trash.create_waits_for_purge");
     Answer(write, {Disposition::kOverloaded}, request_);
+  } else if (!TryReserveWriteMemory(context_, request_, encoded.size(), proposed_.size())) {
+    Answer(write, {Disposition::kOverloaded}, request_);
   } else if (!TryReserveRemoval(request_)) {
     RIDGEWAY_COVER("trash.removal_waits_for_memory");
     Answer(write, {Disposition::kOverloaded}, request_);
@@ -313,7 +328,7 @@ void WriteService::ProbeRename(PendingWrite& write, std::string_view encoded,
   if (auto conflict = FindLockConflict(context_.state, request_.path, LockScope::kPath)) {
     return WaitForLock(write, encoded, std::move(conflict), request_);
   }
-  if (lock_waiter_bytes_ >= kMaxLockWaiterBytes) {
+  if (lock_waiter_bytes_ >= context_.node.request_queue_bytes) {
     return Answer(write, {Disposition::kOverloaded}, request_);
   }
   lock_waiter_bytes_ += RetainRequest(write, encoded);
@@ -369,6 +384,9 @@ void WriteService::Propose(PendingWrite& write, std::string_view encoded, bool r
     batch_header_.probed_error = probed_error;
     batch_header_.environment.refuses_longer_names =
         RefusesGrowth(context_.node) && context_.node.memory_budget.rename_bytes == 0;
+    batch_header_.environment.refuses_wider_locations = RefusesGrowth(context_.node);
+    batch_header_.environment.refuses_rewrites =
+        RefusesGrowth(context_.node) && context_.node.memory_budget.write_bytes == 0;
     AppendFixed(LogEntryKind::kWriteBatch, batch_);
     batch_header_.AppendTo(batch_);
     context_.group.OpenProposalBatch();
@@ -424,7 +442,7 @@ void WriteService::OnWriteApplied(const Request& request, std::string_view encod
 
 void WriteService::WaitForLock(PendingWrite& write, std::string_view encoded,
                                std::optional<Conflict> conflict, const Request& request) {
-  if (lock_waiter_bytes_ >= kMaxLockWaiterBytes) {
+  if (lock_waiter_bytes_ >= context_.node.request_queue_bytes) {
     return Answer(write, {Disposition::kOverloaded}, request);
   }
   lock_waiter_bytes_ += RetainRequest(write, encoded);
@@ -489,8 +507,10 @@ void WriteService::Answer(PendingWrite& write, const WriteResult& result, const 
   const bool is_final = result.disposition != Disposition::kOverloaded &&
                         result.disposition != Disposition::kNotLeader;
   const uint64_t request_id = is_final ? write.first_request_id : write.last_request_id;
-  const Reply reply{
-      .disposition = result.disposition, .error = result.error, .entry = result.entry};
+  const Reply reply{.disposition = result.disposition,
+                    .error = result.error,
+                    .entry = result.entry,
+                    .payload = DescribeRefusal(context_.node, result.error)};
   const bool limits_sender =
       IsWrite(request.operation) && (hot_directories_.empty() || request.path.empty() ||
                                      hot_directories_.contains(GetParentPath(request.path)));

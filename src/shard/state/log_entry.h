@@ -23,7 +23,9 @@ struct WriteBatchHeader {
     kHasRemoteEntries = 32,
     kRefusesLongerNames = 64,
     kHasProbedError = 128,
-    kFirstUnknownFlag = 256
+    kRefusesWiderLocations = 256,
+    kRefusesRewrites = 512,
+    kFirstUnknownFlag = 1024
   };
 
   WriteEnvironment environment;
@@ -44,6 +46,8 @@ struct WriteBatchHeader {
             (environment.is_before_version_5 ? 0 : kIsVersion5) |
             (environment.has_remote_entries ? kHasRemoteEntries : 0) |
             (environment.refuses_longer_names ? kRefusesLongerNames : 0) |
+            (environment.refuses_wider_locations ? kRefusesWiderLocations : 0) |
+            (environment.refuses_rewrites ? kRefusesRewrites : 0) |
             (has_probed_error ? kHasProbedError : 0),
         entry);
     AppendVarint(queue_delay_ms, entry);
@@ -59,6 +63,8 @@ struct WriteBatchHeader {
     environment.is_before_version_5 = (flags & kIsVersion5) == 0;
     environment.has_remote_entries = (flags & kHasRemoteEntries) != 0;
     environment.refuses_longer_names = (flags & kRefusesLongerNames) != 0;
+    environment.refuses_wider_locations = (flags & kRefusesWiderLocations) != 0;
+    environment.refuses_rewrites = (flags & kRefusesRewrites) != 0;
     return {environment,
             (flags & kRefuseOnConflict) != 0,
             static_cast<uint32_t>(reader.ReadVarint()),

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "shard/state/shard_image.h"
-#include "storage/pinned_page_meter.h"
 
 namespace ridgeway {
 namespace {
@@ -18,13 +17,17 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
  public:
   ShardSnapshotSource(const ShardState& state, const uint64_t* max_pinned_bytes)
       : image_(state),
-        pinned_pages_(state.name_space.tree()),
+        live_tree_(state.name_space.tree()),
         max_pinned_bytes_(max_pinned_bytes),
         retry_writer_(image_.retries),
         tree_writer_(image_.tree) {}
 
   bool ExceedsMemoryLimit() const override {
-    return max_pinned_bytes_ != nullptr && pinned_pages_.ExceedsLimit(*max_pinned_bytes_);
+    return max_pinned_bytes_ != nullptr && live_tree_.GetPinnedBytes() > *max_pinned_bytes_;
+  }
+
+  bool ApproachesMemoryLimit() const override {
+    return max_pinned_bytes_ != nullptr && live_tree_.GetPinnedBytes() > *max_pinned_bytes_ / 2;
   }
 
   Result<bool> ReadBlock(std::string& block) override {
@@ -50,7 +53,7 @@ class ShardSnapshotSource final : public raft::SnapshotSource {
 
  private:
   const ShardImage image_;
-  const PinnedPageMeter pinned_pages_;
+  const EntryTree& live_tree_;
   const uint64_t* const max_pinned_bytes_;
   RetryTableWriter retry_writer_;
   EntryTreeWriter tree_writer_;
@@ -98,7 +101,12 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
 
   // Unlike the initial state of the first shard, this one owns no partition. So a read that was
   // confirmed earlier and is still queued gets a redirect, and never not_found.
-  void DropLiveState() override { ReplaceState({}, {}, {}); }
+  void DropLiveState() override {
+    dropped_heap_ = state_.name_space.tree().WatchHeap();
+    ReplaceState({}, {}, {});
+  }
+
+  bool IsFreeingState() const override { return !dropped_heap_.expired(); }
 
  private:
   void ReplaceState(const pb::ShardMetadata& metadata, const EntryTree& tree, RetryTable retries) {
@@ -132,6 +140,7 @@ class ShardSnapshotLoader final : public raft::SnapshotLoader {
   pb::ShardMetadata metadata_;
   RetryTable retries_;
   EntryTreeLoader tree_loader_;
+  std::weak_ptr<const void> dropped_heap_;
 };
 
 }  // namespace

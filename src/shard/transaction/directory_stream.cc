@@ -33,7 +33,10 @@ void DirectoryStream::Send(ShardId destination, const pb::ShardReply& vote, Dura
   sender_ =
       std::make_unique<ChunkSender>(context_, destination, vote.id(), timeout,
                                     [this, done = std::move(done)](const Status& status) mutable {
-                                      if (!status.ok()) return done(false);
+                                      if (!status.ok()) {
+                                        reader_.Cancel();  // The abort may wait for its pages.
+                                        return done(false);
+                                      }
                                       if (!reader_.done()) return SendNextChunk();
                                       if (sender_->GetUnacknowledgedCount() == 0) done(true);
                                     });

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "namespace/moved_entries.h"
 #include "protocol/quota_messages.h"
+#include "shard/coordination/memory_reservation.h"
 #include "shard/state/apply_command.h"
 
 namespace ridgeway {
@@ -40,6 +41,13 @@ pb::SubtreeIntent MakeSourceSubtreeIntent(const Request& request, const pb::Sour
   const bool is_rmdir = request.operation == Operation::kRmdir;
   return MakeSubtreeIntent(
       is_rmdir ? pb::SubtreeIntent::DESTROY_IF_EMPTY : pb::SubtreeIntent::DESTROY, request.path);
+}
+
+// The bytes that `intent` adds to each of its routes. The cluster map has no routes of the trash.
+uint64_t GetPrefixGrowth(const pb::SubtreeIntent& intent) {
+  if (intent.action() != pb::SubtreeIntent::RENAME || IsTrashPath(intent.new_prefix())) return 0;
+  const size_t old_bytes = IsTrashPath(intent.prefix()) ? 0 : intent.prefix().size();
+  return intent.new_prefix().size() - std::min(intent.new_prefix().size(), old_bytes);
 }
 
 }  // namespace
@@ -231,6 +239,12 @@ void NamespacePreparation::OnSubtreeReply(Subtree& subtree, ShardId shard,
       std::ranges::count(protected_quota_paths_, reply.quota().path()) > 0) {
     RIDGEWAY_COVER("quota.removal_denied");
     AcceptVote(CommandResult::FromError(ErrorCode::kPermissionDenied).reply);
+    return;
+  }
+  if (subtree.round == Round::kPrepare &&
+      !TryReserveRouteMemory(context_.node,
+                             reply.routes_size() * GetPrefixGrowth(subtree.intent))) {
+    AcceptVote(CommandResult::FromError(ErrorCode::kNoSpace).reply);
     return;
   }
   subtree.discovery.AddReply(reply);

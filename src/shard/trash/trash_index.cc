@@ -20,7 +20,6 @@ constexpr uint64_t kPartitionBytes = 512;
 constexpr TrashUsage kItemUsage = {.entry_count = 1, .memory_bytes = 96};
 // A garbage queue that has not shrunk for this long has no running collector.
 constexpr Duration kCollectorTimeout = 3s;
-constexpr Duration kMaxPromptDelay = 5s;
 
 TrashUsage MeasureEntries(const EntryTree& tree, const EntryRange& entries) {
   TrashUsage usage;
@@ -44,6 +43,12 @@ uint64_t EstimateRemovalBytes(std::string_view path) {
 uint64_t TrashIndex::GetDrainingBytes(PurgeHorizon horizon) const {
   const bool is_drained = is_queue_draining_ || horizon == PurgeHorizon::kAfterCollection;
   return is_drained ? queued_location_count_ * kLocationBytes : 0;
+}
+
+bool TrashIndex::HasLongGarbageDelay() const {
+  const GarbageQueue& queue = name_space_.store().garbage_queue();
+  return queue.is_enabled() &&
+         std::chrono::seconds(queue.header().settings().delay_s()) > kMaxPromptDelay;
 }
 
 uint64_t TrashIndex::GetFreedBytes(const TrashUsage& usage, PurgeHorizon horizon) const {

@@ -14,6 +14,8 @@ struct TrashUsage {
   uint64_t location_bytes = 0;  // A part of `memory_bytes`.
 };
 
+inline constexpr Duration kMaxPromptDelay = 5s;
+
 // A purged tree's locations keep their memory until they leave the garbage queue.
 enum class PurgeHorizon : uint8_t {
   kPrompt,  // The few seconds for which a write can wait.
@@ -48,6 +50,8 @@ class TrashIndex {
 
   // The memory of the queued locations that collectors free within `horizon`.
   uint64_t GetDrainingBytes(PurgeHorizon horizon = PurgeHorizon::kPrompt) const;
+
+  bool HasLongGarbageDelay() const;
 
  private:
   struct Contents {

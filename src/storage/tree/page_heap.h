@@ -46,6 +46,9 @@ class PageHeap {
 
   size_t GetArenaCount() const { return arena_count_; }
   size_t GetMallocBytes() const { return malloc_bytes_; }
+  size_t GetAllocatedBytes() const {
+    return malloc_bytes_ + allocated_line_count_ * kCacheLineBytes;
+  }
 
   // Returns a page that the caller should copy to a new allocation and free, or null if the heap is
   // compact. It returns the same page until that is freed.

@@ -110,6 +110,14 @@ size_t PageTree::GetMallocBytes() const {
   return heaps_->leaves.GetMallocBytes() + heaps_->inner_pages.GetMallocBytes();
 }
 
+bool PageTree::HasCopy() const { return HasOtherCopy(heaps_); }
+
+uint64_t PageTree::GetPinnedBytes() const {
+  const auto lock = LockHeaps(heaps_);
+  return heaps_->leaves.GetAllocatedBytes() + heaps_->inner_pages.GetAllocatedBytes() -
+         memory_bytes_;
+}
+
 void PageTree::ReplaceSlots(Cursor& cursor, size_t begin, size_t end, const LeafBuilder& builder) {
   if (root_ == nullptr) {
     root_ = CreateLeaf(builder);

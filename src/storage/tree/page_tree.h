@@ -54,6 +54,11 @@ class PageTree {
   size_t GetArenaCount() const;
   size_t GetMallocBytes() const;
 
+  // See EntryTree.
+  bool HasCopy() const;
+  std::weak_ptr<const void> WatchHeap() const { return heaps_; }
+  uint64_t GetPinnedBytes() const;
+
   // Returns the path to the only leaf that may contain `key`, without reading that leaf.
   Cursor Seek(const EntryKey& key) const;
   Cursor SeekFirst() const;

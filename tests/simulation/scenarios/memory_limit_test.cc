@@ -34,6 +34,35 @@ TEST(MemoryLimitTest, RenamesToLongerNamesEndWithTheReserve) {
   EXPECT_EQ(test.Wait(test.StartRename(fmt::format("/{}", kFileCount - 1), "/same")), kOk);
 }
 
+// The parameter selects renames to names of the same length, or updates of the size and the time.
+class RewriteMemoryTest : public testing::TestWithParam<bool> {};
+
+TEST_P(RewriteMemoryTest, EntriesThatCompressWorseStayWithinTheLimit) {
+  constexpr uint64_t kLimitBytes = 300'000;
+  Scenario test(1, [](size_t, NodeOptions& options) { options.memory_limit_bytes = kLimitBytes; });
+  int file_count = 0;
+  while (MeasureStates(test, test.GetLeaderIndex(kFirstShard)) < kLimitBytes * 8 / 10) {
+    test.Create(fmt::format("/part-{:032}", file_count++));
+  }
+  ErrorCode code = kOk;
+  for (int index = 1; index < file_count && code == kOk; ++index) {
+    const std::string path = fmt::format("/part-{:032}", index);
+    const uint64_t number = test.simulator().GetRandom().Generate() / 2;
+    const auto update = [&](AsyncClient& client, const auto& done) {
+      client.Update(path, {.size = number >> 16, .mtime_ns = static_cast<int64_t>(number)},
+                    [done](const auto& result) { done(result.code()); });
+    };
+    code =
+        test.Wait(GetParam() ? test.StartRename(path, fmt::format("/{0:016x}-new-{0:016x}", number))
+                             : test.StartOnLoop(update));
+  }
+  EXPECT_EQ(code, kNoSpace);
+  EXPECT_LT(MeasureStates(test, test.GetLeaderIndex(kFirstShard)), kLimitBytes);
+  EXPECT_EQ(test.Wait(test.StartDelete(fmt::format("/part-{:032}", 0))), kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsRename, RewriteMemoryTest, testing::Bool());
+
 TEST(MemoryLimitTest, RestartDoesNotLoadARemovedTree) {
   Scenario test(
       1, [](size_t, NodeOptions& options) { options.raft.min_snapshot_log_bytes = 256 << 10; });

@@ -31,6 +31,19 @@ class PinnedPagesTest : public testing::TestWithParam<bool> {
     return GetCoverageCounts()[coverage_mark] - initial_count;
   }
 
+  // Returns the index of the follower, which stays isolated.
+  size_t IsolateFollowerDuringCreates() {
+    size_t follower_index = 0;
+    VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
+      if (replica.state().shard() == 1 && !group.IsLeader()) follower_index = index;
+    });
+    network_.Isolate(test_.cluster().GetMachine(follower_index).GetAddress());
+    CreateLargeFiles(test_, "/a", kFileCount);
+    test_.simulator().RunFor(3s);
+    leader_index_ = test_.GetLeaderIndex(1);
+    return follower_index;
+  }
+
   uint64_t resident_bytes_ = 0;  // Of the node with `leader_index_`.
   size_t leader_index_ = 0;
   Scenario test_{1, [this](size_t index, NodeOptions& options) {
@@ -62,16 +75,29 @@ TEST_P(PinnedPagesTest, MigrationIsAbortedOnlyOnAFullNode) {
 // The scenario's destructor expects that the follower catches up.
 TEST_P(PinnedPagesTest, SnapshotTransferIsAbortedOnlyOnAFullNode) {
   test_.Mkdir("/a");
-  size_t follower_index = 0;
-  VisitReplicas(test_.cluster(), [&](size_t index, raft::Group& group, const Replica& replica) {
-    if (replica.state().shard() == 1 && !group.IsLeader()) follower_index = index;
-  });
-  network_.Isolate(test_.cluster().GetMachine(follower_index).GetAddress());
-  CreateLargeFiles(test_, "/a", kFileCount);
-  test_.simulator().RunFor(3s);
-  leader_index_ = test_.GetLeaderIndex(1);
+  IsolateFollowerDuringCreates();
   network_.Heal();
   EXPECT_EQ(DeleteFilesDuringSlowCopy("raft.transfer_pins_exceed_memory") > 0, GetParam());
+}
+
+TEST_P(PinnedPagesTest, SnapshotTransferEndsUnderSteadyUpdates) {
+  test_.Mkdir("/a");
+  const size_t follower_index = IsolateFollowerDuringCreates();
+  network_.GetConditions().bulk_byte_time = 2us;
+  if (GetParam()) resident_bytes_ = kLimitBytes;
+  test_.simulator().RunFor(1s);
+  network_.Heal();
+  const Replica& follower = *test_.cluster().FindMember(follower_index)->replicas().FindReplica(1);
+  for (uint64_t size = 0; follower.state().name_space.tree().entry_count() < kFileCount; ++size) {
+    ASSERT_LT(size, 3000) << "the follower has no state after 30 s";
+    const Future update = test_.StartOnLoop([size](AsyncClient& client, const auto& done) {
+      client.Update(fmt::format("/a/{}", size % kFileCount), {.size = size},
+                    [done](const auto& result) { done(result.code()); });
+    });
+    ASSERT_EQ(test_.Wait(update), ErrorCode::kOk);
+    test_.simulator().RunFor(10ms);
+  }
+  resident_bytes_ = 0;
 }
 
 INSTANTIATE_TEST_SUITE_P(IsFull, PinnedPagesTest, testing::Bool());

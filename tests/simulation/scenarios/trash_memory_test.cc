@@ -1,7 +1,5 @@
 // The trash is purged early only when its memory is needed, and then it blocks nothing.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/coverage.h"
 #include "shard/trash/trash_index.h"
 #include "simulation/scenarios/trash_fixture.h"
@@ -219,6 +217,19 @@ TEST_F(TrashMemoryTest, TreeOnAnUnavailableShardDoesNotShieldLaterOnes) {
   test_.UnblockCalls();
 }
 
+TEST_F(TrashMemoryTest, CreateDoesNotWaitForATreeThatCannotBePurged) {
+  test_.MkdirOnShard("/removed", 2);
+  test_.MkdirOnShard("/live", 2);
+  TrashLargeTree("/removed", 350);
+  test_.BlockCallsTo(kFirstShard);
+  extra_bytes = kLimitBytes * 86 / 100 - MeasureFullestNode();
+  test_.simulator().RunFor(15s);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/live/refused")), kNoSpace);
+  test_.UnblockCalls();
+  test_.simulator().RunFor(10s);
+  EXPECT_EQ(test_.Wait(test_.StartCreate("/live/accepted")), kOk);
+}
+
 // Almost all memory of these trees is locations, which stay in the garbage queue for its delay.
 class DelayedGarbageTest : public TrashMemoryTest {
  protected:
@@ -263,11 +274,35 @@ TEST_F(DelayedGarbageTest, CreatesResumeAfterALongDelay) {
   EXPECT_EQ(test_.ListTrash().size(), 5);
 }
 
-// A known issue: only a purge on a forecast would start the delay early enough.
 TEST_F(DelayedGarbageTest, CreateSucceedsDuringALongDelay) {
   FillNodes(60s);
-  RunCollector(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(test_.Wait(test_.StartCreate("/file")), kOk), "StartCreate");
+  RunCollector(1s);
+  const Future create = test_.StartCreate("/first");
+  RunCollector(9s);
+  EXPECT_EQ(test_.Wait(create), kOk);
+  EXPECT_EQ(CreateLargeFiles("/live", 100), 0);
+  EXPECT_GE(test_.ListTrash().size(), 4);
+}
+
+TEST_F(DelayedGarbageTest, ErrorAndStatusNameALongDelay) {
+  FillNodes(1h);
+  EXPECT_GT(CreateLargeFiles("/live", 500), 0);
+  EXPECT_LT(MeasureFullestNode(), kLimitBytes * 92 / 100);
+  test_.simulator().RunFor(2s);
+  std::string message;
+  test_.Wait(test_.StartOnLoop([&](AsyncClient& client, auto done) {
+    client.Create("/file", {}, [&, done](const Result<Entry>& entry) {
+      message = entry.status().message();
+      done(entry.code());
+    });
+  }));
+  EXPECT_THAT(message, testing::HasSubstr("garbage delay"));
+  EXPECT_TRUE(cluster->WaitForStatus(
+      [](const pb::StatusReply& status) {
+        return testing::Value(status.warnings(),
+                              testing::Contains(testing::HasSubstr("garbage delay")));
+      },
+      5s));
 }
 
 // Each removal adds one directory for each component of its path.

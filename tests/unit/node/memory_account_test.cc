@@ -65,12 +65,27 @@ TEST(MemoryAccountTest, RenamesHaveABoundedReserveAboveTheSoftLimit) {
   EXPECT_EQ(account.GetBudget().rename_bytes, 0);
 }
 
-TEST(MemoryAccountTest, PinnedPagesAreLimitedOnlyNearTheLimit) {
+// The capacity would otherwise be that of the other states, and the whole trash would be purged.
+TEST(MemoryAccountTest, SnapshotThatIsBeingLoadedDoesNotLowerTheCapacity) {
   MemoryAccount account(1000);
-  account.Update(960, 700);
-  EXPECT_EQ(account.GetMaxPinnedBytes(), 50);
-  account.Update(940, 700);
-  EXPECT_EQ(account.GetMaxPinnedBytes(), UINT64_MAX);
+  account.Update(860, 200, /*is_loading=*/true);
+  account.Update(830, 700);
+  EXPECT_GT(account.free_bytes(), 0);
+  EXPECT_FALSE(account.IsExhausted());
+}
+
+TEST(MemoryAccountTest, AllWritesHaveABoundedReserve) {
+  MemoryAccount account(1000);
+  account.Update(860, 720);
+  account.Update(990, 720);  // Buffers and pinned pages are transient.
+  EXPECT_GT(account.GetBudget().write_bytes, 0);
+  account.Update(890, 750);
+  EXPECT_GT(account.GetBudget().write_bytes, 0);
+  account.Update(910, 770);
+  EXPECT_EQ(account.GetBudget().write_bytes, 0);
+  EXPECT_GT(account.state_headroom_bytes(), 0);
+  account.Update(930, 790);
+  EXPECT_LT(account.state_headroom_bytes(), 0);
 }
 
 }  // namespace

@@ -35,6 +35,9 @@ TEST(CutStoreTest, DropsOnlyTheCutsThatKeepManyOldPages) {
     request.set_cut_id(cut_id);
     cuts.HandleRequest(request, state, [&](const Result<pb::CutReply>& reply) {
       EXPECT_EQ(reply.code(), cut_id == 1 ? ErrorCode::kNotFound : ErrorCode::kOk);
+      if (cut_id == 1) {
+        EXPECT_NE(reply.status().message().find("has no memory"), std::string::npos);
+      }
     });
   }
 }

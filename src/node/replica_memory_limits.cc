@@ -1,0 +1,82 @@
+#include "node/replica_memory_limits.h"
+
+#include <algorithm>
+
+#include "shard/state/shard_state.h"
+
+namespace ridgeway {
+namespace {
+
+// Fractions of the limit. Pinned pages may take the resident size to kPinnedCeilingFraction, and
+// may always take kMinPinnedFraction.
+constexpr double kPinnedCeilingFraction = 0.92;
+// A small node also keeps kMinFreeBytes for its buffers, down to this ceiling.
+constexpr double kMinPinnedCeilingFraction = 0.88;
+constexpr double kMinFreeBytes = 16 << 20;
+constexpr double kMinPinnedFraction = 0.01;
+constexpr double kPinnedReserveFraction = 0.01;
+// One replica may exhaust the headroom of the states. This lets the others apply their deletes.
+constexpr double kMinAllowanceFraction = 0.01;
+// One full node must not stop the splits and the ordinary renames of the whole cluster.
+constexpr uint64_t kMinRouteBytes = 512 << 10;
+// The nodes take up to this many measurements (4 s) to store new routes and report their memory.
+constexpr uint64_t kRouteRefillCount = 32;
+
+bool HasTreeCopy(const LocalReplicas::Member& member) {
+  return member.replica != nullptr && member.replica->state().name_space.tree().HasCopy();
+}
+
+}  // namespace
+
+void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes,
+                      uint64_t resident_bytes) {
+  const int64_t replica_count = CountMemoryShares(replicas);
+  const int64_t pinning_count = std::ranges::count_if(
+      replicas.members(), [](const auto& item) { return HasTreeCopy(*item.second); });
+  const double headroom_bytes =
+      std::clamp(limit_bytes - kMinFreeBytes, kMinPinnedCeilingFraction * limit_bytes,
+                 kPinnedCeilingFraction * limit_bytes) -
+      resident_bytes;
+  for (const auto& [id, member] : replicas.members()) {
+    if (!member->context) continue;
+    const EntryTree& tree = member->replica->state().name_space.tree();
+    const int64_t share_count = HasTreeCopy(*member) ? pinning_count : replica_count;
+    // The pinned pages and the free space of the tree's heap are already resident.
+    const double max_bytes = static_cast<double>(tree.GetHeapBytes() - tree.GetMemoryBytes()) +
+                             std::min(headroom_bytes, headroom_bytes / share_count);
+    member->context->max_pinned_bytes =
+        static_cast<uint64_t>(std::max(max_bytes, kMinPinnedFraction * limit_bytes / share_count));
+    member->context->pinned_reserve_bytes =
+        static_cast<uint64_t>(kPinnedReserveFraction * limit_bytes / share_count);
+    member->replica->DropLargeCuts();
+  }
+}
+
+void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes) {
+  const int64_t share_count = CountMemoryShares(replicas);
+  const auto min_bytes = static_cast<int64_t>(kMinAllowanceFraction * limit_bytes) / share_count;
+  for (const auto& [id, member] : replicas.members()) {
+    if (!member->context) continue;
+    int64_t& allowance_bytes = member->context->state_allowance_bytes;
+    allowance_bytes = headroom_bytes > 0 || member->group->IsLeader()
+                          ? std::max(headroom_bytes / share_count, min_bytes)
+                          : std::min(allowance_bytes, min_bytes);
+  }
+}
+
+void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes) {
+  for (const auto& [id, member] : replicas.members()) {
+    if (!member->context) continue;
+    const uint64_t max_bytes = std::max(
+        member->context->cluster.FindMinSpareMemoryBytes().value_or(spare_bytes), kMinRouteBytes);
+    uint64_t& allowance_bytes = member->context->route_allowance_bytes;
+    allowance_bytes = std::min(allowance_bytes + max_bytes / kRouteRefillCount, max_bytes);
+  }
+}
+
+int64_t CountMemoryShares(const LocalReplicas& replicas) {
+  return std::max<int64_t>(
+      std::ssize(replicas.members()) - replicas.members().contains(kControllerGroup), 1);
+}
+
+}  // namespace ridgeway

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "node/local_replicas.h"
+
+namespace ridgeway {
+
+// These divide a node's free memory among its replicas. Call them after each measurement, with a
+// `limit_bytes` above 0.
+
+// Sets ReplicaContext::max_pinned_bytes and pinned_reserve_bytes, and drops the cuts above that.
+void LimitPinnedPages(const LocalReplicas& replicas, uint64_t limit_bytes, uint64_t resident_bytes);
+
+// Sets ReplicaContext::state_allowance_bytes from MemoryAccount::state_headroom_bytes.
+void LimitStateGrowth(const LocalReplicas& replicas, uint64_t limit_bytes, int64_t headroom_bytes);
+
+// Refills ReplicaContext::route_allowance_bytes, up to the spare memory of the cluster's fullest
+// node. This node's `spare_bytes` apply until the cluster map has that.
+void LimitRouteGrowth(const LocalReplicas& replicas, uint64_t spare_bytes);
+
+// At least 1. The controller's replica does not count.
+int64_t CountMemoryShares(const LocalReplicas& replicas);
+
+}  // namespace ridgeway

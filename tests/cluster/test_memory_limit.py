@@ -1,0 +1,93 @@
+"""The peak resident size of a node stays within its memory limit.
+
+RIDGEWAY_MEMORY_TEST_SECONDS and RIDGEWAY_MEMORY_TEST_SEED vary the random test.
+"""
+
+import collections
+import concurrent.futures
+import os
+import random
+import signal
+import time
+
+import ridgeway
+
+from memory_workload import LONG_PATH, MemoryWorkload, is_no_space
+from test_wide_directory_memory import read_memory_mib
+
+MEMORY_LIMIT_MIB = 128
+THREAD_COUNT = 4
+DURATION_S = float(os.environ.get("RIDGEWAY_MEMORY_TEST_SECONDS", 20))
+SEED = int(os.environ.get("RIDGEWAY_MEMORY_TEST_SEED", 1))
+
+
+def check_peak_sizes(cluster, description):
+    peaks_mib = [round(read_memory_mib(cluster.get_node_pid(number), "VmHWM"), 1)
+                 for number in cluster.get_node_numbers()]
+    print(f"{time.strftime('%T')} peak MiB after {description}: {peaks_mib}")
+    assert max(peaks_mib) <= MEMORY_LIMIT_MIB
+
+
+def fill_cluster(cluster, directories):
+    cluster.run("admin", "balancer", "off")
+    with ridgeway.Client(cluster.config_path, timeout=60) as client:
+        for shard in cluster.get_node_numbers():
+            client.mkdir(f"/shard-{shard}")
+            cluster.run("admin", "migrate", f"/shard-{shard}", "--to", shard)
+        client.mkdir(LONG_PATH, parents=True)
+        client.mkdir("/fragments")
+        cluster.run("admin", "split", "/fragments", "--fragments", 64)
+        workload = MemoryWorkload(cluster, client, directories, SEED)
+        client.rename(workload.create_wide_files(), "/wide")
+        # The buffers of a load are freed within 2 s, and the second pass fills their memory.
+        for pause_s in (2, 0):
+            try:
+                while True:
+                    workload.create_directory()
+            except OSError as error:
+                assert is_no_space(error)
+            time.sleep(pause_s)
+
+
+def run_workload(cluster, directories, seed, deadline):
+    counts = collections.Counter()
+    with ridgeway.Client(cluster.config_path, timeout=3) as client:
+        workload = MemoryWorkload(cluster, client, directories, seed)
+        while time.monotonic() < deadline:
+            counts[workload.run_random_operation()] += 1
+    return counts
+
+
+def inject_faults(cluster, deadline):
+    generator = random.Random(SEED)
+    while time.monotonic() < deadline:
+        for fault in generator.sample(["pause", "restart", "full restart"], 3):
+            time.sleep(generator.uniform(2, 6))
+            number = generator.choice(cluster.get_node_numbers())
+            check_peak_sizes(cluster, f"the operations before a {fault} (node {number})")
+            if fault == "pause":
+                os.kill(cluster.get_node_pid(number), signal.SIGSTOP)
+                time.sleep(generator.uniform(1, 4))
+                os.kill(cluster.get_node_pid(number), signal.SIGCONT)
+            elif fault == "restart":
+                cluster.stop_nodes(number)
+                time.sleep(generator.uniform(0, 3))
+            else:
+                cluster.kill_all_nodes()
+            cluster.start()
+
+
+def test_random_operations_on_full_nodes(create_cluster):
+    cluster = create_cluster(node_count=4, start=False)
+    cluster.run("cluster", "start", "--directory", cluster.directory, "--nodes", cluster.node_count,
+                "--base-port", cluster.base_port, "--memory-limit-mib", MEMORY_LIMIT_MIB)
+    directories = []
+    fill_cluster(cluster, directories)
+    check_peak_sizes(cluster, f"the creation of {len(directories)} directories")
+    deadline = time.monotonic() + DURATION_S
+    with concurrent.futures.ThreadPoolExecutor(THREAD_COUNT) as executor:
+        futures = [executor.submit(run_workload, cluster, directories, f"{SEED}-{index}", deadline)
+                   for index in range(THREAD_COUNT)]
+        inject_faults(cluster, deadline)
+        print(sum((future.result() for future in futures), collections.Counter()))
+    check_peak_sizes(cluster, "the last operation")
